@@ -1,0 +1,89 @@
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+
+/// The result of any call in reshard.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Errors, sorted by what the caller should do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// The call is wrong. Nothing changed; fix the call.
+    InvalidArgument,
+    /// There is no such model, version, pin or tensor.
+    NotFound,
+    /// The writer group has ended or was fenced, or the number or name is taken.
+    Conflict,
+    /// A node or a quorum can't be reached. Try again.
+    Unavailable,
+    /// Time ran out. A commit's outcome may be unknown: wait again.
+    Timeout,
+    /// The credential is missing, wrong, revoked or too weak for this call.
+    Denied,
+    /// A memory or disk budget is used up. Free something or raise the budget.
+    Full,
+}
+
+/// A failure with its kind, and a message that names the cause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Error {
+    /// What to do next.
+    pub kind: ErrorKind,
+    /// What went wrong.
+    pub message: String,
+}
+
+macro_rules! constructors {
+    ($($name:ident => $kind:ident),*) => {$(
+        #[doc = concat!("An error of kind [`ErrorKind::", stringify!($kind), "`].")]
+        pub fn $name(message: impl Into<String>) -> Self {
+            Self { kind: ErrorKind::$kind, message: message.into() }
+        }
+    )*};
+}
+
+impl Error {
+    constructors!(invalid => InvalidArgument, not_found => NotFound, conflict => Conflict,
+        unavailable => Unavailable, timeout => Timeout, denied => Denied, full => Full);
+
+    /// Whether the same call may work later with nothing changed by the caller.
+    pub fn is_transient(&self) -> bool {
+        matches!(self.kind, ErrorKind::Unavailable | ErrorKind::Timeout)
+    }
+
+    /// Puts what was being done in front of the message.
+    pub fn context(self, what: impl fmt::Display) -> Self {
+        Self { kind: self.kind, message: format!("{what}: {}", self.message) }
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        use io::ErrorKind::*;
+        let kind = match error.kind() {
+            StorageFull | QuotaExceeded | OutOfMemory | FileTooLarge => ErrorKind::Full,
+            _ => ErrorKind::Unavailable,
+        };
+        Self { kind, message: error.to_string() }
+    }
+}
+
+/// Adds [`Error::context`] to results.
+pub trait Context<T> {
+    /// Puts what was being done in front of the error's message.
+    fn context<D: fmt::Display>(self, what: impl FnOnce() -> D) -> Result<T>;
+}
+
+impl<T, E: Into<Error>> Context<T> for Result<T, E> {
+    fn context<D: fmt::Display>(self, what: impl FnOnce() -> D) -> Result<T> {
+        self.map_err(|error| error.into().context(what()))
+    }
+}

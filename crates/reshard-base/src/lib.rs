@@ -1,0 +1,19 @@
+//! What every other crate shares: the error type, hashes and checksums, and the ids of nodes.
+
+mod error;
+mod hash;
+mod id;
+
+pub use error::{Context, Error, ErrorKind, Result};
+pub use hash::{Checksum, Hash, checksum};
+pub use id::{NodeId, random_u64};
+
+/// Encodes a message or a stored record.
+pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("our types have an encoding")
+}
+
+/// Decodes what [`encode`] made. `what` names the thing in the error.
+pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8], what: &str) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| Error::invalid(format!("cannot decode {what}: {error}")))
+}
