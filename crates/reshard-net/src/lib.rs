@@ -1,1 +1,34 @@
-//! reshard-net
+//! Connections between reshard's processes, the credentials that open them, and shared memory.
+//!
+//! A [`Url`] names a cluster and holds a credential. An [`Endpoint`] made from it connects and listens,
+//! and every [`Connection`] that it hands out has had both sides prove their [`Role`].
+//!
+//! From the kernel up: `socket` makes system calls and measures silence, `stream` adds a read buffer and
+//! TLS, `connection` adds frames, and `handshake` opens a connection.
+
+mod address;
+mod connection;
+mod credential;
+mod endpoint;
+mod handshake;
+mod host;
+mod listener;
+mod memory;
+mod pool;
+mod role;
+mod socket;
+mod stream;
+mod tls;
+mod trust;
+mod url;
+
+pub use address::{Address, Lane};
+pub use connection::{Connection, KEEPALIVE, MAX_FRAME_BYTES};
+pub use endpoint::Endpoint;
+pub use handshake::PROTOCOL_VERSION;
+pub use host::{default_host_id, default_socket, memory_limit, raise_file_limit, runtime_dir};
+pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS};
+pub use memory::{Mapping, Memory};
+pub use role::Role;
+pub use socket::Traffic;
+pub use url::Url;

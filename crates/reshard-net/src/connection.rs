@@ -1,0 +1,367 @@
+//! Frames over an authenticated stream: a little-endian `u32` length, then that many bytes of postcard.
+
+use std::{
+    fmt, io,
+    os::fd::{BorrowedFd, OwnedFd},
+    pin::pin,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use reshard_base::{Error, Result};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::{Address, Lane, Role, Traffic, credential::Terms, pool::Pool, stream::Stream, trust::Trust};
+
+/// The longest message. Payloads don't count.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+/// How often [`Connection::working`] tells the peer that this side is alive.
+pub const KEEPALIVE: Duration = Duration::from_millis(250);
+
+/// The lengths that stand for a keepalive and for a passed file descriptor. Neither has a body.
+const KEEPALIVE_FRAME: u32 = 0;
+const FD_FRAME: u32 = u32::MAX;
+const HEADER_BYTES: usize = size_of::<u32>();
+/// A frame's buffer starts at this size, and doubles only once the peer has filled it.
+const FIRST_READ_BYTES: usize = 64 << 10;
+
+/// Which end this is.
+pub(crate) enum Side {
+    Client { pool: Weak<Pool> },
+    Server { _slot: OwnedSemaphorePermit },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// Every operation so far ran to its end.
+    Settled,
+    /// A read gave up before its first byte, and can be tried again.
+    Expecting,
+    /// An operation is running, or stopped part of the way, so the place in the stream is unknown.
+    Torn,
+}
+
+/// An authenticated connection that carries one request at a time.
+///
+/// Dropping it in the middle of an operation closes it at once and discards unsent bytes, which is how a
+/// request is cancelled. Dropping it between operations delivers what was sent.
+///
+/// An operation fails with `Unavailable` once no byte has moved for the connection's patience, however
+/// long it takes in all. Errors name the peer.
+pub struct Connection {
+    stream: Stream,
+    peer: Address,
+    peer_role: Role,
+    peer_credential_id: u64,
+    lane: Lane,
+    side: Side,
+    trust: Arc<Trust>,
+    state: State,
+    frame_bytes: Traffic,
+}
+
+impl Connection {
+    pub(crate) fn new(
+        stream: Stream,
+        peer: Address,
+        terms: Terms,
+        lane: Lane,
+        side: Side,
+        trust: Arc<Trust>,
+    ) -> Self {
+        Self {
+            stream,
+            peer,
+            peer_role: terms.role,
+            peer_credential_id: terms.credential_id(),
+            lane,
+            side,
+            trust,
+            state: State::Settled,
+            frame_bytes: Traffic::default(),
+        }
+    }
+
+    /// The address that was dialled, or that the client came from.
+    pub fn peer(&self) -> &Address {
+        &self.peer
+    }
+
+    /// The role that the peer proved.
+    pub fn peer_role(&self) -> Role {
+        self.peer_role
+    }
+
+    /// The id of the credential that the peer proved.
+    pub fn peer_credential_id(&self) -> u64 {
+        self.peer_credential_id
+    }
+
+    /// What the client opened the connection for.
+    pub fn lane(&self) -> Lane {
+        self.lane
+    }
+
+    /// Whether this is a Unix socket.
+    pub fn is_local(&self) -> bool {
+        self.stream.socket.is_unix()
+    }
+
+    /// Whether this is a Unix socket, or TCP to a loopback address.
+    pub fn is_loopback(&self) -> bool {
+        self.stream.socket.is_loopback()
+    }
+
+    /// Whether the connection uses TLS.
+    pub fn is_encrypted(&self) -> bool {
+        self.stream.is_encrypted()
+    }
+
+    /// Sets the longest that the peer may be silent in one operation.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.stream.socket.patience = patience;
+    }
+
+    /// The bytes of this connection's messages and payloads so far, keepalives aside.
+    pub fn frame_bytes(&self) -> Traffic {
+        self.frame_bytes
+    }
+
+    /// Sends a message.
+    pub async fn send<T: Serialize + Sync + ?Sized>(&mut self, message: &T) -> Result<()> {
+        self.send_with(message, &[]).await
+    }
+
+    /// Sends a message and then raw bytes. The message must tell the peer how many.
+    pub async fn send_with<T: Serialize + Sync + ?Sized>(
+        &mut self,
+        message: &T,
+        payload: &[u8],
+    ) -> Result<()> {
+        self.write(&frame(message)?, payload, None).await
+    }
+
+    /// Sends raw bytes that an earlier message announced, or the next part of them.
+    pub async fn send_payload(&mut self, payload: &[u8]) -> Result<()> {
+        self.write(payload, &[], None).await
+    }
+
+    /// Passes a file descriptor over a Unix socket, for the peer's [`Connection::recv_fd`].
+    pub async fn send_fd(&mut self, fd: BorrowedFd<'_>) -> Result<()> {
+        self.check_local()?;
+        self.write(&FD_FRAME.to_le_bytes(), &[], Some(fd)).await
+    }
+
+    /// Receives a message. Keepalives are skipped, and each restarts the patience.
+    pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let length = self.read_header().await?;
+        self.read_message(length).await
+    }
+
+    /// Sends a request and receives its answer.
+    pub async fn call<Q: Serialize + Sync, A: DeserializeOwned>(&mut self, request: &Q) -> Result<A> {
+        self.send(request).await?;
+        self.recv().await
+    }
+
+    /// Waits for a message for as long as the peer stays connected, and returns `None` once it has left.
+    pub async fn next_request<T: DeserializeOwned>(&mut self) -> Result<Option<T>> {
+        loop {
+            self.check_usable()?;
+            self.stream.shrink();
+            match self.stream.readable().await {
+                Ok(()) => {}
+                // The kernel's own timeouts have an error number; this one is only our patience.
+                Err(error) if error.kind() == io::ErrorKind::TimedOut && error.raw_os_error().is_none() => {
+                    continue;
+                }
+                Err(error) if is_hangup(&error) => return Ok(None),
+                Err(error) => return Err(self.failure(error)),
+            }
+            if let Some(length) = self.read_header_or_keepalive().await? {
+                return self.read_message(length).await.map(Some);
+            }
+        }
+    }
+
+    /// Receives raw bytes that follow a message, or the next part of them.
+    pub async fn read_payload(&mut self, into: &mut [u8]) -> Result<()> {
+        self.begin()?;
+        self.read(into).await?;
+        self.frame_bytes.received += into.len() as u64;
+        self.state = State::Settled;
+        Ok(())
+    }
+
+    /// Receives the file descriptor that the peer passed next.
+    pub async fn recv_fd(&mut self) -> Result<OwnedFd> {
+        self.check_local()?;
+        if self.read_header().await? != FD_FRAME {
+            return Err(self.failure("sent a message where a file descriptor was due"));
+        }
+        let fd = self.stream.socket.take_fd();
+        let fd = fd.ok_or_else(|| self.failure("its file descriptor was lost; are too many files open?"))?;
+        self.frame_bytes.received += HEADER_BYTES as u64;
+        self.state = State::Settled;
+        Ok(fd)
+    }
+
+    /// Drives `work` while sending keepalives. Drops it and fails as soon as the peer hangs up.
+    ///
+    /// A peer that is paused doesn't count as gone. Cancel-safe as far as the connection goes.
+    pub async fn working<F: Future>(&mut self, work: F) -> Result<F::Output> {
+        let mut work = pin!(work);
+        loop {
+            self.check_usable()?;
+            tokio::select! {
+                biased;
+                output = &mut work => return Ok(output),
+                () = self.stream.socket.closed() => return Err(self.failure("the connection was closed")),
+                () = tokio::time::sleep(KEEPALIVE) => {}
+            }
+            self.stream.offer(&KEEPALIVE_FRAME.to_le_bytes()).map_err(|error| self.failure(error))?;
+        }
+    }
+
+    /// Resolves when the peer hangs up. Cancel-safe.
+    pub async fn closed(&mut self) {
+        self.stream.socket.closed().await;
+    }
+
+    /// Returns a client's connection to the pool, after a complete exchange.
+    pub fn recycle(mut self) {
+        if let Side::Client { pool } = &self.side
+            && let Some(pool) = pool.upgrade()
+            && self.state == State::Settled
+        {
+            self.stream.shrink();
+            self.stream.socket.detach();
+            pool.put(self);
+        }
+    }
+
+    /// Whether an idle connection can take another request.
+    pub(crate) fn is_reusable(&mut self) -> bool {
+        self.check_usable().is_ok() && self.stream.is_quiet()
+    }
+
+    fn failure(&self, cause: impl fmt::Display) -> Error {
+        Error::unavailable(format!("{}: {cause}", self.peer))
+    }
+
+    fn check_local(&self) -> Result<()> {
+        if self.is_local() {
+            return Ok(());
+        }
+        Err(Error::invalid(format!("{}: only a Unix socket can pass a file descriptor", self.peer)))
+    }
+
+    fn check_usable(&self) -> Result<()> {
+        if self.state == State::Torn {
+            return Err(self.failure("the connection broke off in an earlier operation"));
+        }
+        let refusal = self.trust.check_not_revoked(self.peer_credential_id);
+        refusal.map_err(|refusal| refusal.error(&format!("the credential of {}", self.peer)))
+    }
+
+    /// Marks the connection torn until the operation says that it ended, which covers cancellation too.
+    fn begin(&mut self) -> Result<()> {
+        self.check_usable()?;
+        self.state = State::Torn;
+        Ok(())
+    }
+
+    async fn write(&mut self, head: &[u8], body: &[u8], fd: Option<BorrowedFd<'_>>) -> Result<()> {
+        self.begin()?;
+        self.stream.write(head, body, fd).await.map_err(|error| self.failure(error))?;
+        self.frame_bytes.sent += (head.len() + body.len()) as u64;
+        self.state = State::Settled;
+        Ok(())
+    }
+
+    async fn read(&mut self, into: &mut [u8]) -> Result<()> {
+        self.stream.read_exact(into).await.map_err(|error| self.failure(error))
+    }
+
+    async fn read_header(&mut self) -> Result<u32> {
+        loop {
+            self.check_usable()?;
+            self.state = State::Expecting;
+            self.stream.readable().await.map_err(|error| self.failure(error))?;
+            if let Some(length) = self.read_header_or_keepalive().await? {
+                return Ok(length);
+            }
+        }
+    }
+
+    async fn read_header_or_keepalive(&mut self) -> Result<Option<u32>> {
+        self.begin()?;
+        let mut header = [0; HEADER_BYTES];
+        self.read(&mut header).await?;
+        let length = u32::from_le_bytes(header);
+        if length == KEEPALIVE_FRAME {
+            self.state = State::Settled;
+            return Ok(None);
+        }
+        Ok(Some(length))
+    }
+
+    async fn read_message<T: DeserializeOwned>(&mut self, length: u32) -> Result<T> {
+        if length == FD_FRAME {
+            return Err(self.failure("sent a file descriptor where a message was due"));
+        }
+        let length = length as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err(
+                self.failure(format!("sent a frame of {length} bytes; the limit is {MAX_FRAME_BYTES}"))
+            );
+        }
+        let mut body = Vec::new();
+        while body.len() < length {
+            let filled = body.len();
+            body.resize(length.min(FIRST_READ_BYTES.max(2 * filled)), 0);
+            self.read(&mut body[filled..]).await?;
+        }
+        self.frame_bytes.received += (HEADER_BYTES + length) as u64;
+        self.state = State::Settled;
+        reshard_base::decode(&body, "a message").map_err(|error| error.context(&self.peer))
+    }
+}
+
+impl fmt::Debug for Connection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Connection({:?} lane, {} at {})", self.lane, self.peer_role, self.peer)
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        // A client that stops expecting an answer has given up on its request, but a server that stops
+        // expecting a request still owes its last answer.
+        let gave_up = self.state == State::Expecting && matches!(self.side, Side::Client { .. });
+        if gave_up || self.state == State::Torn {
+            self.stream.socket.discard_unsent_on_close();
+        }
+    }
+}
+
+fn is_hangup(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset)
+}
+
+/// A message with its header.
+pub(crate) fn frame<T: Serialize + ?Sized>(message: &T) -> Result<Vec<u8>> {
+    let mut frame = postcard::to_io(message, vec![0; HEADER_BYTES])
+        .map_err(|error| Error::invalid(format!("cannot encode a message: {error}")))?;
+    // A message such as `()` has no bytes, and would pass for a keepalive. Decoding ignores the padding.
+    frame.resize(frame.len().max(HEADER_BYTES + 1), 0);
+    let length = frame.len() - HEADER_BYTES;
+    if length > MAX_FRAME_BYTES {
+        return Err(Error::invalid(format!(
+            "a message of {length} bytes is over the limit of {MAX_FRAME_BYTES}"
+        )));
+    }
+    frame[..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+    Ok(frame)
+}

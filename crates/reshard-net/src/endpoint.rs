@@ -1,0 +1,105 @@
+use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
+
+use reshard_base::{Context, Error, Result};
+
+use crate::{
+    Address, Connection, Lane, Listener, MAX_CONNECTIONS, Role, Traffic, Url,
+    connection::Side,
+    credential::Credential,
+    handshake,
+    pool::Pool,
+    socket::{Meter, Socket},
+    stream::Stream,
+    tls::Tls,
+    trust::{Refusal, Trust},
+};
+
+/// What an endpoint's clones and listeners share.
+pub(crate) struct Shared {
+    pub url: Url,
+    pub tls: Tls,
+    pub trust: Arc<Trust>,
+    pub meter: Arc<Meter>,
+    pool: Arc<Pool>,
+}
+
+/// A process's place in a cluster: its credential, its idle connections and its counters.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Shared>);
+
+impl Endpoint {
+    /// An endpoint that proves the URL's credential, and trusts the URL's cluster.
+    pub fn new(url: &Url) -> Result<Self> {
+        Ok(Self(Arc::new(Shared {
+            url: url.clone(),
+            tls: Tls::default(),
+            trust: Arc::new(Trust::new(url.credential().grant.terms.cluster)),
+            meter: Arc::default(),
+            pool: Arc::default(),
+        })))
+    }
+
+    /// The URL that the endpoint was made from.
+    pub fn url(&self) -> &Url {
+        &self.0.url
+    }
+
+    /// A live idle connection from the pool, or else a new one.
+    ///
+    /// The server must cover [`Role::Stager`], or [`Role::Node`] on the Raft and catalog lanes.
+    pub async fn connect(&self, address: &Address, lane: Lane, patience: Duration) -> Result<Connection> {
+        if let Some(mut connection) = self.0.pool.take(address, lane) {
+            connection.set_patience(patience);
+            return Ok(connection);
+        }
+        // Boxed, because a TLS session would otherwise add kilobytes to every caller's future.
+        Box::pin(self.dial(address, lane, patience)).await.context(|| format!("cannot connect to {address}"))
+    }
+
+    async fn dial(&self, address: &Address, lane: Lane, patience: Duration) -> Result<Connection> {
+        let mut stream = Stream::new(Socket::connect(address, &self.0.meter, patience).await?);
+        let terms = handshake::open(&mut stream, lane, &self.0).await?;
+        let side = Side::Client { pool: Arc::downgrade(&self.0.pool) };
+        Ok(Connection::new(stream, address.clone(), terms, lane, side, self.0.trust.clone()))
+    }
+
+    /// Listens for up to [`MAX_CONNECTIONS`] at once.
+    ///
+    /// A stale socket file is replaced and a live one is a `Conflict`. The file goes with the listener.
+    pub async fn listen(&self, address: &Address) -> Result<Listener> {
+        self.listen_for(address, MAX_CONNECTIONS).await
+    }
+
+    /// [`Endpoint::listen`] with another limit on connections.
+    pub async fn listen_for(&self, address: &Address, connections: usize) -> Result<Listener> {
+        Listener::bind(address, connections, self.0.clone())
+            .await
+            .context(|| format!("cannot listen on {address}"))
+    }
+
+    /// Replaces the list of revoked credentials. Their handshakes are refused, and their open connections
+    /// fail at the next operation.
+    pub fn set_revoked(&self, credential_ids: BTreeSet<u64>) {
+        self.0.trust.set_revoked(credential_ids);
+    }
+
+    /// Checks a credential that was handed over whole, as to a web page: a URL, or its part before the `@`.
+    pub fn check_credential(&self, text: &str) -> Result<Role> {
+        let token = text.trim().trim_start_matches("reshard://").split('@').next().unwrap_or_default();
+        let refused = |refusal: Refusal| -> Error { refusal.error("the credential") };
+        let credential = Credential::from_token(token).ok_or(Refusal::NotGenuine).map_err(refused)?;
+        self.0.trust.check(&credential.grant).map_err(refused)?;
+        Ok(credential.grant.terms.role)
+    }
+
+    /// The bytes that all its TCP sockets have moved, TLS's overhead included.
+    pub fn traffic(&self) -> Traffic {
+        self.0.meter.read()
+    }
+}
+
+impl fmt::Debug for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("Endpoint").field(self.url()).finish()
+    }
+}

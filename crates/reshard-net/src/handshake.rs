@@ -1,0 +1,195 @@
+//! Opens a connection, in two round trips.
+//!
+//! ```text
+//! client                                           server
+//!   Hello, and TLS's first message if it wants TLS  ->
+//!                                                   <-  Welcome, and TLS's answer
+//!   TLS's last message, Proof                       ->
+//!                                                   <-  Proof, or a Refusal
+//! ```
+//!
+//! TLS is used if either side wants it. When only the server does, that takes one more round trip.
+
+use reshard_base::{Error, Result, decode, encode};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{
+    Lane,
+    connection::frame,
+    credential::{Grant, Signature, Terms, random_bytes},
+    endpoint::Shared,
+    stream::Stream,
+    trust::Refusal,
+};
+
+/// The version of everything that processes say to each other. Different versions refuse to talk.
+pub const PROTOCOL_VERSION: u16 = 1;
+
+/// Each side starts with this and its version. That much must never change.
+const MAGIC: [u8; 8] = *b"reshard\0";
+/// The longest frame from a peer that has proved nothing.
+const MAX_HANDSHAKE_FRAME_BYTES: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub lane: Lane,
+    wants_tls: bool,
+    nonce: [u8; 32],
+}
+
+#[derive(Serialize, Deserialize)]
+enum Welcome {
+    Proceed { tls: bool, nonce: [u8; 32] },
+    TooManyConnections,
+}
+
+#[derive(Clone, Copy, Serialize)]
+enum Signer {
+    Client,
+    Server,
+}
+
+/// All that a proof vouches for, so that it is worthless on any other connection.
+#[derive(Serialize)]
+struct Transcript {
+    hello: Hello,
+    welcome: Welcome,
+    tls_binding: Option<[u8; 32]>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Proof {
+    grant: Grant,
+    signature: Signature,
+}
+
+impl Transcript {
+    fn message(&self, signer: Signer) -> Vec<u8> {
+        encode(&("reshard proof", PROTOCOL_VERSION, signer, self))
+    }
+
+    fn prove(&self, signer: Signer, shared: &Shared) -> Proof {
+        let credential = shared.url.credential();
+        Proof { grant: credential.grant, signature: credential.sign(&self.message(signer)) }
+    }
+
+    fn check(&self, signer: Signer, proof: &Proof, shared: &Shared) -> Result<Terms, Refusal> {
+        shared.trust.check(&proof.grant)?;
+        let terms = proof.grant.terms;
+        terms
+            .holder
+            .signed(&self.message(signer), &proof.signature)
+            .then_some(terms)
+            .ok_or(Refusal::NotGenuine)
+    }
+}
+
+/// The client's side. Returns what the server proved.
+pub(crate) async fn open(stream: &mut Stream, lane: Lane, shared: &Shared) -> Result<Terms> {
+    let hello = Hello { lane, wants_tls: wants_tls(stream, shared), nonce: random_bytes() };
+    let mut first = opening(&hello)?;
+    let mut session = hello.wants_tls.then(|| shared.tls.client()).transpose()?;
+    if let Some(session) = &mut session {
+        session.write_tls(&mut first)?;
+    }
+    // A server that turns us away may close before we write, and its reason is the better error.
+    let written = stream.write(&first, &[], None).await;
+    check_version(read_version(stream).await?)?;
+    let welcome = read_frame(stream).await?;
+    let Welcome::Proceed { tls, .. } = welcome else {
+        return Err(Error::unavailable("it has reached its limit of connections"));
+    };
+    written?;
+    let tls_binding = match (tls, session) {
+        (true, Some(session)) => Some(stream.encrypt(session).await?),
+        (true, None) if !stream.socket.is_unix() => Some(stream.encrypt(shared.tls.client()?).await?),
+        (false, None) => None,
+        _ => return Err(Error::denied("it doesn't agree on whether to use TLS")),
+    };
+    let transcript = Transcript { hello, welcome, tls_binding };
+    stream.write(&frame(&transcript.prove(Signer::Client, shared))?, &[], None).await?;
+    let verdict: Result<Proof, Refusal> = read_frame(stream).await?;
+    let proof = verdict.map_err(|refusal| refusal.error("the URL's credential"))?;
+    let terms = transcript
+        .check(Signer::Server, &proof, shared)
+        .map_err(|refusal| refusal.error("its credential"))?;
+    let needed = lane.server_role();
+    if !terms.role.covers(needed) {
+        return Err(Error::denied(format!(
+            "it has a {} credential, and needs a {needed} credential to serve the {lane:?} lane",
+            terms.role
+        )));
+    }
+    Ok(terms)
+}
+
+/// The server's first step, which takes no costly work.
+pub(crate) async fn greet(stream: &mut Stream) -> Result<Hello> {
+    if let Err(error) = check_version(read_version(stream).await?) {
+        // Our version lets the client say what is wrong too.
+        stream.write(&MAGIC, &PROTOCOL_VERSION.to_le_bytes(), None).await?;
+        return Err(error);
+    }
+    read_frame(stream).await
+}
+
+/// The rest of the server's side. Returns what the client proved.
+pub(crate) async fn admit(stream: &mut Stream, hello: Hello, shared: &Shared) -> Result<Terms> {
+    let tls = wants_tls(stream, shared) || (hello.wants_tls && !stream.socket.is_unix());
+    let welcome = Welcome::Proceed { tls, nonce: random_bytes() };
+    stream.write(&opening(&welcome)?, &[], None).await?;
+    let tls_binding = if tls { Some(stream.encrypt(shared.tls.server()?).await?) } else { None };
+    let transcript = Transcript { hello, welcome, tls_binding };
+    let outcome = transcript.check(Signer::Client, &read_frame(stream).await?, shared);
+    let verdict = outcome.map(|_| transcript.prove(Signer::Server, shared));
+    stream.write(&frame(&verdict)?, &[], None).await?;
+    outcome.map_err(|refusal| refusal.error("its credential"))
+}
+
+/// Tells a client, without waiting for it, that the server is at its limit.
+pub(crate) fn turn_away(stream: &mut Stream) -> Result<()> {
+    Ok(stream.offer(&opening(&Welcome::TooManyConnections)?)?)
+}
+
+fn wants_tls(stream: &Stream, shared: &Shared) -> bool {
+    !stream.socket.is_unix() && shared.url.wants_tls(stream.socket.is_loopback())
+}
+
+fn opening(message: &impl Serialize) -> Result<Vec<u8>> {
+    Ok([&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &frame(message)?].concat())
+}
+
+async fn read_array<const N: usize>(stream: &mut Stream) -> Result<[u8; N]> {
+    let mut bytes = [0; N];
+    stream.read_exact(&mut bytes).await?;
+    Ok(bytes)
+}
+
+async fn read_version(stream: &mut Stream) -> Result<u16> {
+    if read_array(stream).await? != MAGIC {
+        return Err(Error::unavailable("it doesn't speak reshard's protocol"));
+    }
+    Ok(u16::from_le_bytes(read_array(stream).await?))
+}
+
+fn check_version(version: u16) -> Result<()> {
+    if version == PROTOCOL_VERSION {
+        return Ok(());
+    }
+    Err(Error::invalid(format!(
+        "it speaks protocol version {version} and this process speaks version {PROTOCOL_VERSION}; \
+         run the same release of reshard on both"
+    )))
+}
+
+async fn read_frame<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+    let length = u32::from_le_bytes(read_array(stream).await?) as usize;
+    let mut buffer = [0; MAX_HANDSHAKE_FRAME_BYTES];
+    let body = buffer.get_mut(..length).ok_or_else(|| {
+        Error::unavailable(format!(
+            "it sent a handshake of {length} bytes; the limit is {MAX_HANDSHAKE_FRAME_BYTES}"
+        ))
+    })?;
+    stream.read_exact(body).await?;
+    decode(body, "its handshake").map_err(|error| Error::unavailable(error.message))
+}

@@ -1,0 +1,128 @@
+//! Facts about this host and this process.
+
+use std::{
+    env, fs,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use reshard_base::{Context, Error, Result};
+use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
+
+use crate::Url;
+
+/// The process that made something. A forked child must leave its parent's sockets and mappings alone.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Owner(u32);
+
+impl Owner {
+    pub fn current() -> Self {
+        Self(std::process::id())
+    }
+
+    pub fn is_current(self) -> bool {
+        self == Self::current()
+    }
+}
+
+/// This user's private folder for sockets: `$RESHARD_RUNTIME_DIR`, else `/tmp/reshard-UID`. It is created.
+///
+/// `$XDG_RUNTIME_DIR` and `$TMPDIR` are passed over, because a service and a batch job see different ones.
+pub fn runtime_dir() -> Result<PathBuf> {
+    let chosen = env::var_os("RESHARD_RUNTIME_DIR").filter(|path| !path.is_empty());
+    let path = chosen.map_or_else(|| format!("/tmp/reshard-{}", geteuid().as_raw()).into(), PathBuf::from);
+    make_private_dir(&path).context(|| format!("cannot use {path:?} as the runtime folder"))?;
+    Ok(path)
+}
+
+fn make_private_dir(path: &Path) -> Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    let folder = fs::symlink_metadata(path)?;
+    if !folder.is_dir() || folder.uid() != geteuid().as_raw() || folder.mode() & 0o077 != 0 {
+        return Err(Error::denied(
+            "it must be this user's own folder, with mode 700; fix that, or set RESHARD_RUNTIME_DIR",
+        ));
+    }
+    Ok(())
+}
+
+/// Where this host's node listens for clients of the URL's cluster.
+pub fn default_socket(url: &Url) -> Result<PathBuf> {
+    Ok(runtime_dir()?.join(format!("{:016x}.sock", url.cluster_id())))
+}
+
+/// The kernel's boot id, which all containers on a machine share.
+pub fn default_host_id() -> Result<String> {
+    let id = fs::read_to_string("/proc/sys/kernel/random/boot_id");
+    Ok(id.context(|| "cannot read the kernel's boot id; pass --host-id")?.trim().into())
+}
+
+/// Raises the limit on open files as far as this process may.
+pub fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// The most memory that this process can have: the lesser of the RAM and its cgroups' limits.
+pub fn memory_limit() -> u64 {
+    let system = rustix::system::sysinfo();
+    let ram = system.totalram as u64 * u64::from(system.mem_unit);
+    let membership = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    cgroup_limit(&membership, Path::new("/sys/fs/cgroup")).map_or(ram, |limit| limit.min(ram))
+}
+
+/// The lowest limit on the way from the process's cgroup to the root. A container may see only the root.
+fn cgroup_limit(membership: &str, mount: &Path) -> Option<u64> {
+    let limit_of_line = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
+        let (root, file) = match controllers {
+            "" => (mount.to_path_buf(), "memory.max"),
+            _ if controllers.split(',').any(|name| name == "memory") => {
+                (mount.join("memory"), "memory.limit_in_bytes")
+            }
+            _ => return None,
+        };
+        let limit_of =
+            |group: &Path| fs::read_to_string(root.join(group).join(file)).ok()?.trim().parse().ok();
+        Path::new(group.trim_start_matches('/')).ancestors().filter_map(limit_of).min()
+    };
+    membership.lines().filter_map(limit_of_line).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use super::*;
+
+    #[test]
+    fn the_lowest_cgroup_limit_applies() {
+        let mount = tempfile::tempdir().unwrap();
+        for (file, limit) in [
+            ("job/memory.max", "1000\n"),
+            ("job/step/memory.max", "max\n"),
+            ("job/step/task/memory.max", "3000\n"),
+            ("memory/memory.limit_in_bytes", "2000\n"),
+        ] {
+            let path = mount.path().join(file);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, limit).unwrap();
+        }
+        assert_eq!(cgroup_limit("0::/job/step/task\n", mount.path()), Some(1000));
+        assert_eq!(cgroup_limit("5:cpu:/job\n4:blkio,memory:/hidden/from/us\n", mount.path()), Some(2000));
+        assert_eq!(cgroup_limit("0::/\n", mount.path()), None);
+    }
+
+    #[test]
+    fn a_runtime_folder_that_others_could_reach_is_refused() {
+        let parent = tempfile::tempdir().unwrap();
+        let (folder, link) = (parent.path().join("run"), parent.path().join("link"));
+        make_private_dir(&folder).unwrap();
+        symlink(&folder, &link).unwrap();
+        assert!(make_private_dir(&link).is_err());
+        fs::set_permissions(&folder, fs::Permissions::from_mode(0o755)).unwrap();
+        assert!(make_private_dir(&folder).is_err());
+    }
+}

@@ -1,0 +1,225 @@
+//! Bytes in order over a socket, with or without TLS.
+
+use std::{
+    io::{self, BufRead, ErrorKind::WouldBlock, IoSlice, Read, Write},
+    os::fd::BorrowedFd,
+};
+
+use tokio::io::Interest;
+
+use crate::socket::Socket;
+
+/// The read buffer of an idle connection. Without TLS, longer reads bypass it.
+const SMALL_BUFFER_BYTES: usize = 4 << 10;
+/// How much TLS moves per system call: many records, yet few enough to stay in a core's cache.
+const TLS_BATCH_BYTES: usize = 256 << 10;
+
+/// Bytes that were read from the socket and not yet used.
+#[derive(Default)]
+struct Inbox {
+    bytes: Vec<u8>,
+    start: usize,
+    end: usize,
+}
+
+impl Inbox {
+    fn unread(&self) -> &[u8] {
+        &self.bytes[self.start..self.end]
+    }
+
+    /// Reads from the socket, with room for `room` bytes or more, unless some are still unread.
+    fn try_fill(&mut self, socket: &mut Socket, room: usize) -> io::Result<()> {
+        if self.start == self.end {
+            if self.bytes.len() < room {
+                self.bytes = vec![0; room];
+            }
+            (self.start, self.end) = (0, socket.try_read(&mut self.bytes)?);
+        }
+        Ok(())
+    }
+
+    fn try_read(&mut self, socket: &mut Socket, into: &mut [u8]) -> io::Result<usize> {
+        if self.start == self.end && into.len() >= SMALL_BUFFER_BYTES {
+            return socket.try_read(into);
+        }
+        self.try_fill(socket, SMALL_BUFFER_BYTES)?;
+        let count = self.unread().read(into)?;
+        self.start += count;
+        Ok(count)
+    }
+
+    /// Hands rustls some more ciphertext, in the hope of `wanted` bytes of plaintext.
+    fn try_feed(
+        &mut self,
+        socket: &mut Socket,
+        tls: &mut rustls::Connection,
+        wanted: usize,
+    ) -> io::Result<()> {
+        self.try_fill(
+            socket,
+            if wanted > SMALL_BUFFER_BYTES { TLS_BATCH_BYTES } else { SMALL_BUFFER_BYTES },
+        )?;
+        self.start += tls.read_tls(&mut self.unread())?;
+        match tls.process_new_packets() {
+            // We never send close_notify: frames and payloads have lengths, which show any truncation.
+            Ok(state) if state.peer_has_closed() => Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(_) => Ok(()),
+            Err(error) => Err(io::Error::other(format!("TLS failed: {error}"))),
+        }
+    }
+}
+
+/// The plaintext that rustls has ready.
+fn decrypted(tls: &mut rustls::Connection) -> &[u8] {
+    tls.reader().into_first_chunk().unwrap_or_default()
+}
+
+pub(crate) struct Stream {
+    pub socket: Socket,
+    tls: Option<Box<rustls::Connection>>,
+    inbox: Inbox,
+    /// What the socket didn't take of an [`Stream::offer`]. With TLS, rustls keeps it instead.
+    owed: Vec<u8>,
+}
+
+impl Stream {
+    pub fn new(socket: Socket) -> Self {
+        Self { socket, tls: None, inbox: Inbox::default(), owed: Vec::new() }
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.tls.is_some()
+    }
+
+    /// Completes the TLS handshake, and returns a value that only this channel's two ends know.
+    pub async fn encrypt(&mut self, mut tls: rustls::Connection) -> io::Result<[u8; 32]> {
+        // `write` bounds what is buffered.
+        tls.set_buffer_limit(None);
+        while tls.is_handshaking() {
+            while tls.wants_write() {
+                self.socket.patiently(Interest::WRITABLE, |socket| tls.write_tls(socket)).await?;
+            }
+            self.socket
+                .patiently(Interest::READABLE, |socket| self.inbox.try_feed(socket, &mut tls, 0))
+                .await?;
+        }
+        let binding = tls.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None);
+        // A client's last handshake message leaves with its first write.
+        self.tls = Some(Box::new(tls));
+        binding.map_err(io::Error::other)
+    }
+
+    /// Waits until there is a byte to read. Cancel-safe.
+    pub async fn readable(&mut self) -> io::Result<()> {
+        let Self { socket, tls, inbox, .. } = self;
+        let Some(tls) = tls else {
+            return socket
+                .patiently(Interest::READABLE, |socket| inbox.try_fill(socket, SMALL_BUFFER_BYTES))
+                .await;
+        };
+        while decrypted(tls).is_empty() {
+            socket.patiently(Interest::READABLE, |socket| inbox.try_feed(socket, tls, 0)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn read_exact(&mut self, mut into: &mut [u8]) -> io::Result<()> {
+        let Self { socket, tls, inbox, .. } = self;
+        while !into.is_empty() {
+            let attempt = |socket: &mut Socket| match tls {
+                None => inbox.try_read(socket, into),
+                Some(tls) => try_decrypt(socket, tls, inbox, into),
+            };
+            let count = socket.patiently(Interest::READABLE, attempt).await?;
+            into = &mut into[count..];
+        }
+        Ok(())
+    }
+
+    /// Writes `head` and then `body`. `fd` needs a Unix socket, which never has TLS.
+    pub async fn write(
+        &mut self,
+        head: &[u8],
+        body: &[u8],
+        mut fd: Option<BorrowedFd<'_>>,
+    ) -> io::Result<()> {
+        let mut slices = [IoSlice::new(&self.owed), IoSlice::new(head), IoSlice::new(body)];
+        let Some(tls) = &mut self.tls else {
+            let mut rest = &mut slices[..];
+            while !rest.is_empty() {
+                let count =
+                    self.socket.patiently(Interest::WRITABLE, |socket| socket.try_write(rest, fd)).await?;
+                IoSlice::advance_slices(&mut rest, count);
+                fd = None;
+            }
+            self.owed.clear();
+            return Ok(());
+        };
+        let mut batches = head.chunks(TLS_BATCH_BYTES).chain(body.chunks(TLS_BATCH_BYTES)).peekable();
+        while let Some(batch) = batches.next() {
+            tls.writer().write_all(batch)?;
+            // A short head shares a system call with the start of the body.
+            let flush = batch.len() == TLS_BATCH_BYTES || batches.peek().is_none();
+            while flush && tls.wants_write() {
+                self.socket.patiently(Interest::WRITABLE, |socket| tls.write_tls(socket)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes `bytes` without ever waiting, or drops them whole if an earlier offer is still stuck.
+    pub fn offer(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let outcome = match &mut self.tls {
+            Some(tls) => {
+                if !tls.wants_write() {
+                    tls.writer().write_all(bytes)?;
+                }
+                tls.write_tls(&mut self.socket).map(drop)
+            }
+            None => {
+                if self.owed.is_empty() {
+                    self.owed.extend(bytes);
+                }
+                self.socket.write(&self.owed).map(|count| drop(self.owed.drain(..count)))
+            }
+        };
+        outcome.or_else(|error| if error.kind() == WouldBlock { Ok(()) } else { Err(error) })
+    }
+
+    /// Whether the stream is open and has nothing to read.
+    pub fn is_quiet(&mut self) -> bool {
+        self.inbox.unread().is_empty()
+            && self.tls.as_mut().is_none_or(|tls| decrypted(tls).is_empty())
+            && self.socket.is_quiet()
+    }
+
+    /// Frees a large read buffer, so that thousands of idle connections cost little.
+    pub fn shrink(&mut self) {
+        if self.inbox.unread().is_empty() && self.inbox.bytes.len() > SMALL_BUFFER_BYTES {
+            self.inbox = Inbox::default();
+        }
+    }
+}
+
+/// Decrypts what one read from the socket brings. Part of a record yields no bytes, but counts as progress.
+fn try_decrypt(
+    socket: &mut Socket,
+    tls: &mut rustls::Connection,
+    inbox: &mut Inbox,
+    into: &mut [u8],
+) -> io::Result<usize> {
+    let (mut filled, mut fed) = (0, false);
+    while filled < into.len() {
+        let count = decrypted(tls).read(&mut into[filled..])?;
+        if count > 0 {
+            tls.reader().consume(count);
+            filled += count;
+        } else if inbox.unread().is_empty() && (fed || filled > 0) {
+            break;
+        } else {
+            inbox.try_feed(socket, tls, into.len() - filled)?;
+            fed = true;
+        }
+    }
+    Ok(filled)
+}
