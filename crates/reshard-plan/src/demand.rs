@@ -1,0 +1,201 @@
+//! What a reader or a host wants, whatever the layout.
+
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
+
+use reshard_base::{Hash, Result};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde_bytes::ByteBuf;
+use smallvec::SmallVec;
+
+use crate::{
+    MAX_DIMS, Shard,
+    codec::{self, Interner, OrderedMap},
+    names::{self, FrontCoded, Names},
+    outline::outline,
+    region::Region,
+    shard,
+    sweep::Sweep,
+};
+
+const WHAT: &str = "a demand";
+
+/// A set of tensor elements. Equal sets have equal hashes, however they were cut into boxes.
+///
+/// A tensor whose boxes would need more than about 260,000 disjoint pieces is wanted by its bounding box.
+#[derive(Clone)]
+pub struct Demand(Arc<Inner>);
+
+struct Inner {
+    names: Names,
+    /// For each name, an index into `outlines`.
+    numbers: Vec<u32>,
+    outlines: Vec<Vec<Region>>,
+    hash: Hash,
+    packed: OnceLock<Result<Vec<u8>>>,
+}
+
+/// Takes names in order.
+#[derive(Default)]
+struct Builder {
+    names: Names,
+    numbers: Vec<u32>,
+    outlines: Interner<Vec<Region>>,
+}
+
+impl Builder {
+    fn intern(&mut self, boxes: Vec<Region>) -> u32 {
+        self.outlines.insert_full(outline(boxes)).0 as u32
+    }
+
+    fn push(&mut self, name: &str, number: u32) {
+        self.names.push(name);
+        self.numbers.push(number);
+    }
+
+    fn finish(self) -> Demand {
+        let (names, numbers, outlines) = (self.names, self.numbers, self.outlines.into_iter().collect());
+        let mut inner = Inner { names, numbers, outlines, hash: Hash::default(), packed: OnceLock::new() };
+        inner.hash = Hash::of(&inner.encode());
+        Demand(Arc::new(inner))
+    }
+}
+
+impl Inner {
+    fn encode(&self) -> Vec<u8> {
+        reshard_base::encode(&(self.names.encode(), &self.numbers, &self.outlines))
+    }
+}
+
+impl Demand {
+    /// Checks a reader's shards, and joins their boxes.
+    pub fn of(shards: &[Shard]) -> Result<Self> {
+        shard::check_count(shards)?;
+        let mut sorted: Vec<&Shard> = shards.iter().collect();
+        sorted.sort_by(|a, b| names::compare(&a.name, &b.name));
+        let mut builder = Builder::default();
+        for shards in sorted.chunk_by(|a, b| a.name == b.name) {
+            let regions = shards.iter().map(|shard| shard.checked(|| shard.region()));
+            let mut boxes = regions.collect::<Result<Vec<_>>>()?;
+            boxes.retain(|region| !region.is_empty());
+            if !boxes.is_empty() {
+                let number = builder.intern(boxes);
+                builder.push(&shards[0].name, number);
+            }
+        }
+        builder.names.check_limits()?;
+        Ok(builder.finish())
+    }
+
+    /// Everything that any of `demands` wants.
+    pub fn union<'a>(demands: impl IntoIterator<Item = &'a Demand>) -> Self {
+        let demands: OrderedMap<Hash, &Demand> = demands.into_iter().map(|one| (one.hash(), one)).collect();
+        if demands.len() == 1 {
+            return demands[0].clone();
+        }
+        let mut entries = Vec::new();
+        for (source, demand) in demands.values().enumerate() {
+            entries.extend(demand.entries().map(|(name, number)| (name, (source as u32, number))));
+        }
+        entries.sort_by(|a, b| names::compare(a.0, b.0));
+        let (mut builder, mut joined) = (Builder::default(), OrderedMap::default());
+        for same in entries.chunk_by(|a, b| a.0 == b.0) {
+            let sources: SmallVec<[(u32, u32); 8]> = same.iter().map(|&(_, source)| source).collect();
+            let number = *joined.entry(sources).or_insert_with_key(|sources| {
+                let boxes =
+                    sources.iter().flat_map(|&(source, number)| demands[source as usize].boxes(number));
+                builder.intern(boxes.cloned().collect())
+            });
+            builder.push(same[0].0, number);
+        }
+        builder.finish()
+    }
+
+    /// Names this set of elements.
+    pub fn hash(&self) -> Hash {
+        self.0.hash
+    }
+
+    /// Whether this wants every element that `other` does.
+    pub fn covers(&self, other: &Demand) -> bool {
+        let (mut find, mut checked) = (self.0.names.finder(), Interner::default());
+        let covered = |(name, theirs)| {
+            let Some(index) = find(name) else { return false };
+            let ours = self.0.numbers[index];
+            !checked.insert((ours, theirs)) || contains(self.boxes(ours), other.boxes(theirs))
+        };
+        self.hash() == other.hash() || other.entries().all(covered)
+    }
+
+    /// Each tensor's name, in order, with the number of its outline.
+    pub(crate) fn entries(&self) -> impl Iterator<Item = (&str, u32)> {
+        self.0.names.iter().zip(self.0.numbers.iter().copied())
+    }
+
+    pub(crate) fn boxes(&self, outline: u32) -> &[Region] {
+        &self.0.outlines[outline as usize]
+    }
+
+    fn unpack(bytes: &[u8]) -> Result<Self> {
+        let (names, numbers, outlines): (FrontCoded, Vec<u32>, Vec<Vec<Region>>) =
+            codec::unpack(bytes, WHAT)?;
+        let names = Names::decode(&names)?;
+        let is_box = |region: &Region| region.dims() <= MAX_DIMS && !region.is_empty();
+        let sound = names.len() == numbers.len()
+            && numbers.iter().all(|&number| (number as usize) < outlines.len())
+            && outlines.iter().all(|boxes| !boxes.is_empty() && boxes.iter().all(is_box));
+        codec::ensure(sound, WHAT, "a tensor has no proper boxes")?;
+        // Building it again makes the boxes disjoint and the hash true, whatever the sender did.
+        let (mut builder, mut renumbered) =
+            (Builder { names, ..Builder::default() }, vec![None; outlines.len()]);
+        for number in numbers.into_iter().map(|number| number as usize) {
+            let number = *renumbered[number].get_or_insert_with(|| builder.intern(outlines[number].clone()));
+            builder.numbers.push(number);
+        }
+        Ok(builder.finish())
+    }
+}
+
+fn contains(outer: &[Region], inner: &[Region]) -> bool {
+    inner.chunk_by(|a, b| a.dims() == b.dims()).all(|inner| {
+        let sweep =
+            Sweep::new(outer.iter().filter(|outer| outer.dims() == inner[0].dims()).cloned().collect());
+        inner.iter().all(|region| sweep.volume_in(region) == region.volume())
+    })
+}
+
+impl Default for Demand {
+    /// The demand for nothing.
+    fn default() -> Self {
+        Builder::default().finish()
+    }
+}
+
+impl PartialEq for Demand {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash() == other.hash()
+    }
+}
+
+impl Eq for Demand {}
+
+impl fmt::Debug for Demand {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Demand({}, {} tensors)", self.hash(), self.0.names.len())
+    }
+}
+
+impl Serialize for Demand {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let packed = self.0.packed.get_or_init(|| codec::compress(&self.0.encode(), WHAT));
+        serializer.serialize_bytes(packed.as_ref().map_err(ser::Error::custom)?)
+    }
+}
+
+impl<'de> Deserialize<'de> for Demand {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::unpack(&ByteBuf::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}

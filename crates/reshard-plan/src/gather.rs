@@ -1,0 +1,128 @@
+//! How a store cuts a parcel from an extent.
+
+use std::ops::Range;
+
+use reshard_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    MAX_DIMS, MAX_PARCEL_BYTES,
+    kernel::{Axis, Element, Nest},
+};
+
+/// A tensor's axes, and one for the member.
+const MAX_LOOPS: usize = MAX_DIMS + 1;
+
+/// Nested strides over one extent's bytes. It travels to the store, so stores need no layouts.
+///
+/// One that came from a peer must pass [`Gather::check`] first. The other methods may panic otherwise.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gather {
+    pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    offset: u32,
+    run: u32,
+    /// Counts and strides, innermost first.
+    loops: SmallVec<[(u32, u32); 2]>,
+}
+
+impl Piece {
+    /// A strided array of bytes, outermost axis first, that lies within one extent.
+    pub fn new(offset: u64, size: &[u64], strides: &[u64]) -> Self {
+        let mut piece = Self { offset: offset as u32, run: 1, loops: SmallVec::new() };
+        for (&count, &stride) in size.iter().zip(strides).rev().filter(|&(&count, _)| count > 1) {
+            let (count, stride) = (count as u32, stride as u32);
+            match piece.loops.last_mut() {
+                None if stride == piece.run => piece.run *= count,
+                Some((inner, step)) if *inner * *step == stride => *inner *= count,
+                _ => piece.loops.push((count, stride)),
+            }
+        }
+        piece
+    }
+
+    fn len(&self) -> u64 {
+        self.loops.iter().fold(self.run.into(), |len, &(count, _)| len.saturating_mul(count.into()))
+    }
+
+    fn end(&self) -> u64 {
+        let reach = self.loops.iter().map(|&(count, stride)| u64::from(count.max(1) - 1) * u64::from(stride));
+        reach.fold(u64::from(self.offset) + u64::from(self.run), u64::saturating_add)
+    }
+}
+
+impl Gather {
+    /// The gather for one run of an extent's bytes.
+    pub fn of_range(range: Range<u32>) -> Self {
+        Self { pieces: vec![Piece { offset: range.start, run: range.len() as u32, loops: SmallVec::new() }] }
+    }
+
+    pub(crate) fn push(&mut self, piece: Piece) {
+        match self.pieces.last_mut() {
+            Some(last)
+                if last.loops.is_empty() && piece.loops.is_empty() && last.end() == piece.offset.into() =>
+            {
+                last.run += piece.run;
+            }
+            _ => self.pieces.push(piece),
+        }
+    }
+
+    /// Checks it against its extent, and returns the packed length. That length bounds the work of packing.
+    pub fn check(&self, extent_len: u64) -> Result<u32> {
+        let len = self.len();
+        if !(1..=MAX_PARCEL_BYTES as u64).contains(&len) {
+            return Err(Error::invalid(format!(
+                "a parcel must have 1 to {MAX_PARCEL_BYTES} bytes, not {len}"
+            )));
+        }
+        if self.pieces.iter().any(|piece| piece.len() == 0 || piece.loops.len() > MAX_LOOPS) {
+            return Err(Error::invalid("a piece of a parcel is empty or has too many dimensions"));
+        }
+        if self.pieces.iter().any(|piece| piece.end() > extent_len) {
+            return Err(Error::invalid(format!("a parcel reaches past its extent of {extent_len} bytes")));
+        }
+        Ok(len as u32)
+    }
+
+    fn len(&self) -> u64 {
+        self.pieces.iter().map(Piece::len).fold(0, u64::saturating_add)
+    }
+
+    /// From the lowest byte that it reads to just past the highest.
+    pub fn span(&self) -> Range<usize> {
+        let start = self.pieces.iter().map(|piece| piece.offset).min().unwrap_or(0);
+        start as usize..self.pieces.iter().map(Piece::end).max().unwrap_or(0) as usize
+    }
+
+    /// The bytes that it reads, if they are one run.
+    pub fn as_range(&self) -> Option<Range<usize>> {
+        matches!(&self.pieces[..], [piece] if piece.loops.is_empty()).then(|| self.span())
+    }
+
+    /// Packs the parcel into `out`. `source` holds the extent's bytes from `source_start` on.
+    ///
+    /// # Panics
+    /// If `source` lacks part of [`Gather::span`], or `out` doesn't have the packed length.
+    pub fn pack(&self, source: &[u8], source_start: usize, mut out: &mut [u8]) {
+        assert_eq!(out.len() as u64, self.len(), "the output must have the parcel's length");
+        for piece in self.pieces.iter().filter(|piece| piece.len() > 0) {
+            let start = (piece.offset as usize).checked_sub(source_start).expect("the source starts in time");
+            let from = &source[start..piece.end() as usize - source_start];
+            let to = out.split_off_mut(..piece.len() as usize).expect("the lengths add up");
+            let mut packed_stride = piece.run as isize;
+            let axis = |&(count, stride): &(u32, u32)| {
+                let axis = Axis { count: count as usize, from: stride as isize, to: packed_stride };
+                packed_stride *= count as isize;
+                axis
+            };
+            let nest = Nest::new(Element::Bytes(piece.run as usize), piece.loops.iter().map(axis));
+            // SAFETY: `from` runs from the piece's first byte to its last, and `to` has its packed length.
+            unsafe { nest.copy(from.as_ptr(), to.as_mut_ptr()) };
+        }
+    }
+}

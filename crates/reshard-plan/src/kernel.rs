@@ -1,0 +1,263 @@
+//! The strided copy kernel.
+
+use smallvec::SmallVec;
+
+use crate::{
+    DType,
+    cast::{self, Convert},
+};
+
+/// A box with at most this many runs is unrolled into the list of places, where it has no loop of its own.
+const MAX_UNROLLED_RUNS: usize = 16;
+/// How many arrays and places are copied together. See `journal/copy-kernel.md`.
+const TILE_ARRAYS: usize = 64;
+const TILE_PLACES: usize = 16;
+/// The side of the squares in which a transposed box is copied.
+const TRANSPOSE_TILE: usize = 32;
+
+/// One loop of a copy, with its strides in bytes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Axis {
+    pub count: usize,
+    pub from: isize,
+    pub to: isize,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Pointers {
+    pub from: *const u8,
+    pub to: *mut u8,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Offsets {
+    pub from: isize,
+    pub to: isize,
+}
+
+impl Pointers {
+    #[inline(always)]
+    fn at(self, offsets: Offsets) -> Self {
+        Self { from: self.from.wrapping_offset(offsets.from), to: self.to.wrapping_offset(offsets.to) }
+    }
+}
+
+impl Axis {
+    #[inline(always)]
+    fn step(self, index: usize) -> Offsets {
+        Offsets { from: self.from * index as isize, to: self.to * index as isize }
+    }
+}
+
+/// The smallest thing that a copy moves.
+#[derive(Clone, Copy)]
+pub(crate) enum Element {
+    Bytes(usize),
+    Cast(DType, DType),
+}
+
+impl Element {
+    pub fn of(from: DType, to: DType) -> Self {
+        if from == to { Self::Bytes(from.size()) } else { Self::Cast(from, to) }
+    }
+
+    fn sizes(self) -> (usize, usize) {
+        match self {
+            Self::Bytes(len) => (len, len),
+            Self::Cast(from, to) => (from.size(), to.size()),
+        }
+    }
+}
+
+/// The copy of one box: nested loops around a run of elements that is contiguous on both sides.
+pub(crate) struct Nest {
+    element: Element,
+    run: usize,
+    /// Innermost first.
+    axes: SmallVec<[Axis; 4]>,
+}
+
+/// Calls `$body` with `$run` as the [`Run`] that suits a nest, so that each width gets loops of its own.
+macro_rules! with_run {
+    ($nest:expr, |$run:ident| $body:expr) => {
+        match $nest.element {
+            Element::Cast(from, to) => {
+                let $run = Cast(cast::converter(from, to), $nest.run);
+                $body
+            }
+            Element::Bytes(len) => with_run!(@bytes len * $nest.run, $run, $body,
+                1 2 4 8 16 32 64 128; 2 4 8 16 32 64 128),
+        }
+    };
+    (@bytes $len:expr, $run:ident, $body:expr, $($exact:literal)*; $($half:literal)*) => {
+        match $len {
+            $($exact => { let $run = Exact::<$exact>; $body })*
+            $(len if len <= 2 * $half => { let $run = Ends::<$half>(len); $body })*
+            len => { let $run = Long(len); $body }
+        }
+    };
+}
+
+impl Nest {
+    /// `axes` come innermost first, and none is empty. Those that continue one another are merged.
+    pub fn new(element: Element, axes: impl Iterator<Item = Axis>) -> Self {
+        let mut nest = Self { element, run: 1, axes: SmallVec::new() };
+        let (from, to) = element.sizes();
+        for axis in axes.filter(|axis| axis.count > 1) {
+            let continues = |inner: Axis| {
+                inner.from.checked_mul(inner.count as isize) == Some(axis.from)
+                    && inner.to.checked_mul(inner.count as isize) == Some(axis.to)
+            };
+            match nest.axes.last_mut() {
+                None if continues(Axis { count: nest.run, from: from as isize, to: to as isize }) => {
+                    nest.run *= axis.count;
+                }
+                Some(inner) if continues(*inner) => inner.count *= axis.count,
+                _ => nest.axes.push(axis),
+            }
+        }
+        nest
+    }
+
+    /// Copies one box.
+    ///
+    /// # Safety
+    /// Every element that the loops reach must be readable at `from` and writable at `to`, with no overlap.
+    pub unsafe fn copy(&self, from: *const u8, to: *mut u8) {
+        // SAFETY: the caller's promise is the same.
+        unsafe { with_run!(self, |run| copy_box(run, &self.axes, Pointers { from, to })) }
+    }
+
+    /// Copies a box at each of `places` from each of `starts`. It may add to `places`.
+    ///
+    /// # Safety
+    /// As for [`Nest::copy`], at each of those.
+    pub unsafe fn copy_many(mut self, starts: &[Pointers], places: &mut Vec<Offsets>) {
+        if self.axes.iter().map(|axis| axis.count).product::<usize>() <= MAX_UNROLLED_RUNS {
+            self.axes.drain(..).rev().for_each(|axis| unroll(places, axis));
+        }
+        // SAFETY: the caller's promise is the same.
+        unsafe {
+            if self.axes.is_empty() {
+                with_run!(self, |run| copy_runs(run, starts, places));
+            } else {
+                with_run!(self, |run| tiled(starts, places, |at| copy_box(run, &self.axes, at)));
+            }
+        }
+    }
+}
+
+/// Replaces each place by one for each step along `axis`.
+fn unroll(places: &mut Vec<Offsets>, axis: Axis) {
+    let count = places.len();
+    places.resize(count * axis.count, Offsets { from: 0, to: 0 });
+    for index in (0..places.len()).rev() {
+        let (place, step) = (places[index / axis.count], axis.step(index % axis.count));
+        places[index] = Offsets { from: place.from + step.from, to: place.to + step.to };
+    }
+}
+
+#[inline(always)]
+fn tiled(starts: &[Pointers], places: &[Offsets], mut visit: impl FnMut(Pointers)) {
+    for starts in starts.chunks(TILE_ARRAYS) {
+        for places in places.chunks(TILE_PLACES) {
+            for start in starts {
+                places.iter().for_each(|&place| visit(start.at(place)));
+            }
+        }
+    }
+}
+
+unsafe fn copy_runs(run: impl Run, starts: &[Pointers], places: &[Offsets]) {
+    // SAFETY: the caller vouches for a run at each place.
+    tiled(starts, places, |at| unsafe { run.copy(at) });
+}
+
+unsafe fn copy_box(run: impl Run, axes: &[Axis], at: Pointers) {
+    // SAFETY: the loops reach exactly the runs that the caller vouches for.
+    unsafe {
+        match *axes {
+            [] => run.copy(at),
+            [axis] => (0..axis.count).for_each(|index| run.copy(at.at(axis.step(index)))),
+            [inner, outer] if outer.from.abs() < inner.from.abs() || outer.to.abs() < inner.to.abs() => {
+                copy_transposed(run, inner, outer, at);
+            }
+            [ref inner @ .., outer] => {
+                (0..outer.count).for_each(|index| copy_box(run, inner, at.at(outer.step(index))));
+            }
+        }
+    }
+}
+
+/// Goes square by square, so that the side that is walked across its rows uses whole cache lines.
+unsafe fn copy_transposed(run: impl Run, inner: Axis, outer: Axis, at: Pointers) {
+    let tiles = |axis: Axis| {
+        (0..axis.count)
+            .step_by(TRANSPOSE_TILE)
+            .map(move |start| start..axis.count.min(start + TRANSPOSE_TILE))
+    };
+    for rows in tiles(outer) {
+        for columns in tiles(inner) {
+            for row in rows.clone().map(|row| at.at(outer.step(row))) {
+                // SAFETY: the indices are within the axes that the caller vouches for.
+                columns.clone().for_each(|column| unsafe { run.copy(row.at(inner.step(column))) });
+            }
+        }
+    }
+}
+
+/// A way to copy one run.
+trait Run: Copy {
+    /// # Safety
+    /// The run must be readable at `at.from` and writable at `at.to`, with no overlap.
+    unsafe fn copy(self, at: Pointers);
+}
+
+#[derive(Clone, Copy)]
+struct Exact<const N: usize>;
+
+impl<const N: usize> Run for Exact<N> {
+    #[inline(always)]
+    unsafe fn copy(self, at: Pointers) {
+        // SAFETY: the run has `N` bytes.
+        unsafe { at.from.copy_to_nonoverlapping(at.to, N) }
+    }
+}
+
+/// From `N` to `2 * N` bytes, as its first `N` and its last `N`.
+#[derive(Clone, Copy)]
+struct Ends<const N: usize>(usize);
+
+impl<const N: usize> Run for Ends<N> {
+    #[inline(always)]
+    unsafe fn copy(self, at: Pointers) {
+        let last = (self.0 - N) as isize;
+        // SAFETY: both ends lie within the run.
+        unsafe {
+            Exact::<N>.copy(at);
+            Exact::<N>.copy(at.at(Offsets { from: last, to: last }));
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Long(usize);
+
+impl Run for Long {
+    #[inline(always)]
+    unsafe fn copy(self, at: Pointers) {
+        // SAFETY: the run has this many bytes.
+        unsafe { at.from.copy_to_nonoverlapping(at.to, self.0) }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Cast(Convert, usize);
+
+impl Run for Cast {
+    #[inline(always)]
+    unsafe fn copy(self, at: Pointers) {
+        // SAFETY: the run has this many elements.
+        unsafe { (self.0)(at.from, at.to, self.1) }
+    }
+}

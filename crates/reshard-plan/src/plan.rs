@@ -1,0 +1,201 @@
+//! The order of a demand's bytes in a staging buffer, and their cut into parcels.
+
+use std::{fmt, ops::Range};
+
+use reshard_base::Hash;
+
+use crate::{
+    Demand, Gather, Layout, MAX_PARCEL_BYTES,
+    gather::Piece,
+    region::{self, Dims},
+    selection::Selection,
+};
+
+/// Enough parcels to deal out evenly among a cohort, unless that would make them too small to move in bulk.
+const WANTED_PARCELS: u64 = 512;
+const MIN_PARCEL_BYTES: u64 = 64 << 10;
+
+/// What one demand needs of one layout, and where it sits in a staging buffer.
+///
+/// It is a pure function of the two, so every host that has them derives the same parcels.
+pub struct Plan {
+    pub(crate) layout: Hash,
+    pub(crate) selection: Selection,
+    /// They tile the staging buffer, in order.
+    pub(crate) segments: Vec<Segment>,
+    /// The extents that have wanted bytes, in order.
+    shares: Vec<Share>,
+    bytes: u64,
+    parcel_count: u32,
+}
+
+/// A range of a take's packed bytes that is contiguous in staging. It may span extents.
+#[derive(Clone)]
+pub(crate) struct Segment {
+    pub take: u32,
+    pub packed: Range<u64>,
+    pub staged: u64,
+}
+
+/// The wanted bytes of one extent.
+#[derive(Default)]
+struct Share {
+    extent: u32,
+    first_parcel: u32,
+    parcel_bytes: u32,
+    len: u32,
+    staged: u64,
+    /// Where the extent starts in its rank's snapshot.
+    extent_offset: u64,
+}
+
+/// One unit of transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Parcel {
+    /// The extent that it is cut from.
+    pub extent: u32,
+    /// Where it goes in the staging buffer.
+    pub offset: u64,
+    /// From 1 to [`MAX_PARCEL_BYTES`].
+    pub len: u32,
+}
+
+impl Plan {
+    /// Plans a demand. Unknown tensors and boxes of the wrong rank are skipped, and the rest are clipped
+    /// to their tensors, so that one reader's mistake doesn't stop its host.
+    pub fn new(layout: &Layout, demand: &Demand) -> Self {
+        let selection = Selection::new(layout, demand);
+        let (mut segments, mut shares, mut bytes) = (Vec::<Segment>::new(), Vec::<Share>::new(), 0);
+        for (extent, take, packed) in cut_at_extents(layout, &selection) {
+            let len = packed.end - packed.start;
+            match segments.last_mut() {
+                Some(last) if last.take == take => last.packed.end = packed.end,
+                _ => segments.push(Segment { take, packed, staged: bytes }),
+            }
+            match shares.last_mut() {
+                Some(last) if last.extent == extent => last.len += len as u32,
+                _ => {
+                    let extent_offset = layout.extent(extent).offset;
+                    shares.push(Share {
+                        extent,
+                        len: len as u32,
+                        staged: bytes,
+                        extent_offset,
+                        ..Share::default()
+                    });
+                }
+            }
+            bytes += len;
+        }
+        let target = (bytes / WANTED_PARCELS).clamp(MIN_PARCEL_BYTES, MAX_PARCEL_BYTES as u64) as u32;
+        let mut parcel_count = 0;
+        for share in &mut shares {
+            share.parcel_bytes = share.len.div_ceil(share.len.div_ceil(target)).next_multiple_of(8);
+            share.first_parcel = parcel_count;
+            parcel_count += share.len.div_ceil(share.parcel_bytes);
+        }
+        shares.shrink_to_fit();
+        Self { layout: layout.hash(), selection, segments, shares, bytes, parcel_count }
+    }
+
+    /// The size of the staging buffer, which is also the bytes to transfer.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// How many pairs of a wanted box and a writer's box overlap, over all tensors.
+    pub fn intersections(&self) -> u64 {
+        self.selection.takes.iter().map(|take| take.positions.len() as u64).sum()
+    }
+
+    /// The number of parcels. They are in extent order, and tile the staging buffer.
+    pub fn parcel_count(&self) -> u32 {
+        self.parcel_count
+    }
+
+    /// Describes a parcel.
+    ///
+    /// # Panics
+    /// If `index` is not below [`Plan::parcel_count`].
+    pub fn parcel(&self, index: u32) -> Parcel {
+        let share = self.share_of(index);
+        let start = (index - share.first_parcel) * share.parcel_bytes;
+        let len = share.parcel_bytes.min(share.len - start);
+        Parcel { extent: share.extent, offset: share.staged + u64::from(start), len }
+    }
+
+    /// The parcels that are cut from an extent.
+    pub fn parcels_of(&self, extent: u32) -> Range<u32> {
+        let first_parcel =
+            |at: usize| self.shares.get(at).map_or(self.parcel_count, |share| share.first_parcel);
+        first_parcel(self.shares.partition_point(|share| share.extent < extent))
+            ..first_parcel(self.shares.partition_point(|share| share.extent <= extent))
+    }
+
+    /// How to cut a parcel from its extent.
+    ///
+    /// # Panics
+    /// If `index` is not below [`Plan::parcel_count`].
+    pub fn gather(&self, index: u32) -> Gather {
+        let Parcel { offset: start, len, .. } = self.parcel(index);
+        let (end, extent_offset) = (start + u64::from(len), self.share_of(index).extent_offset);
+        let first = self.segments.partition_point(|segment| segment.staged <= start) - 1;
+        let mut gather = Gather::default();
+        for segment in self.segments[first..].iter().take_while(|segment| segment.staged < end) {
+            let packed_at = |staged: u64| segment.packed.start + staged.saturating_sub(segment.staged);
+            let packed = packed_at(start)..packed_at(end).min(segment.packed.end);
+            self.add_pieces(segment.take, packed, extent_offset, &mut gather);
+        }
+        gather
+    }
+
+    fn share_of(&self, parcel: u32) -> &Share {
+        assert!(parcel < self.parcel_count, "parcel {parcel} is out of range");
+        &self.shares[self.shares.partition_point(|share| share.first_parcel <= parcel) - 1]
+    }
+
+    fn add_pieces(&self, take: u32, packed: Range<u64>, extent_offset: u64, gather: &mut Gather) {
+        let footprint = self.selection.footprint(&self.selection.takes[take as usize]);
+        let mut packed_size = footprint.size.clone();
+        packed_size.insert(0, footprint.members.len() as u64);
+        region::split_range(&packed_size, packed, |origin, size| {
+            let within = region::dot(&origin[1..], &footprint.strides);
+            let mut members = &footprint.members[origin[0] as usize..][..size[0] as usize];
+            let (mut size, mut strides) = (Dims::from_slice(size), footprint.strides.clone());
+            strides.insert(0, 0);
+            while let [first, rest @ ..] = members {
+                let step = rest.first().map_or(1, |second| second - first);
+                let count = 1 + members.windows(2).take_while(|pair| pair[1] - pair[0] == step).count();
+                (size[0], strides[0]) = (count as u64, u64::from(step) * footprint.member_bytes);
+                gather.push(Piece::new(footprint.start_of(*first) + within - extent_offset, &size, &strides));
+                members = &members[count..];
+            }
+        });
+    }
+}
+
+impl fmt::Debug for Plan {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Plan({} bytes in {} parcels)", self.bytes, self.parcel_count)
+    }
+}
+
+/// The extent, take and packed range of everything wanted, in staging order.
+fn cut_at_extents(layout: &Layout, selection: &Selection) -> Vec<(u32, u32, Range<u64>)> {
+    let mut takes: Vec<_> = selection.takes.iter().zip(0..).collect();
+    takes.sort_by_key(|(take, _)| (take.rank, take.block_offset));
+    let mut cuts = Vec::new();
+    for (take, number) in takes {
+        let (footprint, snapshot) = (selection.footprint(take), &layout.snapshots[take.rank as usize]);
+        let ((first, last), mut start) = (footprint.bounds(), 0);
+        for extent in first / snapshot.extent_bytes..=last / snapshot.extent_bytes {
+            let end = footprint.bytes_before((extent + 1) * snapshot.extent_bytes);
+            if start < end {
+                cuts.push((snapshot.extents.start + extent as u32, number, start..end));
+            }
+            start = end;
+        }
+    }
+    cuts.sort_by_key(|&(extent, ..)| extent);
+    cuts
+}

@@ -1,0 +1,162 @@
+//! The writer's copy: from its arrays to its snapshot.
+
+use reshard_base::{Checksum, Error, Result};
+
+use crate::{
+    DType, Layout, Shard, Sources,
+    codec::OrderedMap,
+    layout::Slot,
+    region::{self, Dims},
+    shard,
+    transfer::{Batch, Bundle, Direction, Forms, Member, Transfer},
+};
+
+/// Replicas are packed for their checksums through a buffer that stays in the cache.
+const SUM_BUFFER_BYTES: u64 = 128 << 10;
+
+/// How one rank's arrays become its snapshot: the bytes of its extents, end to end.
+#[derive(Debug)]
+pub struct SnapshotPlan {
+    forms: Forms,
+    bundles: Vec<Bundle>,
+    /// The shards that another rank holds too, in the order of class, cell and member.
+    replicas: Vec<(u32, DType)>,
+    bytes: u64,
+}
+
+/// A shard that is not empty, found in the layout.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Located {
+    class: u32,
+    cell: usize,
+    member: u32,
+    shard: u32,
+}
+
+impl SnapshotPlan {
+    /// `shards` must have the boxes that the rank declared, in any order.
+    pub fn new(layout: &Layout, rank: u32, shards: &[Shard]) -> Result<Self> {
+        let Some(snapshot) = layout.snapshots.get(rank as usize) else {
+            return Err(Error::invalid(format!("rank {rank} is outside world size {}", layout.world_size())));
+        };
+        let (mut blocks, mut replicas, mut bytes) = (OrderedMap::<_, Vec<Member>>::default(), Vec::new(), 0);
+        for Located { class: number, cell, member, shard } in locate_all(layout, rank, shards)? {
+            let class = layout.class(number);
+            if class.replica(cell).is_some() {
+                replicas.push((shard, class.dtype));
+            }
+            let part = class.part_of(member);
+            if class.owners[class.block(cell, part)] == rank {
+                let position = member - class.members_of(part).start;
+                let key = (number, cell, part, shards[shard as usize].dtype);
+                blocks.entry(key).or_default().push(Member { position, shard });
+                bytes += class.cell_bytes(cell);
+            }
+        }
+        if bytes != snapshot.bytes {
+            return Err(Error::invalid(format!("rank {rank} lacks some of the shards that it declared")));
+        }
+        let bundle = |((class, cell, part, _), members): (_, Vec<Member>)| {
+            let class = layout.class(class);
+            let size = &shards[members[0].shard as usize].size;
+            let skipped = u64::from(members[0].position) * class.cell_bytes(cell);
+            let packed = class.offsets[class.block(cell, part)] + skipped;
+            let batch =
+                Batch::dense(members.len(), &Dims::from_elem(0, size.len()), size, class.dtype, packed);
+            Bundle { stored_dtype: class.dtype, members, batches: vec![batch] }
+        };
+        Ok(Self {
+            forms: Forms::of(shards),
+            bundles: blocks.into_iter().map(bundle).collect(),
+            replicas,
+            bytes,
+        })
+    }
+
+    /// The size of the snapshot.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Copies the boxes that this rank owns to the start of `snapshot`. On an error it writes nothing.
+    pub fn run(&self, sources: &Sources<'_>, snapshot: &mut [u8]) -> Result<()> {
+        if (snapshot.len() as u64) < self.bytes {
+            let len = snapshot.len();
+            return Err(Error::invalid(format!("a snapshot of {} bytes doesn't fit in {len}", self.bytes)));
+        }
+        let mut transfer = Transfer::new(&self.forms, &sources.0, Direction::Pack)?;
+        for bundle in &self.bundles {
+            // SAFETY: each box is a whole array, and part of one of this rank's blocks, which end by `bytes`.
+            unsafe { transfer.run(bundle, snapshot.as_mut_ptr()) };
+        }
+        Ok(())
+    }
+
+    /// A checksum of each box that another rank holds too, for [`Layout::check_replicas`].
+    pub fn replica_sums(&self, sources: &Sources<'_>) -> Result<Vec<u32>> {
+        let mut transfer = Transfer::new(&self.forms, &sources.0, Direction::Pack)?;
+        let mut buffer = vec![0; SUM_BUFFER_BYTES as usize];
+        let sum = |&(shard, stored_dtype): &(u32, DType)| {
+            // The extra axis gives a scalar one to be split along.
+            let mut size = self.forms.get(shard).size.clone();
+            size.insert(0, 1);
+            let (elements, step) = (size.iter().product(), SUM_BUFFER_BYTES / stored_dtype.bytes());
+            let mut bundle =
+                Bundle { stored_dtype, members: vec![Member { position: 0, shard }], batches: vec![] };
+            let mut sum = Checksum::default();
+            for start in (0..elements).step_by(step as usize) {
+                region::split_range(&size, start..(start + step).min(elements), |origin, size| {
+                    bundle.batches = vec![Batch::dense(1, &origin[1..], &size[1..], stored_dtype, 0)];
+                    // SAFETY: the box is part of the array, and has no more elements than the buffer holds.
+                    unsafe { transfer.run(&bundle, buffer.as_mut_ptr()) };
+                    sum.update(&buffer[..bundle.batches[0].cut.position_stride as usize]);
+                });
+            }
+            sum.finish() as u32
+        };
+        Ok(self.replicas.iter().map(sum).collect())
+    }
+}
+
+fn locate_all(layout: &Layout, rank: u32, shards: &[Shard]) -> Result<Vec<Located>> {
+    shard::check_count(shards)?;
+    let (mut find, mut located) = (layout.names.finder(), Vec::with_capacity(shards.len()));
+    for (shard, number) in shards.iter().zip(0..) {
+        let slot = find(&shard.name).map(|index| layout.slots[index]);
+        if let Some((Slot { class, member }, cell)) = shard.checked(|| locate(layout, rank, shard, slot))? {
+            located.push(Located { class, cell, member, shard: number });
+        }
+    }
+    located.sort_unstable();
+    let key = |one: &Located| (one.class, one.cell, one.member);
+    if let Some(pair) = located.windows(2).find(|pair| key(&pair[0]) == key(&pair[1])) {
+        let name = &shards[pair[0].shard as usize].name;
+        return Err(Error::invalid(format!("tensor {name:?}: rank {rank} gives a box twice")));
+    }
+    Ok(located)
+}
+
+/// A shard's tensor and cell, unless it is empty.
+fn locate(layout: &Layout, rank: u32, shard: &Shard, slot: Option<Slot>) -> Result<Option<(Slot, usize)>> {
+    let region = shard.region()?;
+    let undeclared = || {
+        let dtype = shard.stored_dtype();
+        Error::invalid(format!("rank {rank} did not declare the box {region:?} with dtype {dtype}"))
+    };
+    let slot = slot.ok_or_else(undeclared)?;
+    let class = layout.class(slot.class);
+    shard.dtype.check_cast(shard.stored_dtype())?;
+    shard.check_inside(&region, &class.shape)?;
+    if region.is_empty() {
+        return Ok(None);
+    }
+    let cell = class.tiling.overlapping(&region)[0];
+    let held = match class.replica(cell) {
+        Some(replica) => replica.ranks.binary_search(&rank).is_ok(),
+        None => class.owners[class.block(cell, 0)] == rank,
+    };
+    if !held || class.dtype != shard.stored_dtype() || class.tiling.cell(cell) != region {
+        return Err(undeclared());
+    }
+    Ok(Some((slot, cell)))
+}

@@ -1,0 +1,69 @@
+//! A reader's shards, checked against a layout.
+
+use std::sync::Arc;
+
+use reshard_base::{Error, Hash, Result};
+
+use crate::{
+    DType, Layout, Shard, class::Class, codec::Interner, layout::Slot, region::Region, shard, transfer::Forms,
+};
+
+/// The boxes that one reader wants, known to exist in one layout.
+#[derive(Clone, Debug)]
+pub struct View {
+    pub(crate) layout: Hash,
+    pub(crate) forms: Arc<Forms>,
+    /// The distinct boxes, each with its destination's dtype.
+    pub(crate) boxes: Interner<(Region, DType)>,
+    /// The shards that are not empty.
+    pub(crate) wants: Vec<Want>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Want {
+    pub shard: u32,
+    pub slot: Slot,
+    pub wanted_box: u32,
+}
+
+impl View {
+    /// Refuses an unknown tensor, a box out of range, and a shape or dtype that differs from the stored one.
+    pub fn bind(layout: &Layout, shards: &[Shard]) -> Result<Self> {
+        shard::check_count(shards)?;
+        let (mut find, mut boxes, mut wants) = (layout.names.finder(), Interner::default(), Vec::new());
+        for (shard, number) in shards.iter().zip(0..) {
+            let (slot, region) = shard.checked(|| {
+                let index =
+                    find(&shard.name).ok_or_else(|| Error::not_found("this version has no such tensor"))?;
+                let slot = layout.slots[index];
+                Ok((slot, check(shard, layout.class(slot.class))?))
+            })?;
+            if !region.is_empty() {
+                let wanted_box = boxes.insert_full((region, shard.dtype)).0 as u32;
+                wants.push(Want { shard: number, slot, wanted_box });
+            }
+        }
+        Ok(Self { layout: layout.hash(), forms: Arc::new(Forms::of(shards)), boxes, wants })
+    }
+}
+
+fn check(shard: &Shard, class: &Class) -> Result<Region> {
+    if let Some(shape) = shard.shape.as_ref().filter(|shape| shape[..] != class.shape[..]) {
+        return Err(Error::invalid(format!(
+            "it has shape {:?}, but the reader expects {shape:?}",
+            class.shape
+        )));
+    }
+    let region = shard.region()?;
+    shard.check_inside(&region, &class.shape)?;
+    if shard.dtype != class.dtype && !shard.cast {
+        let advice =
+            if class.dtype.check_cast(shard.dtype).is_ok() { "; set `cast` to convert it" } else { "" };
+        return Err(Error::invalid(format!(
+            "it has dtype {}, but the destination has {}{advice}",
+            class.dtype, shard.dtype
+        )));
+    }
+    class.dtype.check_cast(shard.dtype)?;
+    Ok(region)
+}
