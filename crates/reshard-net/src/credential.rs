@@ -116,8 +116,8 @@ pub(crate) struct Credential {
 
 impl Credential {
     /// A new cluster's first credential, whose key is the cluster's own.
-    pub fn found(plain: bool) -> Self {
-        let key = SecretKey::from_seed(random_bytes());
+    pub fn found(seed: [u8; 32], plain: bool) -> Self {
+        let key = SecretKey::from_seed(seed);
         let terms = Terms { cluster: key.public(), holder: key.public(), role: Role::Admin, plain };
         Self { grant: Grant::new(terms, &key), key }
     }

@@ -23,6 +23,18 @@ pub(crate) struct Shared {
     pool: Arc<Pool>,
 }
 
+impl Shared {
+    pub fn new(url: &Url) -> Self {
+        Self {
+            url: url.clone(),
+            tls: Tls::default(),
+            trust: Arc::new(Trust::new(url.credential().grant.terms.cluster)),
+            meter: Arc::default(),
+            pool: Arc::default(),
+        }
+    }
+}
+
 /// A process's place in a cluster: its credential, its idle connections and its counters.
 #[derive(Clone)]
 pub struct Endpoint(Arc<Shared>);
@@ -30,13 +42,7 @@ pub struct Endpoint(Arc<Shared>);
 impl Endpoint {
     /// An endpoint that proves the URL's credential, and trusts the URL's cluster.
     pub fn new(url: &Url) -> Result<Self> {
-        Ok(Self(Arc::new(Shared {
-            url: url.clone(),
-            tls: Tls::default(),
-            trust: Arc::new(Trust::new(url.credential().grant.terms.cluster)),
-            meter: Arc::default(),
-            pool: Arc::default(),
-        })))
+        Ok(Self(Arc::new(Shared::new(url))))
     }
 
     /// The URL that the endpoint was made from.

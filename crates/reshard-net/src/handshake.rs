@@ -22,6 +22,9 @@ use crate::{
     trust::Refusal,
 };
 
+#[cfg(test)]
+mod tests;
+
 /// The version of everything that processes say to each other. Different versions refuse to talk.
 pub const PROTOCOL_VERSION: u16 = 1;
 

@@ -18,6 +18,8 @@ mod pool;
 mod role;
 mod socket;
 mod stream;
+#[cfg(test)]
+mod testing;
 mod tls;
 mod trust;
 mod url;

@@ -65,7 +65,9 @@ impl Listener {
             }
         };
         net::listen(&fd, BACKLOG).map_err(bind_error)?;
-        let fd = AsyncFd::with_interest(fd, Interest::READABLE)?;
+        // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
+        let fd =
+            unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }.map_err(io::Error::from)?;
         let slots = Arc::new(Semaphore::new(connections.min(Semaphore::MAX_PERMITS)));
         Ok(Self { _file: file, fd, address, slots, shared })
     }

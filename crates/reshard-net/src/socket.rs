@@ -239,7 +239,8 @@ impl Socket {
     fn register(&mut self) -> io::Result<&AsyncFd<RawFd>> {
         Ok(match &mut self.registration {
             Some(registration) => registration,
-            empty => empty.insert(AsyncFd::new(self.fd.as_raw_fd())?),
+            // SAFETY: `fd` is never replaced, and is dropped after the registration.
+            empty => empty.insert(unsafe { AsyncFd::register(self.fd.as_raw_fd()) }?),
         })
     }
 

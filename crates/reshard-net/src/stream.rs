@@ -144,8 +144,8 @@ impl Stream {
         mut fd: Option<BorrowedFd<'_>>,
     ) -> io::Result<()> {
         let mut slices = [IoSlice::new(&self.owed), IoSlice::new(head), IoSlice::new(body)];
+        let mut rest = &mut slices[..];
         let Some(tls) = &mut self.tls else {
-            let mut rest = &mut slices[..];
             while !rest.is_empty() {
                 let count =
                     self.socket.patiently(Interest::WRITABLE, |socket| socket.try_write(rest, fd)).await?;
@@ -155,12 +155,16 @@ impl Stream {
             self.owed.clear();
             return Ok(());
         };
-        let mut batches = head.chunks(TLS_BATCH_BYTES).chain(body.chunks(TLS_BATCH_BYTES)).peekable();
-        while let Some(batch) = batches.next() {
-            tls.writer().write_all(batch)?;
+        while !rest.is_empty() {
             // A short head shares a system call with the start of the body.
-            let flush = batch.len() == TLS_BATCH_BYTES || batches.peek().is_none();
-            while flush && tls.wants_write() {
+            let mut room = TLS_BATCH_BYTES;
+            while room > 0 && !rest.is_empty() {
+                let count = room.min(rest[0].len());
+                tls.writer().write_all(&rest[0][..count])?;
+                IoSlice::advance_slices(&mut rest, count);
+                room -= count;
+            }
+            while tls.wants_write() {
                 self.socket.patiently(Interest::WRITABLE, |socket| tls.write_tls(socket)).await?;
             }
         }
@@ -222,4 +226,40 @@ fn try_decrypt(
         }
     }
     Ok(filled)
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{testing::remote_pair, tls::Tls};
+
+    #[tokio::test]
+    async fn offers_to_a_full_socket_are_dropped_whole() {
+        const OFFER_BYTES: usize = 100_003;
+        const OFFERS: usize = 1000;
+        for encrypted in [false, true] {
+            let (mut writer, mut reader) = remote_pair();
+            if encrypted {
+                let tls = Tls::default();
+                let client = async {
+                    writer.encrypt(tls.client()?).await?;
+                    writer.offer(&[])
+                };
+                tokio::try_join!(client, reader.encrypt(tls.server().unwrap())).unwrap();
+            }
+            (0..OFFERS).for_each(|_| writer.offer(&[1; OFFER_BYTES]).unwrap());
+            let count_offers = async {
+                let (mut count, mut piece) = (0, vec![0; OFFER_BYTES]);
+                loop {
+                    reader.read_exact(&mut piece).await.unwrap();
+                    assert!(piece.iter().all(|byte| *byte == piece[0]));
+                    if piece[0] == 2 {
+                        return count;
+                    }
+                    count += 1;
+                }
+            };
+            let (written, count) = tokio::join!(writer.write(&[2; OFFER_BYTES], &[], None), count_offers);
+            assert!(written.is_ok() && (1..OFFERS).contains(&count));
+        }
+    }
 }

@@ -18,7 +18,7 @@ use rustls::{
     },
     crypto::{
         CryptoProvider, WebPkiSupportedAlgorithms,
-        ring::{cipher_suite, default_provider, kx_group, sign::any_eddsa_type},
+        ring::{cipher_suite, kx_group, sign::any_eddsa_type},
         verify_tls13_signature_with_raw_key,
     },
     pki_types::{CertificateDer, ServerName, UnixTime},
@@ -47,11 +47,12 @@ impl Tls {
     }
 }
 
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, which docs/security.md states")]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![kx_group::X25519],
-        ..default_provider()
+        ..rustls::crypto::ring::default_provider()
     })
 }
 

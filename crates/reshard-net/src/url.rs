@@ -2,7 +2,10 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use reshard_base::{Error, Result};
 
-use crate::{Role, credential::Credential};
+use crate::{
+    Role,
+    credential::{Credential, random_bytes},
+};
 
 const SCHEME: &str = "reshard://";
 const FORM: &str = "reshard://CREDENTIAL@HOST:PORT,HOST:PORT";
@@ -21,7 +24,15 @@ pub struct Url {
 impl Url {
     /// Creates a cluster, and returns the admin URL that holds its key.
     pub fn create(addresses: Vec<String>, plain: bool) -> Url {
-        Url { credential: Arc::new(Credential::found(plain)), addresses, forces_tls: false }
+        Url::from_secret(addresses, plain, &random_bytes())
+    }
+
+    /// The admin URL that follows from `secret`, for machines that share a secret and no files.
+    ///
+    /// Whoever can guess the secret owns the cluster, so it should hold 16 random bytes or more.
+    pub fn from_secret(addresses: Vec<String>, plain: bool, secret: &[u8]) -> Url {
+        let seed = blake3::derive_key("reshard cluster key", secret);
+        Url { credential: Arc::new(Credential::found(seed, plain)), addresses, forces_tls: false }
     }
 
     /// A URL with a new credential. Only the URL from [`Url::create`] can issue.

@@ -1,0 +1,129 @@
+//! Peers that hold no key, or the wrong one, and so can only be built from the inside.
+
+use reshard_base::ErrorKind;
+
+use super::*;
+use crate::{
+    Role, Url,
+    testing::{remote_pair, unix_pair},
+};
+
+async fn serve(mut stream: Stream, shared: &Shared) -> Result<Terms> {
+    let hello = greet(&mut stream).await?;
+    admit(&mut stream, hello, shared).await
+}
+
+async fn read_opening<T: DeserializeOwned>(stream: &mut Stream) -> T {
+    read_version(stream).await.unwrap();
+    read_frame(stream).await.unwrap()
+}
+
+/// What a server says to a client that never starts TLS, and sends the proof that `prove` makes.
+async fn outcome(
+    (mut client, stream): (Stream, Stream),
+    server: &Shared,
+    prove: impl FnOnce(&Transcript) -> Proof,
+) -> Result<Terms> {
+    let client = async {
+        let hello = Hello { lane: Lane::Data, wants_tls: false, nonce: [7; 32] };
+        client.write(&opening(&hello).unwrap(), &[], None).await.unwrap();
+        let transcript = Transcript { hello, welcome: read_opening(&mut client).await, tls_binding: None };
+        client.write(&frame(&prove(&transcript)).unwrap(), &[], None).await.unwrap();
+    };
+    tokio::join!(serve(stream, server), client).0
+}
+
+fn cluster(plain: bool) -> (Shared, Shared) {
+    let admin = Url::create(vec![], plain);
+    (Shared::new(&admin.issue(Role::Node).unwrap()), Shared::new(&admin.issue(Role::Reader).unwrap()))
+}
+
+#[track_caller]
+fn assert_not_genuine(outcome: Result<Terms>) {
+    assert_eq!(outcome.err(), Some(Error::denied("its credential is not genuine")));
+}
+
+#[tokio::test]
+async fn a_proof_works_once() {
+    let (server, reader) = cluster(false);
+    let mut recorded = Vec::new();
+    let record = |transcript: &Transcript| {
+        recorded = encode(&transcript.prove(Signer::Client, &reader));
+        transcript.prove(Signer::Client, &reader)
+    };
+    assert_eq!(outcome(unix_pair(), &server, record).await.unwrap().role, Role::Reader);
+    assert_not_genuine(outcome(unix_pair(), &server, |_| decode(&recorded, "proof").unwrap()).await);
+}
+
+#[tokio::test]
+async fn a_holder_cannot_raise_its_own_role() {
+    let (server, reader) = cluster(false);
+    // The honest grant is remembered first, and must not vouch for the altered one.
+    outcome(unix_pair(), &server, |transcript| transcript.prove(Signer::Client, &reader)).await.unwrap();
+    let promote = |transcript: &Transcript| {
+        let mut proof = transcript.prove(Signer::Client, &reader);
+        proof.grant.terms.role = Role::Admin;
+        proof
+    };
+    assert_not_genuine(outcome(unix_pair(), &server, promote).await);
+}
+
+#[tokio::test]
+async fn a_grant_without_its_key_is_refused() {
+    let (server, reader) = cluster(false);
+    let grant = server.url.credential().grant;
+    let borrow = |transcript: &Transcript| Proof { grant, ..transcript.prove(Signer::Client, &reader) };
+    assert_not_genuine(outcome(unix_pair(), &server, borrow).await);
+}
+
+#[tokio::test]
+async fn a_servers_proof_does_not_pass_for_a_clients() {
+    let (server, _) = cluster(false);
+    let reflect = |transcript: &Transcript| transcript.prove(Signer::Server, &server);
+    assert_not_genuine(outcome(unix_pair(), &server, reflect).await);
+}
+
+#[tokio::test]
+async fn a_remote_client_may_skip_tls_only_in_a_plain_cluster() {
+    let (server, reader) = cluster(true);
+    outcome(remote_pair(), &server, |transcript| transcript.prove(Signer::Client, &reader)).await.unwrap();
+
+    let (server, reader) = cluster(false);
+    let refused =
+        outcome(remote_pair(), &server, |transcript| transcript.prove(Signer::Client, &reader)).await;
+    assert!(refused.err().unwrap().message.contains("TLS failed"));
+}
+
+#[tokio::test]
+async fn a_client_refuses_a_remote_server_that_skips_tls() {
+    let (_, reader) = cluster(false);
+    let (mut client, mut server) = remote_pair();
+    server
+        .write(&opening(&Welcome::Proceed { tls: false, nonce: [0; 32] }).unwrap(), &[], None)
+        .await
+        .unwrap();
+    assert_eq!(open(&mut client, Lane::Data, &reader).await.err().unwrap().kind, ErrorKind::Denied);
+}
+
+#[tokio::test]
+async fn a_proxy_that_ends_tls_cannot_pass_the_proof_on() {
+    let (server, reader) = cluster(false);
+    let ((mut client, mut front), (mut back, stream)) = (remote_pair(), remote_pair());
+    let proxy = async {
+        let tls = crate::tls::Tls::default();
+        let hello: Hello = read_opening(&mut front).await;
+        back.write(&opening(&hello).unwrap(), &[], None).await.unwrap();
+        let welcome: Welcome = read_opening(&mut back).await;
+        front.write(&opening(&welcome).unwrap(), &[], None).await.unwrap();
+        front.encrypt(tls.server().unwrap()).await.unwrap();
+        back.encrypt(tls.client().unwrap()).await.unwrap();
+        let proof: Proof = read_frame(&mut front).await.unwrap();
+        back.write(&frame(&proof).unwrap(), &[], None).await.unwrap();
+        // The refusal is swapped for the best that the proxy has: the client's own proof.
+        front.write(&frame(&Ok::<_, Refusal>(proof)).unwrap(), &[], None).await.unwrap();
+    };
+    let (served, opened, ()) =
+        tokio::join!(serve(stream, &server), open(&mut client, Lane::Data, &reader), proxy);
+    assert_not_genuine(served);
+    assert_not_genuine(opened);
+}

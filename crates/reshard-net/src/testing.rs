@@ -1,0 +1,30 @@
+//! Connected streams for unit tests.
+
+use std::{sync::Arc, time::Duration};
+
+use rustix::net::{AddressFamily, SocketType, socketpair};
+
+use crate::{
+    socket::{SOCKET_FLAGS, Socket},
+    stream::Stream,
+};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub fn unix_pair() -> (Stream, Stream) {
+    let (left, right) = socketpair(AddressFamily::UNIX, SocketType::STREAM, SOCKET_FLAGS, None).unwrap();
+    let stream = |fd| Stream::new(Socket::unix(fd, PATIENCE).unwrap());
+    (stream(left), stream(right))
+}
+
+/// Two ends of a loopback connection, each of which takes the other for a remote host.
+pub fn remote_pair() -> (Stream, Stream) {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let left = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let stream = |tcp: std::net::TcpStream| {
+        tcp.set_nonblocking(true).unwrap();
+        let label = "192.0.2.1:1".parse().unwrap();
+        Stream::new(Socket::tcp(tcp.into(), label, &Arc::default(), PATIENCE).unwrap())
+    };
+    (stream(left), stream(listener.accept().unwrap().0))
+}

@@ -1,0 +1,10 @@
+//! The crate as its callers see it, over real sockets.
+
+mod credentials;
+mod frames;
+mod listening;
+mod memory;
+mod refusals;
+mod support;
+mod waiting;
+mod wire;
