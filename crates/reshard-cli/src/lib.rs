@@ -1,1 +1,136 @@
-//! reshard-cli
+//! The `reshard` command, as a library so that the Python wheel can offer it too.
+
+mod client;
+mod files;
+mod init;
+mod inspect;
+mod manage;
+mod node;
+mod operate;
+mod output;
+mod safetensors;
+mod up;
+
+use std::ffi::OsString;
+
+use clap::Parser;
+use reshard_base::{ErrorKind, Result};
+
+const WRONG_READS: u8 = 1;
+const USAGE: u8 = 2;
+const INTERRUPTED: u8 = 130;
+
+/// Weight sync: sharded models from a trainer's ranks to inference workers, cut another way.
+#[derive(Parser)]
+#[command(name = "reshard", version, max_term_width = 110)]
+enum Command {
+    /// Run a local cluster in the foreground
+    Up(up::UpArgs),
+    /// Create a cluster and its credentials
+    Init(init::InitArgs),
+    /// Run one node
+    Node(Box<node::NodeArgs>),
+    /// List the models, or one model's versions
+    Ls(inspect::LsArgs),
+    /// Explain a version: its layout and where its bytes are
+    Show(inspect::ShowArgs),
+    /// Show health, copies, holds and open publishes
+    Status(inspect::StatusArgs),
+    /// Delete a version or a whole model
+    Rm(manage::RmArgs),
+    /// Keep a version under a name
+    Pin(manage::PinArgs),
+    /// Remove a pin
+    Unpin(manage::UnpinArgs),
+    /// Show or change a model's retention and durability
+    Configure(manage::ConfigureArgs),
+    /// Publish safetensors files as a version
+    Import(safetensors::ImportArgs),
+    /// Write a version as safetensors files
+    Export(safetensors::ExportArgs),
+    /// Plan a workload without moving bytes
+    Plan(reshard_bench::PlanArgs),
+    /// Run a workload on a cluster of its own and check every byte
+    Bench(Box<reshard_bench::BenchArgs>),
+    #[command(hide = true)]
+    BenchWorker(reshard_bench::WorkerArgs),
+    /// Issue or revoke a credential
+    #[command(subcommand)]
+    Credential(operate::CredentialCommand),
+    /// Move every copy off a store
+    Drain(operate::MemberArgs),
+    /// Take a node out of the cluster
+    RemoveNode(operate::MemberArgs),
+    /// Make a stopped voter the only one, after most voters are lost for good
+    ForceMajority(init::ForceMajorityArgs),
+}
+
+/// Runs the command and returns its exit code.
+///
+/// `args` are the arguments after the program's name. `program` is how to run this command again, such
+/// as `["/usr/bin/reshard"]` or `["python3", "-m", "reshard"]`: `up` and `bench` start processes with it.
+/// It takes over SIGINT and SIGTERM, so the process should exit when it returns.
+pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
+    let outcome = match Command::try_parse_from(["reshard".into()].into_iter().chain(args)) {
+        Ok(command) => run(command, program),
+        Err(help) if !help.use_stderr() => output::print(&help.to_string()).map(|()| 0),
+        Err(error) => {
+            output::complain(error);
+            Ok(USAGE)
+        }
+    };
+    outcome.unwrap_or_else(|error| {
+        output::complain(format_args!("error: {error}"));
+        exit_code(error.kind)
+    })
+}
+
+fn run(command: Command, program: Vec<OsString>) -> Result<u8> {
+    // A node's own settings choose the form of its logs.
+    if !matches!(command, Command::Node(_)) {
+        output::start_logs("warn,openraft=off", false);
+    }
+    match command {
+        Command::Up(args) => up::up(args, &program).map(|()| 0),
+        Command::Init(args) => init::init(args).map(|()| 0),
+        Command::Node(args) => node::node(*args).map(|()| 0),
+        Command::ForceMajority(args) => init::force_majority(args).map(|()| 0),
+        Command::Plan(args) => reshard_bench::plan(args).map(|()| 0),
+        Command::Bench(args) => {
+            reshard_bench::bench(*args, program).map(|right| if right { 0 } else { WRONG_READS })
+        }
+        Command::BenchWorker(args) => reshard_bench::worker(args).map(|()| 0),
+        Command::Ls(args) => client::run(inspect::ls(args)),
+        Command::Show(args) => client::run(inspect::show(args)),
+        Command::Status(args) => client::run(inspect::status(args)),
+        Command::Rm(args) => client::run(manage::rm(args)),
+        Command::Pin(args) => client::run(manage::pin(args)),
+        Command::Unpin(args) => client::run(manage::unpin(args)),
+        Command::Configure(args) => client::run(manage::configure(args)),
+        Command::Import(args) => client::run(safetensors::import(args)),
+        Command::Export(args) => client::run(safetensors::export(args)),
+        Command::Credential(command) => client::run(operate::credential(command)),
+        Command::Drain(args) => client::run(operate::drain(args)),
+        Command::RemoveNode(args) => client::run(operate::remove_node(args)),
+    }
+}
+
+fn exit_code(kind: ErrorKind) -> u8 {
+    match kind {
+        ErrorKind::InvalidArgument => USAGE,
+        ErrorKind::NotFound => 3,
+        ErrorKind::Conflict => 4,
+        ErrorKind::Unavailable => 5,
+        ErrorKind::Timeout => 6,
+        ErrorKind::Denied => 7,
+        ErrorKind::Full => 8,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn no_two_flags_clash() {
+        <super::Command as clap::CommandFactory>::command().debug_assert();
+    }
+}

@@ -1,0 +1,105 @@
+//! Files that appear whole or not at all, and the files that hold URLs.
+
+use std::{
+    fs::{self, DirBuilder, File, Permissions},
+    io::{self, Read, Write},
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    path::{Path, PathBuf},
+};
+
+use reshard_base::{Context, Error, ErrorKind, Result};
+use reshard_net::Url;
+use tempfile::NamedTempFile;
+
+/// Far above any URL, settings file or index, and it stops a wrong path from filling memory.
+const MAX_TEXT_BYTES: u64 = 256 << 20;
+
+/// The mode of a file that only its owner may read.
+pub const PRIVATE: u32 = 0o600;
+/// The mode of a file that follows the user's umask.
+pub const ORDINARY: u32 = 0o666;
+
+/// An error about a path that the user gave, where trying again won't help.
+pub fn path_error(doing: &str, path: &Path, error: io::Error) -> Error {
+    let error = Error::from(error).context(format_args!("cannot {doing} {path:?}"));
+    if error.kind == ErrorKind::Full { error } else { Error::invalid(error.message) }
+}
+
+/// A file being written beside its final place. Dropping it removes it.
+pub struct Draft {
+    file: NamedTempFile,
+    path: PathBuf,
+}
+
+impl Draft {
+    pub fn new(path: &Path, mode: u32) -> Result<Self> {
+        let file = tempfile::Builder::new()
+            .prefix(".reshard-")
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(parent(path))
+            .map_err(|error| path_error("write", path, error))?;
+        Ok(Self { file, path: path.to_owned() })
+    }
+
+    pub fn with_bytes(path: &Path, mode: u32, bytes: &[u8]) -> Result<Self> {
+        let draft = Self::new(path, mode)?;
+        draft.file().write_all(bytes).context(|| format!("cannot write {path:?}"))?;
+        Ok(draft)
+    }
+
+    pub fn file(&self) -> &File {
+        self.file.as_file()
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Puts the files in place, in order. None moves until all are on disk.
+    pub fn commit(drafts: impl IntoIterator<Item = Self>) -> Result<()> {
+        let drafts: Vec<Self> = drafts.into_iter().collect();
+        for draft in &drafts {
+            draft.file().sync_all().context(|| format!("cannot sync {:?}", draft.path))?;
+        }
+        for Self { file, path } in drafts {
+            file.persist(&path).map_err(|failure| path_error("write", &path, failure.error))?;
+            let folder = parent(&path);
+            File::open(folder)
+                .and_then(|open| open.sync_all())
+                .context(|| format!("cannot sync {folder:?}"))?;
+        }
+        Ok(())
+    }
+}
+
+/// The folder that `path` is in.
+pub fn parent(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+pub fn create_private_dir(dir: &Path) -> Result<()> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(dir)
+        .map_err(|error| path_error("create", dir, error))
+}
+
+pub fn read_text(path: &Path) -> Result<String> {
+    let mut text = String::new();
+    fs::File::open(path)
+        .and_then(|file| file.take(MAX_TEXT_BYTES + 1).read_to_string(&mut text))
+        .map_err(|error| path_error("read", path, error))?;
+    if text.len() as u64 > MAX_TEXT_BYTES {
+        return Err(Error::invalid(format!("{path:?} is longer than {MAX_TEXT_BYTES} bytes")));
+    }
+    Ok(text)
+}
+
+pub fn read_url(path: &Path) -> Result<Url> {
+    read_text(path)?.trim().parse::<Url>().context(|| format!("{path:?}"))
+}
+
+pub fn write_url(path: &Path, url: &Url) -> Result<()> {
+    Draft::commit([Draft::with_bytes(path, PRIVATE, format!("{}\n", url.reveal()).as_bytes())?])
+}

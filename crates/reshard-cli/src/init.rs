@@ -1,0 +1,110 @@
+//! `reshard init`, and the offline repair of a lost majority.
+
+use std::path::{Path, PathBuf};
+
+use reshard_base::{Context, Error, Result};
+use reshard_net::{Role, Url};
+use serde_json::{Map, json};
+
+use crate::{
+    files,
+    output::{self, Format},
+};
+
+const ROLES: [(Role, &str); 5] = [
+    (Role::Admin, "everything; keep it safe, since it makes new credentials"),
+    (Role::Node, "voters and stores"),
+    (Role::Stager, "nodes on inference hosts"),
+    (Role::Writer, "trainers"),
+    (Role::Reader, "inference workers"),
+];
+
+#[derive(clap::Args)]
+pub struct InitArgs {
+    /// The first voter's folder, which also gets the URL files
+    #[arg(long, env = "RESHARD_DIR")]
+    dir: PathBuf,
+    /// The address of every voter, this one included
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    voters: Vec<String>,
+    /// Use no TLS between hosts; only for a network that you trust
+    #[arg(long)]
+    plain: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn init(args: InitArgs) -> Result<()> {
+    let admin = create_cluster(&args.dir, &args.dir, args.voters, args.plain)?;
+    let paths: Map<_, _> = ROLES
+        .iter()
+        .map(|&(role, _)| (role.to_string(), json!(url_file(&args.dir, role).to_string_lossy())))
+        .collect();
+    let cluster = format!("{:016x}", admin.cluster_id());
+    let json = json!({ "cluster": cluster, "voters": admin.addresses(), "url_files": paths });
+    args.format.print(json, || {
+        let rows = ROLES.map(|(role, use_)| [url_file(&args.dir, role).display().to_string(), use_.into()]);
+        format!(
+            "Created cluster {cluster}.\n\n{}\nStart this folder's voter with `reshard node --dir {:?} --voter \
+             --listen ADDRESS`,\nand the others with a copy of node.url. The cluster opens once all {} are up.",
+            output::headed(["URL FILE", "FOR"], rows),
+            args.dir,
+            admin.addresses().len()
+        )
+    })
+}
+
+/// Where a cluster's folder keeps the URL for a role.
+pub fn url_file(dir: &Path, role: Role) -> PathBuf {
+    dir.join(format!("{role}.url"))
+}
+
+/// Makes `founder` the founding voter's folder, writes the URL files in `dir`, and returns the admin's URL.
+pub fn create_cluster(dir: &Path, founder: &Path, voters: Vec<String>, plain: bool) -> Result<Url> {
+    check_voters(&voters)?;
+    let admin = Url::create(voters, plain);
+    if let Some(used) = ROLES.iter().map(|&(role, _)| url_file(dir, role)).find(|path| path.exists()) {
+        return Err(Error::conflict(format!(
+            "{used:?} exists, so this folder has a cluster; choose another"
+        )));
+    }
+    files::create_private_dir(founder)?;
+    reshard_node::init(founder)?;
+    for (role, _) in ROLES {
+        let url = if role == Role::Admin { admin.clone() } else { admin.issue(role)? };
+        files::write_url(&url_file(dir, role), &url)?;
+    }
+    Ok(admin)
+}
+
+fn check_voters(voters: &[String]) -> Result<()> {
+    for (index, voter) in voters.iter().enumerate() {
+        Url::check_address(voter).context(|| format!("voter {voter:?}"))?;
+        if voter.starts_with("0.0.0.0:") || voter.starts_with("[::]:") || voter.ends_with(":0") {
+            return Err(Error::invalid(format!("voter {voter:?} is not an address that others can reach")));
+        }
+        if voters[..index].contains(voter) {
+            return Err(Error::invalid(format!("voter {voter:?} is listed twice")));
+        }
+    }
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct ForceMajorityArgs {
+    /// The folder of the surviving voter, which must be stopped
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn force_majority(args: ForceMajorityArgs) -> Result<()> {
+    if !args.dir.is_dir() {
+        return Err(Error::invalid(format!("{:?} is not a voter's folder", args.dir)));
+    }
+    reshard_node::force_majority(&args.dir)?;
+    args.format.print(json!({ "dir": args.dir.to_string_lossy() }), || {
+        "This voter is now the only one. Start it, then start the other voters with empty folders.".into()
+    })
+}

@@ -1,0 +1,72 @@
+//! `reshard ls`.
+
+use reshard_base::{Error, Result};
+use reshard_proto::ModelSummary;
+use serde_json::{Value, json};
+
+use super::version_json;
+use crate::{client::Client, output};
+
+#[derive(clap::Args)]
+pub struct LsArgs {
+    /// List this model's versions
+    model: Option<String>,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn ls(args: LsArgs) -> Result<()> {
+    let models = args.client.connect().await?.models(args.client.timeout()).await?;
+    match args.model {
+        Some(name) => {
+            let model = find_model(models, &name)?;
+            args.client.format.print(model_json(&model), || versions_table(&model))
+        }
+        None => args.client.format.print(models.iter().map(model_json).collect(), || models_table(&models)),
+    }
+}
+
+pub fn find_model(models: Vec<ModelSummary>, name: &str) -> Result<ModelSummary> {
+    let model = models.into_iter().find(|model| model.name == name);
+    model.ok_or_else(|| Error::not_found(format!("there is no model {name:?}; `reshard ls` lists them")))
+}
+
+fn model_json(model: &ModelSummary) -> Value {
+    json!({
+        "model": model.name,
+        "latest": model.latest,
+        "retain": model.settings.retain,
+        "durability": model.settings.durability,
+        "versions": model.versions.iter().map(version_json).collect::<Value>(),
+    })
+}
+
+fn models_table(models: &[ModelSummary]) -> String {
+    let rows = models.iter().map(|model| {
+        let newest = model.versions.last();
+        [
+            model.name.clone(),
+            output::list(newest.map(|version| version.number)),
+            output::list(newest.map(|version| output::time(version.time_ms))),
+            output::list(newest.map(|version| output::size(version.bytes))),
+            model.versions.len().to_string(),
+            model.settings.retain.to_string(),
+            model.settings.durability.to_string(),
+        ]
+    });
+    output::headed(["MODEL", "NEWEST", "COMMITTED", "SIZE", "VERSIONS", "RETAIN", "DURABILITY"], rows)
+}
+
+fn versions_table(model: &ModelSummary) -> String {
+    let rows = model.versions.iter().map(|version| {
+        [
+            version.number.to_string(),
+            output::time(version.time_ms),
+            output::size(version.bytes),
+            version.durability.to_string(),
+            version.run.clone(),
+            output::list(&version.pins),
+        ]
+    });
+    output::headed(["VERSION", "COMMITTED", "SIZE", "DURABILITY", "RUN", "PINS"], rows)
+}

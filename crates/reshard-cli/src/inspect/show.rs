@@ -1,0 +1,139 @@
+//! `reshard show`.
+
+use reshard_base::Result;
+use reshard_client::{Info, Selector};
+use reshard_proto::ClusterStatus;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::version_json;
+use crate::{
+    client::{Client, parse_selector},
+    output,
+};
+
+/// How many tensors the text lists without `--all`.
+const SHOWN_TENSORS: usize = 20;
+
+#[derive(clap::Args)]
+pub struct ShowArgs {
+    /// The model
+    model: String,
+    /// A version's number or a pin's name [default: the latest]
+    #[arg(value_parser = parse_selector)]
+    version: Option<Selector>,
+    /// The same, as `export` takes it
+    #[arg(long = "version", hide = true, conflicts_with = "version", value_parser = parse_selector)]
+    version_flag: Option<Selector>,
+    /// List every tensor, as --json does
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    client: Client,
+}
+
+/// One store's part of a version.
+#[derive(Serialize)]
+struct Holder {
+    id: String,
+    address: String,
+    host: Option<String>,
+    alive: bool,
+    extents: u64,
+    bytes: u64,
+}
+
+pub async fn show(args: ShowArgs) -> Result<()> {
+    let (store, timeout) = (args.client.connect().await?, args.client.timeout());
+    let selector = args.version.or(args.version_flag).unwrap_or(Selector::Latest);
+    let info = store.info(&args.model, selector, timeout).await?;
+    let holders = holders(&info, &store.status(timeout).await?);
+
+    let tensors = info.layout.tensors().map(|tensor| {
+        json!({ "name": tensor.name, "dtype": tensor.dtype.name(), "shape": tensor.shape, "alias_of": tensor.alias_of })
+    });
+    let mut json = version_json(&info.version);
+    json["model"] = json!(args.model);
+    json["meta"] = json!(
+        info.version.meta.as_ref().map(|meta| serde_json::from_str(meta).unwrap_or_else(|_| json!(meta)))
+    );
+    json["world_size"] = json!(info.layout.world_size());
+    json["extents"] = json!(info.layout.extent_count());
+    json["stores"] = json!(holders);
+    json["tensors"] = tensors.collect::<Value>();
+    args.client.format.print(json, || {
+        let shown = if args.all { usize::MAX } else { SHOWN_TENSORS };
+        [summary(&args.model, &info), holders_table(&holders), tensors_table(&info, shown)].join("\n")
+    })
+}
+
+fn holders(Info { layout, manifest, .. }: &Info, status: &ClusterStatus) -> Vec<Holder> {
+    let mut holders: Vec<Holder> = (manifest.stores.iter())
+        .map(|peer| {
+            let node = status.nodes.iter().find(|node| node.id == peer.id);
+            let (host, alive) = (node.map(|node| node.host.clone()), node.is_some_and(|node| node.alive));
+            Holder {
+                id: peer.id.to_string(),
+                address: peer.address.clone(),
+                host,
+                alive,
+                extents: 0,
+                bytes: 0,
+            }
+        })
+        .collect();
+    for extent in manifest.extents.iter().filter(|extent| extent.index < layout.extent_count()) {
+        for index in extent.holders {
+            if let Some(holder) = holders.get_mut(index as usize) {
+                holder.extents += 1;
+                holder.bytes += layout.extent(extent.index).len;
+            }
+        }
+    }
+    holders.sort_by(|a, b| a.host.cmp(&b.host));
+    holders
+}
+
+fn summary(model: &str, Info { version, layout, .. }: &Info) -> String {
+    let (tensors, ranks, extents) = (layout.tensor_count(), layout.world_size(), layout.extent_count());
+    let fields = [
+        ("model", model.to_owned()),
+        ("version", version.number.to_string()),
+        ("committed", output::time(version.time_ms)),
+        ("run", version.run.clone()),
+        ("pins", output::list(&version.pins)),
+        ("meta", output::list(&version.meta)),
+        ("size", format!("{}, twice, durability {}", output::size(version.bytes), version.durability)),
+        (
+            "layout",
+            format!("{} (tensors: {tensors}, writer ranks: {ranks}, extents: {extents})", version.layout),
+        ),
+    ];
+    output::table(fields.map(|(name, value)| [name.to_owned(), value]))
+}
+
+fn holders_table(holders: &[Holder]) -> String {
+    let rows = holders.iter().map(|holder| {
+        [
+            holder.id.clone(),
+            holder.address.clone(),
+            output::list(&holder.host),
+            if holder.alive { "up" } else { "DOWN" }.into(),
+            holder.extents.to_string(),
+            output::size(holder.bytes),
+        ]
+    });
+    output::headed(["STORE", "ADDRESS", "HOST", "STATE", "EXTENTS", "SIZE"], rows)
+}
+
+fn tensors_table(info: &Info, shown: usize) -> String {
+    let rows = info.layout.tensors().take(shown).map(|tensor| {
+        let alias = tensor.alias_of.map(|target| format!(", alias of {target}")).unwrap_or_default();
+        [tensor.name.to_owned(), tensor.dtype.to_string(), format!("{:?}{alias}", tensor.shape)]
+    });
+    let table = output::headed(["TENSOR", "DTYPE", "SHAPE"], rows);
+    match info.layout.tensors().skip(shown).count() {
+        0 => table,
+        more => format!("{table}and {more} more, which --all lists\n"),
+    }
+}

@@ -1,0 +1,109 @@
+//! The commands that change models: `rm`, `pin`, `unpin` and `configure`.
+
+use reshard_base::Result;
+use reshard_client::{Selector, Store};
+use reshard_proto::Durability;
+use serde_json::json;
+
+use crate::{
+    client::{Client, parse_selector},
+    inspect::find_model,
+};
+
+#[derive(clap::Args)]
+pub struct RmArgs {
+    /// The model
+    model: String,
+    /// The version to delete [default: all of them]
+    #[arg(value_parser = parse_selector)]
+    version: Option<Selector>,
+    /// The same, as `export` takes it
+    #[arg(long = "version", hide = true, conflicts_with = "version", value_parser = parse_selector)]
+    version_flag: Option<Selector>,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn rm(RmArgs { model, version, version_flag, client }: RmArgs) -> Result<()> {
+    let store = client.connect().await?;
+    let version = match version.or(version_flag) {
+        Some(selector) => Some(number(&store, &model, selector, &client).await?),
+        None => None,
+    };
+    store.remove(&model, version, client.timeout()).await?;
+    client.format.print(json!({ "model": model, "version": version }), || match version {
+        Some(version) => format!("Deleted version {version} of {model:?}."),
+        None => format!("Deleted every version of {model:?}."),
+    })
+}
+
+async fn number(store: &Store, model: &str, selector: Selector, client: &Client) -> Result<u64> {
+    match selector {
+        Selector::Number(number) => Ok(number),
+        other => Ok(store.info(model, other, client.timeout()).await?.version.number),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct PinArgs {
+    /// The model
+    model: String,
+    /// A version's number, or another of its pins
+    #[arg(value_parser = parse_selector)]
+    version: Selector,
+    /// The pin's name, which then works wherever a number does
+    name: String,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn pin(PinArgs { model, version, name, client }: PinArgs) -> Result<()> {
+    let store = client.connect().await?;
+    let version = number(&store, &model, version, &client).await?;
+    store.pin(&model, version, &name, client.timeout()).await?;
+    let json = json!({ "model": model, "version": version, "pin": name });
+    client.format.print(json, || format!("Pinned version {version} of {model:?} as {name:?}."))
+}
+
+#[derive(clap::Args)]
+pub struct UnpinArgs {
+    /// The model
+    model: String,
+    /// The pin's name
+    name: String,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn unpin(UnpinArgs { model, name, client }: UnpinArgs) -> Result<()> {
+    client.connect().await?.unpin(&model, &name, client.timeout()).await?;
+    client
+        .format
+        .print(json!({ "model": model, "pin": name }), || format!("Removed pin {name:?} of {model:?}."))
+}
+
+#[derive(clap::Args)]
+pub struct ConfigureArgs {
+    /// The model, which need not have a version yet
+    model: String,
+    /// Keep the newest N versions, besides pinned and held ones
+    #[arg(long, value_name = "N")]
+    retain: Option<u32>,
+    /// Where both copies of a new version are when it commits
+    #[arg(long, value_name = "disk|memory")]
+    durability: Option<Durability>,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn configure(ConfigureArgs { model, retain, durability, client }: ConfigureArgs) -> Result<()> {
+    let store = client.connect().await?;
+    let settings = match (retain, durability) {
+        // Only looking must neither need a writer's credential nor create the model.
+        (None, None) => find_model(store.models(client.timeout()).await?, &model)?.settings,
+        _ => store.configure(&model, retain, durability, client.timeout()).await?,
+    };
+    let (retain, durability) = (settings.retain, settings.durability);
+    let json = json!({ "model": model, "retain": retain, "durability": durability });
+    client.format.print(json, || format!("{model:?}: retain {retain}, durability {durability}"))
+}

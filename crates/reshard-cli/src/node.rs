@@ -1,0 +1,151 @@
+//! `reshard node`: gathers a node's settings from flags, the environment and a file, in that order.
+
+use std::{
+    env,
+    path::{Path, PathBuf},
+};
+
+use bytesize::ByteSize;
+use clap::builder::BoolishValueParser;
+use reshard_base::{Context, Error, Result};
+use reshard_net::{Role, Url};
+use reshard_node::NodeConfig;
+use serde::Deserialize;
+
+use crate::{files, init::url_file, output};
+
+const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// A TOML file of settings, named like the flags but with underscores
+    #[arg(long, env = "RESHARD_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// Makes a flag a switch that can also be turned off, to override the environment or the file.
+trait Switch {
+    fn switch(self, on: bool) -> Self;
+}
+
+impl Switch for clap::Arg {
+    fn switch(self, on: bool) -> Self {
+        self.num_args(0..=1)
+            .require_equals(true)
+            .default_missing_value(if on { "true" } else { "false" })
+            .value_name("BOOL")
+            .hide_possible_values(true)
+            .value_parser(BoolishValueParser::new())
+    }
+}
+
+#[derive(clap::Args, Deserialize, Default)]
+#[serde(deny_unknown_fields)]
+struct Settings {
+    /// The node's folder
+    #[arg(long, env = "RESHARD_DIR")]
+    dir: Option<PathBuf>,
+    /// The cluster's URL; other users can see flags, so prefer a file [default: $RESHARD_URL, else DIR/node.url]
+    #[arg(long)]
+    url: Option<String>,
+    /// A file that holds the cluster's URL
+    #[arg(long, env = "RESHARD_URL_FILE", value_name = "FILE")]
+    url_file: Option<PathBuf>,
+    /// Where to listen [default: 127.0.0.1:7400]
+    #[arg(long, env = "RESHARD_LISTEN", value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// Where other hosts reach this node [default: where it listens]
+    #[arg(long, env = "RESHARD_ADVERTISE", value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// The failure domain; one never holds both copies [default: the kernel's boot id]
+    #[arg(long, env = "RESHARD_HOST_ID")]
+    host_id: Option<String>,
+    /// The Unix socket for this host's clients [default: where clients look by themselves]
+    #[arg(long, env = "RESHARD_SOCKET", value_name = "PATH")]
+    socket: Option<PathBuf>,
+    /// Vote in the catalog
+    #[arg(long, env = "RESHARD_VOTER", switch = true)]
+    voter: Option<bool>,
+    /// Keep copies of versions
+    #[arg(long, env = "RESHARD_STORE", switch = true)]
+    store: Option<bool>,
+    /// Pull straight from the stores, not from other hosts
+    #[arg(long, env = "RESHARD_NO_RELAY", switch = true)]
+    no_relay: Option<bool>,
+    /// Always pull whole parcels, not changes
+    #[arg(long, env = "RESHARD_NO_DELTA", switch = true)]
+    no_delta: Option<bool>,
+    /// Memory for stored versions, such as 4GiB [default: follows the cgroup's limit]
+    #[arg(long, env = "RESHARD_STORE_MEMORY", value_name = "SIZE")]
+    store_memory: Option<ByteSize>,
+    /// Memory for staging [default: follows the cgroup's limit]
+    #[arg(long, env = "RESHARD_STAGE_MEMORY", value_name = "SIZE")]
+    stage_memory: Option<ByteSize>,
+    /// Disk space for stored versions [default: follows the disk]
+    #[arg(long, env = "RESHARD_DISK", value_name = "SIZE")]
+    disk: Option<ByteSize>,
+    /// Threads that move data [default: follows the cores]
+    #[arg(long, env = "RESHARD_THREADS")]
+    threads: Option<std::num::NonZeroU16>,
+    /// Log lines of JSON
+    #[arg(long, env = "RESHARD_LOG_JSON", switch = true)]
+    log_json: Option<bool>,
+}
+
+impl Settings {
+    fn read(path: &Path) -> Result<Self> {
+        let text = files::read_text(path)?;
+        toml::from_str(&text).map_err(|error| {
+            // The parser's own report quotes the line, which may hold the credential.
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            Error::invalid(format!("{path:?}, line {}: {}", before.split('\n').count(), error.message()))
+        })
+    }
+
+    fn url(&self) -> Option<Result<Url>> {
+        match (&self.url, &self.url_file) {
+            (Some(url), _) => Some(url.parse()),
+            (None, file) => file.as_deref().map(files::read_url),
+        }
+    }
+}
+
+pub fn node(args: NodeArgs) -> Result<()> {
+    let given = args.settings;
+    let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
+    output::start_logs("info,openraft=off", given.log_json.or(file.log_json).unwrap_or(false));
+    reshard_node::run(merge(given, file)?)
+}
+
+fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
+    let Some(dir) = given.dir.clone().or(file.dir.clone()) else {
+        return Err(Error::invalid("a node needs a folder: give --dir, $RESHARD_DIR or `dir` in --config"));
+    };
+    let from_environment = || {
+        let url = env::var("RESHARD_URL").ok().filter(|url| !url.is_empty())?;
+        Some(url.parse::<Url>().context(|| "$RESHARD_URL"))
+    };
+    let url = given.url().or_else(from_environment).or_else(|| file.url()).unwrap_or_else(|| {
+        files::read_url(&url_file(&dir, Role::Node))
+            .context(|| "a node needs the cluster's URL in --url-file, $RESHARD_URL or its folder")
+    })?;
+    let bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64());
+    Ok(NodeConfig {
+        dir,
+        url,
+        listen: given.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.into()),
+        advertise: given.advertise.or(file.advertise),
+        host_id: given.host_id.or(file.host_id),
+        socket: given.socket.or(file.socket),
+        voter: given.voter.or(file.voter).unwrap_or(false),
+        store: given.store.or(file.store).unwrap_or(false),
+        relay: !given.no_relay.or(file.no_relay).unwrap_or(false),
+        delta: !given.no_delta.or(file.no_delta).unwrap_or(false),
+        store_memory: bytes(given.store_memory.or(file.store_memory)),
+        stage_memory: bytes(given.stage_memory.or(file.stage_memory)),
+        disk: bytes(given.disk.or(file.disk)),
+        threads: given.threads.or(file.threads).map(|threads| threads.get().into()),
+    })
+}

@@ -1,0 +1,228 @@
+//! `reshard export`: streams a held version into safetensors files.
+
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    fs,
+    num::NonZeroU64,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use bytesize::ByteSize;
+use futures::future::try_join_all;
+use indicatif::ProgressBar;
+use reshard_base::{Context, Error, Result};
+use reshard_client::{Destinations, Held, Layout, Selector};
+use reshard_net::Memory;
+use rustix::fs::{Advice, fadvise};
+use serde_json::{Value, json};
+
+use super::{
+    META_KEY,
+    batches::{Batch, batches},
+    checkpoint::{FILE_SUFFIX, INDEX_SUFFIX, read_index},
+    header::{Entry, Header, Metadata},
+};
+use crate::{
+    client::{self, Client, parse_selector},
+    files::{self, Draft, ORDINARY, path_error},
+    output,
+};
+
+/// Together these bound the memory of an export, whatever the size of the model or of a tensor.
+const BATCH_BYTES: u64 = 16 << 20;
+const BATCHES_IN_FLIGHT: usize = 6;
+
+const DEFAULT_SHARD_SIZE: ByteSize = ByteSize::gb(5);
+
+#[derive(clap::Args)]
+pub struct ExportArgs {
+    /// The model to export
+    model: String,
+    /// A name that ends in .safetensors for one file; any other for a folder with an index
+    path: PathBuf,
+    /// A version's number or a pin's name [default: the latest]
+    #[arg(long, value_name = "N", value_parser = parse_selector)]
+    version: Option<Selector>,
+    /// The most tensor bytes in one of a folder's files, unless one tensor is larger [default: 5GB]
+    #[arg(long, value_name = "SIZE")]
+    shard_size: Option<ByteSize>,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn export(args: ExportArgs) -> Result<()> {
+    let path = &args.path;
+    let one_file = path.is_file() || (!path.is_dir() && path.to_string_lossy().ends_with(FILE_SUFFIX));
+    if one_file && args.shard_size.is_some() {
+        return Err(Error::invalid(format!("--shard-size needs a folder, and {path:?} names one file")));
+    }
+    let timeout = args.client.bulk_timeout();
+    let store = args.client.connect().await?;
+    let held = store.hold(&args.model, args.version.unwrap_or(Selector::Latest), timeout).await?;
+    let (version, held) = (held.version().number, Arc::new(held));
+
+    let shard_bytes =
+        if one_file { u64::MAX } else { args.shard_size.unwrap_or(DEFAULT_SHARD_SIZE).as_u64() };
+    let headers = lay_out(held.layout(), &metadata(held.version().meta.as_deref()), shard_bytes);
+    let (tensors, bytes) = (held.layout().tensors().count(), headers.iter().map(Header::data_bytes).sum());
+    let export =
+        Export { held: held.clone(), timeout, bar: output::progress("exporting", bytes, output::IN_BYTES) };
+    let written = if one_file {
+        export.to_file(path, &headers[0]).await
+    } else {
+        export.to_folder(path, &headers).await
+    };
+    drop(export);
+    // After a failure a read may still share the hold, and its lease ends it instead.
+    if let Some(held) = Arc::into_inner(held)
+        && let Err(error) = held.release(args.client.timeout()).await
+    {
+        tracing::warn!("cannot release version {version}: {error}");
+    }
+
+    let files: Vec<_> = written?.iter().map(|file| file.to_string_lossy().into_owned()).collect();
+    let json = json!({ "model": args.model, "version": version, "tensors": tensors, "bytes": bytes, "files": files });
+    args.client.format.print(json, || {
+        let size = output::size(bytes);
+        format!("Exported {tensors} tensors ({size}) of version {version} of {:?} to {path:?}.", args.model)
+    })
+}
+
+/// What `import` kept of a file's metadata. Other meta is the trainer's own, and stays in the store.
+fn metadata(meta: Option<&str>) -> Metadata {
+    let kept = || {
+        let mut meta: Value = serde_json::from_str(meta?).ok()?;
+        serde_json::from_value(meta.get_mut(META_KEY)?.take()).ok()
+    };
+    kept().unwrap_or_default()
+}
+
+/// Deals the tensors out to one file or more. An alias becomes a tensor of its own.
+fn lay_out(layout: &Layout, metadata: &Metadata, shard_bytes: u64) -> Vec<Header> {
+    let mut tensors: Vec<_> = layout.tensors().collect();
+    // With the widest elements first, every tensor is aligned.
+    tensors.sort_by_key(|tensor| (Reverse(tensor.dtype.size()), tensor.name));
+    let empty = || Header { metadata: metadata.clone(), entries: Vec::new() };
+    let (mut headers, mut header) = (Vec::new(), empty());
+    for tensor in tensors {
+        let (dtype, shape) = (tensor.dtype, tensor.shape.to_vec());
+        let bytes = shape.iter().fold(dtype.size() as u64, |bytes, &length| bytes.saturating_mul(length));
+        if !header.entries.is_empty() && header.data_bytes() + bytes > shard_bytes {
+            headers.push(std::mem::replace(&mut header, empty()));
+        }
+        let start = header.data_bytes();
+        header.entries.push(Entry {
+            name: tensor.name.to_owned(),
+            dtype,
+            shape,
+            range: start..start + bytes,
+        });
+    }
+    headers.push(header);
+    headers
+}
+
+#[derive(Clone)]
+struct Export {
+    held: Arc<Held>,
+    timeout: Duration,
+    bar: ProgressBar,
+}
+
+/// The reads that fill some files, which the workers take in turn.
+struct Work {
+    /// Each file, with the length of its header.
+    files: Vec<(Draft, u64)>,
+    /// Each batch, with the index of its file.
+    batches: Vec<(usize, Batch)>,
+    next: AtomicUsize,
+}
+
+impl Export {
+    async fn to_file(&self, path: &Path, header: &Header) -> Result<Vec<PathBuf>> {
+        Draft::commit(self.write([(path, header)]).await?)?;
+        Ok(vec![path.to_owned()])
+    }
+
+    async fn to_folder(&self, folder: &Path, headers: &[Header]) -> Result<Vec<PathBuf>> {
+        fs::create_dir_all(folder).map_err(|error| path_error("create", folder, error))?;
+        reshard_net::raise_file_limit();
+        let names: Vec<String> = match headers.len() {
+            1 => vec![format!("model{FILE_SUFFIX}")],
+            count => {
+                (1..=count).map(|number| format!("model-{number:05}-of-{count:05}{FILE_SUFFIX}")).collect()
+            }
+        };
+        let mut paths: Vec<PathBuf> = names.iter().map(|name| folder.join(name)).collect();
+        let index_path = folder.join(format!("model{INDEX_SUFFIX}"));
+        let replaced = read_index(&index_path).unwrap_or_default();
+
+        let mut drafts = self.write(paths.iter().map(PathBuf::as_path).zip(headers)).await?;
+        drafts.push(Draft::with_bytes(&index_path, ORDINARY, index(&names, headers).as_bytes())?);
+        Draft::commit(drafts)?;
+        // A loader could take a file of the replaced checkpoint for this one's.
+        for old in replaced.values().filter(|old| files::parent(old) == folder && !paths.contains(old)) {
+            if old.to_string_lossy().ends_with(FILE_SUFFIX) {
+                let _ = fs::remove_file(old);
+            }
+        }
+        paths.push(index_path);
+        Ok(paths)
+    }
+
+    async fn write(&self, files: impl IntoIterator<Item = (&Path, &Header)>) -> Result<Vec<Draft>> {
+        let mut work = Work { files: Vec::new(), batches: Vec::new(), next: AtomicUsize::new(0) };
+        for (file, (path, header)) in files.into_iter().enumerate() {
+            let head = header.encode()?;
+            work.files.push((Draft::with_bytes(path, ORDINARY, &head)?, head.len() as u64));
+            work.batches.extend(batches(&header.entries, BATCH_BYTES).into_iter().map(|batch| (file, batch)));
+        }
+        let work = Arc::new(work);
+        let workers = work.batches.len().min(BATCHES_IN_FLIGHT);
+        try_join_all((0..workers).map(|_| client::spawn(self.clone().fill(work.clone())))).await?;
+        self.bar.set_message("syncing");
+        let work = Arc::into_inner(work).expect("the workers have ended");
+        Ok(work.files.into_iter().map(|(draft, _)| draft).collect())
+    }
+
+    async fn fill(self, work: Arc<Work>) -> Result<()> {
+        let mut memory = Memory::private(BATCH_BYTES as usize)?;
+        while let Some((file, batch)) = work.batches.get(work.next.fetch_add(1, Ordering::Relaxed)) {
+            let buffer = &mut memory[..batch.bytes as usize];
+            let mut rest = &mut *buffer;
+            let arrays: Vec<&mut [u8]> = (batch.shards.iter())
+                .map(|shard| rest.split_off_mut(..shard.bytes() as usize).expect("a batch is its shards"))
+                .collect();
+            self.held.read(&batch.shards, &mut Destinations::contiguous(arrays), self.timeout).await?;
+
+            let (draft, data_start) = &work.files[*file];
+            let offset = data_start + batch.offset;
+            tokio::task::block_in_place(|| {
+                draft
+                    .file()
+                    .write_all_at(buffer, offset)
+                    .context(|| format!("cannot write {:?}", draft.path()))?;
+                // This starts the disk now rather than at the final sync.
+                let _ = fadvise(draft.file(), offset, NonZeroU64::new(batch.bytes), Advice::DontNeed);
+                Ok::<(), Error>(())
+            })?;
+            self.bar.inc(batch.bytes);
+        }
+        Ok(())
+    }
+}
+
+fn index(names: &[String], headers: &[Header]) -> String {
+    let weight_map: BTreeMap<&str, &String> = (names.iter().zip(headers))
+        .flat_map(|(file, header)| header.entries.iter().map(move |entry| (entry.name.as_str(), file)))
+        .collect();
+    let total_size: u64 = headers.iter().map(Header::data_bytes).sum();
+    format!("{:#}\n", json!({ "metadata": { "total_size": total_size }, "weight_map": weight_map }))
+}

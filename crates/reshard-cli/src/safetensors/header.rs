@@ -1,0 +1,236 @@
+//! The header of a safetensors file: a length, then JSON that says where each tensor's bytes are.
+//!
+//! The `safetensors` crate's reader drops a repeated name silently and doesn't say which tensor is
+//! damaged, and its writer wants whole tensors in memory. The tests use it to check this code.
+
+use std::{collections::BTreeMap, fmt, marker::PhantomData, ops::Range};
+
+use reshard_base::{Context, Error, Result};
+use reshard_client::DType;
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{self, MapAccess, Visitor},
+};
+use serde_json::{Value, json};
+
+/// The format's own limit.
+const MAX_HEADER_BYTES: u64 = 100_000_000;
+const LENGTH_BYTES: usize = size_of::<u64>();
+const METADATA_KEY: &str = "__metadata__";
+
+/// A file's free-form notes.
+pub type Metadata = BTreeMap<String, String>;
+
+/// One tensor of a file.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Entry {
+    pub name: String,
+    pub dtype: DType,
+    pub shape: Vec<u64>,
+    /// Where its bytes are, counted from the end of the header.
+    pub range: Range<u64>,
+}
+
+impl Entry {
+    pub fn bytes(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Header {
+    pub metadata: Metadata,
+    /// In the order of their bytes, which they cover with no gap.
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+struct RawEntry {
+    dtype: String,
+    shape: Vec<u64>,
+    data_offsets: (u64, u64),
+}
+
+impl Header {
+    /// Checks a whole file, and returns its header and where the tensors' bytes start.
+    pub fn parse(file: &[u8]) -> Result<(Self, usize)> {
+        let Some((length, rest)) = file.split_first_chunk::<LENGTH_BYTES>() else {
+            return Err(Error::invalid(format!("{} bytes are too few for a safetensors file", file.len())));
+        };
+        let length = u64::from_le_bytes(*length);
+        if length > MAX_HEADER_BYTES.min(rest.len() as u64) {
+            return Err(Error::invalid(format!(
+                "it is damaged or not safetensors: it claims a header of {length} bytes, and has {} in all",
+                file.len()
+            )));
+        }
+        let (text, data) = rest.split_at(length as usize);
+        let Unique::<Value>(mut fields) = serde_json::from_slice(text)
+            .map_err(|error| Error::invalid(format!("its header is damaged: {error}")))?;
+        let metadata: Option<Metadata> =
+            serde_json::from_value(fields.remove(METADATA_KEY).unwrap_or_default())
+                .map_err(|error| Error::invalid(format!("its {METADATA_KEY} is damaged: {error}")))?;
+        let mut entries = fields
+            .into_iter()
+            .map(|(name, value)| parse_entry(&name, value).context(|| format!("tensor {name:?}")))
+            .collect::<Result<Vec<_>>>()?;
+        entries.sort_by_key(|entry| (entry.range.start, entry.range.end));
+        check_coverage(&entries, data.len() as u64)?;
+        Ok((Self { metadata: metadata.unwrap_or_default(), entries }, LENGTH_BYTES + text.len()))
+    }
+
+    /// Everything that comes before the tensors' bytes, padded so that those are aligned.
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        if self.entries.iter().any(|entry| entry.name == METADATA_KEY) {
+            return Err(Error::invalid(format!("safetensors can't hold a tensor named {METADATA_KEY:?}")));
+        }
+        let mut text = serde_json::to_vec(self).expect("a header has only text for keys");
+        text.resize(text.len().next_multiple_of(LENGTH_BYTES), b' ');
+        if text.len() as u64 > MAX_HEADER_BYTES {
+            return Err(Error::invalid("there are too many tensors for one file; export to a folder"));
+        }
+        Ok([&(text.len() as u64).to_le_bytes()[..], &text].concat())
+    }
+
+    pub fn data_bytes(&self) -> u64 {
+        self.entries.last().map_or(0, |entry| entry.range.end)
+    }
+}
+
+impl Serialize for Header {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let metadata = (!self.metadata.is_empty()).then(|| (METADATA_KEY, json!(self.metadata)));
+        let entries = self.entries.iter().map(|Entry { name, dtype, shape, range }| {
+            let dtype = dtype.name().to_uppercase();
+            (
+                name.as_str(),
+                json!({ "dtype": dtype, "shape": shape, "data_offsets": [range.start, range.end] }),
+            )
+        });
+        serializer.collect_map(metadata.into_iter().chain(entries))
+    }
+}
+
+fn parse_entry(name: &str, value: Value) -> Result<Entry> {
+    let RawEntry { dtype, shape, data_offsets: (start, end) } =
+        serde_json::from_value(value).map_err(|error| Error::invalid(error.to_string()))?;
+    // The format's names are ours in capitals.
+    let Ok(known) = dtype.to_lowercase().parse::<DType>() else {
+        let why = if ["F4", "F6_E2M3", "F6_E3M2"].contains(&dtype.as_str()) {
+            ": its elements are smaller than a byte, so pack it as U8"
+        } else {
+            ""
+        };
+        return Err(Error::invalid(format!("dtype {dtype:?} is not supported{why}")));
+    };
+    let bytes = shape.iter().try_fold(known.size() as u64, |bytes, &length| bytes.checked_mul(length));
+    if bytes.is_none() || bytes != end.checked_sub(start) {
+        return Err(Error::invalid(format!("bytes {start} to {end} don't fit {dtype} of shape {shape:?}")));
+    }
+    Ok(Entry { name: name.to_owned(), dtype: known, shape, range: start..end })
+}
+
+fn check_coverage(entries: &[Entry], data_bytes: u64) -> Result<()> {
+    let mut covered = 0;
+    for Entry { name, range, .. } in entries {
+        if range.start != covered {
+            return Err(Error::invalid(format!(
+                "tensor {name:?} starts at byte {}, but the one before it ends at {covered}",
+                range.start
+            )));
+        }
+        if range.end > data_bytes {
+            return Err(Error::invalid(format!(
+                "it is cut short: tensor {name:?} ends at byte {} of {data_bytes}",
+                range.end
+            )));
+        }
+        covered = range.end;
+    }
+    if covered < data_bytes {
+        return Err(Error::invalid(format!("{} bytes follow its last tensor", data_bytes - covered)));
+    }
+    Ok(())
+}
+
+/// A JSON object in which no key comes twice.
+pub struct Unique<T>(pub BTreeMap<String, T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Unique<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(UniqueVisitor(PhantomData))
+    }
+}
+
+struct UniqueVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for UniqueVisitor<T> {
+    type Value = Unique<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object with a key for each tensor")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut access: A) -> Result<Self::Value, A::Error> {
+        let mut fields = BTreeMap::new();
+        while let Some((name, value)) = access.next_entry::<String, T>()? {
+            if fields.contains_key(&name) {
+                return Err(de::Error::custom(format_args!("tensor {name:?} comes twice")));
+            }
+            fields.insert(name, value);
+        }
+        Ok(Unique(fields))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sample() -> (Header, Vec<u8>) {
+        let entry = |name: &str, dtype: &str, shape: &[u64], range| Entry {
+            name: name.into(),
+            dtype: dtype.parse().unwrap(),
+            shape: shape.to_vec(),
+            range,
+        };
+        let header = Header {
+            metadata: Metadata::from([("format".into(), "pt".into())]),
+            entries: vec![
+                entry("z", "f32", &[2, 3], 0..24),
+                entry("empty", "bf16", &[0, 4], 24..24),
+                entry("a", "f8_e4m3", &[], 24..25),
+            ],
+        };
+        let file = [header.encode().unwrap(), vec![7; 25]].concat();
+        (header, file)
+    }
+
+    #[test]
+    fn a_header_is_read_back_by_us_and_by_the_reference() {
+        let (header, file) = sample();
+        assert_eq!(Header::parse(&file).unwrap(), (header, file.len() - 25));
+        let reference = safetensors::SafeTensors::deserialize(&file).unwrap();
+        assert_eq!(reference.tensor("a").unwrap().dtype(), safetensors::Dtype::F8_E4M3);
+    }
+
+    #[test]
+    fn every_truncation_is_refused() {
+        let (_, file) = sample();
+        for length in 0..file.len() {
+            assert!(Header::parse(&file[..length]).is_err(), "{length} bytes were accepted");
+        }
+    }
+
+    #[test]
+    fn no_changed_byte_yields_a_tensor_outside_the_file() {
+        let (_, file) = sample();
+        for (index, byte) in (0..file.len()).flat_map(|index| (0..=255).map(move |byte| (index, byte))) {
+            let mut changed = file.clone();
+            changed[index] = byte;
+            if let Ok((header, start)) = Header::parse(&changed) {
+                assert_eq!(start as u64 + header.data_bytes(), file.len() as u64, "byte {index} = {byte}");
+            }
+        }
+    }
+}

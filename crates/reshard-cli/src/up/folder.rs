@@ -1,0 +1,138 @@
+//! The folder of a local cluster, which remembers its ports and credentials.
+
+use std::{
+    env,
+    fs::{self, File, TryLockError},
+    net::{Ipv4Addr, TcpListener},
+    path::{Path, PathBuf},
+};
+
+use reshard_base::{Context, Error, Result, random_u64};
+use reshard_net::{Role, Url};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    files::{self, Draft, PRIVATE, path_error},
+    init::{create_cluster, url_file},
+};
+
+pub const MAX_VOTERS: usize = 3;
+const DEFAULT_NODES: usize = 3;
+const MAX_NODES: usize = 256;
+const LOWEST_PORT: u16 = 10_000;
+const MAX_PORT_TRIES: usize = 10_000;
+
+/// A cluster's folder, locked for as long as this lives.
+pub struct Folder {
+    pub path: PathBuf,
+    pub admin: Url,
+    /// One for each node.
+    pub ports: Vec<u16>,
+    _lock: File,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    ports: Vec<u16>,
+}
+
+impl Folder {
+    /// Opens the cluster in a folder, or creates it.
+    pub fn open(path: Option<PathBuf>, nodes: Option<usize>, first_port: Option<u16>) -> Result<Self> {
+        match nodes {
+            Some(..2) => return Err(Error::invalid("fewer than 2 nodes can't hold two copies of a version")),
+            Some(nodes) if nodes > MAX_NODES => {
+                return Err(Error::invalid(format!("--nodes is at most {MAX_NODES}")));
+            }
+            _ => {}
+        }
+        let path = path.map_or_else(default_path, Ok)?;
+        files::create_private_dir(&path)?;
+        let path = fs::canonicalize(&path).map_err(|error| path_error("open", &path, error))?;
+        if path.to_str().is_none() {
+            return Err(Error::invalid(format!(
+                "{path:?} is not UTF-8, so its nodes' commands can't be printed"
+            )));
+        }
+        let lock = lock(&path)?;
+
+        let record_path = path.join("up.json");
+        if !record_path.exists() {
+            let ports = choose_ports(nodes.unwrap_or(DEFAULT_NODES), first_port)?;
+            let voters = ports.iter().take(MAX_VOTERS).copied().map(address).collect();
+            create_cluster(&path, &node_dir(&path, 0), voters, false)?;
+            let record = serde_json::to_vec(&Record { ports }).expect("numbers have an encoding");
+            Draft::commit([Draft::with_bytes(&record_path, PRIVATE, &record)?])?;
+        }
+        let Record { ports } = serde_json::from_str(&files::read_text(&record_path)?)
+            .map_err(|error| Error::invalid(format!("{record_path:?} is damaged: {error}")))?;
+        if !(2..=MAX_NODES).contains(&ports.len()) {
+            return Err(Error::invalid(format!(
+                "{record_path:?} is damaged: it lists {} nodes",
+                ports.len()
+            )));
+        }
+        if nodes.is_some_and(|nodes| nodes != ports.len()) || first_port.is_some_and(|port| port != ports[0])
+        {
+            return Err(Error::invalid(format!(
+                "{path:?} holds a cluster of {} nodes from port {}; leave out --nodes and --port to bring it \
+                 back, or give another --dir",
+                ports.len(),
+                ports[0]
+            )));
+        }
+        Ok(Self { admin: files::read_url(&url_file(&path, Role::Admin))?, path, ports, _lock: lock })
+    }
+}
+
+pub fn address(port: u16) -> String {
+    format!("{}:{port}", Ipv4Addr::LOCALHOST)
+}
+
+pub fn node_dir(folder: &Path, index: usize) -> PathBuf {
+    folder.join(format!("node-{index}"))
+}
+
+fn default_path() -> Result<PathBuf> {
+    let data_home = env::var_os("XDG_DATA_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    let data_home = data_home.or_else(|| Some(env::home_dir()?.join(".local/share")));
+    Ok(data_home.ok_or_else(|| Error::invalid("you have no home folder; give --dir"))?.join("reshard/up"))
+}
+
+fn lock(folder: &Path) -> Result<File> {
+    let file = File::open(folder).map_err(|error| path_error("open", folder, error))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => {
+            Err(Error::conflict(format!("{folder:?} is in use by another `reshard up`; give another --dir")))
+        }
+        Err(TryLockError::Error(error)) => Err(error).context(|| format!("cannot lock {folder:?}")),
+    }
+}
+
+fn choose_ports(count: usize, first: Option<u16>) -> Result<Vec<u16>> {
+    let bind = |port: u16| TcpListener::bind(address(port));
+    if let Some(first) = first {
+        let ports: Vec<u16> = (first..=u16::MAX).take(count).collect();
+        if first == 0 || ports.len() < count {
+            return Err(Error::invalid(format!("there are no {count} ports from {first} on")));
+        }
+        for &port in &ports {
+            bind(port).map_err(|error| Error::conflict(format!("cannot listen on port {port}: {error}")))?;
+        }
+        return Ok(ports);
+    }
+    // The kernel could lend a port of its own range to any outgoing connection while its node is down.
+    let kernel_range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let kernel_lowest = kernel_range.split_whitespace().next().and_then(|port| port.parse::<u16>().ok());
+    let span = kernel_lowest.filter(|&port| port >= LOWEST_PORT + 5000).unwrap_or(32_768) - LOWEST_PORT;
+    let free: Vec<(u16, TcpListener)> = (0..MAX_PORT_TRIES)
+        .map(|_| LOWEST_PORT + (random_u64() % u64::from(span)) as u16)
+        .filter_map(|port| Some((port, bind(port).ok()?)))
+        .take(count)
+        .collect();
+    if free.len() < count {
+        return Err(Error::unavailable(format!("cannot find {count} free ports on loopback")));
+    }
+    Ok(free.into_iter().map(|(port, _)| port).collect())
+}

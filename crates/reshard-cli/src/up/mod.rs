@@ -1,0 +1,130 @@
+//! `reshard up`: a local cluster in the foreground.
+
+mod announcement;
+mod folder;
+mod process;
+
+use std::{ffi::OsString, path::PathBuf, time::Duration};
+
+use futures::future::join_all;
+use reshard_base::{Error, Result};
+use reshard_client::{ConnectOptions, Store};
+use reshard_net::Role;
+use reshard_proto::ClusterStatus;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use self::{announcement::Announcement, folder::Folder, process::Node};
+use crate::{
+    client,
+    init::url_file,
+    output::{self, Format},
+};
+
+const START_TIME: Duration = Duration::from_secs(120);
+/// The longest that one question to a starting cluster may hide a node's death.
+const PROBE_TIME: Duration = Duration::from_millis(500);
+const PROBE_PAUSE: Duration = Duration::from_millis(20);
+const WATCH_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct UpArgs {
+    /// How many nodes; all store, and the first three vote [default: 3, or what the folder has]
+    #[arg(long)]
+    nodes: Option<usize>,
+    /// The cluster's folder; the same one brings the same cluster back [default: ~/.local/share/reshard/up]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The first node's port, which the others follow [default: any free ports]
+    #[arg(long)]
+    port: Option<u16>,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
+    let folder = Folder::open(args.dir, args.nodes, args.port)?;
+    client::block_on(async {
+        let stop = client::stop_signal()?;
+        let start = |index| Node::start(&folder, index, program);
+        let mut nodes = (0..folder.ports.len()).map(start).collect::<Result<Vec<_>>>()?;
+        let outcome = tokio::select! {
+            // Ctrl-C reaches the nodes too, and their exits are then no news.
+            biased;
+            () = stop => Ok(()),
+            failure = serve(&folder, &mut nodes, args.format) => failure,
+        };
+        join_all(nodes.iter_mut().map(Node::stop)).await;
+        outcome
+    })
+}
+
+/// Returns only if the cluster fails to start.
+async fn serve(folder: &Folder, nodes: &mut [Node], format: Format) -> Result<()> {
+    wait_until_ready(folder, nodes).await?;
+    let announcement = Announcement::new(&folder.admin)?;
+    let json = json!({ "url": folder.admin.reveal(), "dir": folder.path, "nodes": nodes });
+    format.print(json, || describe(folder, nodes))?;
+
+    let mut running: Vec<&mut Node> = nodes.iter_mut().collect();
+    loop {
+        sleep(WATCH_PAUSE).await;
+        running.retain_mut(|node| {
+            let exit = node.exit();
+            exit.inspect(|exit| output::complain(format_args!("{exit}. To start it again: {}", shell(node))))
+                .is_none()
+        });
+        if let Err(error) = announcement.renew() {
+            tracing::debug!("cannot tell clients of this cluster: {error}");
+        }
+    }
+}
+
+async fn wait_until_ready(folder: &Folder, nodes: &mut [Node]) -> Result<()> {
+    let deadline = Instant::now() + START_TIME;
+    let options = ConnectOptions { url: Some(folder.admin.reveal()), no_node: true, ..Default::default() };
+    loop {
+        let status =
+            async { Store::connect(options.clone(), PROBE_TIME).await?.status(PROBE_TIME).await }.await;
+        if let Some(exit) = nodes.iter_mut().find_map(Node::exit) {
+            return Err(exit.context("the cluster did not start"));
+        }
+        let obstacle = match status.map(|status| nodes.iter().find(|node| !has_joined(&status, node))) {
+            Ok(None) => return Ok(()),
+            Ok(Some(node)) => format!("the node at {} has not joined", node.address),
+            Err(error) => error.message,
+        };
+        if Instant::now() >= deadline {
+            return Err(Error::timeout(format!(
+                "the cluster did not start: {obstacle}; see {:?}",
+                folder.path
+            )));
+        }
+        sleep(PROBE_PAUSE).await;
+    }
+}
+
+fn has_joined(status: &ClusterStatus, node: &Node) -> bool {
+    let mut here = status.nodes.iter().filter(|member| member.address == node.address && member.alive);
+    let votes = |id| status.voters.iter().any(|voter| voter.id == id && voter.voting);
+    here.any(|member| member.store && (!node.voter || votes(member.id)))
+}
+
+fn shell(node: &Node) -> String {
+    shell_words::join(&node.command)
+}
+
+fn describe(folder: &Folder, nodes: &[Node]) -> String {
+    let rows = nodes.iter().map(|node| {
+        let roles = if node.voter { "store, voter" } else { "store" };
+        [node.address.clone(), roles.into(), node.pid.to_string(), node.log.display().to_string()]
+    });
+    let admin_file = url_file(&folder.path, Role::Admin).display().to_string();
+    format!(
+        "The cluster in {} is ready.\n\n{}\nYour clients on this machine find it by themselves. To name it:\n  \
+         export RESHARD_URL=$(cat {})\nCtrl-C stops it, and the same folder brings it back.",
+        output::escape(&folder.path.to_string_lossy()),
+        output::headed(["NODE", "ROLES", "PID", "LOG"], rows),
+        output::escape(&shell_words::quote(&admin_file))
+    )
+}

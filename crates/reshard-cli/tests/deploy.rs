@@ -1,0 +1,148 @@
+//! A cluster put together by hand with `init` and `node`, and the operator's commands.
+
+mod common;
+
+use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt};
+
+use common::{
+    Cluster, Home, Process, Ran, eventually,
+    tensors::{check_fetch, cut, load, publish, save, small_model},
+};
+use reshard_client::{ErrorKind::*, Selector};
+use rustix::process::Signal;
+use serde_json::Value;
+
+/// Ports below the kernel's own range, which no outgoing connection takes meanwhile.
+fn free_addresses<const N: usize>() -> [String; N] {
+    let mut free = std::iter::repeat_with(|| format!("127.0.0.1:{}", fastrand::u16(5000..10_000)))
+        .filter_map(|address| TcpListener::bind(address).ok());
+    [(); N].map(|()| free.next().unwrap()).map(|listener| listener.local_addr().unwrap().to_string())
+}
+
+#[test]
+fn nodes_take_flags_then_the_environment_then_a_file() {
+    let home = Home::new();
+    let [a, b, c] = free_addresses();
+    let created = home.run(&["init", "--dir", "a", "--voters", &a, "--json"]).json();
+    for role in ["admin", "node", "stager", "writer", "reader"] {
+        assert_eq!(created["url_files"][role], format!("a/{role}.url"));
+        assert_eq!(
+            fs::metadata(home.path(&format!("a/{role}.url"))).unwrap().permissions().mode() & 0o777,
+            0o600
+        );
+    }
+    home.run(&["init", "--dir", "a", "--voters", &a]).fails(Conflict, &["admin.url"]);
+
+    let flags =
+        ["node", "--dir", "a", "--voter", "--store", "--listen", &a, "--host-id", "flags", "--log-json"];
+    let first = Process::start(home.command(&flags).stderr(fs::File::create(home.path("a.log")).unwrap()));
+    let url = fs::read_to_string(home.path("a/node.url")).unwrap();
+    let environment =
+        [("DIR", "b"), ("URL", url.trim()), ("LISTEN", &b), ("STORE", "1"), ("HOST_ID", "environment")];
+    let environment = environment.map(|(name, value)| (format!("RESHARD_{name}"), value));
+    let second =
+        Process::start(home.command(&["node", "--socket", "b.sock", "--disk", "1GiB"]).envs(environment));
+    let settings = format!(
+        "dir = 'c'\nurl_file = 'a/stager.url'\nlisten = '{c}'\nsocket = 'c.sock'\nhost_id = 'file'\nstore = true\n\
+         stage_memory = '256MiB'\nstore_memory = 1000000"
+    );
+    fs::write(home.path("c.toml"), settings).unwrap();
+    let mut third = home.command(&["node", "--config", "c.toml", "--store=false"]);
+    let third = Process::start(third.env("RESHARD_STORE", "true").env("RESHARD_HOST_ID", "overridden"));
+
+    let admin = |args: &[&str]| {
+        home.run(&[args, &["--url-file", "a/admin.url", "--json", "--timeout", "90"]].concat()).json()
+    };
+    eventually("all three join", || admin(&["status"])["nodes"].as_array().unwrap().len() == 3);
+    let status = admin(&["status"]);
+    for (address, host, store) in [(a, "flags", true), (b, "environment", true), (c, "overridden", false)] {
+        let member = common::member(&status, &address);
+        assert_eq!((&member["host"], &member["store"]), (&host.into(), &store.into()));
+    }
+    save(&small_model(1), &home.path("in.safetensors"), None);
+    admin(&["import", "m", "in.safetensors"]);
+    admin(&["export", "m", "out.safetensors"]);
+    assert_eq!(load(&home.path("out.safetensors")).0, small_model(1));
+
+    for mut node in [third, second, first] {
+        assert_eq!(node.stop(Signal::TERM).code(), Some(0));
+    }
+    let log = fs::read_to_string(home.path("a.log")).unwrap();
+    assert!(!log.is_empty() && log.lines().all(|line| serde_json::from_str::<Value>(line).is_ok()), "{log}");
+}
+
+#[test]
+fn bad_settings_are_named_and_secrets_are_not() {
+    let home = Home::new();
+    home.run(&["init", "--dir", "a", "--voters", "nohost"]).fails(InvalidArgument, &["nohost"]);
+    home.run(&["init", "--dir", "a", "--voters", "127.0.0.1:1,127.0.0.1:1"])
+        .fails(InvalidArgument, &["twice"]);
+    assert!(!home.path("a").exists());
+    home.run(&["node"]).fails(InvalidArgument, &["--dir"]);
+    home.run(&["node", "--dir", "a"]).fails(InvalidArgument, &["node.url"]);
+    home.run(&["node", "--dir", "a", "--disk", "4 lorries"]).fails(InvalidArgument, &["--disk"]);
+    home.run(&["force-majority", "--dir", "a"]).fails(InvalidArgument, &["\"a\""]);
+    fs::write(home.path("misspelt.toml"), "dir = 'a'\nstoer = true").unwrap();
+    home.run(&["node", "--config", "misspelt.toml"]).fails(InvalidArgument, &["line 2", "stoer"]);
+
+    let url = "reshard://s3cret@127.0.0.1:1";
+    fs::write(home.path("unquoted.toml"), format!("url = {url}")).unwrap();
+    let misuses: [&[&str]; 4] = [
+        &["node", "--config", "unquoted.toml"],
+        &["node", "--dir", "a", "--url", url],
+        &["status", url],
+        &["ls", "--url", url],
+    ];
+    for args in misuses {
+        assert!(!home.run(args).fails(InvalidArgument, &[]).contains("s3cret"), "{args:?}");
+    }
+    assert!(!Ran::of(home.command(&["node", "--help"]).env("RESHARD_URL", url)).ok().contains("s3cret"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drained_store_can_go_with_another_and_nothing_is_lost() {
+    let cluster = Cluster::start_in(&Home::new(), &["--nodes", "4"]);
+    let last = cluster.nodes[3].clone();
+    for seed in 1..=3 {
+        publish(&cluster.connect(&cluster.url, Some(3)).await.unwrap(), "m", &small_model(seed))
+            .await
+            .unwrap();
+    }
+    let id = common::member(&cluster.json(&["status"]), &last.address)["id"].as_str().unwrap().to_owned();
+    assert!(cluster.json(&["show", "m"])["stores"].to_string().contains(&id));
+
+    cluster.run(&["drain", "nobody"]).fails(NotFound, &["nobody"]);
+    cluster.json(&["drain", &last.address]);
+    assert!(!cluster.json(&["show", "m"])["stores"].to_string().contains(&id));
+    last.kill();
+    cluster.json(&["remove-node", &id]);
+    assert!(!cluster.json(&["status"])["nodes"].to_string().contains(&id));
+
+    cluster.nodes[1].kill();
+    let store = cluster.store().await;
+    for seed in 1..=3 {
+        check_fetch(&store, "m", Selector::Number(seed), &cut(&small_model(seed), &[])).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_majority_is_forced_back() {
+    let mut cluster = Cluster::start();
+    publish(&cluster.store().await, "m", &small_model(1)).await.unwrap();
+    cluster.wait_until_healthy();
+    let survivor = cluster.nodes[0].dir.to_str().unwrap().to_owned();
+    cluster.home.run(&["force-majority", "--dir", &survivor]).fails(Conflict, &[]);
+    for node in &cluster.nodes[1..] {
+        node.kill();
+        fs::remove_dir_all(&node.dir).unwrap();
+    }
+    assert!(matches!(cluster.run(&["ls", "--timeout", "2"]).code, Some(5 | 6)));
+
+    cluster.nodes[0].kill();
+    cluster.home.run(&["force-majority", "--dir", &survivor]).ok();
+    let _nodes = [0, 1, 2].map(|index| cluster.restart_node(index));
+    cluster.wait_until_healthy();
+    let store = cluster.store().await;
+    assert_eq!(check_fetch(&store, "m", Selector::Latest, &cut(&small_model(1), &[])).await, 1);
+    assert_eq!(publish(&store, "m", &small_model(2)).await.unwrap(), 2);
+}

@@ -1,0 +1,120 @@
+//! `reshard up`: its folder, its processes, and how clients find it.
+
+mod common;
+
+use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt};
+
+use common::{
+    Cluster, Home, WAIT, eventually, is_running,
+    tensors::{check_fetch, cut, publish, small_model},
+};
+use reshard_client::{ErrorKind::*, Selector};
+use rustix::process::Signal;
+use serde_json::json;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_same_folder_brings_everything_back() {
+    let mut cluster = Cluster::start();
+    assert_eq!(cluster.dir, cluster.home.path(".local/share/reshard/up"));
+    let store = cluster.store().await;
+    cluster.json(&["configure", "m", "--retain", "2"]);
+    for seed in 1..=4 {
+        publish(&store, "m", &small_model(seed)).await.unwrap();
+        if seed == 1 {
+            store.pin("m", 1, "first", WAIT).await.unwrap();
+        }
+    }
+    drop(store);
+
+    for (signal, code) in [(Signal::INT, Some(0)), (Signal::KILL, None), (Signal::TERM, Some(0))] {
+        assert_eq!(cluster.stop(signal).code(), code);
+        let again = Cluster::start_in(&cluster.home, &[]);
+        let commands =
+            |cluster: &Cluster| cluster.nodes.iter().map(|node| node.command.clone()).collect::<Vec<_>>();
+        assert_eq!((&again.url, commands(&again)), (&cluster.url, commands(&cluster)));
+        cluster = again;
+
+        let store = cluster.store().await;
+        assert_eq!(store.versions("m", WAIT).await.unwrap(), [1, 3, 4]);
+        for (selector, seed) in
+            [(Selector::Pin("first".into()), 1), (Selector::Number(3), 3), (Selector::Latest, 4)]
+        {
+            assert_eq!(
+                check_fetch(&store, "m", selector, &cut(&small_model(seed), &[(0, 1), (1, 3)])).await,
+                seed
+            );
+        }
+    }
+    assert_eq!(cluster.json(&["configure", "m"])["retain"], 2);
+    assert_eq!(publish(&cluster.store().await, "m", &small_model(5)).await.unwrap(), 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_nodes_command_starts_it_again_even_after_a_wipe() {
+    let mut cluster = Cluster::start();
+    let secret = cluster.url_of("node");
+    let secret = secret.trim_start_matches("reshard://").split('@').next().unwrap();
+    assert!(!cluster.nodes.iter().flat_map(|node| &node.command).any(|word| word.contains(secret)));
+    let store = cluster.connect(&cluster.url, Some(2)).await.unwrap();
+    publish(&store, "m", &small_model(1)).await.unwrap();
+
+    let mut restarted = Vec::new();
+    for (index, wipe, version) in [(1, false, 2), (0, true, 3)] {
+        cluster.nodes[index].kill();
+        assert_eq!(publish(&store, "m", &small_model(version)).await.unwrap(), version);
+        if wipe {
+            fs::remove_dir_all(&cluster.nodes[index].dir).unwrap();
+        }
+        restarted.push(cluster.restart_node(index));
+        eventually("the node answers", || {
+            std::os::unix::net::UnixStream::connect(&cluster.nodes[index].socket).is_ok()
+        });
+        cluster.wait_until_healthy();
+        let there = cluster.connect(&cluster.url, Some(index)).await.unwrap();
+        check_fetch(&there, "m", Selector::Number(1), &cut(&small_model(1), &[])).await;
+    }
+    assert!(is_running(cluster.up.0.id()));
+    for node in &cluster.nodes {
+        assert!(!fs::read_to_string(&node.log).unwrap().contains(secret));
+    }
+}
+
+#[test]
+fn clients_find_the_newest_running_cluster() {
+    let home = Home::new();
+    home.run(&["ls"]).fails(InvalidArgument, &["RESHARD_URL"]);
+    let mut first = Cluster::start_in(&home, &["--dir", "first", "--nodes", "2"]);
+    let mut second = Cluster::start_in(&home, &["--dir", "second", "--nodes", "4"]);
+    let mut third = Cluster::start_in(&home, &["--dir", "third", "--nodes", "2"]);
+    let file = first.nodes[0].socket.with_file_name("up.url");
+    let announced = || fs::read_to_string(&file).map(|url| url.trim().to_owned()).ok();
+    assert_eq!(fs::metadata(&file).unwrap().permissions().mode() & 0o777, 0o600);
+
+    first.stop(Signal::TERM);
+    assert_eq!(announced(), Some(third.url.clone()));
+    third.stop(Signal::TERM);
+    eventually("the remaining cluster takes the file over", || announced() == Some(second.url.clone()));
+    let status = home.run(&["status", "--json"]).json();
+    assert_eq!([&status["nodes"], &status["voters"]].map(|list| list.as_array().unwrap().len()), [4, 3]);
+    assert_eq!(home.run(&["ls", "--json"]).json(), json!([]));
+    second.stop(Signal::TERM);
+    assert_eq!(announced(), None);
+}
+
+#[test]
+fn what_cannot_work_is_refused() {
+    let home = Home::new();
+    home.run(&["up", "--nodes", "1"]).fails(InvalidArgument, &["two copies"]);
+    home.run(&["up", "--port", "65535"]).fails(InvalidArgument, &["65535"]);
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = taken.local_addr().unwrap().port().to_string();
+    home.run(&["up", "--port", &port]).fails(Conflict, &[&port]);
+
+    let mut cluster = Cluster::start_in(&home, &[]);
+    home.run(&["up"]).fails(Conflict, &["in use"]);
+    cluster.json(&["ls"]);
+    cluster.stop(Signal::TERM);
+    home.run(&["up", "--nodes", "5"]).fails(InvalidArgument, &["3 nodes"]);
+    let _squatter = TcpListener::bind(&cluster.nodes[1].address).unwrap();
+    home.run(&["up"]).fails(Unavailable, &["did not start", &cluster.nodes[1].address, "in use"]);
+}
