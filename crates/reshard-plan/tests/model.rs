@@ -1,0 +1,314 @@
+//! Random models, cuts and views, compared with a model that goes element by element.
+
+mod common;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
+
+use common::{in_tensor, indices};
+use fastrand::Rng;
+use proptest::prelude::{ProptestConfig, proptest};
+use reshard_base::{decode, encode};
+use reshard_plan::*;
+
+const POISON: u8 = 0xa5;
+const CASTABLE: [DType; 3] = [DType::F32, DType::BF16, DType::F16];
+
+/// An offset and a size.
+type Cell = (Vec<u64>, Vec<u64>);
+
+struct Model {
+    /// Whole shards, with one for each alias.
+    tensors: Vec<Shard>,
+    aliases: Vec<(String, String)>,
+    ranks: Vec<Vec<Shard>>,
+}
+
+impl Model {
+    fn random(random: &mut Rng, side: u64) -> Self {
+        let mut model = Self { tensors: vec![], aliases: vec![], ranks: vec![vec![]; random.usize(1..7)] };
+        for family in 0..random.usize(1..5) {
+            let dims = *random.choice(&[0, 1, 1, 2, 2, 2, 2, 3, 3, 4, 6, 8]).unwrap();
+            let side = (side.pow(2) as f64).powf(1.0 / f64::from(dims.max(1))).ceil() as u64;
+            let shape: Vec<_> =
+                (0..dims).map(|_| if random.u8(..40) == 0 { 0 } else { random.u64(1..=side) }).collect();
+            let dtype = *random.choice(DType::ALL).unwrap();
+            let cuts: Vec<_> =
+                (0..random.usize(1..3)).map(|_| random_cut(random, &shape, model.ranks.len())).collect();
+            for member in 0..random.usize(1..12) {
+                let name = format!("é{member}.{family}");
+                for ((offset, size), rank) in random.choice(&cuts).unwrap() {
+                    let shard = Shard::part(&name, or_cast(random, dtype), &shape, offset, size);
+                    model.ranks[*rank].push(Shard { store_as: Some(dtype), ..shard });
+                }
+                if random.u8(..8) == 0 {
+                    model.aliases.push((format!("tied.{name}"), name.clone()));
+                    model.tensors.push(Shard::whole(format!("tied.{name}"), dtype, &shape));
+                }
+                model.tensors.push(Shard::whole(name, dtype, &shape));
+            }
+        }
+        model.ranks.iter_mut().for_each(|shards| random.shuffle(shards));
+        model
+    }
+
+    /// Tensors of one shape often get the same box, as they do from real readers.
+    fn random_view(&self, random: &mut Rng) -> Vec<Shard> {
+        let (mut view, mut usual) = (Vec::new(), BTreeMap::new());
+        for tensor in &self.tensors {
+            for _ in 0..*random.choice(&[0, 1, 1, 1, 1, 2, 3]).unwrap() {
+                let fresh = random_box(random, &tensor.size);
+                let usual = usual.entry(&tensor.size).or_insert(fresh.clone());
+                let (offset, size) = if random.u8(..4) == 0 { &fresh } else { &*usual };
+                let shard =
+                    Shard::part(&tensor.name, or_cast(random, tensor.dtype), &tensor.size, offset, size);
+                view.push(Shard {
+                    cast: true,
+                    shape: shard.shape.clone().filter(|_| random.bool()),
+                    ..shard
+                });
+            }
+        }
+        random.shuffle(&mut view);
+        view
+    }
+}
+
+fn or_cast(random: &mut Rng, dtype: DType) -> DType {
+    if CASTABLE.contains(&dtype) && random.u8(..3) == 0 { CASTABLE[random.usize(..3)] } else { dtype }
+}
+
+fn random_box(random: &mut Rng, shape: &[u64]) -> Cell {
+    let span = |&len: &u64| {
+        let (a, b) = if random.bool() { (0, len) } else { (random.u64(..=len), random.u64(..=len)) };
+        (a.min(b), a.abs_diff(b))
+    };
+    shape.iter().map(span).unzip()
+}
+
+/// A grid or an irregular cut, with some cells empty and some on several ranks.
+fn random_cut(random: &mut Rng, shape: &[u64], world_size: usize) -> Vec<(Cell, usize)> {
+    let (mut cells, is_grid) = (vec![(vec![0; shape.len()], shape.to_vec())], random.bool());
+    for _ in 0..if shape.is_empty() { 0 } else { random.usize(..7) } {
+        let axis = random.usize(..shape.len());
+        let at = random.u64(..=shape[axis]);
+        for index in 0..cells.len() {
+            let (mut offset, mut size) = cells[index].clone();
+            if (offset[axis]..=offset[axis] + size[axis]).contains(&at) && (is_grid || random.bool()) {
+                cells[index].1[axis] = at - offset[axis];
+                (size[axis], offset[axis]) = (offset[axis] + size[axis] - at, at);
+                cells.push((offset, size));
+            }
+        }
+    }
+    let most_holders = random.usize(1..=world_size);
+    let holders = |cell: Cell| {
+        let count = random.usize(1..=most_holders);
+        random.choose_multiple(0..world_size, count).into_iter().map(move |rank| (cell.clone(), rank))
+    };
+    cells.into_iter().flat_map(holders).collect()
+}
+
+fn stored_name(name: &str) -> &str {
+    name.trim_start_matches("tied.")
+}
+
+/// An element's bytes. Floats that can be cast get values that all three dtypes hold exactly.
+fn element(name: &str, index: &[u64], dtype: DType) -> Vec<u8> {
+    let bits = BuildHasherDefault::<DefaultHasher>::default().hash_one((stored_name(name), index));
+    let value = f32::from(bits as i8) * f32::from(1u16 << (bits >> 8 & 7));
+    match dtype {
+        DType::F32 => value.to_le_bytes().to_vec(),
+        DType::BF16 => half::bf16::from_f32(value).to_le_bytes().to_vec(),
+        DType::F16 => half::f16::from_f32(value).to_le_bytes().to_vec(),
+        _ => bits.to_le_bytes()[..dtype.size()].to_vec(),
+    }
+}
+
+/// An array with its axes permuted, padded and reversed at random, in a poisoned buffer.
+#[derive(Clone)]
+struct Array {
+    buffer: Vec<u8>,
+    start: isize,
+    strides: Vec<isize>,
+}
+
+impl Array {
+    fn new(random: &mut Rng, shard: &Shard, is_plain: bool) -> Self {
+        let mut order: Vec<_> = (0..shard.size.len()).rev().collect();
+        let mut chance = |one_in: u8| !is_plain && random.u8(..one_in) == 0;
+        if chance(2) && !order.is_empty() {
+            order.rotate_left(1);
+        }
+        let (mut strides, mut start) = (vec![0; order.len()], isize::from(chance(3)));
+        let (padding, mut reach) = (start, shard.dtype.size() as isize);
+        for axis in order {
+            let (stride, len) = (reach + if chance(5) { 3 } else { 0 }, shard.size[axis] as isize);
+            strides[axis] = if chance(5) { -stride } else { stride };
+            start -= strides[axis].min(0) * (len - 1).max(0);
+            reach = stride * len;
+        }
+        Self { buffer: vec![POISON; (padding + reach) as usize], start, strides }
+    }
+
+    fn filled(mut self, shard: &Shard) -> Self {
+        for index in indices(&shard.size) {
+            let at =
+                self.start + index.iter().zip(&self.strides).map(|(&at, by)| at as isize * by).sum::<isize>();
+            let bytes = element(&shard.name, &in_tensor(shard, &index), shard.dtype);
+            self.buffer[at as usize..][..bytes.len()].copy_from_slice(&bytes);
+        }
+        self
+    }
+
+    fn raw(&mut self) -> RawArray {
+        RawArray { data: self.buffer.as_mut_ptr().wrapping_offset(self.start), strides: self.strides.clone() }
+    }
+}
+
+fn publish(random: &mut Rng, model: &Model, layout: &Layout) -> Vec<Vec<u8>> {
+    let (mut snapshots, mut sums) = (Vec::new(), Vec::new());
+    for (shards, rank) in model.ranks.iter().zip(0..) {
+        let is_plain = random.bool();
+        let mut arrays: Vec<_> =
+            shards.iter().map(|shard| Array::new(random, shard, is_plain).filled(shard)).collect();
+        let sources = match is_plain {
+            true => Sources::contiguous(arrays.iter().map(|array| &array.buffer[..])),
+            // SAFETY: the arrays were made for these shards, and outlive the sources.
+            false => unsafe { Sources::strided(arrays.iter_mut().map(Array::raw).collect()) },
+        };
+        snapshots.push(common::snapshot(layout, rank, shards, &sources));
+        sums.push(SnapshotPlan::new(layout, rank, shards).unwrap().replica_sums(&sources).unwrap());
+    }
+    layout.check_replicas(&sums).unwrap();
+    snapshots
+}
+
+fn read(random: &mut Rng, layout: &Layout, plan: &Plan, staged: &[u8], view: &[Shard]) {
+    let is_plain = random.bool();
+    let mut arrays: Vec<_> = view.iter().map(|shard| Array::new(random, shard, is_plain)).collect();
+    let expected: Vec<_> =
+        arrays.iter().zip(view).map(|(array, shard)| array.clone().filled(shard)).collect();
+    let mut destinations = match is_plain {
+        true => Destinations::contiguous(arrays.iter_mut().map(|array| &mut array.buffer[..])),
+        // SAFETY: the arrays were made for these shards, and outlive the destinations.
+        false => unsafe { Destinations::strided(view, arrays.iter_mut().map(Array::raw).collect()).unwrap() },
+    };
+    let apply = ApplyPlan::new(layout, plan, &View::bind(layout, view).unwrap()).unwrap();
+    apply.run(staged, &mut destinations).unwrap();
+    for ((array, expected), shard) in arrays.iter().zip(expected).zip(view) {
+        assert!(array.buffer == expected.buffer, "wrong bytes for {shard:?}, strides {:?}", array.strides);
+    }
+}
+
+fn elements(view: &[Shard]) -> BTreeSet<(&str, Vec<u64>)> {
+    view.iter()
+        .flat_map(|shard| indices(&shard.size).map(|at| (&shard.name[..], in_tensor(shard, &at))))
+        .collect()
+}
+
+fn check_whole_path(seed: u64, side: u64, extent_bytes: &[usize]) {
+    let random = &mut Rng::with_seed(seed);
+    let model = Model::random(random, side);
+    let layout = common::seal(&model.ranks, &model.aliases, *random.choice(extent_bytes).unwrap()).unwrap();
+    let stored = model.tensors.iter().filter(|tensor| stored_name(&tensor.name) == tensor.name);
+    assert_eq!(layout.bytes(), stored.map(Shard::bytes).sum::<u64>());
+    assert_eq!(layout.tensor_count(), model.tensors.len());
+    let snapshots = publish(random, &model, &layout);
+
+    let views: Vec<_> = (0..random.usize(1..4)).map(|_| model.random_view(random)).collect();
+    let demands: Vec<_> = views.iter().map(|view| Demand::of(view).unwrap()).collect();
+    let demand: Demand = decode(&encode(&Demand::union(&demands)), "a demand").unwrap();
+    let all = views.concat();
+    assert_eq!(demand.hash(), Demand::of(&all).unwrap().hash());
+
+    let plan = Plan::new(&layout, &demand);
+    let needed: BTreeSet<_> = elements(&all).into_iter().map(|(name, at)| (stored_name(name), at)).collect();
+    let needed_bytes = needed.iter().map(|(name, _)| layout.tensor(name).unwrap().dtype.size() as u64);
+    assert_eq!(plan.bytes(), needed_bytes.sum::<u64>());
+    let staged = common::stage(&layout, &plan, &snapshots);
+    views.iter().for_each(|view| read(random, &layout, &plan, &staged, view));
+}
+
+fn random_boxes(random: &mut Rng, shape: &[u64]) -> Vec<Shard> {
+    let shard = |_| {
+        let (offset, size) = random_box(random, shape);
+        Shard::part(["a", "b"][random.usize(..2)], DType::U8, shape, &offset, &size)
+    };
+    (0..6).map(shard).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { failure_persistence: None, max_shrink_iters: 0, ..Default::default() })]
+
+    #[test]
+    fn readers_get_what_writers_gave(seed: u64) {
+        check_whole_path(seed, 14, &[8, 24, 64, 200, 1024, MAX_EXTENT_BYTES]);
+    }
+
+    #[test]
+    fn demands_behave_as_sets_of_elements(seed: u64) {
+        let random = &mut Rng::with_seed(seed);
+        let shape: Vec<_> = (0..random.usize(..4)).map(|_| random.u64(1..5)).collect();
+        let (ours, theirs) = (random_boxes(random, &shape), random_boxes(random, &shape));
+        let demand = Demand::of(&ours).unwrap();
+        let single = |(name, at): &(&str, Vec<u64>)| Shard::part(*name, DType::U8, &shape, at, &vec![1; at.len()]);
+        assert_eq!(demand, Demand::of(&elements(&ours).iter().map(single).collect::<Vec<_>>()).unwrap());
+        let whole = ["a", "b"].map(|name| Shard::whole(name, DType::U8, &shape)).to_vec();
+        let layout = common::seal(&[whole], &[], MAX_EXTENT_BYTES).unwrap();
+        for theirs in [&theirs[..1], &theirs] {
+            let (other, covered) = (Demand::of(theirs).unwrap(), elements(&ours).is_superset(&elements(theirs)));
+            assert_eq!(demand.covers(&other), covered);
+            assert_eq!(demand == other, elements(&ours) == elements(theirs));
+            let view = View::bind(&layout, theirs).unwrap();
+            assert_eq!(ApplyPlan::new(&layout, &Plan::new(&layout, &demand), &view).is_ok(), covered);
+        }
+    }
+
+    #[test]
+    fn only_exact_tilings_are_sealed(seed: u64) {
+        let random = &mut Rng::with_seed(seed);
+        let shape: Vec<_> = (0..random.usize(1..4)).map(|_| random.u64(1..7)).collect();
+        let mut cells: Vec<_> = random_cut(random, &shape, 1).into_iter().map(|(cell, _)| cell).collect();
+        let changed = random.usize(..cells.len());
+        cells[changed] = random_box(random, &shape);
+        let shard = |(offset, size): &Cell| Shard::part("a", DType::U8, &shape, offset, size);
+        let distinct: Vec<_> = cells.iter().collect::<BTreeSet<_>>().into_iter().map(shard).collect();
+        let total = shape.iter().product::<u64>();
+        let tiles = elements(&distinct).len() as u64 == total && distinct.iter().map(Shard::bytes).sum::<u64>() == total;
+        let ranks: Vec<_> = cells.iter().map(|cell| vec![shard(cell)]).collect();
+        assert_eq!(common::seal(&ranks, &[], MAX_EXTENT_BYTES).is_ok(), tiles);
+    }
+
+    #[test]
+    fn exactly_the_overlapping_destinations_are_refused(seed: u64) {
+        let random = &mut Rng::with_seed(seed);
+        let mut memory = vec![0u8; 4096];
+        let (mut shards, mut arrays, mut touched) = (Vec::new(), Vec::new(), Vec::new());
+        for _ in 0..random.usize(1..4) {
+            let size: Vec<_> = (0..random.usize(..4)).map(|_| random.u64(..4)).collect();
+            let strides: Vec<_> = size.iter().map(|_| random.isize(-30..30)).collect();
+            let (dtype, start) = ([DType::U8, DType::F16, DType::F32][random.usize(..3)], random.isize(2000..2040));
+            for index in indices(&size) {
+                let at = start + index.iter().zip(&strides).map(|(&at, by)| at as isize * by).sum::<isize>();
+                touched.extend(at..at + dtype.size() as isize);
+            }
+            shards.push(Shard::whole("a", dtype, &size));
+            arrays.push(RawArray { data: memory.as_mut_ptr().wrapping_offset(start), strides });
+        }
+        // SAFETY: every element lies in `memory`, and nothing is copied.
+        let accepted = unsafe { Destinations::strided(&shards, arrays) }.is_ok();
+        assert_eq!(accepted, touched.iter().collect::<BTreeSet<_>>().len() == touched.len());
+    }
+}
+
+/// Large enough for several parcels in an extent, and for the kernel's tiles.
+#[test]
+fn readers_get_what_writers_gave_in_larger_models() {
+    for seed in 0..8 {
+        println!("seed {seed}");
+        check_whole_path(seed, 220, &[200_000, MAX_EXTENT_BYTES]);
+    }
+}

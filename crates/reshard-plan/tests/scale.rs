@@ -1,0 +1,104 @@
+//! Sizes and counts for models that are large, or whose rows are.
+
+mod common;
+
+use reshard_plan::{DType::*, *};
+
+fn numbered(count: usize, shape: &[u64], offset: &[u64], size: &[u64]) -> Vec<Shard> {
+    (0..count).map(|index| Shard::part(format!("t.{index}"), BF16, shape, offset, size)).collect()
+}
+
+#[test]
+fn a_140_gb_model_has_small_metadata() {
+    let shape = [8192, 4272];
+    let declare =
+        |rank: u64| Declaration::new(&numbered(2000, &shape, &[rank * 32, 0], &[32, 4272]), &[], 256);
+    let declarations: Vec<_> = (0..256).map(|rank| declare(rank).unwrap()).collect();
+    assert!(declarations.iter().all(|declaration| declaration.encoded_len() < 500));
+    let layout = Layout::seal(&declarations).unwrap();
+    assert!(layout.encode().len() < 500);
+    assert_eq!((layout.bytes(), layout.extent_count()), (2000 * 8192 * 4272 * 2, 256 * 17));
+    assert!(layout.tensors().map(|info| info.name).eq(numbered(2000, &[], &[], &[]).iter().map(|t| &t.name)));
+
+    let column = |rank: u64| Demand::of(&numbered(2000, &shape, &[0, rank * 534], &[8192, 534])).unwrap();
+    let columns: Vec<_> = (0..8).map(column).collect();
+    let whole = Demand::union(&columns);
+    assert_eq!(whole, Demand::of(&numbered(2000, &shape, &[0, 0], &shape)).unwrap());
+    let plan = Plan::new(&layout, &whole);
+    assert!((0..plan.parcel_count()).all(|index| plan.gather(index).as_range().is_some()));
+    let plan = Plan::new(&layout, &columns[3]);
+    assert_eq!((plan.bytes() * 8, plan.intersections()), (layout.bytes(), 512_000));
+    for index in 0..plan.parcel_count() {
+        let (parcel, gather) = (plan.parcel(index), plan.gather(index));
+        assert_eq!(gather.check(layout.extent(parcel.extent).len), Ok(parcel.len));
+        assert!(reshard_base::encode(&gather).len() < 100);
+    }
+}
+
+#[test]
+fn the_far_corner_of_a_huge_tensor_is_found() {
+    let shape = [3, 1 << 33];
+    let layout = common::seal(&[vec![Shard::whole("w", F32, &shape)]], &[], MAX_EXTENT_BYTES).unwrap();
+    let view = [Shard::part("w", F32, &shape, &[1, (1 << 33) - 2], &[2, 2])];
+    let plan = Plan::new(&layout, &Demand::of(&view).unwrap());
+    let start = |index| {
+        layout.extent(plan.parcel(index).extent).offset + plan.gather(index).as_range().unwrap().start as u64
+    };
+    assert_eq!((plan.parcel_count(), start(0), start(1)), (2, (2 << 35) - 8, (3 << 35) - 8));
+    let (staged, mut out) = (std::array::from_fn::<u8, 16, _>(|at| at as u8), [0; 16]);
+    let apply = ApplyPlan::new(&layout, &plan, &View::bind(&layout, &view).unwrap()).unwrap();
+    apply.run(&staged, &mut Destinations::contiguous([&mut out[..]])).unwrap();
+    assert_eq!(out, staged);
+}
+
+#[test]
+fn rows_may_be_wider_than_an_extent() {
+    let width = MAX_EXTENT_BYTES + 12_345;
+    let (mut data, shape) = (vec![0; 2 * width], [2, width as u64]);
+    fastrand::Rng::with_seed(1).fill(&mut data);
+    let view = [Shard::part("w", U8, &shape, &[0, 5], &[2, width as u64 - 7])];
+    let out = common::round_trip(&[Shard::whole("w", U8, &shape)], &[&data], &view).unwrap();
+    assert!(out[0] == [&data[5..width - 2], &data[width + 5..2 * width - 2]].concat());
+}
+
+/// Covers each width that has a loop of its own, in copies large enough to bypass the cache.
+#[test]
+fn columns_of_every_width_are_copied() {
+    let (count, rows, width) = (70, 260, 1100);
+    let mut data = vec![0; count * rows * width];
+    fastrand::Rng::with_seed(1).fill(&mut data);
+    let shape = [rows as u64, width as u64];
+    let part = |index: usize, offset: [usize; 2], size: [usize; 2]| {
+        Shard::part(
+            format!("t.{index}"),
+            U8,
+            &shape,
+            &offset.map(|at| at as u64),
+            &size.map(|len| len as u64),
+        )
+    };
+    let ranks: Vec<Vec<_>> =
+        (0..rows).map(|row| (0..count).map(|t| part(t, [row, 0], [1, width])).collect()).collect();
+    let layout = common::seal(&ranks, &[], MAX_EXTENT_BYTES).unwrap();
+    let snapshot = |row: usize| {
+        let sources = Sources::contiguous(data.chunks(width).skip(row).step_by(rows));
+        common::snapshot(&layout, row as u32, &ranks[row], &sources)
+    };
+    let plan = Plan::new(&layout, &Demand::of(&ranks.concat()).unwrap());
+    let staged = common::stage(&layout, &plan, &(0..rows).map(snapshot).collect::<Vec<_>>());
+    for len in [1, 2, 3, 4, 7, 8, 9, 16, 31, 32, 33, 64, 100, 128, 255, 256, 257, 512, 1068] {
+        let view: Vec<_> = (0..count).map(|index| part(index, [0, 5], [rows, len])).collect();
+        let mut out = vec![0; count * rows * len + 1];
+        let apply = ApplyPlan::new(&layout, &plan, &View::bind(&layout, &view).unwrap()).unwrap();
+        apply.run(&staged, &mut Destinations::contiguous(out[1..].chunks_mut(rows * len))).unwrap();
+        assert!(out[1..].chunks(len).eq(data.chunks(width).map(|row| &row[5..][..len])), "width {len}");
+    }
+}
+
+#[test]
+fn replicas_are_shared_out_evenly() {
+    let shards: Vec<_> =
+        (0..64).map(|index| Shard::whole(format!("t.{index}"), U8, &[100 + index % 2])).collect();
+    let layout = common::seal(&vec![shards.clone(); 8], &[], MAX_EXTENT_BYTES).unwrap();
+    assert!((0..8).all(|rank| SnapshotPlan::new(&layout, rank, &shards).unwrap().bytes() == 804));
+}
