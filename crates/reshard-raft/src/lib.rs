@@ -1,1 +1,36 @@
-//! reshard-raft
+//! The Raft group that holds the catalog: openraft, with a durable log, founding, joining, and
+//! recovery from a disk that was rolled back.
+//!
+//! A voter can't tell that its disk is old, so it distrusts the disk after every start:
+//!
+//! 1. Before it runs Raft it adopts the highest vote of enough other voters (`recovery`).
+//! 2. It is a *suspect* until it has caught up with a leader. An election that counts a suspect
+//!    needs one voter to spare (`quorum`).
+//! 3. A candidate collects its votes twice, so that step 1 finds every vote that counted (`election`).
+//!
+//! This keeps every acknowledged command while at most one voter at a time has an old disk.
+
+mod disk;
+mod election;
+mod file;
+mod machine;
+mod member;
+mod membership;
+mod message;
+mod network;
+mod peers;
+mod proposals;
+mod quorum;
+mod recovery;
+#[cfg(test)]
+mod sim;
+mod store;
+#[cfg(test)]
+mod store_tests;
+mod tcp;
+mod types;
+mod upkeep;
+mod voter;
+
+pub use machine::Machine;
+pub use voter::{Leadership, Voter, VoterConfig, VoterInfo, force_majority, found};

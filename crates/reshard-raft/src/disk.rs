@@ -1,0 +1,27 @@
+//! The seam between the log and whatever keeps it.
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use futures::future::BoxFuture;
+use reshard_base::Result;
+
+/// Everything on a disk, by key.
+pub(crate) type Records = BTreeMap<u64, Vec<u8>>;
+
+/// Hears whether a write is durable.
+pub(crate) type Done = Box<dyn FnOnce(Result<()>) + Send>;
+
+pub(crate) enum Change {
+    Put(u64, Vec<u8>),
+    Remove(RangeInclusive<u64>),
+}
+
+/// Durable records. They are read once, when the disk is opened.
+pub(crate) trait Disk: Send + Sync + 'static {
+    /// Makes `changes` durable, all or none, and not before any earlier write. Once a write has
+    /// failed, every later one fails.
+    fn write(&self, changes: Vec<Change>, done: Done);
+
+    /// Finishes the queued writes and lets go of the files.
+    fn close(&self) -> BoxFuture<'_, ()>;
+}

@@ -1,0 +1,194 @@
+//! When to campaign, and which votes count.
+//!
+//! openraft's own timer and pre-vote are off. One setting there is the election timeout, the time
+//! that a campaign may take, and the slowest round trip at which a leader still takes writes. A value
+//! that fails over in a second can never elect a leader on a disk that takes a second to sync.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use openraft::raft::{VoteRequest, VoteResponse};
+use reshard_base::{Error, Result};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    member::Member,
+    message::{Ballot, Request},
+    network::Link,
+    peers::Statuses,
+    quorum::{Witnesses, suffices},
+    types::{Membership, Raft, Types, Vote, unavailable},
+};
+
+/// Timeouts are counted in ticks, not read from a clock, so they stretch when this process is starved
+/// or paused and can't have heard anything.
+pub(crate) const TICK: Duration = Duration::from_millis(50);
+/// After this long without a working leader, a voter agrees to an election.
+const LEADERLESS_TICKS: u32 = 14;
+/// A voter waits up to this much more before each try, so that candidates seldom collide.
+const SPREAD_TICKS: u32 = 8;
+/// Each election that commits nothing doubles both times, up to this often.
+const MAX_DOUBLINGS: u32 = 4;
+/// A leader that no quorum has answered for this long no longer counts as working.
+const UNANSWERED_TICKS: u32 = 50;
+const CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// How long this voter has been without a working leader, which may be itself.
+#[derive(Default)]
+pub(crate) struct Silence {
+    /// Until this voter gives up on the leader or the candidate that it last heard of.
+    ticks_left: AtomicU32,
+    /// Messages from a leader that are being handled. The leader sends no more until they are answered.
+    handling: AtomicU32,
+    /// Elections since a leader last committed an entry.
+    elections: AtomicU32,
+}
+
+impl Silence {
+    pub fn leader_works(&self) -> bool {
+        self.ticks_left.load(SeqCst) > 0
+    }
+
+    fn stretch(&self, ticks: u32) -> u32 {
+        ticks << self.elections.load(SeqCst).min(MAX_DOUBLINGS)
+    }
+
+    pub fn tick(&self) {
+        if self.handling.load(SeqCst) == 0 {
+            _ = self.ticks_left.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1));
+        }
+    }
+
+    pub fn heard_leader(&self) {
+        self.ticks_left.store(self.stretch(LEADERLESS_TICKS), SeqCst);
+    }
+
+    pub fn heard_quorum(&self) {
+        self.ticks_left.store(self.stretch(UNANSWERED_TICKS), SeqCst);
+    }
+
+    pub fn election_began(&self) {
+        self.elections.fetch_add(1, SeqCst);
+        self.heard_leader();
+    }
+
+    pub fn leader_committed(&self) {
+        self.elections.store(0, SeqCst);
+    }
+
+    /// Stops the count while `work` runs.
+    pub async fn during<T>(&self, work: impl Future<Output = T>) -> T {
+        struct Resume<'a>(&'a AtomicU32);
+        impl Drop for Resume<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, SeqCst);
+            }
+        }
+        self.handling.fetch_add(1, SeqCst);
+        let _resume = Resume(&self.handling);
+        work.await
+    }
+}
+
+/// One candidacy. Every voter is asked twice, the second time only after enough have agreed once,
+/// and only second answers reach openraft. So a vote counts only if a quorum already held it when it
+/// was given, and a voter that forgets it will find it again when it recovers.
+pub(crate) struct Campaign {
+    vote: Vote,
+    membership: Membership,
+    rounds: [watch::Sender<Witnesses>; 2],
+}
+
+impl Campaign {
+    pub async fn canvass(&self, voter: &Link, request: VoteRequest<Types>) -> Result<VoteResponse<Types>> {
+        let first = self.ask(&self.rounds[0], voter, request.clone()).await?;
+        if !first.is_granted_to(&self.vote) {
+            return Ok(first);
+        }
+        self.ask(&self.rounds[1], voter, request).await
+    }
+
+    /// Returns a refusal at once, and holds a grant back until the round has enough of them.
+    async fn ask(
+        &self,
+        round: &watch::Sender<Witnesses>,
+        voter: &Link,
+        request: VoteRequest<Types>,
+    ) -> Result<VoteResponse<Types>> {
+        let Ballot { response, suspect } = voter.call(Request::Vote(request)).await?;
+        if response.is_granted_to(&self.vote) {
+            round.send_modify(|grants| _ = grants.insert(voter.target, suspect));
+            let mut grants = round.subscribe();
+            let enough = grants.wait_for(|grants| suffices(&self.membership, grants));
+            if timeout(CAMPAIGN_TIMEOUT, enough).await.is_err() {
+                return Err(Error::unavailable("too few voters agreed"));
+            }
+        }
+        Ok(response)
+    }
+}
+
+impl Member {
+    /// The campaign for `vote`, which all its requests share.
+    pub fn campaign(&self, vote: Vote) -> Arc<Campaign> {
+        let mut current = self.campaign.lock();
+        current.take_if(|campaign| campaign.vote != vote);
+        let begin = || {
+            let own = self.status();
+            let rounds = [(); 2].map(|()| watch::Sender::new([(own.id, own.suspect)].into()));
+            Arc::new(Campaign { vote, membership: own.membership.membership().clone(), rounds })
+        };
+        current.get_or_insert_with(begin).clone()
+    }
+
+    pub async fn answer_vote(&self, mut request: VoteRequest<Types>) -> Result<Ballot> {
+        let raft = self.raft_soon().await?;
+        let own = self.status();
+        // The candidate has won a pre-vote, so openraft's long lease on the old leader is waived, as
+        // it is for a handover. No read depends on that lease.
+        request.leadership_transfer_from = own.vote;
+        let response = self.silence.during(raft.vote(request)).await.map_err(unavailable)?;
+        Ok(Ballot { response, suspect: own.suspect })
+    }
+
+    /// Campaigns whenever there is no working leader and a pre-vote says that it would win.
+    pub async fn run_elections(&self, raft: &Raft, mut random: fastrand::Rng) -> Result<()> {
+        loop {
+            let alone = self.store.contents().membership().voter_ids().eq([self.peers.id]);
+            if !alone {
+                sleep(TICK.mul_f32(random.f32()) * self.silence.stretch(SPREAD_TICKS)).await;
+            }
+            if !raft.is_leader() && self.wins_pre_vote().await {
+                self.silence.heard_leader();
+                raft.trigger().elect(false).await.map_err(unavailable)?;
+            }
+            sleep(TICK).await;
+            while self.silence.leader_works() {
+                sleep(TICK).await;
+            }
+        }
+    }
+
+    async fn wins_pre_vote(&self) -> bool {
+        let own = self.status();
+        // openraft knows who may campaign: that includes a voter whose removal isn't committed.
+        if !own.wants_election {
+            return false;
+        }
+        let would_win = |answers: &Statuses| {
+            let all = answers.values().chain([&own]);
+            let willing = all.filter(|voter| voter.wants_election && voter.last_log_id <= own.last_log_id);
+            suffices(own.membership.membership(), &willing.map(|voter| (voter.id, voter.suspect)).collect())
+        };
+        self.peers.survey(&own.membership, &mut Statuses::new(), would_win).await
+            && !self.silence.leader_works()
+    }
+}

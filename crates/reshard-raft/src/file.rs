@@ -1,0 +1,227 @@
+//! Records in a redb file, written in batches by one thread.
+//!
+//! A commit costs one sync. redb takes a damaged last commit for a torn one and goes back to the one
+//! before, unless every commit is synced twice. So each commit is numbered instead, and its number is
+//! then written to a second file with no sync. That file may lag but never leads, so a database that
+//! is behind it has lost a commit.
+
+use std::{
+    fs::{self, File},
+    io::ErrorKind,
+    os::unix::fs::FileExt,
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::{Path, PathBuf},
+    sync::mpsc,
+    thread,
+};
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
+use reshard_base::{Checksum, Context, Error, Result};
+use tokio_util::sync::CancellationToken;
+
+use crate::disk::{Change, Disk, Done, Records};
+
+pub(crate) const DATABASE: &str = "log.redb";
+pub(crate) const WATERMARK: &str = "log.mark";
+/// Covers the tables, and the encodings of all records in `store` and `machine`.
+const FORMAT: u64 = 1;
+const CACHE_BYTES: usize = 4 << 20;
+
+/// Each record with the checksum of its key and bytes.
+const RECORDS: TableDefinition<u64, (u64, &[u8])> = TableDefinition::new("records");
+pub(crate) const HEADER: TableDefinition<&str, u64> = TableDefinition::new("header");
+
+type Write = (Vec<Change>, Done);
+
+/// The two files of a voter's folder, locked against other processes.
+pub(crate) struct Files {
+    dir: PathBuf,
+    database: Database,
+    watermark: File,
+    commits: u64,
+}
+
+impl Files {
+    /// Opens a folder, or starts an empty one, and checks all that it holds.
+    pub fn open(dir: &Path) -> Result<(Self, Records)> {
+        without_panic(|| Self::load(dir)).context(|| format!("cannot open the Raft log in {dir:?}"))
+    }
+
+    fn load(dir: &Path) -> Result<(Self, Records)> {
+        let acknowledged = read_watermark(dir)?;
+        if !dir.join(DATABASE).try_exists()? {
+            if acknowledged > 0 {
+                return Err(damaged(format!("{DATABASE} is missing")));
+            }
+            create(dir)?;
+        }
+        let database = Database::builder()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .open(dir.join(DATABASE))
+            .map_err(|error| match error {
+                DatabaseError::DatabaseAlreadyOpen => Error::conflict("a running voter is using it"),
+                other => damaged(other),
+            })?;
+        let (commits, records) = read(&database)?;
+        if commits < acknowledged {
+            return Err(damaged(format!(
+                "it holds {commits} of the {acknowledged} commits that were synced"
+            )));
+        }
+        let watermark = File::options().create(true).write(true).truncate(false).open(dir.join(WATERMARK))?;
+        Ok((Self { dir: dir.into(), database, watermark, commits }, records))
+    }
+
+    /// Returns once `changes` are synced.
+    pub fn commit(&mut self, changes: impl IntoIterator<Item = Change>) -> Result<()> {
+        self.commits += 1;
+        without_panic(|| {
+            commit(&self.database, self.commits, changes).map_err(write_error)?;
+            let mark = [self.commits.to_le_bytes(), record_sum(self.commits, &[]).to_le_bytes()];
+            Ok(self.watermark.write_all_at(mark.as_flattened(), 0)?)
+        })
+        .context(|| format!("cannot write the Raft log in {:?}", self.dir))
+    }
+
+    fn serve(mut self, writes: mpsc::Receiver<Write>) {
+        let mut outcome = Ok(());
+        while let Ok(first) = writes.recv() {
+            let (changes, waiting): (Vec<_>, Vec<_>) = [first].into_iter().chain(writes.try_iter()).unzip();
+            // After a failed sync the kernel may have dropped the pages, so a later one proves nothing.
+            outcome = outcome.and_then(|()| self.commit(changes.into_iter().flatten()));
+            waiting.into_iter().for_each(|done| done(outcome.clone()));
+        }
+    }
+}
+
+/// Builds the database under another name, so that a crash leaves none or a whole one.
+fn create(dir: &Path) -> Result<()> {
+    fs::create_dir_all(dir)?;
+    let draft = dir.join("log.new");
+    File::create(&draft)?;
+    let database = Database::create(&draft).map_err(|error| write_error(error.into()))?;
+    commit(&database, 0, []).map_err(write_error)?;
+    drop(database);
+    fs::rename(draft, dir.join(DATABASE))?;
+    for folder in dir.canonicalize()?.ancestors().take(2) {
+        File::open(folder)?.sync_all()?;
+    }
+    Ok(())
+}
+
+fn commit(
+    database: &Database,
+    number: u64,
+    changes: impl IntoIterator<Item = Change>,
+) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    {
+        let mut header = transaction.open_table(HEADER)?;
+        header.insert("format", FORMAT)?;
+        header.insert("commits", number)?;
+        let mut records = transaction.open_table(RECORDS)?;
+        for change in changes {
+            match change {
+                Change::Put(key, bytes) => drop(records.insert(key, (record_sum(key, &bytes), &*bytes))?),
+                Change::Remove(keys) => records.retain_in(keys, |_, _| false)?,
+            }
+        }
+    }
+    Ok(transaction.commit()?)
+}
+
+fn read(database: &Database) -> Result<(u64, Records)> {
+    let transaction = database.begin_read().map_err(damaged)?;
+    let header = transaction.open_table(HEADER).map_err(damaged)?;
+    let field = |name| match header.get(name).map_err(damaged)? {
+        Some(value) => Ok(value.value()),
+        None => Err(damaged(format!("its header has no {name:?}"))),
+    };
+    let format = field("format")?;
+    if format != FORMAT {
+        return Err(Error::invalid(format!("it has format {format}, and this build reads format {FORMAT}")));
+    }
+    let mut records = Records::new();
+    for row in transaction.open_table(RECORDS).map_err(damaged)?.iter().map_err(damaged)? {
+        let (key, value) = row.map_err(damaged)?;
+        let (key, (sum, bytes)) = (key.value(), value.value());
+        if sum != record_sum(key, bytes) {
+            return Err(damaged(format!("record {key} fails its checksum")));
+        }
+        records.insert(key, bytes.to_vec());
+    }
+    Ok((field("commits")?, records))
+}
+
+/// The last commit known to be synced. A power cut may leave this file in any state, which reads as 0.
+fn read_watermark(dir: &Path) -> Result<u64> {
+    let bytes = match fs::read(dir.join(WATERMARK)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
+        other => other?,
+    };
+    let ([commits, sum], []) = bytes.as_chunks() else { return Ok(0) };
+    let commits = u64::from_le_bytes(*commits);
+    Ok(if u64::from_le_bytes(*sum) == record_sum(commits, &[]) { commits } else { 0 })
+}
+
+fn record_sum(key: u64, bytes: &[u8]) -> u64 {
+    let mut sum = Checksum::default();
+    sum.update(&key.to_le_bytes());
+    sum.update(bytes);
+    sum.finish()
+}
+
+/// redb indexes its pages with what it read from them, so a damaged file can make it panic.
+fn without_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(damaged("a page is malformed")))
+}
+
+fn write_error(error: redb::Error) -> Error {
+    match error {
+        redb::Error::Io(error) => error.into(),
+        other => Error::unavailable(other.to_string()),
+    }
+}
+
+pub(crate) fn damaged(cause: impl std::fmt::Display) -> Error {
+    Error::invalid(format!("it is damaged ({cause}); empty the node's folder to rejoin as a new voter"))
+}
+
+/// [`Files`] behind their writer thread. `Store` bounds the queue.
+pub(crate) struct FileDisk {
+    writes: Mutex<Option<mpsc::Sender<Write>>>,
+    closed: CancellationToken,
+}
+
+impl FileDisk {
+    pub fn start(files: Files) -> Result<Self> {
+        let (sender, writes) = mpsc::channel();
+        let closed = CancellationToken::new();
+        let guard = closed.clone().drop_guard();
+        thread::Builder::new().name("raft-log".into()).spawn(move || {
+            files.serve(writes);
+            drop(guard);
+        })?;
+        Ok(Self { writes: Mutex::new(Some(sender)), closed })
+    }
+}
+
+impl Disk for FileDisk {
+    fn write(&self, changes: Vec<Change>, done: Done) {
+        let sent = match &*self.writes.lock() {
+            Some(writes) => writes.send((changes, done)).map_err(|refused| refused.0.1),
+            None => Err(done),
+        };
+        if let Err(done) = sent {
+            done(Err(Error::unavailable("the Raft log is closed")));
+        }
+    }
+
+    fn close(&self) -> BoxFuture<'_, ()> {
+        self.writes.lock().take();
+        Box::pin(self.closed.cancelled())
+    }
+}

@@ -1,0 +1,134 @@
+//! The leader's side of joining, moving, replacing and removing voters.
+//!
+//! Every change of voters goes through a joint membership, even where Raft allows a single step. Two
+//! memberships a single step apart may share just one voter of their quorums, and that one may be
+//! the voter that has forgotten.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use openraft::{EntryPayload, raft::Precondition};
+use reshard_base::{Error, NodeId, Result};
+
+use crate::{
+    member::Member,
+    peers::Statuses,
+    quorum::suffices,
+    types::{Id, Membership, StoredMembership, unavailable},
+};
+
+const MAX_MEMBERS: usize = 16;
+
+/// A committed membership that isn't joint, to be edited.
+struct Roster {
+    base: StoredMembership,
+    voters: BTreeSet<Id>,
+    nodes: BTreeMap<Id, String>,
+}
+
+impl Member {
+    /// Moves `id` one step towards being a voter at `address`. It asks again until it is one.
+    pub async fn admit(&self, id: Id, address: String) -> Result<()> {
+        // Asking back shows that the address works, and that its node hasn't been wiped since.
+        let status = match id == self.peers.id {
+            true => self.status(),
+            false => self.peers.status_at(&address).await?,
+        };
+        if status.id != id {
+            return Err(Error::invalid(format!(
+                "another node, {}, answers at {address:?}",
+                NodeId(status.id)
+            )));
+        }
+        let _turn = self.changing_members.lock().await;
+        let mut roster = self.roster().await?;
+        if self.applier.applied.lock().retired.contains(&id) {
+            let id = NodeId(id);
+            return Err(Error::conflict(format!(
+                "voter {id} was removed; empty its folder to join as a new one"
+            )));
+        }
+        if roster.nodes.get(&id) != Some(&address) {
+            let replaces = roster.nodes.values().any(|other| *other == address);
+            if !roster.nodes.contains_key(&id) && !replaces && roster.nodes.len() >= MAX_MEMBERS {
+                return Err(Error::full(format!("the group has {MAX_MEMBERS} members; remove one first")));
+            }
+            roster.nodes.insert(id, address);
+            return self.write_membership(&roster.base, vec![roster.voters], roster.nodes).await;
+        }
+        if roster.voters.contains(&id) || status.suspect {
+            return Ok(());
+        }
+        let replaced =
+            |&(&other, listed): &(&Id, &String)| other != id && self.peers.locate(other, listed) == address;
+        let leaving = roster.nodes.iter().filter(replaced).map(|(&other, _)| other).collect();
+        tracing::info!(id = %NodeId(id), ?address, "promoting a voter");
+        self.change_voters(roster, Some(id), leaving).await
+    }
+
+    pub async fn remove(&self, id: Id) -> Result<()> {
+        let _turn = self.changing_members.lock().await;
+        let roster = self.roster().await?;
+        if !roster.nodes.contains_key(&id) {
+            return Err(Error::not_found(format!("{} is not a voter", NodeId(id))));
+        }
+        let rest = &roster.voters - &[id].into();
+        if rest.is_empty() {
+            return Err(Error::invalid(format!("{} is the last voter", NodeId(id))));
+        }
+        // A membership takes effect once it is written, so one without a quorum could not be undone.
+        let rest = Membership::new_with_defaults(vec![rest], []);
+        let alive =
+            |answers: &Statuses| suffices(&rest, &answers.values().map(|s| (s.id, s.suspect)).collect());
+        if !self.peers.survey(&roster.base, &mut [(self.peers.id, self.status())].into(), alive).await {
+            return Err(Error::unavailable(format!("too few voters would be alive without {}", NodeId(id))));
+        }
+        self.change_voters(roster, None, [id].into()).await
+    }
+
+    /// Finishes a change that an earlier leader or a cancelled call left half done.
+    pub async fn finish_change(&self) -> Result<()> {
+        let _turn = self.changing_members.lock().await;
+        self.roster().await.map(drop)
+    }
+
+    async fn change_voters(
+        &self,
+        mut roster: Roster,
+        joining: Option<Id>,
+        leaving: BTreeSet<Id>,
+    ) -> Result<()> {
+        let next = (&roster.voters - &leaving).into_iter().chain(joining).collect();
+        roster.nodes.retain(|id, _| roster.voters.contains(id) || !leaving.contains(id));
+        self.write_membership(&roster.base, vec![roster.voters, next], roster.nodes).await?;
+        self.leave_joint().await
+    }
+
+    async fn roster(&self) -> Result<Roster> {
+        self.leading()?;
+        self.leave_joint().await?;
+        let base = self.applier.applied.lock().membership.clone();
+        let nodes = base.nodes().map(|(&id, address)| (id, address.clone())).collect();
+        Ok(Roster { voters: base.voter_ids().collect(), nodes, base })
+    }
+
+    async fn leave_joint(&self) -> Result<()> {
+        let base = self.applier.applied.lock().membership.clone();
+        let [old, new] = &base.get_joint_config()[..] else { return Ok(()) };
+        let staying = base.nodes().filter(|(id, _)| new.contains(id) || !old.contains(id));
+        let nodes = staying.map(|(&id, address)| (id, address.clone())).collect();
+        self.write_membership(&base, vec![new.clone()], nodes).await
+    }
+
+    /// Commits a membership, unless another has followed `base`.
+    async fn write_membership(
+        &self,
+        base: &StoredMembership,
+        voters: Vec<BTreeSet<Id>>,
+        nodes: BTreeMap<Id, String>,
+    ) -> Result<()> {
+        let next = Membership::new(voters, nodes).map_err(unavailable)?;
+        let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *base.log_id() };
+        let write = self.raft()?.append_membership(next, EntryPayload::Blank, [unchanged]);
+        self.while_leading(self.leading()?, async { write.await.map(drop).map_err(unavailable) }).await
+    }
+}

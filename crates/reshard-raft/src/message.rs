@@ -1,0 +1,89 @@
+//! What voters say to each other, and the seam that carries it.
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, VoteRequest, VoteResponse,
+};
+use reshard_base::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::types::{Id, LogId, SnapshotMeta, StoredMembership, Types, Vote};
+
+/// Carries one encoded [`Envelope`] to an address, and its encoded reply back.
+pub(crate) trait Transport: Send + Sync + 'static {
+    fn call<'a>(&'a self, address: &'a str, request: Vec<u8>) -> BoxFuture<'a, Result<Vec<u8>>>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub from: Id,
+    pub from_address: String,
+    /// Keeps a wiped node from being taken for the old one. Only [`Request::Status`] may go without.
+    pub to: Option<Id>,
+    pub request: Request,
+}
+
+/// Each is answered by a `Result` of the type named here.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// [`Status`].
+    Status,
+    /// [`Appended`]. `heard` is false from a leader that no quorum answers, so that its followers
+    /// replace it even though they still hear it.
+    Append { request: AppendEntriesRequest<Types>, heard: bool },
+    /// `SnapshotResponse`.
+    Snapshot { vote: Vote, meta: SnapshotMeta, data: Bytes },
+    /// [`Ballot`].
+    Vote(VoteRequest<Types>),
+    /// `TransferLeaderResponse`.
+    Transfer(TransferLeaderRequest<Types>),
+    /// `()`, once the leader has moved the sender a step towards being a voter at its address.
+    Join,
+}
+
+/// openraft's `AppendError`, which has no encoding of its own.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "AppendError<Types>")]
+enum AppendErrorEncoding {
+    Conflict {
+        log_id: LogId,
+        // The leader's binary search of a compacted log is short enough without it.
+        #[serde(skip)]
+        hint: Option<ConflictHint<Types>>,
+    },
+    HigherVote(Vote),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Rejection(#[serde(with = "AppendErrorEncoding")] pub AppendError<Types>);
+
+/// The last entry that now matches the leader's.
+pub(crate) type Appended = Result<Option<LogId>, Rejection>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    pub response: VoteResponse<Types>,
+    pub suspect: bool,
+}
+
+/// A voter's account of itself. It gives one at any time, even before it runs Raft.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Status {
+    pub id: Id,
+    pub address: String,
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+    pub membership: StoredMembership,
+    pub suspect: bool,
+    /// It runs Raft and knows of no working leader.
+    pub wants_election: bool,
+}
+
+impl Status {
+    /// The end of its log, if it is a leader and has written an entry as one.
+    pub fn end_as_leader(&self) -> Option<LogId> {
+        let leader = self.vote?.leader_id;
+        self.last_log_id.filter(|end| !self.suspect && leader.node_id == self.id && end.leader_id == leader)
+    }
+}

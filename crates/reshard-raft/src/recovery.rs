@@ -1,0 +1,169 @@
+//! From a start to being a trusted voter: founding, adopting a vote, catching up and joining.
+
+use std::{collections::BTreeMap, sync::atomic::Ordering::SeqCst, time::Duration};
+
+use futures::future::join_all;
+use openraft::storage::RaftLogStorage;
+use reshard_base::{Error, ErrorKind, NodeId, Result};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    member::Member,
+    message::{Request, Status},
+    peers::Statuses,
+    quorum::suffices,
+    types::{Id, LeaderId, StoredMembership, Vote, unavailable},
+};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// How a voter enters Raft.
+pub(crate) enum Entrance {
+    /// It starts a new cluster of these voters.
+    Found(BTreeMap<Id, String>),
+    /// It has adopted a vote at least as high as any that it may have forgotten.
+    Recover,
+}
+
+/// Logs why a voter is waiting, at a pace that a person can read.
+struct Complaints(Instant);
+
+impl Complaints {
+    fn new() -> Self {
+        Self(Instant::now())
+    }
+
+    fn note(&mut self, error: &Error) {
+        if self.0.elapsed() >= COMPLAINT_INTERVAL {
+            self.0 = Instant::now();
+            match error.is_transient() {
+                true => tracing::warn!("this voter is waiting: {error}"),
+                false => tracing::error!("this voter can't go on: {error}"),
+            }
+        }
+    }
+}
+
+/// The membership of the most advanced log, since this voter's own may be an old one.
+fn newest_membership<'a>(own: &'a Status, answers: &'a Statuses) -> &'a StoredMembership {
+    &answers
+        .values()
+        .fold(own, |best, other| if other.last_log_id > best.last_log_id { other } else { best })
+        .membership
+}
+
+fn heard_enough(own: &Status, answers: &Statuses) -> bool {
+    // Only this voter's disk is in question here: if another's is old, this one's is not.
+    let witnesses = answers.keys().map(|&id| (id, false)).chain([(own.id, true)]).collect();
+    suffices(newest_membership(own, answers).membership(), &witnesses)
+}
+
+impl Member {
+    /// Waits until it is safe to run Raft.
+    pub async fn enter(&self) -> Result<Entrance> {
+        let (own, founder) = (self.status(), self.store.contents().founder);
+        let (mut answers, mut complaints) = (Statuses::new(), Complaints::new());
+        loop {
+            let membership = newest_membership(&own, &answers).clone();
+            if founder && own.vote.is_none() && membership.log_id().is_none() {
+                match self.find_founders(&mut answers).await {
+                    Ok(voters) => return Ok(Entrance::Found(voters)),
+                    Err(error) => complaints.note(&error),
+                }
+            } else {
+                // A sole voter still hears the seeds out, in case its disk is from before they joined.
+                let early = |answers: &Statuses| {
+                    answers.keys().any(|&id| id != own.id) && heard_enough(&own, answers)
+                };
+                self.peers.survey(&membership, &mut answers, early).await;
+                if heard_enough(&own, &answers) {
+                    self.adopt_vote(&own, &answers).await?;
+                    return Ok(Entrance::Recover);
+                }
+                complaints.note(&waiting_for(&membership, &own, &answers));
+            }
+            _ = timeout(RETRY_PAUSE, self.wanted.notified()).await;
+        }
+    }
+
+    /// The voters at the URL's addresses, if all answer and none has a log.
+    async fn find_founders(&self, answers: &mut Statuses) -> Result<BTreeMap<Id, String>> {
+        let replies = join_all(self.peers.seeds.iter().map(|seed| self.peers.status_at(seed))).await;
+        answers.extend(replies.iter().flatten().map(|status| (status.id, status.clone())));
+        if answers.values().any(|status| status.last_log_id.is_some()) {
+            return Err(Error::unavailable("the cluster already exists"));
+        }
+        let voters = replies.into_iter().map(|reply| reply.map(|status| (status.id, status.address)));
+        let voters: BTreeMap<_, _> = voters
+            .collect::<Result<_>>()
+            .map_err(|error| error.context("founding needs every listed voter"))?;
+        if !voters.contains_key(&self.peers.id) {
+            return Err(Error::invalid(format!(
+                "its folder founds the cluster, but it is at {:?}, and other nodes answer at the URL's {:?}",
+                self.peers.address, self.peers.seeds
+            )));
+        }
+        Ok(voters)
+    }
+
+    async fn adopt_vote(&self, own: &Status, answers: &Statuses) -> Result<()> {
+        // Uncommitted, because only a leader's own message may make this voter follow it.
+        let highest = answers.values().filter_map(|status| status.vote).map(|vote| vote.leader_id).max();
+        match highest.filter(|&highest| Some(highest) > own.vote.map(|vote| vote.leader_id)) {
+            Some(LeaderId { term, node_id }) => {
+                self.store.clone().save_vote(&Vote::new(term, node_id)).await.map_err(unavailable)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Catches up with a leader, and has it list this voter at its present address. Returns once the
+    /// leader has said that this voter was removed.
+    pub async fn settle(&self) {
+        let adopted = self.status().vote.map(|vote| vote.leader_id);
+        let (mut goal, mut answers, mut complaints) = (None, Statuses::new(), Complaints::new());
+        loop {
+            let own = self.status();
+            if own.suspect && goal.is_some() && own.last_log_id >= goal && self.store.synced().await.is_ok() {
+                self.suspect.store(false, SeqCst);
+            }
+            let listed = own.membership.voter_ids().any(|id| id == own.id)
+                && own.membership.get_node(&own.id) == Some(&own.address);
+            if self.suspect.load(SeqCst) || !listed {
+                // A leader below the adopted vote may lack entries that this voter acknowledged.
+                let current = |status: &&Status| {
+                    status.end_as_leader().is_some_and(|end| Some(end.leader_id) >= adopted)
+                };
+                let membership = newest_membership(&own, &answers).clone();
+                answers = [(own.id, own)].into();
+                self.peers.survey(&membership, &mut answers, |all| all.values().any(|s| current(&s))).await;
+                let outcome = match answers.values().find(current) {
+                    Some(leader) => {
+                        goal = goal.or(leader.end_as_leader());
+                        self.peers.call(Some(leader.id), &leader.address, Request::Join).await
+                    }
+                    None => Err(Error::unavailable("no leader answers")),
+                };
+                match outcome {
+                    Err(error) if error.kind == ErrorKind::Conflict => return tracing::error!("{error}"),
+                    Err(error) => complaints.note(&error),
+                    Ok(()) => {}
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+fn waiting_for(membership: &StoredMembership, own: &Status, answers: &Statuses) -> Error {
+    if membership.log_id().is_none() {
+        return Error::unavailable("no voter at the URL's addresses has founded the cluster");
+    }
+    let silent = membership.nodes().filter(|(id, _)| **id != own.id && !answers.contains_key(id));
+    let silent: Vec<_> = silent.map(|(&id, address)| format!("{} at {address:?}", NodeId(id))).collect();
+    Error::unavailable(format!(
+        "after a start it must hear from most of the other voters, and has no answer from {}",
+        silent.join(", ")
+    ))
+}

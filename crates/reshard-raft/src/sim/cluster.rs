@@ -1,0 +1,228 @@
+//! Simulated hosts, and the faults that tests inflict on them.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    disk::{Platter, SimDisk},
+    history::{History, List},
+    ms,
+    net::{Net, Process, SimTransport},
+};
+use crate::{
+    Leadership, Voter,
+    disk::{Change, Records},
+    peers::Peers,
+    store::{Store, founder_mark},
+    types::Id,
+    upkeep::Compaction,
+};
+
+/// Simulated time that a healthy cluster gets for anything.
+const LIVENESS_LIMIT: Duration = Duration::from_secs(120);
+/// Small, so that most runs send snapshots.
+const COMPACTION: Compaction = Compaction { entries: 32, bytes: 1 << 10 };
+
+pub struct Host {
+    pub id: Id,
+    pub address: String,
+    pub platter: Arc<Platter>,
+    voter: Option<Voter<List>>,
+}
+
+pub struct Cluster {
+    pub hosts: Vec<Mutex<Host>>,
+    pub net: Arc<Mutex<Net>>,
+    pub history: History,
+    random: Mutex<fastrand::Rng>,
+    next_value: AtomicU64,
+}
+
+impl Cluster {
+    /// Host 0 is the founder. None is running.
+    pub fn new(seed: u64, size: usize) -> Arc<Self> {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let host = |index| {
+            let platter = Arc::new(Platter { sync_ms: 2.into(), ..Platter::default() });
+            Mutex::new(Host { id: random.u64(..), address: format!("host{index}"), platter, voter: None })
+        };
+        let cluster = Self {
+            hosts: (0..size).map(host).collect(),
+            net: Arc::new(Mutex::new(Net::new(seed))),
+            history: History::default(),
+            random: Mutex::new(random),
+            next_value: AtomicU64::new(0),
+        };
+        cluster.edit_disk(0, vec![founder_mark()]);
+        Arc::new(cluster)
+    }
+
+    /// A founded cluster whose voters have all caught up.
+    pub async fn running(seed: u64, size: usize) -> Arc<Self> {
+        let cluster = Self::new(seed, size);
+        cluster.all().for_each(|host| cluster.start(host));
+        cluster.converge().await;
+        cluster
+    }
+
+    pub fn all(&self) -> std::ops::Range<usize> {
+        0..self.hosts.len()
+    }
+
+    pub fn id(&self, host: usize) -> Id {
+        self.hosts[host].lock().id
+    }
+
+    pub fn platter(&self, host: usize) -> Arc<Platter> {
+        self.hosts[host].lock().platter.clone()
+    }
+
+    pub fn voter(&self, host: usize) -> Option<Voter<List>> {
+        self.hosts[host].lock().voter.clone()
+    }
+
+    pub fn voters(&self) -> Vec<Voter<List>> {
+        self.all().filter_map(|host| self.voter(host)).collect()
+    }
+
+    pub fn start(&self, index: usize) {
+        let seeds = self.hosts.iter().map(|host| host.lock().address.clone()).collect();
+        let mut host = self.hosts[index].lock();
+        if host.voter.is_some() {
+            return;
+        }
+        host.platter.failing.store(false, Relaxed);
+        let crashed = CancellationToken::new();
+        let disk = Arc::new(SimDisk::start(host.platter.clone(), crashed.clone()));
+        let store = Store::new(disk, host.platter.records.lock().clone(), host.id).unwrap();
+        let transport =
+            Arc::new(SimTransport { net: self.net.clone(), host: index, crashed: crashed.clone() });
+        let peers = Peers::new(host.id, host.address.clone(), seeds, transport);
+        let voter = Voter::assemble(peers, store, COMPACTION, self.random.lock().u64(..)).unwrap();
+        let process = Process { host: index, member: voter.member.clone(), crashed };
+        self.net.lock().listening.insert(host.address.clone(), process);
+        host.voter = Some(voter);
+    }
+
+    /// Cuts the power: what isn't synced is lost.
+    pub fn crash(&self, host: usize) {
+        let mut host = self.hosts[host].lock();
+        host.voter = None;
+        if let Some(process) = self.net.lock().listening.remove(&host.address) {
+            process.crashed.cancel();
+            process.member.stop.cancel();
+        }
+    }
+
+    pub fn wipe(&self, host: usize) {
+        self.roll_back(host, Records::new());
+        self.hosts[host].lock().id = self.random.lock().u64(..);
+    }
+
+    pub fn backup(&self, host: usize) -> Records {
+        self.platter(host).records.lock().clone()
+    }
+
+    pub fn roll_back(&self, host: usize, backup: Records) {
+        self.crash(host);
+        *self.platter(host).records.lock() = backup;
+    }
+
+    pub fn edit_disk(&self, host: usize, changes: Vec<Change>) {
+        self.platter(host).apply(changes);
+    }
+
+    /// Stops what `from` sends to `to`, and not the other way.
+    pub fn cut(&self, from: &[usize], to: &[usize]) {
+        let links = from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to)));
+        self.net.lock().cut.extend(links.filter(|(from, to)| from != to));
+    }
+
+    pub fn others(&self, side: &[usize]) -> Vec<usize> {
+        self.all().filter(|host| !side.contains(host)).collect()
+    }
+
+    pub fn isolate(&self, side: &[usize]) {
+        self.cut(side, &self.others(side));
+        self.cut(&self.others(side), side);
+    }
+
+    pub fn heal(&self) {
+        let mut net = self.net.lock();
+        net.cut.clear();
+        net.stall = Box::new(|_, _, _| false);
+    }
+
+    pub fn leads(&self, host: usize) -> bool {
+        self.voter(host)
+            .is_some_and(|voter| matches!(*voter.leadership().borrow(), Leadership::Leading { .. }))
+    }
+
+    pub fn is_trusted(&self, host: usize) -> bool {
+        self.voter(host).is_some_and(|voter| !voter.member.status().suspect)
+    }
+
+    pub async fn until(&self, what: &str, done: impl Fn() -> bool) {
+        let deadline = Instant::now() + LIVENESS_LIMIT;
+        while !done() {
+            let statuses =
+                || Vec::from_iter(self.voters().iter().map(|voter| format!("{:?}", voter.member.status())));
+            assert!(Instant::now() < deadline, "STUCK before {what}:\n{}", statuses().join("\n"));
+            sleep(ms(10)).await;
+        }
+    }
+
+    pub async fn leader_among(&self, hosts: &[usize]) -> usize {
+        let leader = || hosts.iter().copied().find(|&host| self.leads(host));
+        self.until("an election", || leader().is_some()).await;
+        leader().unwrap()
+    }
+
+    pub async fn leader(&self) -> usize {
+        self.leader_among(&self.others(&[])).await
+    }
+
+    pub async fn write(&self, host: usize) -> bool {
+        let Some(voter) = self.voter(host) else { return false };
+        self.history.write(&voter, self.next_value.fetch_add(1, Relaxed)).await
+    }
+
+    pub async fn read(&self, host: usize) -> bool {
+        let Some(voter) = self.voter(host) else { return false };
+        self.history.read(&voter).await
+    }
+
+    /// Waits until the running voters are all trusted members, answer again, and hold all that was shown.
+    pub async fn converge(&self) {
+        let ready = |voter: &Voter<List>| {
+            let (own, members) = (voter.member.status(), voter.voters());
+            let listed = members.iter().any(|m| m.voting && m.id.0 == own.id && m.address == own.address);
+            listed && !own.suspect && own.membership.get_joint_config().len() == 1
+        };
+        self.until("every voter is trusted", || self.voters().iter().all(ready)).await;
+        let deadline = Instant::now() + LIVENESS_LIMIT;
+        while !(self.write(self.leader().await).await && self.read(self.leader().await).await) {
+            assert!(Instant::now() < deadline, "STUCK: a leader answers nothing");
+            sleep(ms(10)).await;
+        }
+        let shown = self.history.shown();
+        self.until("catching up", || self.voters().iter().all(|voter| self.history.inspect(voter) >= shown))
+            .await;
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        // The network and the voters refer to each other.
+        self.net.lock().listening.clear();
+    }
+}

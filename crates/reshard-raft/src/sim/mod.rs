@@ -1,0 +1,35 @@
+//! Real voters, with openraft and recovery, on a simulated clock, network and disks.
+//!
+//! `RESHARD_SIM_SEEDS` sets how many seeds the random test runs, and `RESHARD_SIM_FIRST` the first.
+
+mod cluster;
+mod disk;
+mod history;
+mod net;
+mod random;
+mod scenarios;
+
+use std::{cell::Cell, panic, sync::Once, time::Duration};
+
+fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// Runs `test` on a clock that jumps to the next timer. A panic in any task fails it.
+fn simulate<T>(test: impl Future<Output = T>) -> T {
+    thread_local!(static PANICS: Cell<u32> = const { Cell::new(0) });
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            PANICS.set(PANICS.get() + 1);
+            report(info);
+        }));
+    });
+    PANICS.set(0);
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    let result = runtime.block_on(test);
+    assert_eq!(PANICS.get(), 0, "a task panicked");
+    result
+}

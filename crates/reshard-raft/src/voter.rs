@@ -1,0 +1,195 @@
+//! The public face of a voter.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
+use parking_lot::RwLock;
+use reshard_base::{Context, Error, NodeId, Result, decode, encode, random_u64};
+use reshard_net::{Connection, Endpoint};
+use tokio::sync::watch;
+use tokio_util::sync::DropGuard;
+
+use crate::{
+    file::{DATABASE, FileDisk, Files},
+    machine::{Applier, Machine},
+    member::Member,
+    peers::Peers,
+    store::{Contents, Store, founder_mark},
+    tcp::{self, Tcp},
+    types::unavailable,
+    upkeep::Compaction,
+};
+
+/// What a voter needs to start.
+pub struct VoterConfig {
+    /// A folder that nothing else uses.
+    pub dir: PathBuf,
+    /// Minted with the folder, so that a wiped voter is a new one.
+    pub id: NodeId,
+    /// Where the other voters reach this one.
+    pub address: String,
+    /// Its URL's addresses are where this voter looks for the others.
+    pub endpoint: Endpoint,
+}
+
+/// Whether a voter leads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Leadership {
+    /// It has applied every earlier leader's entries, and a quorum has answered it lately.
+    Leading {
+        /// Larger for each new leadership, and never shared by two. A leader that loses its quorum
+        /// and gets it back with no election between has the same term again.
+        term: u64,
+    },
+    /// It doesn't lead.
+    Following {
+        /// The address of a leader that it has heard lately.
+        leader: Option<String>,
+    },
+}
+
+/// One member of the group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VoterInfo {
+    /// Its id.
+    pub id: NodeId,
+    /// Its address.
+    pub address: String,
+    /// False while it catches up after joining.
+    pub voting: bool,
+    /// Whether it leads, as far as this voter knows.
+    pub leader: bool,
+    /// How many entries it lacks. Only the leader knows.
+    pub behind: Option<u64>,
+}
+
+/// Makes `dir` the folder of the voter that founds the cluster, from the addresses in its URL.
+pub fn found(dir: &Path) -> Result<()> {
+    if dir.join(DATABASE).try_exists().context(|| format!("cannot read {dir:?}"))? {
+        return Err(Error::conflict(format!("{dir:?} already belongs to a voter")));
+    }
+    Files::open(dir)?.0.commit([founder_mark()])
+}
+
+/// Makes the stopped voter `id` the only one, with its whole log. Commands that only the lost voters
+/// had are gone, and those voters must come back with empty folders.
+pub fn force_majority(dir: &Path, id: NodeId) -> Result<()> {
+    if !dir.join(DATABASE).try_exists().context(|| format!("cannot read {dir:?}"))? {
+        return Err(Error::not_found(format!("{dir:?} has no Raft log")));
+    }
+    let (mut files, records) = Files::open(dir)?;
+    let changes = Contents::load(records, id.0).and_then(|contents| contents.force_majority(id.0));
+    files.commit(changes.context(|| format!("cannot force a majority in {dir:?}"))?)
+}
+
+/// A member of the Raft group that replicates an `M`. It stops when its last clone is dropped.
+pub struct Voter<M> {
+    pub(crate) member: Arc<Member>,
+    state: Arc<RwLock<M>>,
+    _stop: Arc<DropGuard>,
+}
+
+impl<M> Clone for Voter<M> {
+    fn clone(&self) -> Self {
+        Self { member: self.member.clone(), state: self.state.clone(), _stop: self._stop.clone() }
+    }
+}
+
+impl<M: Machine> Voter<M> {
+    /// Reads and checks the folder. Founding, joining and recovery go on in the background, and need
+    /// the caller to pass connections to [`Self::serve`].
+    pub async fn start(VoterConfig { dir, id, address, endpoint }: VoterConfig) -> Result<Self> {
+        let opened = dir.clone();
+        let (files, records) =
+            tokio::task::spawn_blocking(move || Files::open(&opened)).await.map_err(unavailable)??;
+        let seeds = endpoint.url().addresses().to_vec();
+        let peers = Peers::new(id.0, address, seeds, Arc::new(Tcp(endpoint)));
+        Store::new(Arc::new(FileDisk::start(files)?), records, id.0)
+            .and_then(|store| Self::assemble(peers, store, Compaction::DEFAULT, random_u64()))
+            .context(|| format!("cannot use the Raft log in {dir:?}"))
+    }
+
+    pub(crate) fn assemble(peers: Peers, store: Store, compaction: Compaction, seed: u64) -> Result<Self> {
+        let state = Arc::new(RwLock::new(M::default()));
+        let applier = Applier::new(state.clone(), store.clone())?;
+        let member = Member::spawn(peers, store, applier, compaction, seed);
+        Ok(Self { _stop: Arc::new(member.stop.clone().drop_guard()), member, state })
+    }
+
+    /// Answers another voter on a connection of the Raft lane, until it closes.
+    pub async fn serve(&self, connection: Connection) {
+        let served = self.member.stop.run_until_cancelled(tcp::serve(&self.member, connection)).await;
+        if let Some(Err(error)) = served {
+            tracing::debug!(%error, "a Raft connection ended");
+        }
+    }
+
+    /// Follows whether this voter leads. Only [`Self::read_barrier`] proves that it still does.
+    pub fn leadership(&self) -> watch::Receiver<Leadership> {
+        self.member.leadership.subscribe()
+    }
+
+    /// Commits and applies `command`, on the leader. After an error it may yet be committed.
+    pub async fn propose(&self, command: M::Command) -> Result<M::Outcome> {
+        decode(&self.member.propose(encode(&command).into()).await?, "a command's outcome")
+    }
+
+    /// Returns, on the leader, once [`Self::read`] shows every command committed before this call.
+    pub async fn read_barrier(&self) -> Result<()> {
+        self.member.read_barrier().await
+    }
+
+    /// Looks at the applied state. Nothing is applied meanwhile, so `look` should be quick.
+    pub fn read<R>(&self, look: impl FnOnce(&M) -> R) -> R {
+        look(&self.state.read())
+    }
+
+    /// The members, by this voter's log.
+    pub fn voters(&self) -> Vec<VoterInfo> {
+        let membership = self.member.store.contents().membership();
+        let metrics = self.member.raft().ok().map(|raft| raft.metrics().borrow_watched().clone());
+        let metrics = metrics.as_ref();
+        let leader =
+            metrics.and_then(|metrics| metrics.current_leader.filter(|_| self.member.silence.leader_works()));
+        let behind = |id| {
+            let matched = metrics?.replication.as_ref()?.get(&id)?;
+            Some((metrics?.last_log_index? + 1).saturating_sub(matched.next_index()))
+        };
+        let describe = |(&id, address): (&u64, &String)| VoterInfo {
+            id: NodeId(id),
+            address: address.clone(),
+            voting: membership.voter_ids().any(|voter| voter == id),
+            leader: leader == Some(id),
+            behind: behind(id),
+        };
+        membership.nodes().map(describe).collect()
+    }
+
+    /// Removes a member, on the leader. Refuses if the rest would have no live quorum.
+    pub async fn remove_voter(&self, id: NodeId) -> Result<()> {
+        self.member.remove(id.0).await
+    }
+
+    /// The messages and bytes that this voter sent as leader, with their replies. Heartbeats aren't counted.
+    pub fn traffic(&self) -> (u64, u64) {
+        self.member.peers.traffic()
+    }
+
+    /// How many entries the log holds.
+    pub fn log_entries(&self) -> u64 {
+        self.member.store.contents().measure(..).0
+    }
+
+    /// Resolves if the log can't be written or applied. The voter has then stopped.
+    pub async fn failed(&self) -> Error {
+        self.member.store.failed().await
+    }
+
+    /// Hands the leadership over, stops, and lets go of the folder.
+    pub async fn shutdown(&self) {
+        self.member.shutdown().await;
+    }
+}
