@@ -1,24 +1,52 @@
 //! Workloads, local clusters with faults, and the `bench` and `plan` commands.
-#![allow(dead_code)]
+//!
+//! A benchmark is a `job` that each machine works out for itself. Each machine runs its `share` of the hosts, with one
+//! process for each node of the [`cluster`] and for each `rank`. The first machine leads the `run`.
 
 mod args;
+mod clock;
+pub mod cluster;
+mod job;
+mod planning;
+mod rank;
+mod run;
+mod share;
+mod text;
+mod topology;
+mod workload;
 
 use std::ffi::OsString;
 
 pub use args::{BenchArgs, PlanArgs, WorkerArgs};
 use reshard_base::{Error, Result};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs `reshard bench`. `program` is how to run the `reshard` command. Returns whether every read was right.
-pub fn bench(_args: BenchArgs, _program: Vec<OsString>) -> Result<bool> {
-    Err(Error::unavailable("the benchmark is not in this build yet"))
+pub fn bench(args: BenchArgs, program: Vec<OsString>) -> Result<bool> {
+    let job = job::Job::new(args, program)?;
+    block_on(async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        // Dropping the run ends its processes and removes its folders.
+        tokio::select! {
+            verdict = run::run(&job) => verdict,
+            _ = interrupt.recv() => Err(Error::unavailable("interrupted")),
+            _ = terminate.recv() => Err(Error::unavailable("terminated")),
+        }
+    })
 }
 
 /// Runs `reshard plan`.
-pub fn plan(_args: PlanArgs) -> Result<()> {
-    Err(Error::unavailable("the planner's report is not in this build yet"))
+pub fn plan(args: PlanArgs) -> Result<()> {
+    text::print(&planning::Report::new(&args)?, args.json)
 }
 
-/// Runs `reshard bench-worker`.
-pub fn worker(_args: WorkerArgs) -> Result<()> {
-    Err(Error::unavailable("the benchmark is not in this build yet"))
+/// Runs `reshard bench-worker`: one rank.
+pub fn worker(_: WorkerArgs) -> Result<()> {
+    block_on(rank::run())
+}
+
+/// One thread is enough for a rank or a coordinator, and a machine may run thousands of them.
+fn block_on<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(task)
 }

@@ -1,0 +1,145 @@
+//! Everything that is settled before a benchmark starts. Each machine works it out for itself.
+
+use std::{ffi::OsString, time::Duration};
+
+use reshard_base::{Error, Hash, Result};
+
+use crate::{
+    args::BenchArgs,
+    cluster::{ClusterSpec, HostSpec, Network, Security},
+    topology::{Host, Topology},
+    workload::{Action, Target, Workload},
+};
+
+/// The model's name in the cluster.
+pub const MODEL: &str = "bench";
+/// Ranks report their own timeouts, which say more, before the benchmark gives up on them.
+const GRACE: Duration = Duration::from_secs(10);
+
+pub struct Job {
+    pub args: BenchArgs,
+    pub program: Vec<OsString>,
+    pub workload: Workload,
+    pub topology: Topology,
+    pub network: Network,
+}
+
+impl Job {
+    pub fn new(args: BenchArgs, program: Vec<OsString>) -> Result<Self> {
+        let mut workload = Workload::load(&args.job)?;
+        workload.versions = args.versions.unwrap_or(workload.versions);
+        let topology = Topology::new(&workload, &args.job);
+        let job = Self { network: network(&args, &workload)?, args, program, workload, topology };
+        job.check_faults()?;
+        Ok(job)
+    }
+
+    fn check_faults(&self) -> Result<()> {
+        for (at, fault) in self.workload.faults.iter().enumerate() {
+            let problem = match fault.action {
+                _ if fault.version > self.workload.versions => continue,
+                _ if self.candidates(fault.node).is_empty() => "node: the cluster has no such node",
+                Action::Slow if self.args.link_mbit.is_none() => "action: \"slow\" needs --link-mbit",
+                Action::Partition if self.args.machine.is_some() => {
+                    "action: \"partition\" needs a single machine"
+                }
+                _ => continue,
+            };
+            return Err(Error::invalid(format!("the workload can't run this way: faults[{at}].{problem}")));
+        }
+        Ok(())
+    }
+
+    /// The hosts that `target` may mean: one, or all voters for the leader.
+    pub fn candidates(&self, target: Target) -> Vec<usize> {
+        let nth = |hosts: Vec<usize>, index: usize| hosts.get(index).copied().into_iter().collect();
+        match target {
+            Target::Store(index) => nth(self.topology.select(Host::is_store), index),
+            Target::Stager(index) => nth(self.topology.select(Host::is_stager), index),
+            Target::Leader => self.topology.select(Host::is_voter),
+        }
+    }
+
+    /// How long one call of a rank or a node may take. A fault may hold it up for as long as it lasts.
+    pub fn timeout(&self) -> Duration {
+        let longest_fault_ms = self.workload.faults.iter().map(|fault| fault.for_ms).max().unwrap_or(0);
+        Duration::from_secs(self.args.timeout) + Duration::from_millis(longest_fault_ms.into())
+    }
+
+    /// How long a rank or a machine may stay silent.
+    pub fn patience(&self) -> Duration {
+        self.timeout() + GRACE
+    }
+
+    /// How many versions the model must retain for its most lagging readers.
+    pub fn retain(&self) -> u32 {
+        const DEFAULT_RETAIN: u32 = 4;
+        self.workload.groups.iter().map(|group| group.lag as u32 + 1).fold(DEFAULT_RETAIN, u32::max)
+    }
+
+    pub fn cluster_spec(&self) -> ClusterSpec {
+        let args = &self.args;
+        let switches = [(args.job.no_relay, "--no-relay"), (args.no_delta, "--no-delta")];
+        let switches = switches.into_iter().filter(|(on, _)| *on).map(|(_, switch)| switch.into());
+        ClusterSpec {
+            program: self.program.clone(),
+            hosts: self
+                .topology
+                .hosts
+                .iter()
+                .map(|host| HostSpec { name: host.name.clone(), node: host.node })
+                .collect(),
+            network: self.network.clone(),
+            security: match (args.tls, args.plain) {
+                (true, _) => Security::Always,
+                (_, true) => Security::Never,
+                _ => Security::BetweenHosts,
+            },
+            parent: args.dir.clone(),
+            keep: args.keep,
+            node_args: switches.chain(args.node_arg.iter().cloned()).collect(),
+        }
+    }
+
+    /// How to run a rank.
+    pub fn rank_program(&self) -> Vec<OsString> {
+        match &self.args.rank_command {
+            Some(command) => command.split_whitespace().map(OsString::from).collect(),
+            None => [&self.program[..], &["bench-worker".into()]].concat(),
+        }
+    }
+
+    /// The hosts that this machine runs, with their places.
+    pub fn local_hosts(&self) -> impl Iterator<Item = (usize, &Host)> {
+        self.topology.hosts.iter().enumerate().filter(|(host, _)| self.network.is_local(*host))
+    }
+
+    /// Equal on machines that would play their parts in the same run.
+    pub fn fingerprint(&self) -> Hash {
+        let BenchArgs { job, machines, no_delta, .. } = &self.args;
+        let options = (job.stores, job.no_stagers, job.no_relay, no_delta, machines);
+        Hash::of(&reshard_base::encode(&(env!("CARGO_PKG_VERSION"), self.workload.hash, options)))
+    }
+}
+
+fn network(args: &BenchArgs, workload: &Workload) -> Result<Network> {
+    if let Some(own) = args.machine {
+        let machines = args.machines.iter().map(|machine| machine.parse()).collect::<Result<Vec<_>>>()?;
+        if own >= machines.len() {
+            return Err(Error::invalid(format!(
+                "--machine must be less than {}, the number of --machines",
+                machines.len()
+            )));
+        }
+        return Ok(Network::Machines { machines, own });
+    }
+    let partitions = workload
+        .faults
+        .iter()
+        .any(|fault| fault.action == Action::Partition && fault.version <= workload.versions);
+    Ok(if args.link_mbit.is_some() || partitions {
+        Network::Namespaces { link_mbit: args.link_mbit }
+    } else {
+        Network::Loopback
+    })
+}

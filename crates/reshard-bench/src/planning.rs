@@ -1,0 +1,299 @@
+//! `reshard plan`: what a workload asks of the planner and of the links, without moving a byte.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    fmt,
+    time::Instant,
+};
+
+use rayon::prelude::*;
+use reshard_base::{Hash, Result};
+use reshard_plan::{ApplyPlan, Declaration, Demand, Layout, Plan, Shard, View};
+use serde::Serialize;
+
+use crate::{
+    args::{JobArgs, PlanArgs},
+    cluster::proc_bytes,
+    text::{Bytes, time},
+    topology::{COPIES, Host, Team, Topology},
+    workload::{Mesh, Workload, shards},
+};
+
+/// One reader is planned this often. The medians are reported, since the first pass pages the code in.
+const READER_PASSES: usize = 5;
+
+/// Counts and bytes are for one version that every reader group pulls in full.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    workload: String,
+    tensors: u64,
+    model_bytes: u64,
+    writers: u32,
+    readers: u32,
+    hosts: usize,
+    layout_bytes: usize,
+    extents: u32,
+    /// Pairs of a writer's box and a reader's box that overlap.
+    intersections: u64,
+    cohorts: usize,
+    parcels: u64,
+    needed_bytes: u64,
+    store_sent_bytes: u64,
+    /// What the busiest link of each kind carries, if extents are spread evenly.
+    link_bytes: LinkBytes,
+    link_mbit: f64,
+    bound_s: f64,
+    seal_s: f64,
+    plan_reader_s: f64,
+    plan_reader_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+struct LinkBytes {
+    trainer_out: u64,
+    store_in: u64,
+    store_out: u64,
+    reader_in: u64,
+    reader_out: u64,
+}
+
+/// The plan of one demand, and how many pull it.
+#[derive(Clone, Copy)]
+struct Cohort {
+    members: u64,
+    bytes: u64,
+    parcels: u64,
+    intersections: u64,
+}
+
+impl Report {
+    pub fn new(args: &PlanArgs) -> Result<Self> {
+        let workload = Workload::load(&args.job)?;
+        let topology = Topology::new(&workload, &args.job);
+        let world_size = workload.writers.ranks();
+        let declare = |rank| Declaration::new(&shards(&workload.writers.parts(rank)), &[], world_size);
+        let declarations = (0..world_size).into_par_iter().map(declare).collect::<Result<Vec<_>>>()?;
+        let sealing = Instant::now();
+        let layout = Layout::seal(&declarations)?;
+        let seal_s = sealing.elapsed().as_secs_f64();
+
+        let reader_hosts =
+            || topology.hosts.iter().filter_map(|host| Some((host.group()?, host.ranks.clone())));
+        let each_rank =
+            reader_hosts().flat_map(|(group, ranks)| ranks.map(move |rank| (group, rank..rank + 1)));
+        let (by_rank, by_host) =
+            (cohorts(&workload, &layout, each_rank)?, cohorts(&workload, &layout, reader_hosts())?);
+        let pullers = if args.job.no_stagers { &by_rank } else { &by_host };
+        let relays = !args.job.no_stagers && !args.job.no_relay;
+        let total = |cohorts: &[Cohort], each: fn(&Cohort) -> u64| {
+            cohorts.iter().map(|cohort| cohort.members * each(cohort)).sum()
+        };
+        let store_sent_bytes = if relays {
+            pullers.iter().map(|cohort| cohort.bytes).sum()
+        } else {
+            total(pullers, |cohort| cohort.bytes)
+        };
+        let relayed =
+            pullers.iter().filter(|_| relays).map(|cohort| cohort.bytes - cohort.bytes / cohort.members);
+        let (plan_reader_s, plan_reader_bytes) = cost_of_one_reader(&workload, &layout)?;
+        Ok(Self {
+            tensors: workload.tensor_count,
+            model_bytes: workload.model_bytes,
+            writers: world_size,
+            readers: workload.readers(),
+            hosts: topology.hosts.len(),
+            layout_bytes: layout.encode().len(),
+            extents: layout.extent_count(),
+            intersections: total(&by_rank, |cohort| cohort.intersections),
+            cohorts: by_host.len(),
+            parcels: total(pullers, |cohort| cohort.parcels),
+            needed_bytes: total(&by_host, |cohort| cohort.bytes),
+            store_sent_bytes,
+            link_bytes: LinkBytes::new(
+                &args.job,
+                &topology,
+                &layout,
+                store_sent_bytes,
+                relayed.max().unwrap_or(0),
+            ),
+            link_mbit: args.link_mbit,
+            bound_s: topology.bound_s(args.link_mbit),
+            seal_s,
+            plan_reader_s,
+            plan_reader_bytes,
+            workload: workload.name,
+        })
+    }
+}
+
+impl LinkBytes {
+    fn new(
+        job: &JobArgs,
+        topology: &Topology,
+        layout: &Layout,
+        store_sent_bytes: u64,
+        reader_out: u64,
+    ) -> Self {
+        let extents = |host: &Host| host.ranks.clone().flat_map(|rank| layout.extents_of(rank));
+        let trainer_out = |host: &Host| {
+            extents(host).map(|extent| layout.extent(extent).len).sum::<u64>()
+                * (COPIES - u64::from(host.is_store()))
+        };
+        let trainers = topology.hosts.iter().filter(|host| host.team == Some(Team::Writers));
+        let readers = topology.hosts.iter().filter(|host| host.group().is_some());
+        let reader_in = |host: &Host| if job.no_stagers { host.array_bytes } else { host.union_bytes };
+        Self {
+            trainer_out: trainers.map(trainer_out).max().unwrap_or(0),
+            store_in: topology.store_ingress_bytes(),
+            store_out: store_sent_bytes.div_ceil(topology.select(Host::is_store).len() as u64),
+            reader_in: readers.map(reader_in).max().unwrap_or(0),
+            reader_out,
+        }
+    }
+}
+
+/// Sorts `members`, each some ranks of a reader group, by their demands. Replicas are planned once.
+fn cohorts(
+    workload: &Workload,
+    layout: &Layout,
+    members: impl Iterator<Item = (usize, std::ops::Range<u32>)>,
+) -> Result<Vec<Cohort>> {
+    let mut replicas = BTreeMap::<_, u64>::new();
+    for (group, ranks) in members {
+        *replicas.entry((group, workload.groups[group].mesh.originals(ranks))).or_default() += 1;
+    }
+    let planned = replicas.par_iter().map(|((group, ranks), &members)| {
+        let demand = demand(&workload.groups[*group].mesh, ranks)?;
+        let plan = Plan::new(layout, &demand);
+        let (bytes, parcels, intersections) =
+            (plan.bytes(), plan.parcel_count().into(), plan.intersections());
+        Ok((demand.hash(), Cohort { members, bytes, parcels, intersections }))
+    });
+    let mut by_demand = HashMap::<Hash, Cohort>::new();
+    for (hash, cohort) in planned.collect::<Result<Vec<_>>>()? {
+        by_demand.entry(hash).and_modify(|same| same.members += cohort.members).or_insert(cohort);
+    }
+    Ok(by_demand.into_values().collect())
+}
+
+fn demand(mesh: &Mesh, ranks: &BTreeSet<u32>) -> Result<Demand> {
+    let demands =
+        ranks.iter().map(|&rank| Demand::of(&shards(&mesh.parts(rank)))).collect::<Result<Vec<_>>>()?;
+    Ok(Demand::union(&demands))
+}
+
+/// The most time and memory that the first reader of any group takes to get from its shards to its copies.
+fn cost_of_one_reader(workload: &Workload, layout: &Layout) -> Result<(f64, u64)> {
+    let plan = |shards: &[Shard]| {
+        let plan = Plan::new(layout, &Demand::of(shards)?);
+        ApplyPlan::new(layout, &plan, &View::bind(layout, shards)?).map(|copies| (plan, copies))
+    };
+    let mut most = (0.0f64, 0);
+    for group in &workload.groups {
+        let (shards, mut times, mut growths) = (shards(&group.mesh.parts(0)), Vec::new(), Vec::new());
+        for _ in 0..READER_PASSES {
+            trim_heap();
+            let (bytes_before, started) = (resident_bytes(), Instant::now());
+            let _plans = plan(&shards)?;
+            times.push(started.elapsed());
+            growths.push(resident_bytes().saturating_sub(bytes_before));
+        }
+        most = (most.0.max(median(times).as_secs_f64()), most.1.max(median(growths)));
+    }
+    Ok(most)
+}
+
+fn median<T: Ord + Copy>(mut values: Vec<T>) -> T {
+    values.sort();
+    values[values.len() / 2]
+}
+
+/// Gives the allocator's free pages back to the kernel, so that any that are used again count as growth.
+fn trim_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: the call takes no pointer, and touches no memory that is in use.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
+/// From a walk of the page tables: the running counters in `/proc/self/status` can be megabytes off.
+fn resident_bytes() -> u64 {
+    proc_bytes("/proc/self/smaps_rollup", "Rss:").unwrap_or(0)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            workload,
+            tensors,
+            writers,
+            readers,
+            hosts,
+            extents,
+            intersections,
+            cohorts,
+            parcels,
+            link_mbit,
+            ..
+        } = self;
+        let LinkBytes { trainer_out, store_in, store_out, reader_in, reader_out } = self.link_bytes;
+        let rows = [
+            ("Workload", format!("{workload:?}: {writers} writers and {readers} readers on {hosts} hosts")),
+            ("Model", format!("{} in {tensors} tensors and {extents} extents", Bytes(self.model_bytes))),
+            ("Layout", format!("{}, sealed in {}", Bytes(self.layout_bytes as u64), time(self.seal_s))),
+            ("Intersections", format!("{intersections} between writers' and readers' boxes")),
+            ("Parcels", format!("{parcels} a version; cohorts: {cohorts}")),
+            (
+                "Pulled",
+                format!("{} needed; stores send {}", Bytes(self.needed_bytes), Bytes(self.store_sent_bytes)),
+            ),
+            ("Trainer link", format!("{} out", Bytes(trainer_out))),
+            ("Store link", format!("{} in, {} out", Bytes(store_in), Bytes(store_out))),
+            ("Reader link", format!("{} in, {} out", Bytes(reader_in), Bytes(reader_out))),
+            ("Link bound", format!("{} at {link_mbit} Mbit/s", time(self.bound_s))),
+            (
+                "One reader",
+                format!("planned in {} and {}", time(self.plan_reader_s), Bytes(self.plan_reader_bytes)),
+            ),
+        ];
+        rows.iter().try_for_each(|(title, text)| writeln!(formatter, "{title:15}{text}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn report(name: &str, no_relay: bool) -> Report {
+        let job =
+            JobArgs { workload: Some(name.into()), quick: false, stores: None, no_stagers: false, no_relay };
+        Report::new(&PlanArgs { job, json: true, link_mbit: 375.0 }).unwrap()
+    }
+
+    #[test]
+    fn the_main_job_adds_up() {
+        let (model, relayed, direct) = (262_144_000, report("halvard", false), report("halvard", true));
+        assert_eq!(relayed.intersections, 2000 * 256 * (256 + 32));
+        assert_eq!((relayed.cohorts, relayed.needed_bytes), (3, 48 * model));
+        assert_eq!((relayed.store_sent_bytes, direct.store_sent_bytes), (2 * model, 48 * model));
+        assert_eq!((relayed.link_bytes.reader_in, relayed.link_bytes.reader_out), (model, model / 32 * 31));
+    }
+
+    #[test]
+    fn the_planner_and_the_benchmark_agree_on_demands() {
+        for name in ["llama70b", "disjoint", "bulk"] {
+            let job = JobArgs {
+                workload: Some(name.into()),
+                quick: false,
+                stores: None,
+                no_stagers: false,
+                no_relay: false,
+            };
+            let hosts = Topology::new(&Workload::load(&job).unwrap(), &job).hosts;
+            let needed: u64 =
+                hosts.iter().filter(|host| host.group().is_some()).map(|host| host.union_bytes).sum();
+            assert_eq!(report(name, false).needed_bytes, needed, "{name}");
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! One rank's process: a writer or a reader that follows the benchmark's orders.
+
+pub mod data;
+pub mod protocol;
+
+use std::{
+    io::{self, Write},
+    os::fd::AsFd,
+    time::Duration,
+};
+
+use data::Data;
+use protocol::{Checked, Order, Published, Read, Reply, Setup};
+use reshard_base::{Context, Error, Result};
+use reshard_client::{
+    ConnectOptions, Destinations, PublishOptions, Reader, Selector, Sources, Store, Writer, WriterOptions,
+};
+use reshard_net::Memory;
+use serde::de::DeserializeOwned;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    net::unix::pipe,
+};
+
+use crate::{
+    clock::now_ns,
+    workload::{Part, shards},
+};
+
+/// What an allocator would give each array.
+const ARRAY_ALIGNMENT: usize = 16;
+
+/// Follows orders until standard input closes.
+pub async fn run() -> Result<()> {
+    let input = io::stdin().as_fd().try_clone_to_owned().and_then(pipe::Receiver::from_owned_fd);
+    let mut input =
+        BufReader::new(input.context(|| "a rank takes its orders from `reshard bench`, through a pipe")?);
+    let Some(setup) = next::<Setup>(&mut input).await? else { return Ok(()) };
+    let mut rank = Rank::new(setup).await?;
+    answer(&Reply::Ready)?;
+    while let Some(order) = next(&mut input).await? {
+        answer(&rank.follow(order).await?)?;
+    }
+    Ok(())
+}
+
+async fn next<T: DeserializeOwned>(input: &mut BufReader<pipe::Receiver>) -> Result<Option<T>> {
+    let mut line = String::new();
+    if input.read_line(&mut line).await? == 0 {
+        return Ok(None);
+    }
+    serde_json::from_str(&line)
+        .map_err(|error| Error::invalid(format!("cannot understand an order: {error}")))
+}
+
+fn answer(reply: &Reply) -> Result<()> {
+    let line = serde_json::to_string(reply).expect("replies have a JSON form");
+    Ok(writeln!(io::stdout(), "{line}")?)
+}
+
+/// A rank's arrays, one after another in a single allocation.
+struct Arrays {
+    parts: Vec<Part>,
+    memory: Memory,
+}
+
+impl Arrays {
+    fn new(parts: Vec<Part>) -> Result<Self> {
+        let bytes = parts.iter().map(|part| Self::slot_bytes(part) * part.count as usize).sum();
+        Ok(Self { memory: Memory::private(bytes)?, parts })
+    }
+
+    fn slot_bytes(part: &Part) -> usize {
+        (part.box_bytes() as usize).next_multiple_of(ARRAY_ALIGNMENT)
+    }
+
+    /// Each array with its part and its tensor's `{i}`, in the order of [`shards`].
+    fn each(&mut self) -> impl Iterator<Item = (&Part, u64, &mut [u8])> {
+        let mut rest = &mut self.memory[..];
+        let tensors = self.parts.iter().flat_map(|part| part.indices().map(move |index| (part, index)));
+        tensors.map(move |(part, index)| {
+            let slot = rest.split_off_mut(..Self::slot_bytes(part)).expect("every array has a slot");
+            (part, index, &mut slot[..part.box_bytes() as usize])
+        })
+    }
+}
+
+enum Handle {
+    Closed,
+    Writer(Box<Writer>),
+    Reader(Reader),
+}
+
+struct Rank {
+    setup: Setup,
+    timeout: Duration,
+    store: Store,
+    handle: Handle,
+    arrays: Option<Arrays>,
+    read_failed: bool,
+    reported_bytes: u64,
+}
+
+impl Rank {
+    async fn new(setup: Setup) -> Result<Self> {
+        let timeout = Duration::from_secs(setup.timeout_s);
+        let options =
+            ConnectOptions { no_node: setup.no_node, no_delta: setup.no_delta, ..Default::default() };
+        let store = Store::connect(options, timeout).await?;
+        let arrays = Some(Arrays::new(setup.parts.clone())?);
+        Ok(Self {
+            setup,
+            timeout,
+            store,
+            handle: Handle::Closed,
+            arrays,
+            read_failed: false,
+            reported_bytes: 0,
+        })
+    }
+
+    async fn follow(&mut self, order: Order) -> Result<Reply> {
+        match order {
+            Order::Open => self.open().await.context(|| "cannot open"),
+            Order::Prepare { version } => {
+                let fill = if self.setup.writer.is_some() { Data::make } else { Data::poison };
+                self.sum_over_arrays(move |data, part, index, array| {
+                    fill(data, version, part, index, array);
+                    0
+                })
+                .await;
+                Ok(Reply::Ready)
+            }
+            Order::Publish { at_ns } => self.publish(at_ns).await.context(|| "cannot publish"),
+            Order::Read { version, wait } => {
+                let read = self.read(version, wait).await;
+                self.read_failed = read.is_err();
+                Ok(read.unwrap_or_else(|error| Reply::ReadFailed { error: error.message }))
+            }
+            Order::Check { version } => Ok(self.check(version).await),
+        }
+    }
+
+    async fn open(&mut self) -> Result<Reply> {
+        let (model, shards) = (&self.setup.model, shards(&self.setup.parts));
+        self.handle = match &self.setup.writer {
+            Some(writer) => {
+                let (rank, world_size, run) = (writer.rank, writer.world_size, writer.run.clone());
+                let options = WriterOptions { rank, world_size, run, ..Default::default() };
+                Handle::Writer(Box::new(self.store.writer(model, shards, options, self.timeout).await?))
+            }
+            None => Handle::Reader(self.store.reader(model, shards, self.timeout).await?),
+        };
+        Ok(Reply::Ready)
+    }
+
+    async fn publish(&mut self, at_ns: u64) -> Result<Reply> {
+        let (Handle::Writer(writer), Some(arrays)) = (&mut self.handle, &mut self.arrays) else {
+            return Err(Error::invalid("no writer is open"));
+        };
+        let sources = Sources::contiguous(arrays.each().map(|(_, _, array)| &*array));
+        tokio::time::sleep(Duration::from_nanos(at_ns.saturating_sub(now_ns()))).await;
+        let called_ns = now_ns();
+        let commit = writer.publish(&sources, PublishOptions::default(), self.timeout).await?;
+        let returned_ns = now_ns();
+        let version = commit.wait(self.timeout).await?;
+        Ok(Reply::Published(Published { version, called_ns, returned_ns, committed_ns: now_ns() }))
+    }
+
+    async fn read(&mut self, version: u64, wait: bool) -> Result<Reply> {
+        answer(&Reply::Ready)?;
+        let (Handle::Reader(reader), Some(arrays)) = (&self.handle, &mut self.arrays) else {
+            return Err(Error::invalid("no reader is open"));
+        };
+        let mut destinations = Destinations::contiguous(arrays.each().map(|(_, _, array)| array));
+        let selector =
+            if wait { Selector::After(version.saturating_sub(1)) } else { Selector::Number(version) };
+        let called_ns = now_ns();
+        let staged = reader.stage(selector, self.timeout).await?;
+        let staged_ns = now_ns();
+        staged.apply(&mut destinations)?;
+        let applied_ns = now_ns();
+        match staged.version().number {
+            number if number == version => Ok(Reply::Read(Read { called_ns, staged_ns, applied_ns })),
+            number => Err(Error::conflict(format!("got version {number} in place of {version}"))),
+        }
+    }
+
+    async fn check(&mut self, version: u64) -> Reply {
+        let (mut verified_bytes, mut wrong_bytes) = (0, 0);
+        if !self.read_failed {
+            verified_bytes = self.setup.parts.iter().map(Part::bytes).sum();
+            wrong_bytes = self
+                .sum_over_arrays(move |data, part, index, array| data.check(version, part, index, array))
+                .await;
+        }
+        let received_bytes = self.store.traffic().received - self.reported_bytes;
+        self.reported_bytes += received_bytes;
+        Reply::Checked(Checked { verified_bytes, wrong_bytes, received_bytes })
+    }
+
+    /// Runs on a thread of its own, so that the client can go on renewing its leases.
+    async fn sum_over_arrays(
+        &mut self,
+        work: impl Fn(&Data, &Part, u64, &mut [u8]) -> u64 + Send + 'static,
+    ) -> u64 {
+        let (data, mut arrays) = (self.setup.data, self.arrays.take().expect("orders come one at a time"));
+        let task = tokio::task::spawn_blocking(move || {
+            let sum = arrays.each().map(|(part, index, array)| work(&data, part, index, array)).sum();
+            (sum, arrays)
+        });
+        let (sum, arrays) = task.await.expect("making and checking data can't fail");
+        self.arrays = Some(arrays);
+        sum
+    }
+}

@@ -1,0 +1,91 @@
+//! What the benchmark and a rank say to each other: one JSON value a line, on the rank's standard input and output.
+//!
+//! Times are nanoseconds of the rank's `CLOCK_MONOTONIC`.
+
+use serde::{Deserialize, Serialize};
+
+use super::data::Data;
+use crate::workload::Part;
+
+/// The first line that a rank reads. It answers [`Reply::Ready`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Setup {
+    pub model: String,
+    /// Absent for a reader.
+    pub writer: Option<WriterSetup>,
+    pub no_node: bool,
+    pub no_delta: bool,
+    pub timeout_s: u64,
+    pub data: Data,
+    pub parts: Vec<Part>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WriterSetup {
+    pub rank: u32,
+    pub world_size: u32,
+    pub run: String,
+}
+
+/// Every later line.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Order {
+    /// Open the writer or the reader. Answer [`Reply::Ready`].
+    Open,
+    /// Make this version's data, or poison the destinations against it. Answer [`Reply::Ready`].
+    Prepare { version: u64 },
+    /// Publish at this time, and wait for the commit. Answer [`Reply::Published`].
+    Publish { at_ns: u64 },
+    /// Answer [`Reply::Ready`]; stage this version and apply it; answer [`Reply::Read`] or [`Reply::ReadFailed`].
+    /// With `wait`, ask for whatever comes after the version before.
+    Read { version: u64, wait: bool },
+    /// Compare the destinations with this version, unless the read failed. Answer [`Reply::Checked`].
+    Check { version: u64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    Ready,
+    Published(Published),
+    Read(Read),
+    ReadFailed { error: String },
+    Checked(Checked),
+}
+
+impl Reply {
+    /// The readings of the rank's clock.
+    pub fn times(&mut self) -> Vec<&mut u64> {
+        match self {
+            Self::Published(Published { called_ns, returned_ns, committed_ns, .. }) => {
+                vec![called_ns, returned_ns, committed_ns]
+            }
+            Self::Read(Read { called_ns, staged_ns, applied_ns }) => vec![called_ns, staged_ns, applied_ns],
+            _ => Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Published {
+    pub version: u64,
+    pub called_ns: u64,
+    pub returned_ns: u64,
+    pub committed_ns: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub called_ns: u64,
+    pub staged_ns: u64,
+    pub applied_ns: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Checked {
+    pub verified_bytes: u64,
+    pub wrong_bytes: u64,
+    /// What came to the rank's own process over TCP since its last check.
+    pub received_bytes: u64,
+}

@@ -1,0 +1,158 @@
+//! The coordinator: it leads all machines through a benchmark, and reports.
+
+mod crew;
+mod fault;
+mod report;
+mod round;
+mod timeline;
+
+use std::{fs::File, io::Write, time::Instant};
+
+use crew::Crew;
+use futures::future::join_all;
+use report::Report;
+use reshard_base::{Context, Error, Result, random_u64};
+use reshard_client::Durability;
+use round::{Record, Round};
+
+use crate::{
+    args::DurabilityArg,
+    cluster::Network,
+    job::{Job, MODEL},
+    rank::protocol::Order,
+    share::{
+        Share, all,
+        remote::{self, Follower, Lifeline},
+        step::Step,
+    },
+    text::{self, Bytes, note, time},
+    topology::Team,
+};
+
+/// Plays this machine's part in the run. Returns whether every read was right.
+pub async fn run(job: &Job) -> Result<bool> {
+    if let Network::Machines { machines, own: own @ 1.. } = &job.network {
+        return remote::follow(job, machines, *own).await;
+    }
+    let (followers, mut lifelines): (_, Vec<_>) = join_followers(job).await?.into_iter().unzip();
+    let crew = Share::new(job).map(|share| Crew::new(job, share, followers));
+    let verdict = match &crew {
+        Ok(crew) => {
+            tokio::select! { verdict = coordinate(crew) => verdict, Err(loss) = all(lifelines.iter_mut().map(Lifeline::hold)) => Err(loss) }
+        }
+        Err(error) => Err(error.clone()),
+    };
+    join_all(lifelines.into_iter().map(|lifeline| lifeline.release(&verdict))).await;
+    verdict
+}
+
+async fn join_followers(job: &Job) -> Result<Vec<((usize, Follower), Lifeline)>> {
+    let Network::Machines { machines, .. } = &job.network else { return Ok(Vec::new()) };
+    let endpoint = remote::endpoint(job, machines)?;
+    progress(job, "Waiting for the other machines");
+    let join = async |place: usize| {
+        let (follower, lifeline) = Follower::join(job, &endpoint, &machines[place], place).await?;
+        Ok(((place, follower), lifeline))
+    };
+    all((1..machines.len()).map(join)).await
+}
+
+async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
+    let job = crew.job;
+    // Opened first, so that a wrong path doesn't cost a whole run.
+    let create =
+        |path| File::create(path).map_err(|error| Error::invalid(format!("cannot write {path:?}: {error}")));
+    let timeline = job.args.timeline.as_ref().map(create).transpose()?;
+    start(crew).await?;
+
+    let (mut report, mut last) = (Report::new(job), Record::default());
+    let every_host = 0..job.topology.hosts.len();
+    let mut baseline = crew.count(every_host.clone()).await?;
+    let opening = Instant::now();
+    crew.ask(Team::Writers, Order::Open).await?;
+    report.open_writers_s = opening.elapsed().as_secs_f64();
+
+    for version in 1..=job.workload.versions {
+        let joining =
+            job.workload.groups.iter().enumerate().filter(|(_, group)| group.from_version == version);
+        all(joining.map(|(group, _)| crew.ask(Team::Readers(group), Order::Open))).await?;
+        last = Round::new(crew, version, baseline).play().await.context(|| format!("version {version}"))?;
+        let sync = time(report.add(job, &last).sync_s);
+        progress(job, format!("Version {version} of {}: sync {sync}", job.workload.versions));
+        note_failures(job, &last);
+        baseline = last.counters[1].clone();
+        if !last.faults.is_empty() {
+            crew.own
+                .cluster
+                .wait_ready(job.timeout())
+                .await
+                .context(|| format!("after the faults of version {version}"))?;
+            baseline = crew.count(every_host.clone()).await?;
+        }
+    }
+    text::print(&report, job.args.json)?;
+    if let Some(mut file) = timeline {
+        file.write_all(timeline::draw(job, &last).as_bytes()).context(|| "cannot write the timeline")?;
+    }
+    Ok(report.all_right())
+}
+
+/// Starts the nodes, configures the model and starts the ranks.
+async fn start(crew: &Crew<'_>) -> Result<()> {
+    let (job, cluster, workload) = (crew.job, &crew.own.cluster, &crew.job.workload);
+    let readers = workload.readers();
+    progress(
+        job,
+        format!(
+            "{:?}: {} tensors ({}), {} writers and {readers} readers on {} hosts",
+            workload.name,
+            workload.tensor_count,
+            Bytes(workload.model_bytes),
+            workload.writers.ranks(),
+            job.topology.hosts.len(),
+        ),
+    );
+    progress(job, "Starting the nodes");
+    crew.everywhere(Step::StartNodes { url: cluster.init().await?.reveal() }).await?;
+    // Counting waits for each node on its own machine, where a failure comes with the node's log.
+    crew.count(0..job.topology.hosts.len()).await?;
+    cluster.wait_ready(job.timeout()).await?;
+
+    let durability = match job.args.durability {
+        DurabilityArg::Disk => Durability::Disk,
+        DurabilityArg::Memory => Durability::Memory,
+    };
+    let (retain, timeout) = (job.retain(), job.timeout());
+    cluster
+        .admin(|store| async move { store.configure(MODEL, Some(retain), Some(durability), timeout).await })
+        .await?;
+
+    progress(job, "Starting the ranks");
+    crew.everywhere(Step::StartRanks { run: format!("bench-{:016x}", random_u64()) }).await.map(drop)
+}
+
+fn note_failures(job: &Job, record: &Record) {
+    let name = |host: &usize| &job.topology.hosts[*host].name;
+    if let Some((host, error)) = record.failures.first() {
+        note(format!(
+            "Version {}: {} reads failed. One on {}: {error:?}",
+            record.version,
+            record.failures.len(),
+            name(host)
+        ));
+    }
+    if let Some((host, check)) = record.checks.iter().find(|(_, check)| check.wrong_bytes > 0) {
+        note(format!(
+            "Version {}: a reader on {} has {} wrong bytes",
+            record.version,
+            name(host),
+            check.wrong_bytes
+        ));
+    }
+}
+
+fn progress(job: &Job, message: impl std::fmt::Display) {
+    if !job.args.json {
+        note(message);
+    }
+}

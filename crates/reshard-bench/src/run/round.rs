@@ -1,0 +1,191 @@
+//! One version, from making its data to checking it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use reshard_base::{Error, Result};
+use tokio::{sync::SetOnce, time::sleep};
+
+use super::{crew::Crew, fault::FaultReport};
+use crate::{
+    clock::now_ns,
+    cluster::Usage,
+    rank::protocol::{Checked, Order, Published, Read, Reply},
+    share::{
+        all,
+        step::{Counters, Kind, Step},
+    },
+    topology::Team,
+};
+
+/// The time from the order to publish until the publish. In it the order reaches every writer, and the waiting readers'
+/// requests reach their nodes.
+const LEAD: Duration = Duration::from_millis(20);
+const LEAD_PER_RANK: Duration = Duration::from_micros(500);
+
+/// A reader group that reads in this round.
+#[derive(Clone, Copy)]
+pub struct Due {
+    pub group: usize,
+    pub version: u64,
+    pub prompt: bool,
+}
+
+impl Due {
+    fn team(self) -> Team {
+        Team::Readers(self.group)
+    }
+
+    fn read_order(self) -> Order {
+        Order::Read { version: self.version, wait: self.prompt }
+    }
+}
+
+/// Everything that was seen in one round. Replies come with the rank's host.
+#[derive(Default)]
+pub struct Record {
+    pub version: u64,
+    pub due: Vec<Due>,
+    pub publishes: Vec<(usize, Published)>,
+    pub reads: Vec<(usize, Read)>,
+    pub failures: Vec<(usize, String)>,
+    pub checks: Vec<(usize, Checked)>,
+    pub faults: Vec<FaultReport>,
+    /// Before and after the whole round.
+    pub counters: [BTreeMap<usize, Counters>; 2],
+    /// Before and after the timed part.
+    pub usage: [Vec<(Kind, Usage)>; 2],
+    pub clock_error_s: f64,
+}
+
+pub struct Round<'a> {
+    pub crew: &'a Crew<'a>,
+    pub version: u64,
+    pub due: Vec<Due>,
+    /// The counters before the round.
+    pub baseline: BTreeMap<usize, Counters>,
+    pub committed: SetOnce<()>,
+    pub fetched: SetOnce<()>,
+}
+
+impl<'a> Round<'a> {
+    pub fn new(crew: &'a Crew<'a>, version: u64, baseline: BTreeMap<usize, Counters>) -> Self {
+        let groups = crew.job.workload.groups.iter().enumerate();
+        let due = groups.filter_map(|(place, group)| {
+            Some(Due { group: place, version: group.reads(version)?, prompt: group.is_prompt() })
+        });
+        Self {
+            crew,
+            version,
+            due: due.collect(),
+            baseline,
+            committed: SetOnce::new(),
+            fetched: SetOnce::new(),
+        }
+    }
+
+    pub async fn play(self) -> Result<Record> {
+        let (crew, job) = (self.crew, self.crew.job);
+        let teams =
+            self.due.iter().map(|due| (due.team(), due.version)).chain([(Team::Writers, self.version)]);
+        all(teams.map(|(team, version)| crew.ask(team, Order::Prepare { version }))).await?;
+        let clock_error_s = crew.align_clocks().await?;
+
+        let usage_before = crew.everywhere(Step::Measure).await?.usage;
+        all(self.due.iter().filter(|due| due.prompt).map(|due| crew.ask(due.team(), due.read_order())))
+            .await?;
+        let lead = LEAD + LEAD_PER_RANK * (job.workload.writers.ranks() + job.workload.readers());
+        let start = tokio::time::Instant::now() + lead;
+        crew.tell(Team::Writers, Order::Publish { at_ns: now_ns() + lead.as_nanos() as u64 }).await?;
+        let faults = job.workload.faults.iter().filter(|fault| fault.version == self.version);
+        let ((mut replies, usage_after), faults) =
+            tokio::try_join!(self.transfer(), all(faults.map(|fault| self.play_fault(fault, start))))?;
+
+        let checks =
+            all(self.due.iter().map(|due| crew.ask(due.team(), Order::Check { version: due.version })))
+                .await?;
+        replies.extend(checks.into_iter().flatten());
+        let counters = [self.baseline, crew.count(0..job.topology.hosts.len()).await?];
+        let usage = [usage_before, usage_after];
+        let mut record = Record {
+            version: self.version,
+            due: self.due,
+            faults,
+            counters,
+            usage,
+            clock_error_s,
+            ..Record::default()
+        };
+        record.sort(crew, replies)?;
+        Ok(record)
+    }
+
+    /// The timed part: the publish and every read that is due.
+    async fn transfer(&self) -> Result<(Vec<(usize, Reply)>, Vec<(Kind, Usage)>)> {
+        let publish = async {
+            let replies = self.crew.hear(Team::Writers).await?;
+            let _ = self.committed.set(());
+            Ok(replies)
+        };
+        let read = async |due: &Due| {
+            if !due.prompt {
+                self.committed.wait().await;
+                sleep(self.crew.job.workload.groups[due.group].start_delay).await;
+                self.crew.ask(due.team(), due.read_order()).await?;
+            }
+            self.crew.hear(due.team()).await
+        };
+        let (mut replies, reads) = tokio::try_join!(publish, all(self.due.iter().map(read)))?;
+        let _ = self.fetched.set(());
+        replies.extend(reads.into_iter().flatten());
+        Ok((replies, self.crew.everywhere(Step::Measure).await?.usage))
+    }
+}
+
+impl Record {
+    /// Files the replies, and makes sure that no rank has skipped its part.
+    fn sort(&mut self, crew: &Crew<'_>, replies: Vec<(usize, Reply)>) -> Result<()> {
+        let (hosts, workload) = (&crew.job.topology.hosts, &crew.job.workload);
+        for (host, reply) in replies {
+            match (hosts.get(host).and_then(|host| host.team), reply) {
+                (Some(Team::Writers), Reply::Published(publish)) if publish.version == self.version => {
+                    self.publishes.push((host, publish))
+                }
+                (Some(Team::Readers(_)), Reply::Read(read)) => self.reads.push((host, read)),
+                (Some(Team::Readers(_)), Reply::ReadFailed { error }) => self.failures.push((host, error)),
+                (Some(Team::Readers(_)), Reply::Checked(check)) => self.checks.push((host, check)),
+                (_, reply) => {
+                    return Err(Error::invalid(format!(
+                        "a rank on host {host} answered {reply:?} in version {}",
+                        self.version
+                    )));
+                }
+            }
+        }
+        let readers = self.due.iter().map(|due| due.team().mesh(workload).ranks() as usize).sum::<usize>();
+        if (self.reads.len() + self.failures.len(), self.checks.len()) != (readers, readers) {
+            return Err(Error::invalid(format!(
+                "not every reader read and checked version {}",
+                self.version
+            )));
+        }
+        Ok(())
+    }
+
+    /// How much a counter grew in this round, summed over `hosts`.
+    pub fn growth(&self, hosts: &[usize], counter: fn(&Counters) -> u64) -> u64 {
+        growth(&self.counters[0], &self.counters[1], hosts, counter)
+    }
+}
+
+/// How much a counter grew from `before` to `after`, summed over `hosts`.
+pub fn growth(
+    before: &BTreeMap<usize, Counters>,
+    after: &BTreeMap<usize, Counters>,
+    hosts: &[usize],
+    counter: fn(&Counters) -> u64,
+) -> u64 {
+    let sum = |counters: &BTreeMap<_, _>| {
+        hosts.iter().filter_map(|host| counters.get(host)).map(counter).sum::<u64>()
+    };
+    sum(after).saturating_sub(sum(before))
+}

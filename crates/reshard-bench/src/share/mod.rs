@@ -1,0 +1,213 @@
+//! One machine's share of a benchmark: its hosts' nodes and ranks, and the steps that it takes with them.
+
+mod rank_process;
+pub mod remote;
+mod room;
+pub mod step;
+
+use std::{collections::HashMap, time::Duration};
+
+use futures::{TryStreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use rank_process::RankProcess;
+use reshard_base::{Error, Result};
+use rustix::process::Signal;
+use step::{Counters, Kind, Outcome, Step};
+use tokio::{sync::Mutex as AsyncMutex, time::sleep};
+
+use crate::{
+    clock::now_ns,
+    cluster::{Cluster, Usage},
+    job::Job,
+    text::note,
+    topology::Team,
+    workload::Action,
+};
+
+const LIVENESS_POLL: Duration = Duration::from_millis(250);
+const SLOW_SHARE: f64 = 0.1;
+
+/// What is remembered of a node, for when it can't be asked.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    /// What its killed processes counted and used.
+    counted_before: Counters,
+    used_before: Usage,
+    /// Its counters at the moment when it was killed or paused, until that is undone.
+    frozen: Option<Counters>,
+}
+
+pub struct Share<'a> {
+    job: &'a Job,
+    /// Before `cluster`, so that the ranks end before their folder is removed.
+    teams: HashMap<Team, AsyncMutex<Vec<RankProcess>>>,
+    /// For each host of this machine that has a node.
+    tallies: HashMap<usize, Mutex<Tally>>,
+    pub cluster: Cluster,
+}
+
+impl<'a> Share<'a> {
+    pub fn new(job: &'a Job) -> Result<Self> {
+        if !job.args.no_room_check {
+            room::check(job)?;
+        }
+        let cluster = Cluster::new(job.cluster_spec())?;
+        if job.args.keep {
+            note(format!("The nodes' data and all logs are kept in {:?}", cluster.folder()));
+        }
+        let teams = job.topology.hosts.iter().filter_map(|host| Some((host.team?, AsyncMutex::default())));
+        let tallies = job
+            .local_hosts()
+            .filter(|(_, host)| host.node.is_some())
+            .map(|(host, _)| (host, Mutex::default()));
+        Ok(Self { job, teams: teams.collect(), tallies: tallies.collect(), cluster })
+    }
+
+    /// Takes a step. Several may be under way at once.
+    pub async fn take(&self, step: Step) -> Result<Outcome> {
+        let watch_nodes = async {
+            loop {
+                sleep(LIVENESS_POLL).await;
+                self.cluster.check_alive()?;
+            }
+        };
+        let outcome =
+            tokio::select! { outcome = self.dispatch(step) => outcome, death = watch_nodes => death };
+        // A dead node explains more than the failures that follow from it.
+        outcome.or_else(|error| self.cluster.check_alive().and(Err(error)))
+    }
+
+    async fn dispatch(&self, step: Step) -> Result<Outcome> {
+        let mut outcome = Outcome::default();
+        match step {
+            Step::Clock => outcome.clock_ns = now_ns(),
+            Step::StartNodes { url } => self.cluster.start_all(url.parse()?)?,
+            Step::StartRanks { run } => self.start_ranks(&run).await?,
+            Step::Tell { team, order } => {
+                for rank in self.team(team)?.lock().await.iter_mut() {
+                    rank.tell(&order).await?;
+                }
+            }
+            Step::Hear { team } => {
+                let mut ranks = self.team(team)?.lock().await;
+                let hear = async |rank: &mut RankProcess| rank.hear().await.map(|reply| (rank.host, reply));
+                outcome.replies = all(ranks.iter_mut().map(hear)).await?;
+            }
+            Step::Count { hosts } => {
+                let count = async |host| self.count(host).await.map(|counters| (host, counters));
+                outcome.counters = all(hosts.into_iter().map(count)).await?.into_iter().collect();
+            }
+            Step::Measure => outcome.usage = self.measure().await,
+            Step::Fault { host, action, undo: false } => self.inflict(host, action).await?,
+            Step::Fault { host, action, undo: true } => self.undo(host, action)?,
+        }
+        Ok(outcome)
+    }
+
+    fn team(&self, team: Team) -> Result<&AsyncMutex<Vec<RankProcess>>> {
+        self.teams.get(&team).ok_or_else(|| Error::invalid(format!("the workload has no {team:?}")))
+    }
+
+    fn tally(&self, host: usize) -> Result<&Mutex<Tally>> {
+        self.tallies
+            .get(&host)
+            .ok_or_else(|| Error::invalid(format!("this machine runs no node on host {host}")))
+    }
+
+    async fn start_ranks(&self, run: &str) -> Result<()> {
+        for (place, host) in self.job.local_hosts() {
+            let Some(team) = host.team else { continue };
+            let mut ranks = self.team(team)?.lock().await;
+            for rank in host.ranks.clone() {
+                ranks.push(RankProcess::spawn(self.job, &self.cluster, place, team, rank)?);
+            }
+            // Starting thousands of ranks takes a while, and Ctrl-C and keepalives shouldn't wait for it.
+            tokio::task::yield_now().await;
+        }
+        for (&team, ranks) in &self.teams {
+            all(ranks.lock().await.iter_mut().map(|rank| rank.set_up(self.job, team, run))).await?;
+        }
+        Ok(())
+    }
+
+    async fn count(&self, host: usize) -> Result<Counters> {
+        let tally = self.tally(host)?;
+        // A fault may strike between the look at the tally and the node's answer.
+        let until_frozen = async {
+            loop {
+                if let Some(counters) = tally.lock().frozen {
+                    return counters;
+                }
+                sleep(LIVENESS_POLL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            counters = until_frozen => Ok(counters),
+            stats = self.cluster.stats(host, self.job.timeout()) => Ok(tally.lock().counted_before + stats?.into()),
+        }
+    }
+
+    fn node_usage(&self, host: usize, tally: &Tally) -> Usage {
+        let (before, now) = (tally.used_before, self.cluster.usage(host));
+        Usage { cpu_ns: before.cpu_ns + now.cpu_ns, peak_bytes: before.peak_bytes.max(now.peak_bytes) }
+    }
+
+    async fn measure(&self) -> Vec<(Kind, Usage)> {
+        let mut usage = Vec::new();
+        for (&place, tally) in &self.tallies {
+            let kind = match &self.job.topology.hosts[place] {
+                host if host.is_voter() => Kind::Voter,
+                host if host.is_store() => Kind::Store,
+                _ => Kind::Stager,
+            };
+            usage.push((kind, self.node_usage(place, &tally.lock())));
+        }
+        for (&team, ranks) in &self.teams {
+            let kind = if team == Team::Writers { Kind::Writer } else { Kind::Reader };
+            usage.extend(ranks.lock().await.iter().map(|rank| (kind, rank.process.usage())));
+        }
+        usage
+    }
+
+    async fn inflict(&self, host: usize, action: Action) -> Result<()> {
+        let counters = Counters { leader: false, ..self.count(host).await? };
+        let mut tally = self.tally(host)?.lock();
+        match action {
+            Action::Slow => return self.cluster.fabric()?.throttle(host, SLOW_SHARE),
+            Action::Partition => return self.cluster.fabric()?.isolate(host),
+            Action::Pause => self.cluster.pause(host),
+            Action::Kill | Action::KillWipe => {
+                (tally.counted_before, tally.used_before) = (counters, self.node_usage(host, &tally));
+                self.cluster.kill(host);
+            }
+        }
+        tally.frozen = Some(counters);
+        if action == Action::KillWipe { self.cluster.wipe(host) } else { Ok(()) }
+    }
+
+    fn undo(&self, host: usize, action: Action) -> Result<()> {
+        let mut tally = self.tally(host)?.lock();
+        match action {
+            Action::Slow => return self.cluster.fabric()?.throttle(host, 1.0),
+            Action::Partition => return self.cluster.fabric()?.rejoin(host),
+            Action::Pause => self.cluster.resume(host),
+            Action::Kill | Action::KillWipe => self.cluster.start(host)?,
+        }
+        tally.frozen = None;
+        Ok(())
+    }
+}
+
+impl Drop for Share<'_> {
+    fn drop(&mut self) {
+        // Signalled first, the ranks give their memory back side by side.
+        let ranks = self.teams.values_mut().flat_map(|ranks| ranks.get_mut());
+        ranks.for_each(|rank| rank.process.signal(Signal::KILL));
+    }
+}
+
+/// Runs `tasks` side by side, and returns the first error as soon as there is one. Results come in any order.
+pub async fn all<T>(tasks: impl IntoIterator<Item = impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    tasks.into_iter().collect::<FuturesUnordered<_>>().try_collect().await
+}

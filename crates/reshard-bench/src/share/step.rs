@@ -1,0 +1,110 @@
+//! The fixed steps that the coordinator asks of each machine. None carries a path or a command.
+
+use std::{collections::BTreeMap, ops::Add};
+
+use reshard_client::NodeStats;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    cluster::Usage,
+    rank::protocol::{Order, Reply},
+    topology::Team,
+    workload::Action,
+};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Step {
+    /// Read the clock.
+    Clock,
+    /// Start the nodes of the cluster that has this administrator's URL.
+    StartNodes { url: String },
+    /// Start the ranks, and wait until they have connected.
+    StartRanks { run: String },
+    /// Give each rank of a team an order.
+    Tell { team: Team, order: Order },
+    /// Wait for one reply from each rank of a team.
+    Hear { team: Team },
+    /// Read the counters of the nodes on these hosts.
+    Count { hosts: Vec<usize> },
+    /// Measure what the processes have used.
+    Measure,
+    /// Begin or undo a fault.
+    Fault { host: usize, action: Action, undo: bool },
+}
+
+/// What a step found. Each step fills at most one field, and the machines' outcomes add up to the cluster's.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Outcome {
+    pub clock_ns: u64,
+    /// Each with the rank's host.
+    pub replies: Vec<(usize, Reply)>,
+    pub counters: BTreeMap<usize, Counters>,
+    /// One entry for each process.
+    pub usage: Vec<(Kind, Usage)>,
+}
+
+impl Outcome {
+    pub fn absorb(&mut self, other: Self) {
+        self.replies.extend(other.replies);
+        self.counters.extend(other.counters);
+        self.usage.extend(other.usage);
+    }
+}
+
+/// The kinds of process that costs are reported for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Writer,
+    Store,
+    /// Any node that votes, even if it also stores.
+    Voter,
+    Stager,
+    Reader,
+}
+
+/// A host's counters since the run began, across restarts of its node.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub received_bytes: u64,
+    pub stored_bytes: u64,
+    pub staged_bytes: u64,
+    pub store_sent_bytes: u64,
+    pub relay_sent_bytes: u64,
+    pub catalog_messages: u64,
+    pub catalog_bytes: u64,
+    pub leader: bool,
+}
+
+impl From<NodeStats> for Counters {
+    fn from(stats: NodeStats) -> Self {
+        Self {
+            received_bytes: stats.received_bytes,
+            stored_bytes: stats.stored_bytes,
+            staged_bytes: stats.staged_bytes,
+            store_sent_bytes: stats.store_sent_bytes,
+            relay_sent_bytes: stats.relay_sent_bytes,
+            catalog_messages: stats.catalog_messages,
+            catalog_bytes: stats.catalog_bytes,
+            leader: stats.leader,
+        }
+    }
+}
+
+impl Add for Counters {
+    type Output = Self;
+
+    /// Adds what a later process of the node has counted.
+    fn add(self, later: Self) -> Self {
+        Self {
+            received_bytes: self.received_bytes + later.received_bytes,
+            stored_bytes: self.stored_bytes + later.stored_bytes,
+            staged_bytes: self.staged_bytes + later.staged_bytes,
+            store_sent_bytes: self.store_sent_bytes + later.store_sent_bytes,
+            relay_sent_bytes: self.relay_sent_bytes + later.relay_sent_bytes,
+            catalog_messages: self.catalog_messages + later.catalog_messages,
+            catalog_bytes: self.catalog_bytes + later.catalog_bytes,
+            leader: later.leader,
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! A workload file as it is written. Checks that span several keys are in the parent module.
+
+use std::{collections::BTreeMap, fmt};
+
+use reshard_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct File {
+    pub name: String,
+    #[serde(default)]
+    pub seed: u64,
+    pub versions: u64,
+    #[serde(default = "everything")]
+    pub changed_fraction: f64,
+    pub tensors: Vec<TensorEntry>,
+    pub writers: WritersEntry,
+    pub readers: Vec<ReadersEntry>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+}
+
+impl File {
+    pub fn parse(text: &str) -> Result<Self> {
+        let mut json = serde_json::Deserializer::from_str(text);
+        let file = serde_path_to_error::deserialize(&mut json)
+            .map_err(|error| Error::invalid(error.to_string().replace(char::is_control, "?")))?;
+        json.end().map_err(|error| Error::invalid(error.to_string()))?;
+        Ok(file)
+    }
+}
+
+fn everything() -> f64 {
+    1.0
+}
+
+fn one() -> u64 {
+    1
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TensorEntry {
+    pub name: String,
+    pub shape: Vec<u64>,
+    pub dtype: Element,
+    pub count: Option<u64>,
+}
+
+/// A workload's dtype. The checker keeps its own table, so that it owes nothing to the planner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Element {
+    F64,
+    F32,
+    F16,
+    Bf16,
+    F8E4m3,
+    F8E5m2,
+    I64,
+    I32,
+    I16,
+    I8,
+    U8,
+    Bool,
+}
+
+impl Element {
+    pub fn bytes(self) -> u64 {
+        match self {
+            Self::F64 | Self::I64 => 8,
+            Self::F32 | Self::I32 => 4,
+            Self::F16 | Self::Bf16 | Self::I16 => 2,
+            Self::F8E4m3 | Self::F8E5m2 | Self::I8 | Self::U8 | Self::Bool => 1,
+        }
+    }
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WritersEntry {
+    pub mesh: Vec<u32>,
+    pub rules: Vec<RuleEntry>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReadersEntry {
+    pub name: String,
+    pub mesh: Vec<u32>,
+    pub rules: Vec<RuleEntry>,
+    #[serde(default = "one")]
+    pub every: u64,
+    #[serde(default)]
+    pub lag: u16,
+    #[serde(default)]
+    pub start_delay_ms: u32,
+    #[serde(default = "one")]
+    pub from_version: u64,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RuleEntry {
+    #[serde(rename = "match")]
+    pub glob: String,
+    pub placements: Vec<Placement>,
+    #[serde(default)]
+    pub only: BTreeMap<usize, Only>,
+}
+
+/// What one mesh dimension does to a tensor.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "String")]
+pub enum Placement {
+    Replicate,
+    Split(usize),
+}
+
+impl TryFrom<String> for Placement {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        match text.strip_prefix('S').and_then(|axis| axis.parse().ok()) {
+            Some(axis) => Ok(Self::Split(axis)),
+            None if text == "R" => Ok(Self::Replicate),
+            None => Err(format!("{text:?} is neither \"R\" nor \"S<dimension>\"")),
+        }
+    }
+}
+
+/// Which coordinate of a mesh dimension holds a tensor.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "Value")]
+pub enum Only {
+    At(u64),
+    ByIndex,
+}
+
+impl TryFrom<Value> for Only {
+    type Error = String;
+
+    fn try_from(value: Value) -> Result<Self, String> {
+        match value.as_u64() {
+            Some(coordinate) => Ok(Self::At(coordinate)),
+            None if value == "i" => Ok(Self::ByIndex),
+            None => Err(format!("{value} is neither a coordinate nor \"i\"")),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub version: u64,
+    pub phase: Phase,
+    pub at: f64,
+    pub action: Action,
+    pub node: Target,
+    pub for_ms: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    Publish,
+    Fetch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Kill,
+    KillWipe,
+    Pause,
+    Slow,
+    Partition,
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The node that a fault hits.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "Value")]
+pub enum Target {
+    Store(usize),
+    Stager(usize),
+    Leader,
+}
+
+impl TryFrom<Value> for Target {
+    type Error = String;
+
+    fn try_from(value: Value) -> Result<Self, String> {
+        let store = value.as_u64().map(|index| Self::Store(index as usize));
+        let stager = || value.as_str()?.strip_prefix("stager:")?.parse().ok().map(Self::Stager);
+        let target = store.or_else(stager).or((value == "leader").then_some(Self::Leader));
+        target.ok_or_else(|| format!("{value} is not a store's index, \"leader\" or \"stager:K\""))
+    }
+}
