@@ -1,6 +1,7 @@
 //! One voter's life, with no knowledge of sockets, files or the type of its state.
 
 use std::{
+    fmt::Display,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -203,11 +204,15 @@ impl Member {
         }
     }
 
+    /// Makes a call to openraft that only a leader may make.
+    pub async fn as_leader<T, E: Display>(&self, call: impl Future<Output = Result<T, E>>) -> Result<()> {
+        self.while_leading(self.leading()?, async { call.await.map(drop).map_err(unavailable) }).await
+    }
+
     pub async fn read_barrier(&self) -> Result<()> {
         // openraft shares a round of heartbeats among the reads that began before it was sent.
         let read_index = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(DEADLINE);
-        let confirmed = self.raft()?.ensure_linearizable(read_index);
-        self.while_leading(self.leading()?, async { confirmed.await.map(drop).map_err(unavailable) }).await
+        self.as_leader(self.raft()?.ensure_linearizable(read_index)).await
     }
 
     /// Turns an encoded [`Envelope`] into its encoded reply.

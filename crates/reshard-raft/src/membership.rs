@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use openraft::{EntryPayload, raft::Precondition};
+use openraft::{ChangeMembers, EntryPayload, raft::Precondition};
 use reshard_base::{Error, NodeId, Result};
 
 use crate::{
@@ -40,7 +40,7 @@ impl Member {
             )));
         }
         let _turn = self.changing_members.lock().await;
-        let mut roster = self.roster().await?;
+        let roster = self.roster().await?;
         if self.applier.applied.lock().retired.contains(&id) {
             let id = NodeId(id);
             return Err(Error::conflict(format!(
@@ -52,8 +52,9 @@ impl Member {
             if !roster.nodes.contains_key(&id) && !replaces && roster.nodes.len() >= MAX_MEMBERS {
                 return Err(Error::full(format!("the group has {MAX_MEMBERS} members; remove one first")));
             }
-            roster.nodes.insert(id, address);
-            return self.write_membership(&roster.base, vec![roster.voters], roster.nodes).await;
+            // Moving an id is safe, since every message names its recipient.
+            let place = ChangeMembers::SetNodes([(id, address)].into());
+            return self.as_leader(self.raft()?.change_membership(place, true)).await;
         }
         if roster.voters.contains(&id) || status.suspect {
             return Ok(());
@@ -128,7 +129,6 @@ impl Member {
     ) -> Result<()> {
         let next = Membership::new(voters, nodes).map_err(unavailable)?;
         let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *base.log_id() };
-        let write = self.raft()?.append_membership(next, EntryPayload::Blank, [unchanged]);
-        self.while_leading(self.leading()?, async { write.await.map(drop).map_err(unavailable) }).await
+        self.as_leader(self.raft()?.append_membership(next, EntryPayload::Blank, [unchanged])).await
     }
 }
