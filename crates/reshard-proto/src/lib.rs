@@ -1,1 +1,17 @@
-//! reshard-proto
+//! reshard's messages and state machines. Nothing here touches a socket, a disk or a clock: time is an
+//! argument, so the same code runs in a node and in a simulation.
+
+pub mod catalog;
+pub mod leader;
+pub mod limits;
+pub mod message;
+pub mod placement;
+pub mod pull;
+mod report;
+mod version;
+
+pub use report::*;
+pub use version::*;
+
+/// Time since some fixed moment on a monotonic clock.
+pub type Time = std::time::Duration;

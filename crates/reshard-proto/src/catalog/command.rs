@@ -1,0 +1,105 @@
+//! The entries of the catalog's log.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use reshard_base::{Error, Hash, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Durability, ExtentId, HoldId, Peer, Placed, PublishId, PublishOptions, Selector, Settings};
+
+/// A change to the catalog. Add variants at the end: the encoding is positional.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Command {
+    /// Adds a store, or updates its address and host.
+    RegisterStore { peer: Peer, host: String },
+    /// Opens a group with its encoded layout, and fences the model's older group.
+    OpenGroup { group: NewGroup, layout: Bytes },
+    /// Ends a group, and so aborts its open publish.
+    EndGroup { group: u64, reason: Error },
+    /// Makes a publish a version.
+    Commit(Commit),
+    /// Resolves a version and holds it.
+    Hold { id: HoldId, model: String, selector: Selector, by_node: bool },
+    /// Ends holds.
+    Release(Vec<HoldId>),
+    /// Replaces one holder of an extent with a store that has made a copy.
+    Move { extent: ExtentId, from: NodeId, to: NodeId },
+    /// A user's change, applied once for each `request` number.
+    Change { request: u64, change: Change },
+}
+
+/// What users and operators change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Change {
+    /// Names a version and keeps it.
+    Pin { model: String, version: u64, name: String },
+    /// Removes a pin.
+    Unpin { model: String, name: String },
+    /// Removes a version, or the whole model. Held versions go when their holds do.
+    Remove { model: String, version: Option<u64> },
+    /// Sets the settings that are given.
+    Configure { model: String, retain: Option<u32>, durability: Option<Durability> },
+    /// Starts or stops moving a store's extents away.
+    Drain { node: NodeId, draining: bool },
+    /// Forgets a store that holds nothing.
+    RemoveNode(NodeId),
+    /// Revokes a credential.
+    Revoke(u64),
+}
+
+/// What is fixed when a group is sealed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewGroup {
+    /// The model.
+    pub model: String,
+    /// The launch.
+    pub run: String,
+    /// The layout's hash.
+    pub layout: Hash,
+    /// The size of a version.
+    pub bytes: u64,
+    /// Each rank's opening token.
+    pub tokens: Vec<u64>,
+    /// Each rank's extents.
+    pub extents: Vec<Range<u32>>,
+    /// Each rank's [`Opened::turn`](crate::message::Opened::turn).
+    pub turns: Vec<u32>,
+}
+
+impl NewGroup {
+    /// How many extents a version has.
+    pub fn extent_count(&self) -> u32 {
+        self.extents.iter().map(|range| range.len() as u32).sum()
+    }
+}
+
+/// The one entry that makes a version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The publish.
+    pub publish: PublishId,
+    /// What its ranks gave, merged.
+    pub options: PublishOptions,
+    /// The leader's wall clock. It is only shown, never compared.
+    pub time_ms: u64,
+    /// How every extent is stored, at least.
+    pub durability: Durability,
+    /// The manifest.
+    pub extents: Vec<Placed>,
+}
+
+/// What an applied command gave.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Nothing to tell.
+    Done,
+    /// The new group's id.
+    Group(u64),
+    /// The committed or held version.
+    Version(u64),
+    /// The model's settings.
+    Settings(Settings),
+}

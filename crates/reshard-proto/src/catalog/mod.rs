@@ -1,0 +1,383 @@
+//! The replicated state: writer groups, layouts, versions, holds and stores. [`Catalog::apply`] is the
+//! only thing that changes it, and runs in the same order on every voter.
+//!
+//! These types are a stored format: Raft keeps commands in its log and the catalog in its snapshots.
+
+mod command;
+mod model;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+pub use command::{Change, Command, Commit, NewGroup, Outcome};
+pub use model::{Model, Version};
+use reshard_base::{Error, Hash, NodeId, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ExtentId, HoldId, Manifest, ManifestEntry, Peer, Placed, PublishId, Selector,
+    limits::{check_name, check_pin},
+    message::Resolved,
+};
+
+/// How many ended groups are remembered, so that a slow rank can still learn its publish's outcome.
+const ENDED_GROUPS_KEPT: usize = 256;
+/// How many changes are remembered, so that a retry isn't applied again.
+const CHANGES_KEPT: usize = 1024;
+
+/// A registered store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Store {
+    /// Its advertised address.
+    pub address: String,
+    /// Its failure domain.
+    pub host: String,
+    /// Whether its extents are being moved away.
+    pub draining: bool,
+}
+
+/// A sealed writer group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// What was fixed when it was sealed.
+    pub sealed: NewGroup,
+    /// How many of its publishes have committed, and so the sequence of the next.
+    pub committed: u64,
+    /// The version that the last one became. No rank can be further behind than that.
+    pub last_version: u64,
+    /// Why it has ended.
+    pub ended: Option<Error>,
+}
+
+/// A hold.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// The model.
+    pub model: String,
+    /// The version.
+    pub version: u64,
+    /// Whether a node took it for its readers.
+    pub by_node: bool,
+}
+
+/// The replicated state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Models by name. A removed model stays, empty, so that its numbers aren't reused.
+    pub models: BTreeMap<String, Model>,
+    /// Open groups, and the last few that ended.
+    pub groups: BTreeMap<u64, Group>,
+    /// The encoded layouts of all versions and open groups.
+    pub layouts: BTreeMap<Hash, Bytes>,
+    /// Holds.
+    pub holds: BTreeMap<HoldId, Hold>,
+    /// Stores.
+    pub stores: BTreeMap<NodeId, Store>,
+    /// The ids of revoked credentials.
+    pub revoked: BTreeSet<u64>,
+    /// The model and number of every version, by its publish.
+    published: BTreeMap<PublishId, (String, u64)>,
+    last_group: u64,
+    ended_groups: VecDeque<u64>,
+    changes: VecDeque<(u64, Result<Outcome>)>,
+}
+
+impl Catalog {
+    /// Applies a committed command. An error means that it was refused.
+    pub fn apply(&mut self, command: Command) -> Result<Outcome> {
+        match command {
+            Command::RegisterStore { peer, host } => {
+                let draining = self.stores.get(&peer.id).is_some_and(|store| store.draining);
+                self.stores.insert(peer.id, Store { address: peer.address, host, draining });
+            }
+            Command::OpenGroup { group, layout } => {
+                return Ok(Outcome::Group(self.open_group(group, layout)));
+            }
+            Command::EndGroup { group, reason } => self.end_group(group, reason),
+            Command::Commit(commit) => return self.commit(commit).map(Outcome::Version),
+            Command::Hold { id, model, selector, by_node } => {
+                return self.hold(id, model, &selector, by_node).map(Outcome::Version);
+            }
+            Command::Release(ids) => self.release(&ids),
+            Command::Move { extent, from, to } => self.move_copy(extent, from, to)?,
+            Command::Change { request, change } => return self.change_once(request, change),
+        }
+        Ok(Outcome::Done)
+    }
+
+    /// The model with this name.
+    pub fn model(&self, name: &str) -> Result<&Model> {
+        self.models.get(name).ok_or_else(|| no_model(name))
+    }
+
+    /// The highest number that the model has ever committed.
+    pub fn latest(&self, model: &str) -> Option<u64> {
+        self.models.get(model).map(|model| model.latest).filter(|latest| *latest > 0)
+    }
+
+    /// The version that a publish became, if it still exists.
+    pub fn version_of(&self, publish: PublishId) -> Option<&Version> {
+        let (model, number) = self.published.get(&publish)?;
+        self.models.get(model)?.versions.get(number)
+    }
+
+    /// Whether a publish was aborted or its version deleted. Once true it stays true, so the answer is
+    /// safe to act on even if it comes from an old state.
+    pub fn is_dead(&self, publish: PublishId) -> bool {
+        let may_commit = |group: &Group| group.ended.is_none() && publish.sequence >= group.committed;
+        publish.group <= self.last_group
+            && !self.published.contains_key(&publish)
+            && !self.groups.get(&publish.group).is_some_and(may_commit)
+    }
+
+    /// A version with its current manifest.
+    pub fn describe(&self, model: &str, number: u64) -> Result<Resolved> {
+        let model = self.model(model)?;
+        let version = model.versions.get(&number).ok_or_else(|| model.no_version(number))?;
+        let manifest = self.manifest((0..).zip(version.extents.iter().copied()));
+        Ok(Resolved { version: model.info(version), manifest })
+    }
+
+    /// Lists extents with their holders' addresses.
+    pub fn manifest(&self, extents: impl Iterator<Item = (u32, Placed)>) -> Manifest {
+        let mut stores = Vec::new();
+        let mut positions = BTreeMap::new();
+        let mut position = |id: NodeId| {
+            *positions.entry(id).or_insert_with(|| {
+                stores.push(Peer { id, address: self.address(id) });
+                stores.len() as u32 - 1
+            })
+        };
+        let entry = |(index, placed): (u32, Placed)| ManifestEntry {
+            index,
+            digest: placed.digest,
+            holders: placed.holders.map(&mut position),
+        };
+        let extents = extents.map(entry).collect();
+        Manifest { stores, extents }
+    }
+
+    /// A store's address; empty if it has been removed.
+    pub fn address(&self, id: NodeId) -> String {
+        self.stores.get(&id).map(|store| store.address.clone()).unwrap_or_default()
+    }
+
+    /// Every extent of every version.
+    pub fn extents(&self) -> impl Iterator<Item = (ExtentId, &Placed)> {
+        self.models.values().flat_map(|model| model.versions.values()).flat_map(|version| {
+            let publish = version.info.publish;
+            (0..).zip(&version.extents).map(move |(index, placed)| (ExtentId { publish, index }, placed))
+        })
+    }
+
+    /// Whether both are registered stores, on different hosts.
+    pub fn are_apart(&self, holders: [NodeId; 2]) -> bool {
+        matches!(holders.map(|id| self.stores.get(&id)), [Some(a), Some(b)] if a.host != b.host)
+    }
+
+    fn open_group(&mut self, sealed: NewGroup, layout: Bytes) -> u64 {
+        self.last_group += 1;
+        let id = self.last_group;
+        let model = self.models.entry(sealed.model.clone()).or_insert_with(|| Model::new(&sealed.model));
+        model.removed = false;
+        let fenced = model.group.replace(id);
+        let reason = format!("a newer writer group, of run {:?}, has fenced this one", sealed.run);
+        self.layouts.insert(sealed.layout, layout);
+        self.groups.insert(id, Group { sealed, committed: 0, last_version: 0, ended: None });
+        if let Some(fenced) = fenced {
+            self.end_group(fenced, Error::conflict(reason));
+        }
+        id
+    }
+
+    fn end_group(&mut self, id: u64, reason: Error) {
+        let Some(group) = self.groups.get_mut(&id).filter(|group| group.ended.is_none()) else { return };
+        group.ended = Some(reason);
+        if let Some(model) = self.models.get_mut(&group.sealed.model) {
+            model.group.take_if(|group| *group == id);
+        }
+        let layout = group.sealed.layout;
+        self.drop_unused_layout(layout);
+        self.ended_groups.push_back(id);
+        if self.ended_groups.len() > ENDED_GROUPS_KEPT {
+            self.groups.remove(&self.ended_groups.pop_front().expect("not empty"));
+        }
+    }
+
+    fn commit(&mut self, commit: Commit) -> Result<u64> {
+        let publish = commit.publish;
+        if let Some(version) = self.outcome(publish)? {
+            return Ok(version);
+        }
+        let sealed = &self.groups[&publish.group].sealed;
+        let name = sealed.model.clone();
+        // The leader has checked these, but stores and settings can change while its entry is on the way.
+        if commit.extents.len() != sealed.extent_count() as usize
+            || !commit.extents.iter().all(|placed| self.are_apart(placed.holders))
+            || commit.durability < self.model(&name)?.settings.durability
+        {
+            return Err(Error::unavailable("the extents aren't stored as the model asks"));
+        }
+        let model = self.models.get_mut(&name).expect("an open group has a model");
+        let number = match model.add(sealed, commit) {
+            Ok(number) => number,
+            Err(error) => {
+                self.end_group(publish.group, error.clone());
+                return Err(error);
+            }
+        };
+        let group = self.groups.get_mut(&publish.group).expect("looked up above");
+        (group.committed, group.last_version) = (group.committed + 1, number);
+        self.published.insert(publish, (name.clone(), number));
+        self.collect(&name);
+        Ok(number)
+    }
+
+    /// The version that a publish became, `None` if it is the next to commit, or why it never will.
+    pub fn outcome(&self, publish: PublishId) -> Result<Option<u64>> {
+        if let Some((_, number)) = self.published.get(&publish) {
+            return Ok(Some(*number));
+        }
+        let group = self.group(publish.group)?;
+        match (publish.sequence.cmp(&group.committed), &group.ended) {
+            (std::cmp::Ordering::Less, _) if publish.sequence + 1 == group.committed => {
+                Ok(Some(group.last_version))
+            }
+            (std::cmp::Ordering::Less, _) => Err(Error::invalid("this publish committed long ago")),
+            (_, Some(reason)) => Err(reason.clone()),
+            (std::cmp::Ordering::Equal, None) => Ok(None),
+            (std::cmp::Ordering::Greater, None) => {
+                Err(Error::unavailable("the publish before hasn't committed"))
+            }
+        }
+    }
+
+    /// The group with this id.
+    pub fn group(&self, id: u64) -> Result<&Group> {
+        self.groups.get(&id).ok_or_else(|| match id <= self.last_group {
+            true => Error::conflict(
+                "this writer group ended too long ago to tell whether its last publish committed; open a new writer",
+            ),
+            false => Error::unavailable("this voter doesn't know the writer group yet"),
+        })
+    }
+
+    fn hold(&mut self, id: HoldId, name: String, selector: &Selector, by_node: bool) -> Result<u64> {
+        if let Some(hold) = self.holds.get(&id) {
+            return Ok(hold.version);
+        }
+        let model = self.models.get_mut(&name).ok_or_else(|| no_model(&name))?;
+        let version = model.hold(selector)?;
+        self.holds.insert(id, Hold { model: name, version, by_node });
+        Ok(version)
+    }
+
+    fn release(&mut self, ids: &[HoldId]) {
+        for hold in ids.iter().filter_map(|id| self.holds.remove(id)).collect::<Vec<_>>() {
+            self.models.get_mut(&hold.model).expect("models stay").release(hold.version);
+            self.collect(&hold.model);
+        }
+    }
+
+    fn move_copy(&mut self, extent: ExtentId, from: NodeId, to: NodeId) -> Result<()> {
+        let stale = || Error::conflict(format!("{extent} has changed since its repair began"));
+        let placed =
+            self.version_of(extent.publish).and_then(|version| version.extents.get(extent.index as usize));
+        let holders = placed.ok_or_else(stale)?.holders.map(|id| if id == from { to } else { id });
+        if !self.are_apart(holders) {
+            return Err(stale());
+        }
+        let (model, number) = &self.published[&extent.publish];
+        let version = self.models.get_mut(model).and_then(|model| model.versions.get_mut(number));
+        version.expect("looked up above").extents[extent.index as usize].holders = holders;
+        Ok(())
+    }
+
+    fn change_once(&mut self, request: u64, change: Change) -> Result<Outcome> {
+        if let Some((_, outcome)) = self.changes.iter().find(|(seen, _)| *seen == request) {
+            return outcome.clone();
+        }
+        let outcome = self.change(change);
+        self.changes.push_back((request, outcome.clone()));
+        if self.changes.len() > CHANGES_KEPT {
+            self.changes.pop_front();
+        }
+        outcome
+    }
+
+    fn change(&mut self, change: Change) -> Result<Outcome> {
+        match change {
+            Change::Pin { model, version, name } => {
+                check_pin(&name)?;
+                self.edit(&model, |model| model.pin(version, name))?;
+            }
+            Change::Unpin { model, name } => self.edit(&model, |model| model.unpin(&name))?,
+            Change::Remove { model, version } => {
+                self.edit(&model, |model| model.remove(version))?;
+                if let Some(group) = self.models[&model].group.filter(|_| version.is_none()) {
+                    self.end_group(group, Error::conflict(format!("model {model:?} was removed")));
+                }
+            }
+            Change::Configure { model: name, retain, durability } => {
+                check_name("model", &name)?;
+                if retain == Some(0) {
+                    return Err(Error::invalid("retain is at least 1"));
+                }
+                if retain.is_some() || durability.is_some() {
+                    self.models
+                        .entry(name.clone())
+                        .or_insert_with(|| Model::new(&name))
+                        .configure(retain, durability);
+                    self.collect(&name);
+                }
+                return Ok(Outcome::Settings(self.model(&name)?.settings));
+            }
+            Change::Drain { node, draining } => {
+                self.stores.get_mut(&node).ok_or_else(|| no_store(node))?.draining = draining;
+            }
+            Change::RemoveNode(node) => {
+                let held = self.extents().filter(|(_, placed)| placed.holders.contains(&node)).count();
+                if held > 0 {
+                    return Err(Error::conflict(format!(
+                        "store {node} still holds {held} extents; drain it first"
+                    )));
+                }
+                self.stores.remove(&node).ok_or_else(|| no_store(node))?;
+            }
+            Change::Revoke(credential) => _ = self.revoked.insert(credential),
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn edit(&mut self, name: &str, edit: impl FnOnce(&mut Model) -> Result<()>) -> Result<()> {
+        edit(self.models.get_mut(name).ok_or_else(|| no_model(name))?)?;
+        self.collect(name);
+        Ok(())
+    }
+
+    /// Deletes the model's versions that nothing keeps.
+    fn collect(&mut self, name: &str) {
+        for version in self.models.get_mut(name).map(Model::take_unkept).unwrap_or_default() {
+            self.published.remove(&version.info.publish);
+            self.drop_unused_layout(version.info.layout);
+        }
+    }
+
+    fn drop_unused_layout(&mut self, layout: Hash) {
+        let mut open = self.groups.values().filter(|group| group.ended.is_none());
+        let mut versions = self.models.values().flat_map(|model| model.versions.values());
+        if !open.any(|group| group.sealed.layout == layout)
+            && !versions.any(|version| version.info.layout == layout)
+        {
+            self.layouts.remove(&layout);
+        }
+    }
+}
+
+fn no_model(name: &str) -> Error {
+    Error::not_found(format!("there is no model {name:?}; `reshard ls` lists the models"))
+}
+
+fn no_store(node: NodeId) -> Error {
+    Error::not_found(format!("there is no store {node}; `reshard status` lists the nodes"))
+}

@@ -1,0 +1,170 @@
+//! Who is alive, what each store has, and who shares a demand.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use reshard_base::{Error, Hash, NodeId, Result, checksum, encode};
+
+use super::{Pending, Step};
+use crate::{
+    ExtentId, Peer, Time, Usage,
+    catalog::{Change, Command},
+    limits::check_name,
+    message::{Cohort, Guidance, Heartbeat, Inventory},
+    placement::{StoreEntry, Stores},
+};
+
+/// A node that is silent for this long gets no new extents, and leaves its cohorts.
+const DEAD_AFTER: Duration = Duration::from_secs(3);
+/// A store that is silent for this long has its extents copied elsewhere. A restart is shorter.
+const LOST_AFTER: Duration = Duration::from_secs(20);
+/// A new leader's cohorts are incomplete for this long, so nodes keep the lists that they have.
+const COHORTS_SETTLE: Duration = Duration::from_millis(1500);
+/// A node that is silent for this long is forgotten.
+const FORGET_AFTER: Duration = Duration::from_secs(120);
+
+#[derive(Debug, Default)]
+pub(super) struct Node {
+    pub address: String,
+    pub host: String,
+    pub usage: Usage,
+    heard: Time,
+    inventory: Option<Inventory>,
+    cohorts: BTreeSet<Hash>,
+    registering: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Nodes {
+    pub heard: BTreeMap<NodeId, Node>,
+    started: Time,
+    /// Built when asked for, and dropped when a member comes or goes.
+    cohorts: BTreeMap<Hash, Cohort>,
+}
+
+impl Nodes {
+    pub fn new(now: Time) -> Self {
+        Self { heard: BTreeMap::new(), started: now, cohorts: BTreeMap::new() }
+    }
+
+    pub fn heartbeat(&mut self, step: &mut Step, beat: Heartbeat) -> Result<Guidance> {
+        check_name("host", &beat.host)?;
+        check_name("node address", &beat.peer.address)?;
+        let catalog = step.catalog;
+        let node = self.heard.entry(beat.peer.id).or_default();
+        let cohorts: BTreeSet<Hash> = beat.cohorts.keys().copied().collect();
+        if node.cohorts != cohorts || node.address != beat.peer.address {
+            self.cohorts.retain(|key, _| !node.cohorts.contains(key) && !cohorts.contains(key));
+        }
+        (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
+        (node.heard, node.usage, node.cohorts) = (step.now, beat.usage, cohorts);
+        node.inventory = beat.inventory.or(node.inventory.take());
+
+        let registered = catalog.stores.get(&beat.peer.id);
+        let current =
+            registered.is_some_and(|store| store.address == node.address && store.host == node.host);
+        if beat.store && !current && !std::mem::replace(&mut node.registering, true) {
+            step.propose(
+                Pending::Register(beat.peer.id),
+                Command::RegisterStore { peer: beat.peer, host: beat.host },
+            );
+        }
+        let publishes = node.inventory.iter().flat_map(Inventory::keys);
+        let is_open = |group: &u64| catalog.groups.get(group).is_some_and(|group| group.ended.is_none());
+        Ok(Guidance {
+            send_inventory: beat.store && node.inventory.is_none(),
+            free: publishes.clone().copied().filter(|publish| catalog.is_dead(*publish)).collect(),
+            open_groups: publishes.map(|publish| publish.group).filter(is_open).collect(),
+            cohorts: self.changed_cohorts(step.now, beat.cohorts),
+            revoked: (catalog.revoked.len() > beat.revoked).then(|| catalog.revoked.clone()),
+        })
+    }
+
+    fn changed_cohorts(&mut self, now: Time, known: BTreeMap<Hash, Option<u64>>) -> BTreeMap<Hash, Cohort> {
+        let settled = now > self.started + COHORTS_SETTLE;
+        let mut changed = BTreeMap::new();
+        for (key, epoch) in known.into_iter().filter(|(_, epoch)| settled || epoch.is_none()) {
+            let cohort = self.cohorts.entry(key).or_insert_with(|| {
+                let members = self.heard.values().filter(|node| node.cohorts.contains(&key));
+                let members = members.map(|node| node.address.clone()).collect::<BTreeSet<_>>();
+                Cohort { epoch: checksum(&encode(&members)), members: members.into_iter().collect() }
+            });
+            if epoch != Some(cohort.epoch) {
+                changed.insert(key, cohort.clone());
+            }
+        }
+        changed
+    }
+
+    pub fn registered(&mut self, id: NodeId) {
+        self.heard.entry(id).and_modify(|node| node.registering = false);
+    }
+
+    pub fn tick(&mut self, step: &Step) {
+        for node in self.heard.values_mut().filter(|node| step.now > node.heard + DEAD_AFTER) {
+            for key in std::mem::take(&mut node.cohorts) {
+                self.cohorts.remove(&key);
+            }
+        }
+        self.heard.retain(|_, node| step.now <= node.heard + FORGET_AFTER);
+    }
+
+    /// A running store would register again at once.
+    pub fn check_change(&self, step: &Step, change: &Change) -> Result<()> {
+        match change {
+            Change::RemoveNode(id) if step.catalog.stores.contains_key(id) && self.is_alive(step, *id) => {
+                Err(Error::conflict(format!("store {id} was running a moment ago; stop it, then try again")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn silence(&self, step: &Step, id: NodeId) -> Duration {
+        step.now.saturating_sub(self.heard.get(&id).map_or(self.started, |node| node.heard))
+    }
+
+    /// Whether this leader has heard from the node lately.
+    pub fn is_alive(&self, step: &Step, id: NodeId) -> bool {
+        self.heard.contains_key(&id) && self.silence(step, id) <= DEAD_AFTER
+    }
+
+    /// Whether another store has taken this silent one's address, as after a wipe.
+    pub fn is_replaced(&self, step: &Step, id: NodeId) -> bool {
+        let stores = &step.catalog.stores;
+        let successor = |address: &str| {
+            stores.iter().any(|(other, store)| store.address == address && self.is_alive(step, *other))
+        };
+        self.silence(step, id) > DEAD_AFTER && stores.get(&id).is_some_and(|store| successor(&store.address))
+    }
+
+    /// Whether to give up on the store's copies.
+    pub fn is_lost(&self, step: &Step, id: NodeId) -> bool {
+        self.silence(step, id) > LOST_AFTER || self.is_replaced(step, id)
+    }
+
+    /// Whether the store's last inventory is without this extent.
+    pub fn lacks(&self, id: NodeId, extent: ExtentId) -> bool {
+        let inventory = self.heard.get(&id).and_then(|node| node.inventory.as_ref());
+        inventory.is_some_and(|has| {
+            !has.get(&extent.publish).is_some_and(|indices| indices.contains(&extent.index))
+        })
+    }
+
+    /// Whether this copy can be read now.
+    pub fn serves(&self, step: &Step, id: NodeId, extent: ExtentId) -> bool {
+        self.is_alive(step, id) && !self.lacks(id, extent)
+    }
+
+    /// The stores for writers. A new leader gives them time to report before it calls them dead.
+    pub fn stores(&self, step: &Step) -> Stores {
+        let open = step.catalog.stores.iter().filter(|(_, store)| !store.draining);
+        let entries = open.map(|(id, store)| StoreEntry {
+            peer: Peer { id: *id, address: store.address.clone() },
+            host: store.host.clone(),
+            alive: self.silence(step, *id) <= DEAD_AFTER,
+        });
+        Stores(entries.collect())
+    }
+}

@@ -1,0 +1,196 @@
+//! Gathering a launch's ranks into a group.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use reshard_base::{Error, Result};
+use reshard_plan::{Declaration, Layout};
+
+use super::{Action, Call, Pending, Step, durability, nodes::Nodes};
+use crate::{
+    GroupPhase, GroupStatus, Time,
+    catalog::{Command, NewGroup, Outcome},
+    limits::{check_name, check_rank},
+    message::{CatalogResponse, Opened, Opening},
+    placement::Stores,
+};
+
+/// How long a group that all ranks have left is kept, so that the last to time out learns who never came.
+const KEEP_DESERTED: Duration = Duration::from_secs(5);
+
+/// Checks the ranks' boxes against each other and builds their layout. It can take seconds.
+#[derive(Debug)]
+pub struct SealJob(Vec<Opening>);
+
+impl SealJob {
+    /// Gives the group and its encoded layout.
+    pub fn run(self) -> Result<(NewGroup, Bytes)> {
+        let declarations: Vec<Declaration> = self.0.iter().map(|rank| rank.declaration.clone()).collect();
+        let layout = Layout::seal(&declarations)?;
+        let extents: Vec<_> = self.0.iter().map(|opening| layout.extents_of(opening.rank)).collect();
+        let mut extents_by_host = BTreeMap::<&str, u32>::new();
+        let turns = self.0.iter().zip(&extents).map(|(opening, own)| {
+            let count = extents_by_host.entry(&opening.host).or_default();
+            std::mem::replace(count, *count + own.len() as u32)
+        });
+        let group = NewGroup {
+            model: self.0[0].model.clone(),
+            run: self.0[0].run.clone(),
+            layout: layout.hash(),
+            bytes: layout.bytes(),
+            tokens: self.0.iter().map(|opening| opening.token).collect(),
+            turns: turns.collect(),
+            extents,
+        };
+        Ok((group, layout.encode().into()))
+    }
+}
+
+#[derive(Debug)]
+struct Arrival {
+    opening: Opening,
+    /// More than one after a retry.
+    calls: Vec<Call>,
+}
+
+/// A group that isn't in the catalog yet.
+#[derive(Debug, Default)]
+pub(super) struct Forming {
+    world_size: u32,
+    arrivals: BTreeMap<u32, Arrival>,
+    /// The ranks that have arrived, even if they gave up since.
+    seen: BTreeSet<u32>,
+    last_attended: Time,
+}
+
+impl Forming {
+    fn retry(&mut self, opening: &Opening) -> Option<&mut Arrival> {
+        self.arrivals.get_mut(&opening.rank).filter(|arrival| arrival.opening.token == opening.token)
+    }
+
+    fn reply(self, step: &mut Step, response: impl Fn(&Step, u32) -> Result<CatalogResponse>) {
+        for (rank, arrival) in self.arrivals {
+            for call in arrival.calls {
+                step.reply(call, response(step, rank));
+            }
+        }
+    }
+
+    pub fn sealed(self, step: &mut Step, sealed: Result<(NewGroup, Bytes)>) {
+        match sealed {
+            Ok((group, layout)) => step.propose(Pending::Group(self), Command::OpenGroup { group, layout }),
+            Err(error) => self.reply(step, |_, _| Err(error.clone())),
+        }
+    }
+
+    pub fn opened(self, step: &mut Step, nodes: &Nodes, outcome: Result<Outcome>) {
+        let Ok(Outcome::Group(id)) = outcome else { unreachable!("opening a group can't be refused") };
+        let stores = nodes.stores(step);
+        self.reply(step, |step, rank| opened(step, id, rank, stores.clone()));
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Openings {
+    /// By model and run.
+    forming: BTreeMap<(String, String), Forming>,
+}
+
+impl Openings {
+    pub fn open(&mut self, step: &mut Step, nodes: &Nodes, call: Call, opening: Opening) -> Result<()> {
+        check_name("model", &opening.model)?;
+        check_name("run", &opening.run)?;
+        check_rank(opening.rank, opening.world_size)?;
+        let rank = opening.rank;
+        let mut groups = step.catalog.groups.iter();
+        if let Some((id, _)) =
+            groups.find(|(_, group)| group.sealed.tokens.get(rank as usize) == Some(&opening.token))
+        {
+            step.reply(call, opened(step, *id, rank, nodes.stores(step)));
+            return Ok(());
+        }
+        let sealing = step.outbox.pending.values_mut().filter_map(|pending| match pending {
+            Pending::Group(forming) => Some(forming),
+            _ => None,
+        });
+        if let Some(arrival) =
+            sealing.chain(self.forming.values_mut()).find_map(|forming| forming.retry(&opening))
+        {
+            arrival.calls.push(call);
+            return Ok(());
+        }
+        self.arrive(step, call, opening)
+    }
+
+    fn arrive(&mut self, step: &mut Step, call: Call, opening: Opening) -> Result<()> {
+        let (key, rank, world_size) =
+            ((opening.model.clone(), opening.run.clone()), opening.rank, opening.world_size);
+        let mut forming =
+            self.forming.remove(&key).filter(|forming| !forming.arrivals.is_empty()).unwrap_or_default();
+        if let Some(other) = forming.arrivals.keys().next().filter(|_| forming.world_size != world_size) {
+            let error = Error::invalid(format!(
+                "ranks disagree on the world size: rank {other} says {}, and rank {rank} says {world_size}",
+                forming.world_size
+            ));
+            forming.reply(step, |_, _| Err(error.clone()));
+            return Err(error);
+        }
+        forming.world_size = world_size;
+        forming.seen.insert(rank);
+        let earlier = forming.arrivals.insert(rank, Arrival { opening, calls: vec![call] });
+        for call in earlier.into_iter().flat_map(|arrival| arrival.calls) {
+            let message =
+                format!("another writer has opened as rank {rank} of run {:?}; each rank opens once", key.1);
+            step.reply(call, Err(Error::conflict(message)));
+        }
+        if forming.arrivals.len() == world_size as usize {
+            let job = SealJob(forming.arrivals.values().map(|arrival| arrival.opening.clone()).collect());
+            step.start(Pending::Group(forming), |ticket| Action::Seal(ticket, job));
+        } else {
+            forming.last_attended = step.now;
+            self.forming.insert(key, forming);
+        }
+        Ok(())
+    }
+
+    pub fn hangup(&mut self, call: Call) {
+        for forming in self.forming.values_mut() {
+            forming.arrivals.retain(|_, arrival| {
+                arrival.calls.retain(|open| *open != call);
+                !arrival.calls.is_empty()
+            });
+        }
+    }
+
+    pub fn tick(&mut self, step: &Step) {
+        self.forming.retain(|_, forming| {
+            if !forming.arrivals.is_empty() {
+                forming.last_attended = step.now;
+            }
+            step.now <= forming.last_attended + KEEP_DESERTED
+        });
+    }
+
+    pub fn status(&self) -> impl Iterator<Item = GroupStatus> {
+        self.forming.iter().map(|((model, run), forming)| {
+            let ranks = 0..forming.world_size;
+            let mut waiting_for: Vec<u32> =
+                ranks.clone().filter(|rank| !forming.seen.contains(rank)).collect();
+            if waiting_for.is_empty() {
+                waiting_for = ranks.filter(|rank| !forming.arrivals.contains_key(rank)).collect();
+            }
+            let (model, run, world_size) = (model.clone(), run.clone(), forming.world_size);
+            GroupStatus { model, run, world_size, phase: GroupPhase::Opening, waiting_for }
+        })
+    }
+}
+
+fn opened(step: &Step, id: u64, rank: u32, stores: Stores) -> Result<CatalogResponse> {
+    let sealed = &step.catalog.group(id)?.sealed;
+    let (layout, turn) = (sealed.layout, sealed.turns[rank as usize]);
+    let durability = durability(step.catalog, &sealed.model);
+    Ok(CatalogResponse::Opened(Opened { group: id, layout, turn, stores, durability }))
+}

@@ -1,0 +1,142 @@
+//! Noticing that a rank is gone, so that the others don't wait for ever.
+//!
+//! Each rank keeps a call open, and sends another when it is answered. A process that dies hangs up. One
+//! that is paused or cut off only falls silent, and gets longer.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use reshard_base::{Error, Hash, Result};
+
+use super::{Call, Pending, Step, durability, nodes::Nodes, publishing::Publishes};
+use crate::{
+    Time,
+    catalog::Command,
+    limits::check_rank,
+    message::{CatalogResponse, Opening},
+};
+
+/// How long a rank's call is kept open.
+const ATTEND_FOR: Duration = Duration::from_secs(5);
+/// How long a rank has to come back after hanging up, which it also does when the leader seems slow.
+const HANGUP_GRACE: Duration = Duration::from_secs(8);
+/// How long other ranks wait for a silent one.
+const SILENT_WHILE_AWAITED: Duration = Duration::from_secs(40);
+/// How long a silent rank keeps an idle group open: long enough for a debugger.
+const SILENT_WHILE_IDLE: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, Debug)]
+struct Rank {
+    heard: Time,
+    call: Option<Call>,
+    hung_up: Option<Time>,
+    reopened: Option<Time>,
+}
+
+impl Rank {
+    /// Why the rank counts as lost, if it does.
+    fn lost(&self, now: Time, awaited: bool) -> Option<&'static str> {
+        let past_grace = |since: Option<Time>| since.is_some_and(|since| now > since + HANGUP_GRACE);
+        let silence = if awaited { SILENT_WHILE_AWAITED } else { SILENT_WHILE_IDLE };
+        if past_grace(self.hung_up) {
+            Some("has exited or lost its connection")
+        } else if awaited && past_grace(self.reopened) {
+            Some("has opened a new writer")
+        } else {
+            (now > self.heard + silence).then_some("has been silent for too long")
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Attendee {
+    group: u64,
+    rank: u32,
+    since: Time,
+    stores: Hash,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Presence {
+    groups: BTreeMap<u64, Vec<Rank>>,
+    attendees: BTreeMap<Call, Attendee>,
+}
+
+/// The entry that ends a group because of one rank.
+pub(super) fn end(group: u64, rank: u32, reason: &str) -> Command {
+    let reason = format!("the writer group has ended: rank {rank} {reason}; open a new writer on every rank");
+    Command::EndGroup { group, reason: Error::conflict(reason) }
+}
+
+impl Presence {
+    fn ranks(&mut self, step: &Step, group: u64, world_size: usize) -> &mut Vec<Rank> {
+        let fresh = Rank { heard: step.now, call: None, hung_up: None, reopened: None };
+        self.groups.entry(group).or_insert_with(|| vec![fresh; world_size])
+    }
+
+    pub fn attend(&mut self, step: &mut Step, call: Call, group: u64, rank: u32, stores: Hash) -> Result<()> {
+        let world_size = step.catalog.group(group)?.sealed.tokens.len();
+        check_rank(rank, world_size as u32)?;
+        let state = &mut self.ranks(step, group, world_size)[rank as usize];
+        (state.heard, state.call, state.hung_up) = (step.now, Some(call), None);
+        self.attendees.insert(call, Attendee { group, rank, since: step.now, stores });
+        Ok(())
+    }
+
+    /// A rank that opens again will publish no more in its old group.
+    pub fn note_opening(&mut self, step: &Step, opening: &Opening) {
+        let Some(id) = step.catalog.models.get(&opening.model).and_then(|model| model.group) else { return };
+        let sealed = &step.catalog.groups[&id].sealed;
+        let token = sealed.tokens.get(opening.rank as usize);
+        if sealed.run == opening.run && token.is_some_and(|token| *token != opening.token) {
+            self.ranks(step, id, sealed.tokens.len())[opening.rank as usize].reopened.get_or_insert(step.now);
+        }
+    }
+
+    pub fn hangup(&mut self, step: &Step, call: Call) {
+        let Some(attendee) = self.attendees.remove(&call) else { return };
+        let rank = self.groups.get_mut(&attendee.group).map(|ranks| &mut ranks[attendee.rank as usize]);
+        if let Some(rank) = rank.filter(|rank| rank.call == Some(call)) {
+            rank.hung_up = Some(step.now);
+        }
+    }
+
+    pub fn tick(&mut self, step: &mut Step, nodes: &Nodes, publishes: &Publishes) {
+        self.answer(step, nodes);
+        let catalog = step.catalog;
+        self.groups.retain(|id, _| catalog.groups.get(id).is_some_and(|group| group.ended.is_none()));
+        for (&id, group) in catalog.groups.iter().filter(|(_, group)| group.ended.is_none()) {
+            let open = publishes.open_in(catalog, id);
+            let ranks = (0..).zip(self.ranks(step, id, group.sealed.tokens.len()).iter());
+            let mut unfinished = ranks.filter(|(rank, _)| !open.is_some_and(|open| open.has_closed(*rank)));
+            let lost =
+                unfinished.find_map(|(rank, state)| Some((rank, state.lost(step.now, open.is_some())?)));
+            if let Some((rank, reason)) = lost {
+                // Forgetting the ranks keeps this from being proposed again on every tick.
+                self.groups.remove(&id);
+                step.propose(Pending::Nothing, end(id, rank, reason));
+            }
+        }
+    }
+
+    /// Answers the calls that are old, or have news.
+    fn answer(&mut self, step: &mut Step, nodes: &Nodes) {
+        if self.attendees.is_empty() {
+            return;
+        }
+        let (catalog, stores) = (step.catalog, nodes.stores(step));
+        let epoch = stores.epoch();
+        self.attendees.retain(|call, attendee| {
+            let response = match catalog.group(attendee.group).map(|group| (group, &group.ended)) {
+                Err(error) => Err(error),
+                Ok((_, Some(reason))) => Err(reason.clone()),
+                Ok(_) if attendee.stores == epoch && step.now < attendee.since + ATTEND_FOR => return true,
+                Ok((group, None)) => Ok(CatalogResponse::Attended {
+                    stores: (attendee.stores != epoch).then(|| stores.clone()),
+                    durability: durability(catalog, &group.sealed.model),
+                }),
+            };
+            step.reply(*call, response);
+            false
+        });
+    }
+}

@@ -1,0 +1,254 @@
+//! Turning receipts into one commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reshard_base::{Error, NodeId, Result};
+use reshard_plan::Layout;
+
+use super::{Action, Call, Pending, Step, Ticket, durability};
+use crate::{
+    Durability, Peer, Placed, PublishId, PublishOptions, Time,
+    catalog::{Catalog, Command, Commit, NewGroup},
+    limits::check_rank,
+    message::{CatalogResponse, Closing, Receipt},
+};
+
+#[derive(Debug, Default)]
+enum Phase {
+    #[default]
+    Collecting,
+    /// Waiting for these answers from the holders.
+    Confirming(BTreeSet<Ticket>),
+    /// A commit or an abort is on its way through the log.
+    Deciding,
+}
+
+/// A publish with no outcome yet.
+#[derive(Debug, Default)]
+pub(super) struct OpenPublish {
+    phase: Phase,
+    pub extents: BTreeMap<u32, Placed>,
+    /// Extents in the order of their first receipts.
+    pub arrivals: Vec<(u32, Time)>,
+    closings: BTreeMap<u32, Closing>,
+    /// The ranks that wait for the outcome.
+    calls: BTreeMap<Call, u32>,
+}
+
+impl OpenPublish {
+    pub fn has_closed(&self, rank: u32) -> bool {
+        self.closings.contains_key(&rank)
+    }
+
+    fn durability(&self) -> Durability {
+        self.closings.values().map(|closing| closing.durability).min().unwrap_or_default()
+    }
+
+    /// Sends ranks back to store extents again.
+    fn redo(&mut self, step: &mut Step, group: &NewGroup, lost: Option<NodeId>) {
+        let durability = durability(step.catalog, &group.model);
+        let extents = &self.extents;
+        let on_lost = |index| lost.is_some_and(|lost| extents[&index].holders.contains(&lost));
+        self.closings.retain(|rank, closing| {
+            closing.durability >= durability && !group.extents[*rank as usize].clone().any(on_lost)
+        });
+        for (call, _) in self.calls.extract_if(.., |_, rank| !self.closings.contains_key(rank)) {
+            step.reply(call, Ok(CatalogResponse::Redo { lost, durability }));
+        }
+        self.phase = Phase::Collecting;
+    }
+
+    /// Once every rank has closed, checks them against each other, then asks the holders.
+    fn advance(&mut self, step: &mut Step, id: PublishId) {
+        let catalog = step.catalog;
+        let Ok(None) = catalog.outcome(id) else { return };
+        let group = &catalog.groups[&id.group].sealed;
+        if !matches!(self.phase, Phase::Collecting) || self.closings.len() < group.tokens.len() {
+            return;
+        }
+        if let Err(reason) = self.options().and_then(|_| self.check_replicas(catalog, id, group)) {
+            self.phase = Phase::Deciding;
+            return step.propose(Pending::Nothing, Command::EndGroup { group: id.group, reason });
+        }
+        let misplaced =
+            self.extents.values().find(|placed| !catalog.are_apart(placed.holders)).map(|placed| {
+                let [first, second] = placed.holders;
+                if catalog.stores.contains_key(&first) { second } else { first }
+            });
+        if misplaced.is_some() || self.durability() < durability(catalog, &group.model) {
+            return self.redo(step, group, misplaced);
+        }
+        let mut by_store = BTreeMap::<NodeId, Vec<_>>::new();
+        for (index, placed) in &self.extents {
+            for holder in placed.holders {
+                by_store.entry(holder).or_default().push((*index, placed.digest));
+            }
+        }
+        let durability = self.durability();
+        let tickets = by_store.into_iter().map(|(holder, extents)| {
+            let store = Peer { id: holder, address: catalog.address(holder) };
+            let confirm = |ticket| Action::Confirm { ticket, store, publish: id, extents, durability };
+            step.start(Pending::Confirm(id, holder), confirm)
+        });
+        self.phase = Phase::Confirming(tickets.collect());
+        self.commit_if_confirmed(step, id);
+    }
+
+    fn commit_if_confirmed(&mut self, step: &mut Step, id: PublishId) {
+        if matches!(&self.phase, Phase::Confirming(tickets) if tickets.is_empty()) {
+            self.phase = Phase::Deciding;
+            let commit = Commit {
+                publish: id,
+                options: self.options().expect("checked before confirming"),
+                time_ms: step.unix_ms,
+                durability: self.durability(),
+                extents: self.extents.values().copied().collect(),
+            };
+            step.propose(Pending::Commit(id), Command::Commit(commit));
+        }
+    }
+
+    /// What the ranks gave, merged.
+    fn options(&self) -> Result<PublishOptions> {
+        Ok(PublishOptions {
+            version: self.agreed("version", |options| &options.version)?,
+            meta: self.agreed("meta", |options| &options.meta)?,
+            pin: self.agreed("pin", |options| &options.pin)?,
+        })
+    }
+
+    fn agreed<T: Clone + PartialEq>(
+        &self,
+        what: &str,
+        field: fn(&PublishOptions) -> &Option<T>,
+    ) -> Result<Option<T>> {
+        let mut given = self
+            .closings
+            .iter()
+            .filter_map(|(rank, closing)| Some((rank, field(&closing.options).as_ref()?)));
+        let Some((first, value)) = given.next() else { return Ok(None) };
+        match given.find(|(_, other)| *other != value) {
+            Some((rank, _)) => Err(Error::invalid(format!(
+                "rank {first} and rank {rank} disagree on `{what}`, so nothing was committed; open a new writer on every rank"
+            ))),
+            None => Ok(Some(value.clone())),
+        }
+    }
+
+    fn check_replicas(&self, catalog: &Catalog, id: PublishId, group: &NewGroup) -> Result<()> {
+        if id.sequence > 0 || self.closings.values().all(|closing| closing.replica_sums.is_empty()) {
+            return Ok(());
+        }
+        let sums: Vec<_> = self.closings.values().map(|closing| closing.replica_sums.clone()).collect();
+        Layout::decode(&catalog.layouts[&group.layout])?.check_replicas(&sums)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Publishes {
+    open: BTreeMap<PublishId, OpenPublish>,
+}
+
+impl Publishes {
+    /// The group's open publish, if any rank has begun it.
+    pub fn open_in(&self, catalog: &Catalog, group: u64) -> Option<&OpenPublish> {
+        self.open.get(&PublishId { group, sequence: catalog.groups.get(&group)?.committed })
+    }
+
+    pub fn receive(&mut self, step: &mut Step, call: Call, receipt: Receipt) -> Result<()> {
+        let id = receipt.publish;
+        if let Some(response) = outcome(step.catalog, id) {
+            step.reply(call, response);
+            return Ok(());
+        }
+        check_receipt(&step.catalog.groups[&id.group].sealed, &receipt)?;
+        let publish = self.open.entry(id).or_default();
+        let closing = receipt.closing.is_some();
+        // A late partial receipt must not undo the closing one, and nothing changes a decided publish.
+        if !matches!(publish.phase, Phase::Deciding) && (closing || !publish.has_closed(receipt.rank)) {
+            let mut changed = false;
+            for (index, placed) in receipt.extents {
+                let before = publish.extents.insert(index, placed);
+                changed |= before != Some(placed);
+                if before.is_none() {
+                    publish.arrivals.push((index, step.now));
+                }
+            }
+            if let Some(closing) = receipt.closing {
+                changed |= publish.closings.insert(receipt.rank, closing.clone()) != Some(closing);
+            }
+            if changed {
+                publish.phase = Phase::Collecting;
+            }
+        }
+        if closing {
+            publish.calls.insert(call, receipt.rank);
+        } else {
+            step.reply(call, Ok(CatalogResponse::Done));
+        }
+        publish.advance(step, id);
+        Ok(())
+    }
+
+    pub fn confirmed(
+        &mut self,
+        step: &mut Step,
+        id: PublishId,
+        ticket: Ticket,
+        store: NodeId,
+        result: Result<()>,
+    ) {
+        let Some(publish) = self.open.get_mut(&id) else { return };
+        let (Phase::Confirming(tickets), Ok(group)) = (&mut publish.phase, step.catalog.group(id.group))
+        else {
+            return;
+        };
+        match (tickets.remove(&ticket), result) {
+            (false, _) => {}
+            (true, Ok(())) => publish.commit_if_confirmed(step, id),
+            (true, Err(_)) => publish.redo(step, &group.sealed, Some(store)),
+        }
+    }
+
+    /// A commit that was refused without ending the group is checked again, which finds what changed.
+    pub fn commit_applied(&mut self, step: &mut Step, id: PublishId) {
+        if let Some(publish) = self.open.get_mut(&id) {
+            publish.phase = Phase::Collecting;
+            publish.advance(step, id);
+        }
+    }
+
+    /// Tells the ranks of each publish that has an outcome.
+    pub fn settle(&mut self, step: &mut Step) {
+        self.open.retain(|id, publish| {
+            let Some(response) = outcome(step.catalog, *id) else { return true };
+            for call in publish.calls.keys() {
+                step.reply(*call, response.clone());
+            }
+            false
+        });
+    }
+
+    pub fn hangup(&mut self, call: Call) {
+        self.open.values_mut().for_each(|publish| _ = publish.calls.remove(&call));
+    }
+}
+
+/// The answer for a publish that isn't open.
+fn outcome(catalog: &Catalog, id: PublishId) -> Option<Result<CatalogResponse>> {
+    let model = catalog.groups.get(&id.group).map_or("", |group| &group.sealed.model);
+    let committed = |version| CatalogResponse::Committed { version, durability: durability(catalog, model) };
+    catalog.outcome(id).transpose().map(|outcome| outcome.map(committed))
+}
+
+fn check_receipt(group: &NewGroup, receipt: &Receipt) -> Result<()> {
+    check_rank(receipt.rank, group.tokens.len() as u32)?;
+    let own = group.extents[receipt.rank as usize].clone();
+    let mut listed = receipt.extents.iter().map(|(index, _)| *index);
+    let fits = match &receipt.closing {
+        Some(closing) => closing.options.check().map(|()| listed.eq(own))?,
+        None => listed.all(|index| own.contains(&index)),
+    };
+    fits.then_some(())
+        .ok_or_else(|| Error::invalid(format!("rank {}'s receipt doesn't fit its extents", receipt.rank)))
+}

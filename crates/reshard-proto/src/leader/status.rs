@@ -1,0 +1,79 @@
+//! The leader's report for `reshard status`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{State, Step};
+use crate::{ClusterStatus, GroupPhase, GroupStatus, HoldStatus, NodeStatus, catalog::Catalog};
+
+impl State {
+    /// Everything but the voters, which only Raft knows.
+    pub(super) fn status(&self, step: &Step) -> ClusterStatus {
+        let catalog = step.catalog;
+        let mut by_copies = [0; 3];
+        let mut by_store = BTreeMap::<_, u64>::new();
+        for (extent, placed) in catalog.extents() {
+            by_copies[placed.holders.iter().filter(|id| self.nodes.serves(step, **id, extent)).count()] += 1;
+            placed.holders.iter().for_each(|id| *by_store.entry(*id).or_default() += 1);
+        }
+        let ids: BTreeSet<_> = catalog.stores.keys().chain(self.nodes.heard.keys()).collect();
+        let nodes = ids.into_iter().filter_map(|id| {
+            let (store, heard) = (catalog.stores.get(id), self.nodes.heard.get(id));
+            let place = heard.map(|node| (&node.address, &node.host));
+            let (address, host) = place.or(store.map(|store| (&store.address, &store.host)))?;
+            Some(NodeStatus {
+                id: *id,
+                address: address.clone(),
+                host: host.clone(),
+                store: store.is_some(),
+                alive: self.nodes.is_alive(step, *id),
+                draining: store.is_some_and(|store| store.draining),
+                extents: by_store.get(id).copied().unwrap_or(0),
+                usage: heard.map(|node| node.usage).unwrap_or_default(),
+            })
+        });
+        ClusterStatus {
+            voters: Vec::new(),
+            nodes: nodes.collect(),
+            extents: by_copies.iter().sum(),
+            extents_with_one_copy: by_copies[1],
+            extents_with_no_copy: by_copies[0],
+            repairs_running: self.repair.running() as u64,
+            holds: holds(catalog),
+            groups: self.groups(catalog).collect(),
+            revoked: catalog.revoked.iter().copied().collect(),
+        }
+    }
+
+    /// The groups that are opening, then those that are open.
+    pub(super) fn groups(&self, catalog: &Catalog) -> impl Iterator<Item = GroupStatus> {
+        let open = catalog.groups.iter().filter(|(_, group)| group.ended.is_none()).map(|(id, group)| {
+            let world_size = group.sealed.tokens.len() as u32;
+            let publish = self.publishes.open_in(catalog, *id);
+            let awaited = |rank: &u32| publish.is_some_and(|publish| !publish.has_closed(*rank));
+            GroupStatus {
+                model: group.sealed.model.clone(),
+                run: group.sealed.run.clone(),
+                world_size,
+                phase: if publish.is_some() { GroupPhase::Publishing } else { GroupPhase::Idle },
+                waiting_for: (0..world_size).filter(awaited).collect(),
+            }
+        });
+        self.openings.status().chain(open)
+    }
+}
+
+fn holds(catalog: &Catalog) -> Vec<HoldStatus> {
+    let mut counts = BTreeMap::<_, (u64, u64)>::new();
+    for hold in catalog.holds.values() {
+        let (holds, without_node) = counts.entry((&hold.model, hold.version)).or_default();
+        *holds += 1;
+        *without_node += u64::from(!hold.by_node);
+    }
+    let status = |((model, version), (holds, without_node)): ((&String, u64), _)| HoldStatus {
+        model: model.clone(),
+        version,
+        holds,
+        without_node,
+    };
+    counts.into_iter().map(status).collect()
+}

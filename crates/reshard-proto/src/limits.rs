@@ -1,0 +1,50 @@
+//! Limits on what users name and attach, and the periods that several parties must agree on.
+
+use std::time::Duration;
+
+use reshard_base::{Error, Result};
+
+/// The longest model, run, pin or host name, in bytes.
+pub const MAX_NAME_BYTES: usize = 512;
+/// The most metadata that one version carries, in bytes.
+pub const MAX_META_BYTES: usize = 1 << 20;
+/// The most ranks in a writer group.
+pub const MAX_WORLD_SIZE: u32 = 1 << 16;
+/// The highest version number. It fits a signed 64-bit integer, as most languages want.
+pub const MAX_VERSION: u64 = i64::MAX as u64;
+
+/// How long a hold lasts without being renewed.
+pub const HOLD_LEASE: Duration = Duration::from_secs(30);
+/// How often a hold is renewed.
+pub const HOLD_RENEWAL: Duration = Duration::from_secs(3);
+/// How often a node reports to the leader.
+pub const HEARTBEAT: Duration = Duration::from_millis(500);
+
+/// Checks a name. `what` says whose it is.
+pub fn check_name(what: &str, name: &str) -> Result<()> {
+    if name.is_empty() || name.len() > MAX_NAME_BYTES {
+        let len = name.len();
+        return Err(Error::invalid(format!("a {what} name has 1 to {MAX_NAME_BYTES} bytes, not {len}")));
+    }
+    Ok(())
+}
+
+/// Checks a pin's name, which must be usable wherever a version number is.
+pub fn check_pin(name: &str) -> Result<()> {
+    check_name("pin", name)?;
+    if name.parse::<u64>().is_ok() {
+        return Err(Error::invalid(format!("the pin name {name:?} would be read as a version number")));
+    }
+    Ok(())
+}
+
+/// Checks a rank against its group's size.
+pub fn check_rank(rank: u32, world_size: u32) -> Result<()> {
+    if !(1..=MAX_WORLD_SIZE).contains(&world_size) {
+        return Err(Error::invalid(format!("the world size is 1 to {MAX_WORLD_SIZE}, not {world_size}")));
+    }
+    if rank >= world_size {
+        return Err(Error::invalid(format!("rank {rank} is outside a world size of {world_size}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,222 @@
+//! Messages to and from the catalog's leader.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use reshard_base::{Hash, NodeId};
+use reshard_plan::Declaration;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClusterStatus, Durability, HoldId, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions,
+    Selector, Settings, Usage, VersionInfo, catalog::Change, placement::Stores,
+};
+
+/// A request to the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum CatalogRequest {
+    /// Joins a group. Answered with `Opened` once every rank has.
+    Open(Opening),
+    /// Shows that a rank lives. Answered with `Attended` after a while, or with the error that ended
+    /// the group. `stores` is the epoch of the list that the rank has.
+    Attend { group: u64, rank: u32, stores: Hash },
+    /// Ends a group. `reason` completes "rank N ...".
+    Leave { group: u64, rank: u32, reason: String },
+    /// Reports stored extents. The closing one is answered with `Committed` or `Redo`.
+    Receipt(Receipt),
+    /// Which ranks of a run the others are waiting for. Answered with `Numbers`.
+    Awaited { model: String, run: String },
+    /// Resolves a version and holds it, in one step. Answered with `Resolved`. Asking again with the
+    /// same hold gives the same version, with its current manifest.
+    Resolve { model: String, selector: Selector, hold: HoldId, by_node: bool },
+    /// Extends holds.
+    Renew(Vec<HoldId>),
+    /// Ends a hold.
+    Release(HoldId),
+    /// Waits for a version newer than `after`, and is then answered with `Done`. If `seen` is given, it may
+    /// be answered sooner, with `Announced`: extents of the open publish past that cursor.
+    Watch { model: String, after: u64, seen: Option<Cursor> },
+    /// Answered with `Layout`.
+    Layout(Hash),
+    /// Answered with `Numbers`: none or one.
+    Latest { model: String },
+    /// Answered with `Numbers`.
+    Versions { model: String },
+    /// Answered with `Resolved`, but takes no hold and doesn't wait.
+    Info { model: String, selector: Selector },
+    /// Answered with `Models`.
+    Models,
+    /// Answered with `Status`.
+    Status,
+    /// Makes a change once, however often it is sent with this `request` number.
+    Change { request: u64, change: Change },
+    /// A node's report. Answered with `Guidance`.
+    Heartbeat(Heartbeat),
+}
+
+/// The leader's answer. See [`CatalogRequest`] for which goes with which.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "described with their requests")]
+pub enum CatalogResponse {
+    /// This node doesn't lead. It may know who does.
+    Elsewhere(Option<String>),
+    Done,
+    Opened(Opened),
+    Attended {
+        stores: Option<Stores>,
+        durability: Durability,
+    },
+    Committed {
+        version: u64,
+        durability: Durability,
+    },
+    /// The rank must store its extents again: those on `lost`, or all if they are less durable than this.
+    Redo {
+        lost: Option<NodeId>,
+        durability: Durability,
+    },
+    Resolved(Resolved),
+    Announced(Announcement),
+    Layout(Bytes),
+    Numbers(Vec<u64>),
+    Models(Vec<ModelSummary>),
+    Status(ClusterStatus),
+    Settings(Settings),
+    Guidance(Guidance),
+}
+
+/// One rank's wish to join a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opening {
+    /// The model.
+    pub model: String,
+    /// The launch.
+    pub run: String,
+    /// The rank.
+    pub rank: u32,
+    /// The group's size.
+    pub world_size: u32,
+    /// Random for each open, so that a retry can be told from a second open.
+    pub token: u64,
+    /// The rank's failure domain.
+    pub host: String,
+    /// The rank's boxes.
+    pub declaration: Declaration,
+}
+
+/// A rank's place in a sealed group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opened {
+    /// The group.
+    pub group: u64,
+    /// Its layout.
+    pub layout: Hash,
+    /// How many extents lower ranks on the same host have, which spreads the host's second copies.
+    pub turn: u32,
+    /// The stores.
+    pub stores: Stores,
+    /// What the model asks for.
+    pub durability: Durability,
+}
+
+/// Extents that a rank has stored twice.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The publish.
+    pub publish: PublishId,
+    /// The rank.
+    pub rank: u32,
+    /// By index in the layout. A closing receipt lists all of the rank's.
+    pub extents: Vec<(u32, Placed)>,
+    /// Present when the rank is done.
+    pub closing: Option<Closing>,
+}
+
+/// The rest of a rank's last receipt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closing {
+    /// What the caller gave.
+    pub options: PublishOptions,
+    /// How the extents were stored.
+    pub durability: Durability,
+    /// On a group's first publish, the checksums of boxes that other ranks hold too.
+    pub replica_sums: Vec<u32>,
+}
+
+/// A version and where its bytes are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resolved {
+    /// The version.
+    pub version: VersionInfo,
+    /// All its extents, in order.
+    pub manifest: Manifest,
+}
+
+/// How much of an open publish a watcher has been told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// The leader's term. Each leader gets receipts in its own order.
+    pub term: u64,
+    /// The publish.
+    pub publish: PublishId,
+    /// How many extents.
+    pub count: u32,
+}
+
+/// Extents that can be pulled ahead of their commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    /// What to send with the next watch.
+    pub cursor: Cursor,
+    /// The publish's layout.
+    pub layout: Hash,
+    /// The new extents.
+    pub manifest: Manifest,
+}
+
+/// The extents that a store really has.
+pub type Inventory = BTreeMap<PublishId, BTreeSet<u32>>;
+
+/// A node's report.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The node.
+    pub peer: Peer,
+    /// Its failure domain.
+    pub host: String,
+    /// Whether it is a store.
+    pub store: bool,
+    /// Sent when it has changed, or the leader asks.
+    pub inventory: Option<Inventory>,
+    /// The cohorts that it is in, each with the epoch of the list that it has.
+    pub cohorts: BTreeMap<Hash, Option<u64>>,
+    /// How many revoked credentials it knows.
+    pub revoked: usize,
+    /// What it has in use.
+    pub usage: Usage,
+}
+
+/// The leader's answer to a heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guidance {
+    /// The leader has no inventory of this store.
+    pub send_inventory: bool,
+    /// Publishes that a committed entry has aborted or deleted.
+    pub free: Vec<PublishId>,
+    /// The writer groups in its inventory that may publish again.
+    pub open_groups: BTreeSet<u64>,
+    /// The cohorts whose lists have changed.
+    pub cohorts: BTreeMap<Hash, Cohort>,
+    /// All revoked credentials, if the node lacks any.
+    pub revoked: Option<BTreeSet<u64>>,
+}
+
+/// The hosts with one demand on one model.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cohort {
+    /// Changes with the list.
+    pub epoch: u64,
+    /// Their addresses, sorted.
+    pub members: Vec<String>,
+}

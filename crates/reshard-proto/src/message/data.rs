@@ -1,0 +1,138 @@
+//! Messages to and from a node's store and stager. Tensor bytes follow their message raw.
+
+use bytes::Bytes;
+use reshard_base::{Checksum, Hash, NodeId, encode};
+use reshard_plan::{Demand, Gather};
+use serde::{Deserialize, Serialize};
+
+use crate::{Durability, ExtentId, HoldId, Located, NodeStats, PublishId, Seal, Selector, VersionInfo};
+
+/// A request to a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum DataRequest {
+    /// Answered with `Stats`.
+    Stats,
+    /// Answered with `Layout`.
+    Layout(Hash),
+
+    /// Offers this store an extent. It answers `Admitted` when it has room, reads a [`Body`] and its bytes,
+    /// and answers `Done`, which it does at once if it has the extent. `base` is an extent against which the writer can send a delta.
+    Put { store: NodeId, seal: Seal, durability: Durability, base: Option<Base> },
+    /// Answered with `Done` if the node is this store and has all these extents, checked since it started.
+    Confirm { store: NodeId, publish: PublishId, extents: Vec<(u32, Hash)>, durability: Durability },
+    /// Has this store copy an extent from its holders. Answered with `Done`.
+    Repair { store: NodeId, publish: PublishId, extent: Located, durability: Durability },
+    /// Answered with `Extent`, then its bytes.
+    ReadExtent { id: ExtentId, digest: Hash },
+    /// Has a store cut a parcel. Answered with `Parcel`, then its bytes.
+    Cut { id: ExtentId, name: ParcelName, gather: Gather, base: Option<Base> },
+
+    /// Asks a member of the cohort for a parcel. Answered with `Parcel`, then its bytes.
+    Relay(Relay),
+
+    /// Adds a reader's view to its host's demand, until the connection closes. Answered with `Done`.
+    Register { model: String, view: Demand },
+    /// Resolves and holds a version for a local reader, until `Release` or the connection's end.
+    /// Answered with `Held`.
+    Hold { model: String, selector: Selector },
+    /// Stages the held version for a registered view. Answered with `Staged`, then the buffer's
+    /// descriptor. `known` is a demand that the reader has, and needn't be sent.
+    Stage { view: Hash, known: Option<Hash> },
+    /// Answered with `Done`, to show that the node still renews the hold.
+    Ping,
+    /// The reader has finished with the hold and the buffer. Answered with `Done`.
+    Release,
+}
+
+/// A node's answer. See [`DataRequest`] for which goes with which.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "described with their requests")]
+pub enum DataResponse {
+    Done,
+    Stats(NodeStats),
+    Layout(Bytes),
+    /// `delta` tells whether the store has the base.
+    Admitted {
+        delta: bool,
+    },
+    Extent(Seal),
+    /// `sum` is [`ParcelName::checksum`] of the whole parcel, also when a delta follows.
+    Parcel {
+        sum: u64,
+        body: Body,
+    },
+    Held {
+        hold: HoldId,
+        version: VersionInfo,
+    },
+    /// `buffer` numbers the shared buffer, so that a reader can keep its mapping. `live` lists the
+    /// buffers that the node may hand out again.
+    Staged {
+        demand: Option<Demand>,
+        buffer: u64,
+        live: Vec<u64>,
+    },
+}
+
+/// A request for a parcel, with all that a member of the cohort needs to read through to a store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relay {
+    /// The model.
+    pub model: String,
+    /// The publish's layout.
+    pub layout: Hash,
+    /// The publish.
+    pub publish: PublishId,
+    /// The parcel.
+    pub name: ParcelName,
+    /// Its extent.
+    pub extent: Located,
+    /// A publish of which the asker has the same parcel.
+    pub base: Option<PublishId>,
+}
+
+/// An earlier extent with the same index and layout, against which a delta is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    /// Its publish.
+    pub publish: PublishId,
+    /// Its digest.
+    pub digest: Hash,
+}
+
+/// What the bytes after a message are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// The thing itself.
+    Full,
+    /// A delta of this many bytes against the base that was offered.
+    Delta(u32),
+}
+
+/// Names a parcel by what it is cut from, never by a version number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ParcelName {
+    /// The extent's digest.
+    pub digest: Hash,
+    /// The demand's hash.
+    pub demand: Hash,
+    /// The parcel's index in the plan.
+    pub index: u32,
+}
+
+impl ParcelName {
+    /// Checksums the name with the bytes, so that right bytes in the wrong place fail too.
+    pub fn checksum(&self, bytes: &[u8]) -> u64 {
+        let mut sum = Checksum::default();
+        sum.update(&encode(self));
+        sum.update(bytes);
+        sum.finish()
+    }
+}
+
+/// The longest delta that is worth sending in place of `len` bytes. Past it, the saving doesn't pay for
+/// encoding and patching.
+pub fn delta_limit(len: usize) -> usize {
+    len / 2
+}

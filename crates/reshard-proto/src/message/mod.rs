@@ -1,0 +1,8 @@
+//! What travels between processes. Every exchange is one request and one `Result` of a response, and
+//! every request is safe to send twice.
+
+mod catalog;
+mod data;
+
+pub use catalog::*;
+pub use data::*;

@@ -1,0 +1,181 @@
+//! What the cluster tells operators.
+
+use reshard_base::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Settings, VersionInfo};
+
+/// A model and its versions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModelSummary {
+    /// Its name.
+    pub name: String,
+    /// The highest number ever committed.
+    pub latest: Option<u64>,
+    /// Its settings.
+    pub settings: Settings,
+    /// The versions that can be read, oldest first. Their `meta` is left out.
+    pub versions: Vec<VersionInfo>,
+}
+
+/// The cluster as its leader sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The members of the catalog's Raft group.
+    pub voters: Vec<VoterStatus>,
+    /// Every registered store, and every other node heard from lately.
+    pub nodes: Vec<NodeStatus>,
+    /// The extents of all versions.
+    pub extents: u64,
+    /// Those with one copy that can be read now.
+    pub extents_with_one_copy: u64,
+    /// Those with none.
+    pub extents_with_no_copy: u64,
+    /// Copies that repair is making now.
+    pub repairs_running: u64,
+    /// Held versions.
+    pub holds: Vec<HoldStatus>,
+    /// Writer groups that are opening or open.
+    pub groups: Vec<GroupStatus>,
+    /// The ids of revoked credentials.
+    pub revoked: Vec<u64>,
+}
+
+/// A member of the Raft group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterStatus {
+    /// The node.
+    pub id: NodeId,
+    /// Its address.
+    pub address: String,
+    /// False while it catches up as a learner.
+    pub voting: bool,
+    /// Whether it leads.
+    pub leader: bool,
+    /// How many log entries it lacks, if known.
+    pub behind: Option<u64>,
+}
+
+/// A node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node.
+    pub id: NodeId,
+    /// Its address.
+    pub address: String,
+    /// Its failure domain.
+    pub host: String,
+    /// Whether it is a store. Every node stages.
+    pub store: bool,
+    /// Whether the leader has heard from it lately.
+    pub alive: bool,
+    /// Whether its extents are being moved away.
+    pub draining: bool,
+    /// The extents that committed manifests expect it to hold.
+    pub extents: u64,
+    /// What it last reported.
+    pub usage: Usage,
+}
+
+/// What a node has in use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// Open readers on its host.
+    pub readers: u64,
+    /// Staging buffers, spare ones included.
+    pub stage_memory_bytes: u64,
+    /// Extents in memory, spare buffers included.
+    pub store_memory_bytes: u64,
+    /// Extent files, spare ones included.
+    pub disk_bytes: u64,
+}
+
+/// The holds on one version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldStatus {
+    /// The model.
+    pub model: String,
+    /// The version.
+    pub version: u64,
+    /// How many. A node takes one for all the readers of its host that ask together.
+    pub holds: u64,
+    /// How many of them belong to clients that read without a node, and so without the relay.
+    pub without_node: u64,
+}
+
+/// A writer group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The model.
+    pub model: String,
+    /// The launch.
+    pub run: String,
+    /// Its ranks.
+    pub world_size: u32,
+    /// What it is doing.
+    pub phase: GroupPhase,
+    /// The ranks that the others are waiting for.
+    pub waiting_for: Vec<u32>,
+}
+
+/// What a writer group is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum GroupPhase {
+    /// Some ranks have opened.
+    Opening,
+    /// Between publishes.
+    Idle,
+    /// Some ranks have published.
+    Publishing,
+}
+
+/// One node's counters since it started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStats {
+    /// The node.
+    pub id: NodeId,
+    /// Its failure domain.
+    pub host: String,
+    /// Its advertised address.
+    pub address: String,
+    /// Whether it leads the catalog.
+    pub leader: bool,
+    /// All TCP bytes received, framing included.
+    pub received_bytes: u64,
+    /// All TCP bytes sent.
+    pub sent_bytes: u64,
+    /// Extent bytes taken from writers, after patching.
+    pub stored_bytes: u64,
+    /// Parcel bytes staged, after patching.
+    pub staged_bytes: u64,
+    /// Parcel bytes that its store sent.
+    pub store_sent_bytes: u64,
+    /// Parcel bytes that it relayed.
+    pub relay_sent_bytes: u64,
+    /// Extent bytes that it copied for repair.
+    pub repaired_bytes: u64,
+    /// Stored copies found damaged, and dropped.
+    pub damaged_extents: u64,
+    /// Pulls that were cancelled because their source fell behind.
+    pub cancelled_pulls: u64,
+    /// Messages to and from the catalog on this node, Raft's included, heartbeats aside.
+    pub catalog_messages: u64,
+    /// Their bytes.
+    pub catalog_bytes: u64,
+    /// Entries in its Raft log.
+    pub log_entries: u64,
+    /// What it has in use now.
+    pub usage: Usage,
+}
+
+/// Lists ranks for a message, cutting a long list short.
+pub fn list_ranks(ranks: &[u32]) -> String {
+    const SHOWN: usize = 8;
+    let shown = ranks.iter().take(SHOWN).map(u32::to_string).collect::<Vec<_>>().join(", ");
+    match ranks.len() {
+        1 => format!("rank {shown}"),
+        count if count <= SHOWN => format!("ranks {shown}"),
+        count => format!("ranks {shown} and {} more", count - SHOWN),
+    }
+}
