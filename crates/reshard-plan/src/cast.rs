@@ -1,4 +1,6 @@
 //! Conversions between f32, bf16 and f16. They round to nearest, ties to even, as torch does on a CPU.
+//!
+//! The bits of torch's NaNs depend on an element's place in its array. Ours are those of its strided loop.
 
 use half::{f16, slice::HalfFloatSliceExt};
 

@@ -11,16 +11,18 @@ use serde_bytes::ByteBuf;
 use smallvec::SmallVec;
 
 use crate::{
-    MAX_DIMS, Shard,
+    MAX_DIMS, MAX_SHARDS, Shard,
     codec::{self, Interner, OrderedMap},
     names::{self, FrontCoded, Names},
     outline::outline,
-    region::Region,
+    region::{Region, Span},
     shard,
     sweep::Sweep,
 };
 
 const WHAT: &str = "a demand";
+/// The most boxes in a received demand, counting once those that tensors have in common.
+const MAX_BOXES: usize = 2 * MAX_SHARDS;
 
 /// A set of tensor elements. Equal sets have equal hashes, however they were cut into boxes.
 ///
@@ -35,6 +37,36 @@ struct Inner {
     outlines: Vec<Vec<Region>>,
     hash: Hash,
     packed: OnceLock<Result<Vec<u8>>>,
+}
+
+/// Outlines as they are sent. In this form their boxes can be counted before they take up memory.
+#[derive(Serialize, Deserialize)]
+struct FlatOutlines {
+    box_counts: Vec<u32>,
+    dims: Vec<u8>,
+    spans: Vec<Span>,
+}
+
+impl FlatOutlines {
+    fn encode(outlines: &[Vec<Region>]) -> Self {
+        Self {
+            box_counts: outlines.iter().map(|boxes| boxes.len() as u32).collect(),
+            dims: outlines.iter().flatten().map(|region| region.dims() as u8).collect(),
+            spans: outlines.iter().flatten().flat_map(|region| region.0.iter().copied()).collect(),
+        }
+    }
+
+    fn decode(&self) -> Option<Vec<Vec<Region>>> {
+        let (mut dims, mut spans) = (&self.dims[..MAX_BOXES.min(self.dims.len())], &self.spans[..]);
+        let mut next_box = |&dims: &u8| {
+            let region = Region(spans.split_off(..usize::from(dims))?.into());
+            (region.dims() <= MAX_DIMS && !region.is_empty()).then_some(region)
+        };
+        let next_outline = |&count: &u32| {
+            dims.split_off(..count as usize).filter(|_| count > 0)?.iter().map(&mut next_box).collect()
+        };
+        self.box_counts.iter().map(next_outline).collect()
+    }
 }
 
 /// Takes names in order.
@@ -65,7 +97,7 @@ impl Builder {
 
 impl Inner {
     fn encode(&self) -> Vec<u8> {
-        reshard_base::encode(&(self.names.encode(), &self.numbers, &self.outlines))
+        reshard_base::encode(&(self.names.encode(), &self.numbers, FlatOutlines::encode(&self.outlines)))
     }
 }
 
@@ -139,14 +171,13 @@ impl Demand {
     }
 
     fn unpack(bytes: &[u8]) -> Result<Self> {
-        let (names, numbers, outlines): (FrontCoded, Vec<u32>, Vec<Vec<Region>>) =
-            codec::unpack(bytes, WHAT)?;
+        let (names, numbers, outlines): (FrontCoded, Vec<u32>, FlatOutlines) = codec::unpack(bytes, WHAT)?;
         let names = Names::decode(&names)?;
-        let is_box = |region: &Region| region.dims() <= MAX_DIMS && !region.is_empty();
-        let sound = names.len() == numbers.len()
-            && numbers.iter().all(|&number| (number as usize) < outlines.len())
-            && outlines.iter().all(|boxes| !boxes.is_empty() && boxes.iter().all(is_box));
-        codec::ensure(sound, WHAT, "a tensor has no proper boxes")?;
+        let outlines =
+            outlines.decode().ok_or_else(|| codec::damaged(WHAT, "its boxes are wrong or too many"))?;
+        let sound =
+            names.len() == numbers.len() && numbers.iter().all(|&number| (number as usize) < outlines.len());
+        codec::ensure(sound, WHAT, "a tensor has no boxes")?;
         // Building it again makes the boxes disjoint and the hash true, whatever the sender did.
         let (mut builder, mut renumbered) =
             (Builder { names, ..Builder::default() }, vec![None; outlines.len()]);

@@ -1,5 +1,8 @@
 //! The strided copy kernel.
 
+#[cfg(target_arch = "x86_64")]
+mod streamed;
+
 use smallvec::SmallVec;
 
 use crate::{
@@ -10,8 +13,10 @@ use crate::{
 /// A box with at most this many runs is unrolled into the list of places, where it has no loop of its own.
 const MAX_UNROLLED_RUNS: usize = 16;
 /// How many arrays and places are copied together. See `journal/copy-kernel.md`.
-const TILE_ARRAYS: usize = 64;
+const TILE_ARRAYS: usize = 256;
 const TILE_PLACES: usize = 16;
+/// How many arrays or rows ahead the source is asked for.
+const PREFETCH_DISTANCE: usize = 4;
 /// The side of the squares in which a transposed box is copied.
 const TRANSPOSE_TILE: usize = 32;
 
@@ -133,17 +138,21 @@ impl Nest {
     /// # Safety
     /// As for [`Nest::copy`], at each of those.
     pub unsafe fn copy_many(mut self, starts: &[Pointers], places: &mut Vec<Offsets>) {
-        if self.axes.iter().map(|axis| axis.count).product::<usize>() <= MAX_UNROLLED_RUNS {
+        if self.runs() <= MAX_UNROLLED_RUNS {
             self.axes.drain(..).rev().for_each(|axis| unroll(places, axis));
         }
-        // SAFETY: the caller's promise is the same.
-        unsafe {
-            if self.axes.is_empty() {
-                with_run!(self, |run| copy_runs(run, starts, places));
-            } else {
-                with_run!(self, |run| tiled(starts, places, |at| copy_box(run, &self.axes, at)));
-            }
+        #[cfg(target_arch = "x86_64")]
+        if let Some(run) = streamed::Streamed::choose(&self, starts, places) {
+            // SAFETY: the caller's promise is the same, and the fence comes before anything else runs.
+            unsafe { copy_boxes(run, &self.axes, starts, places) };
+            return run.fence();
         }
+        // SAFETY: the caller's promise is the same.
+        unsafe { with_run!(self, |run| copy_boxes(run, &self.axes, starts, places)) }
+    }
+
+    fn runs(&self) -> usize {
+        self.axes.iter().map(|axis| axis.count).product()
     }
 }
 
@@ -157,20 +166,28 @@ fn unroll(places: &mut Vec<Offsets>, axis: Axis) {
     }
 }
 
+/// Visits each place of each array, along with the same place of an array that comes soon.
 #[inline(always)]
-fn tiled(starts: &[Pointers], places: &[Offsets], mut visit: impl FnMut(Pointers)) {
+fn tiled(starts: &[Pointers], places: &[Offsets], mut visit: impl FnMut(Pointers, Pointers)) {
     for starts in starts.chunks(TILE_ARRAYS) {
         for places in places.chunks(TILE_PLACES) {
-            for start in starts {
-                places.iter().for_each(|&place| visit(start.at(place)));
+            for (index, start) in starts.iter().enumerate() {
+                let soon = starts.get(index + PREFETCH_DISTANCE).unwrap_or(start);
+                places.iter().for_each(|&place| visit(start.at(place), soon.at(place)));
             }
         }
     }
 }
 
-unsafe fn copy_runs(run: impl Run, starts: &[Pointers], places: &[Offsets]) {
-    // SAFETY: the caller vouches for a run at each place.
-    tiled(starts, places, |at| unsafe { run.copy(at) });
+unsafe fn copy_boxes(run: impl Run, axes: &[Axis], starts: &[Pointers], places: &[Offsets]) {
+    // SAFETY: the caller vouches for a box at each place.
+    unsafe {
+        if axes.is_empty() {
+            tiled(starts, places, |at, soon| run.prefetch_and_copy(at, soon));
+        } else {
+            tiled(starts, places, |at, _| copy_box(run, axes, at));
+        }
+    }
 }
 
 unsafe fn copy_box(run: impl Run, axes: &[Axis], at: Pointers) {
@@ -178,7 +195,11 @@ unsafe fn copy_box(run: impl Run, axes: &[Axis], at: Pointers) {
     unsafe {
         match *axes {
             [] => run.copy(at),
-            [axis] => (0..axis.count).for_each(|index| run.copy(at.at(axis.step(index)))),
+            [axis] => {
+                for at in (0..axis.count).map(|index| at.at(axis.step(index))) {
+                    run.prefetch_and_copy(at, at.at(axis.step(PREFETCH_DISTANCE)));
+                }
+            }
             [inner, outer] if outer.from.abs() < inner.from.abs() || outer.to.abs() < inner.to.abs() => {
                 copy_transposed(run, inner, outer, at);
             }
@@ -211,6 +232,14 @@ trait Run: Copy {
     /// # Safety
     /// The run must be readable at `at.from` and writable at `at.to`, with no overlap.
     unsafe fn copy(self, at: Pointers);
+
+    /// # Safety
+    /// As for [`Run::copy`]. `soon` may point anywhere.
+    #[inline(always)]
+    unsafe fn prefetch_and_copy(self, at: Pointers, _soon: Pointers) {
+        // SAFETY: the caller's promise is the same.
+        unsafe { self.copy(at) }
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -10,6 +10,8 @@ pub const MAX_PARCEL_BYTES: usize = 4 << 20;
 pub const MAX_DIMS: usize = 8;
 /// The longest name of a tensor.
 pub const MAX_NAME_BYTES: usize = 1024;
+/// The most bytes in all of a model's names together.
+pub const MAX_NAMES_BYTES: usize = 512 << 20;
 /// The most tensors and aliases in a model.
 pub const MAX_TENSORS: usize = 1 << 22;
 /// The most shards that one writer or reader gives.
@@ -22,5 +24,5 @@ pub const MAX_LAYOUT_BOXES: usize = 1 << 25;
 pub const MAX_EXTENTS: u64 = 1 << 22;
 /// The largest model, and so the largest tensor: 64 TiB.
 pub const MAX_MODEL_BYTES: u64 = 1 << 46;
-/// The largest declaration, layout or demand once decompressed, and the most bytes of all names together.
-pub const MAX_RECORD_BYTES: usize = 512 << 20;
+/// The largest declaration, layout or demand once decompressed.
+pub const MAX_RECORD_BYTES: usize = 128 << 20;

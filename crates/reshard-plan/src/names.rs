@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_NAME_BYTES, MAX_RECORD_BYTES, MAX_TENSORS, codec};
+use crate::{MAX_NAME_BYTES, MAX_NAMES_BYTES, MAX_TENSORS, codec};
 
 pub(crate) fn check(name: &str) -> Result<()> {
     if name.is_empty() {
@@ -108,10 +108,10 @@ impl Names {
     }
 
     pub fn check_limits(&self) -> Result<()> {
-        if self.len() > MAX_TENSORS || self.text.len() > MAX_RECORD_BYTES {
+        if self.len() > MAX_TENSORS || self.text.len() > MAX_NAMES_BYTES {
             return Err(Error::invalid(format!(
                 "{} tensors with {} bytes of names are over the limit of {MAX_TENSORS} tensors and \
-                 {MAX_RECORD_BYTES} bytes",
+                 {MAX_NAMES_BYTES} bytes",
                 self.len(),
                 self.text.len()
             )));
@@ -137,7 +137,7 @@ impl Names {
         let count = coded.shared.len();
         ensure(count == coded.added.len() && count <= MAX_TENSORS, "their count is wrong")?;
         let total: usize = coded.shared.iter().chain(&coded.added).map(|&len| usize::from(len)).sum();
-        ensure(total <= MAX_RECORD_BYTES, "they are too long")?;
+        ensure(total <= MAX_NAMES_BYTES, "they are too long")?;
         let (mut text, mut ends) = (Vec::with_capacity(total), Vec::with_capacity(count));
         let (mut before, mut rest) = (0, &coded.text[..]);
         for (&shared, &added) in coded.shared.iter().zip(&coded.added) {

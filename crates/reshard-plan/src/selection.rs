@@ -11,8 +11,9 @@ use crate::{
     sweep::Sweep,
 };
 
-/// The most takes for a demand's exact boxes. A demand that needs more gets whole tensors.
-const MAX_TAKES: usize = 1 << 22;
+/// How many more takes a demand's exact boxes may need than the layout has blocks. A demand that needs
+/// more gets whole tensors.
+const MAX_EXTRA_TAKES: usize = 1 << 22;
 
 /// A demand, matched with a layout.
 pub(crate) struct Selection {
@@ -57,7 +58,8 @@ pub(crate) struct Footprint<'a> {
 
 impl Selection {
     pub fn new(layout: &Layout, demand: &Demand) -> Self {
-        let exact = Self::of_groups(layout, group(layout, demand, false), MAX_TAKES);
+        let blocks: usize = layout.classes.iter().map(|class| class.owners.len()).sum();
+        let exact = Self::of_groups(layout, group(layout, demand, false), blocks + MAX_EXTRA_TAKES);
         let whole = || Self::of_groups(layout, group(layout, demand, true), usize::MAX);
         exact.or_else(whole).expect("whole tensors have no limit")
     }

@@ -88,10 +88,15 @@ fn columns_of_every_width_are_copied() {
     let staged = common::stage(&layout, &plan, &(0..rows).map(snapshot).collect::<Vec<_>>());
     for len in [1, 2, 3, 4, 7, 8, 9, 16, 31, 32, 33, 64, 100, 128, 255, 256, 257, 512, 1068] {
         let view: Vec<_> = (0..count).map(|index| part(index, [0, 5], [rows, len])).collect();
-        let mut out = vec![0; count * rows * len + 1];
         let apply = ApplyPlan::new(&layout, &plan, &View::bind(&layout, &view).unwrap()).unwrap();
-        apply.run(&staged, &mut Destinations::contiguous(out[1..].chunks_mut(rows * len))).unwrap();
-        assert!(out[1..].chunks(len).eq(data.chunks(width).map(|row| &row[5..][..len])), "width {len}");
+        for skew in [0, 1] {
+            let mut out = vec![0; count * rows * len + skew];
+            apply.run(&staged, &mut Destinations::contiguous(out[skew..].chunks_mut(rows * len))).unwrap();
+            assert!(
+                out[skew..].chunks(len).eq(data.chunks(width).map(|row| &row[5..][..len])),
+                "width {len}"
+            );
+        }
     }
 }
 
@@ -101,4 +106,35 @@ fn replicas_are_shared_out_evenly() {
         (0..64).map(|index| Shard::whole(format!("t.{index}"), U8, &[100 + index % 2])).collect();
     let layout = common::seal(&vec![shards.clone(); 8], &[], MAX_EXTENT_BYTES).unwrap();
     assert!((0..8).all(|rank| SnapshotPlan::new(&layout, rank, &shards).unwrap().bytes() == 804));
+}
+
+#[test]
+fn a_union_that_is_too_intricate_grows_to_its_bounding_box() {
+    let shape = [1200, 1200];
+    let row = |at: u64| Shard::part("w", U8, &shape, &[2 * at, 0], &[1, 1200]);
+    let column = |at: u64| Shard::part("w", U8, &shape, &[0, 2 * at], &[1200, 1]);
+    let [rows, columns] = [(0..600).map(row).collect::<Vec<_>>(), (0..600).map(column).collect()];
+    let [rows, columns] = [rows, columns].map(|shards| Demand::of(&shards).unwrap());
+    let union = Demand::union([&rows, &columns]);
+    assert_eq!(union, Demand::of(&[Shard::whole("w", U8, &shape)]).unwrap());
+    assert!(union.covers(&rows) && union.covers(&columns) && !rows.covers(&columns));
+}
+
+#[test]
+fn a_tensor_may_come_in_very_many_boxes() {
+    let (count, shape) = (50_000, [50_000, 3]);
+    let mut data = vec![0; 3 * count];
+    fastrand::Rng::with_seed(1).fill(&mut data);
+    // Each row is cut at another place than the one before, so the cells form no grid.
+    let halves = |row: u64| {
+        [(0, 1 + row % 2), (1 + row % 2, 2 - row % 2)]
+            .map(|(start, len)| Shard::part("w", U8, &shape, &[row, start], &[1, len]))
+    };
+    let shards: Vec<_> = (0..count as u64).flat_map(halves).collect();
+    let mut rest = &data[..];
+    let arrays: Vec<_> =
+        shards.iter().map(|shard| rest.split_off(..shard.bytes() as usize).unwrap()).collect();
+    let view: Vec<_> =
+        (0..count as u64).step_by(2).map(|row| Shard::part("w", U8, &shape, &[row, 0], &[1, 3])).collect();
+    assert!(common::round_trip(&shards, &arrays, &view).unwrap().iter().eq(data.chunks(3).step_by(2)));
 }
