@@ -18,7 +18,7 @@ use tokio::{task::JoinSet, time::sleep};
 use super::{cluster::Cluster, ms, simulate};
 use crate::{disk::Records, types::Id};
 
-const STEPS: usize = 60;
+const STEPS: usize = 100;
 const DEFAULT_SEEDS: u64 = 24;
 const MAX_THREADS: usize = 8;
 
@@ -44,6 +44,7 @@ struct Faults {
     wiped: Option<(usize, Id)>,
     /// Whether one of three voters needed recovery while another was gone for good.
     may_stall: bool,
+    reckless: bool,
     summary: Summary,
 }
 
@@ -55,7 +56,13 @@ impl Faults {
         let side: Vec<_> = cluster.all().filter(|&other| other == host || self.random.u8(..4) == 0).collect();
         self.note_recoveries();
         cluster.all().for_each(|host| self.backups[host].push(cluster.backup(host)));
-        match self.random.u8(..24) {
+        // Of three voters, one gone for good and another restarted stop the group. Most runs avoid
+        // that, so that they can be checked for progress too.
+        let careful = cluster.hosts.len() == 3 && !self.reckless;
+        let sound = |host| cluster.is_trusted(host) && !cluster.platter(host).failing.load(Relaxed);
+        match self.random.u8(..28) {
+            0..=7 | 16 if careful && self.wiped.is_some() => self.mend(),
+            8 if careful && !cluster.all().all(sound) => self.mend(),
             0 => cluster.crash(host),
             1 => self.restart(&side),
             2 if self.random.bool() => self.restart(&cluster.others(&[])),
@@ -78,9 +85,8 @@ impl Faults {
             }
             _ => self.mend(),
         }
-        let down = |host| !cluster.is_trusted(host) || cluster.platter(host).failing.load(Relaxed);
         let survivor_down =
-            self.wiped.is_some_and(|(wiped, _)| cluster.others(&[wiped]).into_iter().any(down));
+            self.wiped.is_some_and(|(wiped, _)| !cluster.others(&[wiped]).into_iter().all(sound));
         self.may_stall |= cluster.hosts.len() == 3 && survivor_down;
         let longest = [20, 300, 3000, 3000][self.random.usize(..4)];
         sleep(ms(self.random.u64(1..longest))).await;
@@ -174,6 +180,7 @@ async fn run(seed: u64) -> Summary {
         rolled_back: None,
         wiped: None,
         may_stall: false,
+        reckless: seed % 8 == 7,
         summary,
     };
     for _ in 0..STEPS {
