@@ -4,13 +4,7 @@
 //! that a campaign may take, and the slowest round trip at which a leader still takes writes. A value
 //! that fails over in a second can never elect a leader on a disk that takes a second to sync.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::SeqCst},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use openraft::raft::{VoteRequest, VoteResponse};
 use reshard_base::{Error, Result};
@@ -25,78 +19,11 @@ use crate::{
     network::Link,
     peers::Statuses,
     quorum::{Witnesses, suffices},
+    silence::TICK,
     types::{Membership, Raft, Types, Vote, unavailable},
 };
 
-/// Timeouts are counted in ticks, not read from a clock, so they stretch when this process is starved
-/// or paused and can't have heard anything.
-pub(crate) const TICK: Duration = Duration::from_millis(50);
-/// After this long without a working leader, a voter agrees to an election.
-const LEADERLESS_TICKS: u32 = 14;
-/// A voter waits up to this much more before each try, so that candidates seldom collide.
-const SPREAD_TICKS: u32 = 8;
-/// Each election that commits nothing doubles both times, up to this often.
-const MAX_DOUBLINGS: u32 = 4;
-/// A leader that no quorum has answered for this long no longer counts as working.
-const UNANSWERED_TICKS: u32 = 50;
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// How long this voter has been without a working leader, which may be itself.
-#[derive(Default)]
-pub(crate) struct Silence {
-    /// Until this voter gives up on the leader or the candidate that it last heard of.
-    ticks_left: AtomicU32,
-    /// Messages from a leader that are being handled. The leader sends no more until they are answered.
-    handling: AtomicU32,
-    /// Elections since a leader last committed an entry.
-    elections: AtomicU32,
-}
-
-impl Silence {
-    pub fn leader_works(&self) -> bool {
-        self.ticks_left.load(SeqCst) > 0
-    }
-
-    fn stretch(&self, ticks: u32) -> u32 {
-        ticks << self.elections.load(SeqCst).min(MAX_DOUBLINGS)
-    }
-
-    pub fn tick(&self) {
-        if self.handling.load(SeqCst) == 0 {
-            _ = self.ticks_left.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1));
-        }
-    }
-
-    pub fn heard_leader(&self) {
-        self.ticks_left.store(self.stretch(LEADERLESS_TICKS), SeqCst);
-    }
-
-    pub fn heard_quorum(&self) {
-        self.ticks_left.store(self.stretch(UNANSWERED_TICKS), SeqCst);
-    }
-
-    pub fn election_began(&self) {
-        self.elections.fetch_add(1, SeqCst);
-        self.heard_leader();
-    }
-
-    pub fn leader_committed(&self) {
-        self.elections.store(0, SeqCst);
-    }
-
-    /// Stops the count while `work` runs.
-    pub async fn during<T>(&self, work: impl Future<Output = T>) -> T {
-        struct Resume<'a>(&'a AtomicU32);
-        impl Drop for Resume<'_> {
-            fn drop(&mut self) {
-                self.0.fetch_sub(1, SeqCst);
-            }
-        }
-        self.handling.fetch_add(1, SeqCst);
-        let _resume = Resume(&self.handling);
-        work.await
-    }
-}
 
 /// One candidacy. Every voter is asked twice, the second time only after enough have agreed once,
 /// and only second answers reach openraft. So a vote counts only if a quorum already held it when it
@@ -164,10 +91,10 @@ impl Member {
         loop {
             let alone = self.store.contents().membership().voter_ids().eq([self.peers.id]);
             if !alone {
-                sleep(TICK.mul_f32(random.f32()) * self.silence.stretch(SPREAD_TICKS)).await;
+                sleep(self.silence.spread().mul_f32(random.f32())).await;
             }
             if !raft.is_leader() && self.wins_pre_vote().await {
-                self.silence.heard_leader();
+                self.silence.wait_for_candidate();
                 raft.trigger().elect(false).await.map_err(unavailable)?;
             }
             sleep(TICK).await;

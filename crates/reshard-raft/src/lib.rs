@@ -22,6 +22,7 @@ mod peers;
 mod proposals;
 mod quorum;
 mod recovery;
+mod silence;
 #[cfg(test)]
 mod sim;
 mod store;

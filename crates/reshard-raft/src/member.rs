@@ -25,13 +25,14 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Leadership,
-    election::{Campaign, Silence},
+    election::Campaign,
     machine::Applier,
     message::{Appended, Envelope, Rejection, Request, Status},
     network::Network,
     peers::Peers,
     proposals::{MAX_QUEUED_PROPOSALS, Proposal},
     recovery::Entrance,
+    silence::Silence,
     store::Store,
     types::{Raft, Snapshot, Types, unavailable},
     upkeep::Compaction,
@@ -292,7 +293,7 @@ fn config(compaction: Compaction) -> Arc<Config> {
         election_timeout_min: LEASE_MS - 1,
         election_timeout_max: LEASE_MS,
         install_snapshot_timeout: LEASE_MS,
-        snapshot_policy: SnapshotPolicy::Never,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(compaction.entries),
         max_in_snapshot_log_to_keep: compaction.tail().entries,
         backoff: Some(format!("{HEARTBEAT_MS}ms")),
         // Followers sync an entry while the leader does.

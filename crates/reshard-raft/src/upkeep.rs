@@ -8,8 +8,8 @@ use tokio::time::sleep;
 
 use crate::{
     Leadership,
-    election::TICK,
     member::Member,
+    silence::TICK,
     types::{Metrics, Raft, unavailable},
 };
 
@@ -41,9 +41,6 @@ impl Member {
             now.running_state.clone().map_err(unavailable)?;
             if now.vote.leader_id != before.vote.leader_id {
                 self.silence.election_began();
-            }
-            if now.last_applied.is_some_and(|last| last.leader_id == now.vote.leader_id) {
-                self.silence.leader_committed();
             }
             if now.state == ServerState::Leader {
                 // It was elected with a voter to spare, so it has all that was ever committed.
@@ -96,14 +93,14 @@ impl Member {
         self.set_leadership(leadership);
     }
 
+    /// Applies the limits in bytes. openraft applies those in entries.
     async fn compact(&self, raft: &Raft, metrics: &Metrics, limit: Compaction) -> Result<()> {
         let covered = metrics.snapshot.next_index();
         let (snapshot_due, tail_too_large) = {
             let contents = self.store.contents();
-            let (entries, bytes) = contents.measure(covered..metrics.last_applied.next_index());
+            let bytes = contents.measure(covered..metrics.last_applied.next_index()).1;
             let snapshot_bytes = contents.snapshot.as_ref().map_or(0, |last| last.snapshot.len());
-            let due = entries >= limit.entries || bytes >= limit.bytes.max(snapshot_bytes);
-            (due, contents.measure(..covered).1 > limit.tail().bytes)
+            (bytes >= limit.bytes.max(snapshot_bytes), contents.measure(..covered).1 > limit.tail().bytes)
         };
         if tail_too_large {
             raft.trigger().purge_log(covered - 1).await.map_err(unavailable)?;

@@ -1,6 +1,7 @@
 //! Real voters, with openraft and recovery, on a simulated clock, network and disks.
 //!
 //! `RESHARD_SIM_SEEDS` sets how many seeds the random test runs, and `RESHARD_SIM_FIRST` the first.
+//! `RESHARD_SIM_SCENARIO_SEEDS` and `RESHARD_SIM_REPLAYS` do the same for the other tests.
 
 mod cluster;
 mod disk;
@@ -9,10 +10,14 @@ mod net;
 mod random;
 mod scenarios;
 
-use std::{cell::Cell, panic, sync::Once, time::Duration};
+use std::{cell::Cell, env, panic, sync::Once, time::Duration};
 
 fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
+}
+
+fn setting(name: &str, default: u64) -> u64 {
+    env::var(name).map_or(default, |text| text.parse().unwrap_or_else(|_| panic!("{name} is not a number")))
 }
 
 /// Runs `test` on a clock that jumps to the next timer. A panic in any task fails it.

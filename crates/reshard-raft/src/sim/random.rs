@@ -1,7 +1,6 @@
 //! Random overlapping faults under load, from a seed.
 
 use std::{
-    env,
     panic::catch_unwind,
     sync::{
         Arc,
@@ -15,7 +14,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::{task::JoinSet, time::sleep};
 
-use super::{cluster::Cluster, ms, simulate};
+use super::{cluster::Cluster, ms, setting, simulate};
 use crate::{disk::Records, types::Id};
 
 const STEPS: usize = 100;
@@ -201,10 +200,6 @@ async fn run(seed: u64) -> Summary {
         values: cluster.history.values(),
         ..faults.summary
     }
-}
-
-fn setting(name: &str, default: u64) -> u64 {
-    env::var(name).map_or(default, |text| text.parse().unwrap_or_else(|_| panic!("{name} is not a number")))
 }
 
 #[test]

@@ -6,17 +6,17 @@ use futures::{FutureExt, future::join_all};
 use reshard_base::{ErrorKind, NodeId};
 use tokio::time::{sleep, timeout};
 
-use super::{cluster::Cluster, ms, simulate};
+use super::{cluster::Cluster, ms, setting, simulate};
 use crate::{
     message::Request,
     store::{Contents, founder_mark},
 };
 
-const SEEDS: u64 = 8;
+const DEFAULT_SEEDS: u64 = 8;
 
 /// Gives `scenario` a running cluster, and its hosts with the leader first.
 fn each_seed<const SIZE: usize>(scenario: impl AsyncFn(Arc<Cluster>, [usize; SIZE])) {
-    for seed in 0..SEEDS {
+    for seed in 0..setting("RESHARD_SIM_SCENARIO_SEEDS", DEFAULT_SEEDS) {
         println!("seed {seed}");
         simulate(async {
             let cluster = Cluster::running(seed, SIZE).await;
