@@ -9,6 +9,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::{INTERRUPTED, files, output::Format};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
+const DEFAULT_BULK_TIMEOUT: Duration = Duration::from_secs(1800);
 /// How long unfinished tasks get to drop what they own, such as half-written files.
 const SHUTDOWN_TIME: Duration = Duration::from_secs(10);
 
@@ -36,12 +37,17 @@ impl Client {
 
     /// The timeout of a step that takes longer for a larger model.
     pub fn bulk_timeout(&self) -> Duration {
-        self.timeout.unwrap_or(Duration::from_secs(1800))
+        self.timeout.unwrap_or(DEFAULT_BULK_TIMEOUT)
     }
 
-    pub fn options(&self) -> Result<ConnectOptions> {
+    fn options(&self) -> Result<ConnectOptions> {
         let from_file = self.url_file.as_deref().map(files::read_url).transpose()?.map(|url| url.reveal());
-        Ok(ConnectOptions { url: self.url.clone().or(from_file), ..ConnectOptions::default() })
+        // A command publishes or reads once, so it has no use for a second snapshot to compare with.
+        Ok(ConnectOptions {
+            url: self.url.clone().or(from_file),
+            no_delta: true,
+            ..ConnectOptions::default()
+        })
     }
 
     pub async fn connect(&self) -> Result<Store> {
@@ -52,7 +58,7 @@ impl Client {
 fn parse_seconds(text: &str) -> Result<Duration> {
     let seconds = text.parse::<f64>().ok().filter(|seconds| *seconds > 0.0);
     let seconds = seconds.ok_or_else(|| Error::invalid("expected a number of seconds above 0"))?;
-    Ok(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX).min(reshard_client::FOREVER))
+    Ok(Duration::try_from_secs_f64(seconds).unwrap_or(reshard_client::FOREVER))
 }
 
 /// Digits are a version's number, and anything else is a pin's name.

@@ -58,7 +58,7 @@ enum Command {
     #[command(subcommand)]
     Credential(operate::CredentialCommand),
     /// Move every copy off a store
-    Drain(operate::MemberArgs),
+    Drain(operate::DrainArgs),
     /// Take a node out of the cluster
     RemoveNode(operate::MemberArgs),
     /// Make a stopped voter the only one, after most voters are lost for good

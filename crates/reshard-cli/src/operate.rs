@@ -91,9 +91,23 @@ pub struct MemberArgs {
     client: Client,
 }
 
-pub async fn drain(MemberArgs { node, client }: MemberArgs) -> Result<()> {
+#[derive(clap::Args)]
+pub struct DrainArgs {
+    /// Let the store take extents again
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    member: MemberArgs,
+}
+
+pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: DrainArgs) -> Result<()> {
     let store = client.connect().await?;
     let id = find_node(&store, &node, &client).await?;
+    let json = json!({ "node": id.to_string(), "draining": !undo });
+    if undo {
+        store.undrain(id, client.timeout()).await?;
+        return client.format.print(json, || format!("Node {id} takes extents again."));
+    }
     store.drain(id, client.timeout()).await?;
 
     let bar = output::progress("draining", 0, "{pos}/{len} extents");
@@ -115,9 +129,7 @@ pub async fn drain(MemberArgs { node, client }: MemberArgs) -> Result<()> {
         Error::timeout(format!("{left} extents are still on node {id}; it goes on draining, so wait again"))
     })??;
     drop(bar);
-    client
-        .format
-        .print(json!({ "node": id.to_string() }), || format!("Node {id} is drained, and can be removed."))
+    client.format.print(json, || format!("Node {id} is drained, and can be removed."))
 }
 
 pub async fn remove_node(MemberArgs { node, client }: MemberArgs) -> Result<()> {

@@ -112,7 +112,14 @@ async fn a_drained_store_can_go_with_another_and_nothing_is_lost() {
     assert!(cluster.json(&["show", "m"])["stores"].to_string().contains(&id));
 
     cluster.run(&["drain", "nobody"]).fails(NotFound, &["nobody"]);
-    cluster.json(&["drain", &last.address]);
+    for (args, draining) in [
+        (&["drain", &id][..], true),
+        (&["drain", "up-3", "--undo"], false),
+        (&["drain", &last.address], true),
+    ] {
+        cluster.json(args);
+        assert_eq!(common::member(&cluster.json(&["status"]), &last.address)["draining"], draining);
+    }
     assert!(!cluster.json(&["show", "m"])["stores"].to_string().contains(&id));
     last.kill();
     cluster.json(&["remove-node", &id]);

@@ -43,7 +43,7 @@ async fn holds_and_pins_outlast_retention() {
 
     let extents = || cluster.json(&["status"])["extents"].as_u64().unwrap();
     let while_held = extents();
-    held.release(WAIT).await.unwrap();
+    drop(held);
     eventually("the released version goes", || extents() == while_held / 3 * 2);
     assert_eq!(cluster.versions("m"), [4, 7]);
     cluster.json(&["unpin", "m", "best"]);

@@ -79,13 +79,9 @@ pub async fn export(args: ExportArgs) -> Result<()> {
     } else {
         export.to_folder(path, &headers).await
     };
-    drop(export);
-    // After a failure a read may still share the hold, and its lease ends it instead.
-    if let Some(held) = Arc::into_inner(held)
-        && let Err(error) = held.release(args.client.timeout()).await
-    {
-        tracing::warn!("cannot release version {version}: {error}");
-    }
+    // The catalog must hear of the release before the process ends, or the hold lasts until its lease does.
+    drop((export, held));
+    store.close(args.client.timeout()).await;
 
     let files: Vec<_> = written?.iter().map(|file| file.to_string_lossy().into_owned()).collect();
     let json = json!({ "model": args.model, "version": version, "tensors": tensors, "bytes": bytes, "files": files });
