@@ -88,7 +88,7 @@ impl Arrays {
 enum Handle {
     Closed,
     Writer(Box<Writer>),
-    Reader(Reader),
+    Reader(Box<Reader>),
 }
 
 struct Rank {
@@ -149,7 +149,7 @@ impl Rank {
                 let options = WriterOptions { rank, world_size, run, ..Default::default() };
                 Handle::Writer(Box::new(self.store.writer(model, shards, options, self.timeout).await?))
             }
-            None => Handle::Reader(self.store.reader(model, shards, self.timeout).await?),
+            None => Handle::Reader(Box::new(self.store.reader(model, shards, self.timeout).await?)),
         };
         Ok(Reply::Ready)
     }
