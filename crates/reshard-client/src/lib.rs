@@ -1,1 +1,44 @@
-//! reshard-client
+//! The reshard client: publish a model's tensors cut one way, and read them cut another.
+//!
+//! ```no_run
+//! # async fn example() -> reshard_client::Result<()> {
+//! use reshard_client::*;
+//! let timeout = std::time::Duration::from_secs(60);
+//! let store = Store::connect(ConnectOptions::default(), timeout).await?;
+//!
+//! let shards = vec![Shard::whole("w", DType::U8, &[2, 2])];
+//! let mut writer = store.writer("policy", shards, WriterOptions::default(), timeout).await?;
+//! let commit = writer.publish(&Sources::contiguous([&[1, 2, 3, 4][..]]), Default::default(), timeout).await?;
+//! let version = commit.wait(timeout).await?;
+//!
+//! let column = vec![Shard::part("w", DType::U8, &[2, 2], &[0, 1], &[2, 1])];
+//! let reader = store.reader("policy", column, timeout).await?;
+//! let mut out = [0; 2];
+//! reader.fetch(Selector::Number(version), &mut Destinations::contiguous([&mut out[..]]), timeout).await?;
+//! assert_eq!(out, [2, 4]);
+//! # Ok(()) }
+//! ```
+//!
+//! Calls run on the caller's Tokio runtime, and so do publishes and lease renewals between calls.
+
+pub mod engine;
+mod hold;
+mod local;
+mod reader;
+mod store;
+mod writer;
+
+pub use hold::{Held, Tensor};
+pub use reader::{Reader, Staged};
+pub use reshard_base::{Error, ErrorKind, NodeId, Result};
+pub use reshard_net::{Address, Traffic, Url};
+pub use reshard_plan::{DType, Destinations, Layout, RawArray, Shard, Sources};
+pub use reshard_proto::{
+    ClusterStatus, Durability, GroupPhase, GroupStatus, HoldStatus, Manifest, ModelSummary, NodeStats,
+    NodeStatus, PublishOptions, Selector, Settings, Usage, VersionInfo, VoterStatus,
+};
+pub use store::{ConnectOptions, Info, Store};
+pub use writer::{Commit, Writer, WriterOptions};
+
+/// A timeout that never comes.
+pub const FOREVER: std::time::Duration = std::time::Duration::MAX;

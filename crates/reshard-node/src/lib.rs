@@ -1,1 +1,228 @@
-//! reshard-node
+//! A reshard node: one process on each host, which stages for the host's readers and may also store
+//! extents and vote in the catalog.
+
+mod catalog;
+mod data;
+mod folder;
+mod heartbeat;
+mod server;
+mod store;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use catalog::CatalogServer;
+use folder::Folder;
+use reshard_base::{Context, Error, Result};
+use reshard_client::engine::{Budget, Engine};
+use reshard_net::{Address, Endpoint, Listener, Role, Url};
+use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
+use server::Lanes;
+use store::Store;
+use tokio::{
+    runtime::{Builder, Runtime},
+    signal::unix::{SignalKind, signal},
+};
+
+/// The most threads that move bytes by default. More than this don't fit through one link.
+const MAX_DEFAULT_THREADS: usize = 32;
+/// The threads of Raft, and again of the catalog's leader. Bulk transfers can't starve either.
+const CONTROL_THREADS: usize = 2;
+
+/// A node's settings.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// Its folder, which holds its identity and all that it stores.
+    pub dir: PathBuf,
+    /// The cluster, with the node's credential.
+    pub url: Url,
+    /// The `host:port` to listen on.
+    pub listen: String,
+    /// The `host:port` that others connect to. The default follows `listen`.
+    pub advertise: Option<String>,
+    /// Its failure domain. The default is the kernel's boot id.
+    pub host_id: Option<String>,
+    /// The Unix socket for this host's clients. The default is where they look.
+    pub socket: Option<PathBuf>,
+    /// Whether it votes in the catalog.
+    pub voter: bool,
+    /// Whether it stores extents.
+    pub store: bool,
+    /// Whether it shares parcels with its cohort.
+    pub relay: bool,
+    /// Whether it asks for deltas.
+    pub delta: bool,
+    /// The bytes of extents in memory. The default is a quarter of what the process may use.
+    pub store_memory: Option<u64>,
+    /// The bytes of staging buffers. The default is half of what the process may use.
+    pub stage_memory: Option<u64>,
+    /// The bytes of extent files. By default they may nearly fill the disk.
+    pub disk: Option<u64>,
+    /// The threads that move bytes.
+    pub threads: Option<usize>,
+}
+
+/// Makes `dir` the folder of the voter that founds a cluster.
+pub fn init(dir: &Path) -> Result<()> {
+    reshard_raft::found(&Folder::open(dir)?.catalog())
+}
+
+/// Makes the stopped voter in `dir` the only one, after a majority is lost for good.
+pub fn force_majority(dir: &Path) -> Result<()> {
+    let folder = Folder::open(dir)?;
+    reshard_raft::force_majority(&folder.catalog(), folder.id)
+}
+
+/// Runs a node until SIGTERM or SIGINT.
+pub fn run(config: NodeConfig) -> Result<()> {
+    let needed = if config.voter || config.store { Role::Node } else { Role::Stager };
+    if !config.url.role().covers(needed) {
+        return Err(Error::denied(format!(
+            "this node needs a {needed} credential, not a {}",
+            config.url.role()
+        )));
+    }
+    reshard_net::raise_file_limit();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let data = runtime("data", config.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)))?;
+    let control =
+        config.voter.then(|| [runtime("raft", CONTROL_THREADS), runtime("catalog", CONTROL_THREADS)]);
+    let control: Vec<Runtime> = control.into_iter().flatten().collect::<Result<_>>()?;
+    let lane = |at: usize| control.get(at).unwrap_or(&data).handle().clone();
+    let lanes = Lanes { raft: lane(0), catalog: lane(1), data: data.handle().clone() };
+    let result = data.block_on(serve(config, lanes));
+    control.into_iter().chain([data]).for_each(Runtime::shutdown_background);
+    result
+}
+
+fn runtime(name: &str, threads: usize) -> Result<Runtime> {
+    Ok(Builder::new_multi_thread().worker_threads(threads.max(1)).thread_name(name).enable_all().build()?)
+}
+
+async fn serve(config: NodeConfig, lanes: Lanes) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (node, listeners) = Node::start(config, &lanes).await?;
+    tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, "the node has started");
+    for listener in listeners {
+        lanes.catalog.spawn(server::accept(node.clone(), listener, lanes.clone()));
+    }
+    lanes.catalog.spawn(heartbeat::run(node.clone()));
+    let voter_failed = async { Some(node.catalog.as_ref()?.voter.failed().await) };
+    let result = tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+        Some(error) = voter_failed => Err(error),
+    };
+    if let Some(store) = &node.store {
+        store.stop().await;
+    }
+    if let Some(catalog) = &node.catalog {
+        catalog.voter.shutdown().await;
+    }
+    tracing::info!("the node has stopped");
+    result
+}
+
+/// A running node's parts.
+struct Node {
+    peer: Peer,
+    host: String,
+    folder: Folder,
+    engine: Arc<Engine>,
+    store: Option<Arc<Store>>,
+    catalog: Option<CatalogServer>,
+}
+
+impl Node {
+    async fn start(config: NodeConfig, lanes: &Lanes) -> Result<(Arc<Self>, [Listener; 2])> {
+        let folder = Folder::open(&config.dir)?;
+        folder.join(config.url.cluster_id())?;
+        let endpoint = Endpoint::new(&config.url)?;
+        endpoint.set_revoked(folder.revoked()?);
+        let tcp = endpoint.listen(&Address::Tcp(config.listen.clone())).await?;
+        let (socket, unix) = listen_locally(&endpoint, &config, &folder).await?;
+        let peer = Peer {
+            id: folder.id,
+            address: config.advertise.clone().unwrap_or_else(|| advertised(&config, &tcp)),
+        };
+        let host = config.host_id.clone().map_or_else(reshard_net::default_host_id, Ok)?;
+        check_name("host", &host)?;
+
+        let engine = Engine::new(endpoint, config.delta, Some((peer.address.clone(), socket)));
+        let memory = reshard_net::memory_limit();
+        let store = config.store.then(|| {
+            let memory = Budget::new("the store's --store-memory", config.store_memory.unwrap_or(memory / 4));
+            let disk = Budget::new("the store's --disk", config.disk.unwrap_or(u64::MAX));
+            Store::open(folder.id, &folder.extents(), memory, disk)
+        });
+        let store = store.transpose()?;
+        let catalog = match config.voter {
+            true => Some(CatalogServer::start(folder.catalog(), peer.clone(), engine.clone(), lanes).await?),
+            false => None,
+        };
+        Ok((Arc::new(Self { peer, host, folder, engine, store, catalog }), [tcp, unix]))
+    }
+
+    fn usage(&self) -> Usage {
+        let (store_memory_bytes, disk_bytes) =
+            self.store.as_ref().map(|store| store.usage()).unwrap_or_default();
+
+        Usage { store_memory_bytes, disk_bytes, ..Default::default() }
+    }
+
+    fn stats(&self) -> NodeStats {
+        let traffic = self.engine.endpoint.traffic();
+        let mut stats = NodeStats {
+            id: self.peer.id,
+            host: self.host.clone(),
+            address: self.peer.address.clone(),
+            received_bytes: traffic.received,
+            sent_bytes: traffic.sent,
+            staged_bytes: self.engine.counters.staged_bytes.load(Relaxed),
+            cancelled_pulls: self.engine.counters.cancelled.load(Relaxed),
+
+            usage: self.usage(),
+            ..Default::default()
+        };
+        self.store.as_ref().inspect(|store| store.report(&mut stats));
+        self.catalog.as_ref().inspect(|catalog| catalog.report(&mut stats));
+        stats
+    }
+}
+
+/// A second node of the cluster on one machine leaves the default socket to the first.
+async fn listen_locally(
+    endpoint: &Endpoint,
+    config: &NodeConfig,
+    folder: &Folder,
+) -> Result<(PathBuf, Listener)> {
+    let listen = async |path: PathBuf| {
+        let listener = endpoint.listen(&Address::Unix(path.clone())).await;
+        listener.map(|listener| (path, listener)).context(|| "can't listen for this host's clients")
+    };
+    if let Some(path) = &config.socket {
+        return listen(path.clone()).await;
+    }
+    match listen(reshard_net::default_socket(&config.url)?).await {
+        Ok(listening) => Ok(listening),
+        Err(error) => {
+            tracing::warn!("{error}; clients find this node only through $RESHARD_SOCKET");
+            listen(reshard_net::runtime_dir()?.join(format!("node-{}.sock", folder.id))).await
+        }
+    }
+}
+
+/// The address that was listened on, with the machine's name in place of "every address".
+fn advertised(config: &NodeConfig, listener: &Listener) -> String {
+    let bound = listener.address().to_string();
+    let port = bound.rsplit_once(':').map_or("", |(_, port)| port);
+    match config.listen.rsplit_once(':') {
+        Some(("0.0.0.0" | "[::]", _)) => {
+            format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy())
+        }
+        Some((host, _)) => format!("{host}:{port}"),
+        None => bound.clone(),
+    }
+}

@@ -1,0 +1,174 @@
+//! The parts that a client and a node share: calling the catalog, holding versions and staging parcels. A
+//! client with no node on its host runs the same code as a node does.
+
+mod catalog;
+mod lease;
+mod pool;
+mod pull;
+mod stages;
+mod staging;
+
+use std::{
+    collections::VecDeque,
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicU64},
+    time::{Duration, Instant},
+};
+
+pub use lease::Lease;
+use parking_lot::Mutex;
+pub use pool::{Budget, Buffer, Pool};
+use reshard_base::{Error, Hash, Result};
+use reshard_net::{Address, Connection, Endpoint, Lane};
+use reshard_plan::Layout;
+use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+pub use stages::{Membership, Need, Stages};
+pub use staging::{Relayed, Staging, Want};
+use tokio::sync::OnceCell;
+use tokio_util::task::TaskTracker;
+
+/// How long a peer may be silent before another is tried. A live one sends keepalives meanwhile.
+pub const PATIENCE: Duration = Duration::from_millis(1500);
+/// How many layouts a process keeps.
+const LAYOUTS_KEPT: usize = 16;
+/// How long a failure that was retried is still worth mentioning in a timeout's message.
+const TROUBLE_LASTS: Duration = Duration::from_secs(15);
+
+/// Takes the expected variant out of a response. Any other is an error.
+#[macro_export]
+macro_rules! expect {
+    ($response:expr, $pattern:pat => $value:expr) => {
+        match $response {
+            $pattern => Ok($value),
+            _ => Err($crate::Error::unavailable("a node's answer doesn't fit the request")),
+        }
+    };
+}
+
+/// Counters of one process's pulls.
+#[derive(Debug, Default)]
+pub struct PullCounters {
+    /// Parcel bytes staged, after patching.
+    pub staged_bytes: AtomicU64,
+    /// Pulls that were cancelled.
+    pub cancelled: AtomicU64,
+}
+
+type LayoutCell = Arc<OnceCell<Arc<Layout>>>;
+
+/// One process's way to a cluster.
+pub struct Engine {
+    /// Its credential and connections.
+    pub endpoint: Endpoint,
+    /// Whether it asks for and sends deltas.
+    pub delta: bool,
+    /// What it has pulled.
+    pub counters: PullCounters,
+    /// In a node, its own address and the socket that is a shorter way there.
+    own: Option<(String, PathBuf)>,
+    leader: Mutex<catalog::LeaderSearch>,
+    leases: Mutex<lease::Leases>,
+    layouts: Mutex<VecDeque<(Hash, LayoutCell)>>,
+    trouble: Mutex<Option<(Instant, Error)>>,
+    /// Goodbyes that a clean exit waits for: releases of holds, and ranks leaving their groups.
+    pub(crate) farewells: TaskTracker,
+    /// Handles may be dropped on any thread, and still have to start their goodbyes.
+    pub(crate) runtime: tokio::runtime::Handle,
+}
+
+impl Engine {
+    /// Must be called inside the runtime that is to run its background tasks.
+    pub fn new(endpoint: Endpoint, delta: bool, own: Option<(String, PathBuf)>) -> Arc<Self> {
+        Arc::new(Self {
+            leader: Mutex::new(catalog::LeaderSearch::new(endpoint.url().addresses())),
+            endpoint,
+            delta,
+            counters: PullCounters::default(),
+            own,
+            leases: Mutex::default(),
+            layouts: Mutex::default(),
+            trouble: Mutex::default(),
+            farewells: TaskTracker::new(),
+            runtime: tokio::runtime::Handle::current(),
+        })
+    }
+
+    /// Connects to the store or stager at an advertised address.
+    pub async fn connect(&self, address: &str, patience: Duration) -> Result<Connection> {
+        let address = match &self.own {
+            Some((own, socket)) if own == address => Address::Unix(socket.clone()),
+            _ => Address::Tcp(address.to_owned()),
+        };
+        self.endpoint.connect(&address, Lane::Data, patience).await
+    }
+
+    /// Makes one exchange that has no payload with a node.
+    pub async fn ask(
+        &self,
+        address: &Address,
+        request: &DataRequest,
+        patience: Duration,
+    ) -> Result<DataResponse> {
+        let mut connection = self.endpoint.connect(address, Lane::Data, patience).await?;
+        let response: Result<DataResponse> = connection.call(request).await?;
+        connection.recycle();
+        response
+    }
+
+    /// The layout with this hash, fetched once: from the host's node if one is given, else from the catalog.
+    pub async fn layout(&self, hash: Hash, node: Option<&Address>) -> Result<Arc<Layout>> {
+        let cell = {
+            let mut layouts = self.layouts.lock();
+            let known =
+                layouts.iter().position(|(known, _)| *known == hash).and_then(|at| layouts.remove(at));
+            layouts.push_front(known.unwrap_or((hash, Arc::default())));
+            layouts.truncate(LAYOUTS_KEPT);
+            layouts[0].1.clone()
+        };
+        let fetch = || async {
+            let nearby = match node {
+                Some(node) => self.ask(node, &DataRequest::Layout(hash), PATIENCE).await.ok(),
+                None => None,
+            };
+            let bytes = match nearby {
+                Some(DataResponse::Layout(bytes)) => bytes,
+                _ => {
+                    expect!(self.call(&CatalogRequest::Layout(hash)).await?, CatalogResponse::Layout(bytes) => bytes)?
+                }
+            };
+            if Hash::of(&bytes) != hash {
+                return Err(Error::unavailable(format!("layout {hash} arrived damaged")));
+            }
+            Layout::decode(&bytes).map(Arc::new)
+        };
+        cell.get_or_try_init(fetch).await.cloned()
+    }
+
+    /// Remembers a failure that is being retried, to explain a timeout that may follow.
+    pub(crate) fn note(&self, error: &Error) {
+        tracing::debug!(%error, "trying again");
+        *self.trouble.lock() = Some((Instant::now(), error.clone()));
+    }
+
+    /// Gives `work` a deadline. `what` completes "timed out after N s ...".
+    pub(crate) async fn within<T>(
+        &self,
+        timeout: Duration,
+        what: impl FnOnce() -> String,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        tokio::time::timeout(timeout, work).await.unwrap_or_else(|_| Err(self.timed_out(timeout, &what())))
+    }
+
+    pub(crate) fn timed_out(&self, timeout: Duration, what: &str) -> Error {
+        let trouble = self.trouble.lock().clone().filter(|(when, _)| when.elapsed() < TROUBLE_LASTS);
+        let trouble = trouble.map(|(_, error)| format!(" (last failure: {error})")).unwrap_or_default();
+        Error::timeout(format!("timed out after {} s {what}{trouble}", timeout.as_secs_f64()))
+    }
+}
+
+/// Sends a request, and takes the node's refusal as the error. The caller keeps the connection for what
+/// follows.
+pub async fn exchange(connection: &mut Connection, request: &DataRequest) -> Result<DataResponse> {
+    connection.call(request).await?
+}

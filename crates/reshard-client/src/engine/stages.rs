@@ -1,0 +1,215 @@
+//! The stagings of one model: the newest complete one, as the base of deltas, the one being pulled, and
+//! any that a reader still uses.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
+
+use parking_lot::Mutex;
+use reshard_base::{Error, ErrorKind, Hash, Result};
+use reshard_plan::{Demand, Layout, Plan};
+use reshard_proto::{
+    PublishId, Selector,
+    message::{Announcement, CatalogRequest, CatalogResponse, Cohort, Cursor},
+};
+use tokio::sync::{mpsc, watch};
+
+use super::{
+    Engine, Lease, Pool, Staging, Want,
+    pull::Puller,
+    staging::{Progress, Slots},
+};
+
+/// A host's place in a cohort.
+#[derive(Clone)]
+pub struct Membership {
+    pub(super) me: String,
+    pub(super) cohort: watch::Receiver<Cohort>,
+}
+
+/// Why a staging is opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// A reader waits for it.
+    Reader,
+    /// To pull ahead or to relay. It takes only the room that the next version would take anyway.
+    Speculative,
+}
+
+/// The stagings of one model, in a node or in a reader of its own.
+pub struct Stages {
+    engine: Arc<Engine>,
+    model: String,
+    pool: Arc<Pool>,
+    /// This host's address, if it relays.
+    relay_as: Option<String>,
+    stagings: Mutex<Vec<Arc<Staging>>>,
+    /// By demand.
+    cohorts: Mutex<BTreeMap<Hash, watch::Sender<Cohort>>>,
+}
+
+impl Stages {
+    /// `relay_as` is the address at which the cohort reaches this host. Without it, all pulls go to stores.
+    pub fn new(engine: Arc<Engine>, model: &str, pool: Arc<Pool>, relay_as: Option<String>) -> Self {
+        Self {
+            engine,
+            model: model.to_owned(),
+            pool,
+            relay_as,
+            stagings: Mutex::default(),
+            cohorts: Mutex::default(),
+        }
+    }
+
+    /// All stagings. Keeping one keeps it from being evicted.
+    pub fn all(&self) -> Vec<Arc<Staging>> {
+        self.stagings.lock().clone()
+    }
+
+    /// The first staging that `wanted` accepts.
+    pub fn find(&self, wanted: impl Fn(&Staging) -> bool) -> Option<Arc<Staging>> {
+        self.stagings.lock().iter().find(|staging| wanted(staging)).cloned()
+    }
+
+    /// The ids of the buffers that may be handed to readers again.
+    pub fn buffer_ids(&self) -> Vec<u64> {
+        let mut ids: Vec<_> = self.stagings.lock().iter().map(|staging| staging.slots.buffer.id()).collect();
+        ids.extend(self.pool.spare_ids());
+        ids
+    }
+
+    /// The cohorts of `current` and of all staged demands, with a way to update each. Others are forgotten.
+    pub fn cohorts(&self, current: Option<Hash>) -> Vec<(Hash, watch::Sender<Cohort>)> {
+        let demands: Vec<_> =
+            self.stagings.lock().iter().map(|staging| staging.slots.demand).chain(current).collect();
+        let mut cohorts = self.cohorts.lock();
+        cohorts.retain(|demand, _| demands.contains(demand));
+        demands.into_iter().map(|demand| (demand, cohorts.entry(demand).or_default().clone())).collect()
+    }
+
+    /// The staging of this demand of this publish, begun if need be.
+    pub fn open(
+        &self,
+        publish: PublishId,
+        layout: &Layout,
+        demand: &Demand,
+        need: Need,
+    ) -> Result<Arc<Staging>> {
+        let mut stagings = self.stagings.lock();
+        let same_plan = |staging: &&Arc<Staging>| {
+            (staging.layout(), staging.slots.demand) == (layout.hash(), demand.hash())
+        };
+        if let Some(staging) = stagings.iter().filter(same_plan).find(|staging| staging.publish() == publish)
+        {
+            return Ok(staging.clone());
+        }
+        if need == Need::Speculative && stagings.iter().any(|staging| staging.publish() > publish) {
+            return Err(Error::unavailable("this host has moved on to a newer version"));
+        }
+        let plan = stagings.iter().find(same_plan).map(|staging| staging.plan().clone());
+        let plan = plan.unwrap_or_else(|| Arc::new(Plan::new(layout, demand)));
+        let bases =
+            stagings.iter().filter(same_plan).filter(|staging| self.engine.delta && staging.is_complete());
+        let mut base = bases.max_by_key(|staging| staging.publish()).cloned();
+        // Ours is the only reference to a staging that no reader, relay or base uses.
+        let evict = |stagings: &mut Vec<Arc<Staging>>| {
+            stagings.retain(|staging| Arc::strong_count(staging) > 1 || staging.publish() == publish);
+            self.pool.take(plan.bytes() as usize)
+        };
+        let buffer = match evict(&mut stagings) {
+            Err(_) if need == Need::Reader && base.take().is_some() => evict(&mut stagings),
+            buffer => buffer,
+        }?;
+        self.pool.keep_spares(|_| false);
+        let slots = Arc::new(Slots {
+            model: self.model.clone(),
+            publish,
+            layout: layout.hash(),
+            demand: demand.hash(),
+            filled: (0..plan.parcel_count()).map(|_| OnceLock::new()).collect(),
+            plan,
+            buffer,
+        });
+        let staging = self.start(slots, base.map(|base| base.slots.clone()), demand.clone());
+        stagings.push(staging.clone());
+        Ok(staging)
+    }
+
+    fn start(&self, slots: Arc<Slots>, base: Option<Arc<Slots>>, demand: Demand) -> Arc<Staging> {
+        let membership = self.relay_as.clone().map(|me| {
+            let cohort = self.cohorts.lock().entry(slots.demand).or_default().subscribe();
+            Membership { me, cohort }
+        });
+        let ((inputs, receiver), (sender, progress)) =
+            (mpsc::unbounded_channel(), watch::channel(Progress::Pulling));
+        let puller = Puller::new(self.engine.clone(), slots.clone(), base, membership, sender);
+        self.engine.runtime.spawn(puller.run(receiver));
+        Arc::new(Staging { engine: self.engine.clone(), demand, slots, inputs, progress })
+    }
+
+    /// Takes a hold on the version that `selector` means. While it waits for a newer one, it pulls ahead
+    /// what `demand` gives at that moment, and it goes on doing so while the [`Want`] lives.
+    ///
+    /// `begin` is called just before each step that resolves the version is sent.
+    pub async fn resolve(
+        &self,
+        selector: &Selector,
+        demand: impl Fn() -> Option<Demand>,
+        mut begin: impl FnMut(),
+    ) -> Result<(Lease, Option<Want>)> {
+        loop {
+            let want = match selector {
+                Selector::After(after) => self.wait_for_newer(*after, &demand).await?,
+                _ => None,
+            };
+            begin();
+            match Lease::take(&self.engine, &self.model, selector.clone()).await {
+                // The newer version was removed as soon as it came.
+                Err(error) if error.kind == ErrorKind::NotFound && matches!(selector, Selector::After(_)) => {
+                }
+                lease => return Ok((lease?, want)),
+            }
+        }
+    }
+
+    async fn wait_for_newer(&self, after: u64, demand: &impl Fn() -> Option<Demand>) -> Result<Option<Want>> {
+        self.prepare_next();
+        let (mut seen, mut want) = (demand().map(|_| Cursor::default()), None);
+        loop {
+            let watch = CatalogRequest::Watch { model: self.model.clone(), after, seen };
+            let CatalogResponse::Announced(announcement) = self.engine.call(&watch).await? else {
+                return Ok(want);
+            };
+            if seen
+                .replace(announcement.cursor)
+                .is_some_and(|seen| seen.publish != announcement.cursor.publish)
+            {
+                want = None;
+            }
+            // Whatever keeps it from pulling ahead, the reader is told when it stages.
+            want = self.pull_ahead(&announcement, demand()).await.or(want);
+        }
+    }
+
+    async fn pull_ahead(&self, announcement: &Announcement, demand: Option<Demand>) -> Option<Want> {
+        let publish = announcement.cursor.publish;
+        let staging = match self.find(|staging| staging.publish() == publish) {
+            Some(staging) => staging,
+            None => {
+                let layout = self.engine.layout(announcement.layout, None).await.ok()?;
+                self.open(publish, &layout, &demand?, Need::Speculative).ok()?
+            }
+        };
+        Some(staging.want(&announcement.manifest))
+    }
+
+    /// Touches the pages of a second buffer while the reader waits, not while the next version arrives.
+    fn prepare_next(&self) {
+        let [only] = &self.stagings.lock()[..] else { return };
+        if self.engine.delta && only.slots.buffer.is_fresh() && self.pool.spare_ids().is_empty() {
+            let (pool, len) = (self.pool.clone(), only.plan().bytes() as usize);
+            self.engine.runtime.spawn_blocking(move || pool.prepare(len));
+        }
+    }
+}

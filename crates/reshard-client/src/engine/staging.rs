@@ -1,0 +1,224 @@
+//! One demand of one publish, on its way into a buffer.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use reshard_base::{Error, Hash, Result};
+use reshard_plan::{Demand, Plan};
+use reshard_proto::{
+    HoldId, Located, Manifest, PublishId, Selector,
+    message::{ParcelName, Resolved},
+};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::{Buffer, Engine};
+
+/// How long a stuck staging waits between asking where its extents are now.
+const REFRESH_EVERY: Duration = Duration::from_millis(500);
+/// How often both holders of an extent must lack it, with the manifest unchanged, before it counts as lost.
+const LOST_AFTER_ROUNDS: u32 = 4;
+
+/// A parcel that is in its slot, verified.
+pub(super) struct Filled {
+    pub digest: Hash,
+    pub sum: u64,
+    /// The delta as a store sent it, with its base, to relay without encoding it again.
+    pub delta: Option<(PublishId, Vec<u8>)>,
+}
+
+/// The buffer, and what is in it. Pulls in flight share it, so it can't be reused while one may write.
+pub(super) struct Slots {
+    pub model: String,
+    pub publish: PublishId,
+    pub layout: Hash,
+    pub demand: Hash,
+    pub plan: Arc<Plan>,
+    pub buffer: Buffer,
+    pub filled: Box<[OnceLock<Filled>]>,
+}
+
+impl Slots {
+    /// Where a parcel's slot starts, and its length.
+    pub fn slot(&self, parcel: u32) -> (*mut u8, usize) {
+        let parcel = self.plan.parcel(parcel);
+        assert!(parcel.offset + u64::from(parcel.len) <= self.buffer.memory().len() as u64);
+        (self.buffer.memory().as_ptr().wrapping_add(parcel.offset as usize), parcel.len as usize)
+    }
+
+    pub fn get(&self, parcel: u32) -> Option<(&Filled, &[u8])> {
+        let filled = self.filled.get(parcel as usize)?.get()?;
+        let (start, len) = self.slot(parcel);
+        // SAFETY: the slot is inside the buffer, and nothing writes to a slot once it is filled.
+        Some((filled, unsafe { std::slice::from_raw_parts(start, len) }))
+    }
+}
+
+/// What the task that pulls is told.
+pub(super) enum Input {
+    Locate(Vec<Located>),
+    /// One more, or one fewer, wants every parcel.
+    Want(bool),
+    ReadThrough(u32, Located, oneshot::Sender<()>),
+}
+
+/// What it reports.
+#[derive(Clone, Debug, Default)]
+pub(super) enum Progress {
+    #[default]
+    Pulling,
+    /// No source would give some parcel. `lacking` is an extent that both its holders say they lack.
+    Stuck {
+        lacking: Option<u32>,
+    },
+    Complete,
+}
+
+/// One demand of one publish. Dropping it stops its pulls.
+pub struct Staging {
+    pub(super) engine: Arc<Engine>,
+    pub(super) demand: Demand,
+    pub(super) slots: Arc<Slots>,
+    pub(super) inputs: mpsc::UnboundedSender<Input>,
+    pub(super) progress: watch::Receiver<Progress>,
+}
+
+/// A parcel, ready to relay.
+pub struct Relayed<'a> {
+    /// The checksum that the store gave it.
+    pub sum: u64,
+    /// Its bytes.
+    pub bytes: &'a [u8],
+    /// The delta in which it came from a store, with its base.
+    pub delta: Option<(PublishId, &'a [u8])>,
+}
+
+impl Staging {
+    /// The publish.
+    pub fn publish(&self) -> PublishId {
+        self.slots.publish
+    }
+
+    /// The hash of the publish's layout.
+    pub fn layout(&self) -> Hash {
+        self.slots.layout
+    }
+
+    /// The demand.
+    pub fn demand(&self) -> &Demand {
+        &self.demand
+    }
+
+    /// Where the demand's bytes are in the buffer.
+    pub fn plan(&self) -> &Arc<Plan> {
+        &self.slots.plan
+    }
+
+    /// Whether every parcel is staged.
+    pub fn is_complete(&self) -> bool {
+        matches!(*self.progress.borrow(), Progress::Complete)
+    }
+
+    /// The buffer, which nothing writes to any more. It panics before [`Self::fill`] has succeeded.
+    pub fn buffer(&self) -> &Buffer {
+        assert!(self.is_complete());
+        &self.slots.buffer
+    }
+
+    /// Pulls every parcel whose extent is located, for as long as the result lives.
+    pub fn want(self: &Arc<Self>, manifest: &Manifest) -> Want {
+        self.tell(Input::Want(true));
+        self.locate(manifest);
+        Want(self.clone())
+    }
+
+    fn locate(&self, manifest: &Manifest) {
+        if !self.is_complete() {
+            self.tell(Input::Locate(manifest.located().collect()));
+        }
+    }
+
+    /// The task ends when the staging is complete, and then nothing needs telling.
+    fn tell(&self, input: Input) {
+        _ = self.inputs.send(input);
+    }
+
+    /// Returns once every parcel is staged, from exactly the extents that the commit names.
+    pub async fn fill(self: &Arc<Self>, hold: HoldId, resolved: &Resolved) -> Result<()> {
+        let _want = self.want(&resolved.manifest);
+        let mut progress = self.progress.clone();
+        let complete =
+            async { progress.wait_for(|progress| matches!(progress, Progress::Complete)).await.is_ok() };
+        tokio::select! {
+            biased;
+            true = complete => {}
+            Err(error) = self.follow_repairs(hold, resolved) => return Err(error),
+        }
+        let committed = |parcel: u32| {
+            let entry = resolved.manifest.extents.get(self.slots.plan.parcel(parcel).extent as usize);
+            entry
+                .zip(self.slots.get(parcel))
+                .is_some_and(|(entry, (filled, _))| entry.digest == filled.digest)
+        };
+        match (0..self.slots.plan.parcel_count()).all(committed) {
+            true => Ok(()),
+            false => Err(Error::unavailable("what was pulled ahead isn't what was committed")),
+        }
+    }
+
+    /// Whenever a parcel is stuck, asks the catalog where the extents are now.
+    async fn follow_repairs(&self, hold: HoldId, resolved: &Resolved) -> Result<std::convert::Infallible> {
+        let (model, number) = (&self.slots.model, resolved.version.number);
+        let (mut progress, mut manifest, mut rounds) = (self.progress.clone(), resolved.manifest.clone(), 0);
+        loop {
+            progress.changed().await.map_err(|_| Error::unavailable("staging has stopped"))?;
+            let Progress::Stuck { lacking } = *progress.borrow_and_update() else { continue };
+            let current = self.engine.resolve(model, Selector::Number(number), hold).await?.manifest;
+            rounds = if current == manifest { rounds + u32::from(lacking.is_some()) } else { 0 };
+            if let Some(extent) = lacking.filter(|_| rounds >= LOST_AFTER_ROUNDS) {
+                let lost = format!(
+                    "version {number} of model {model:?} is lost: neither holder has extent {extent}"
+                );
+                return Err(Error::not_found(lost));
+            }
+            manifest = current;
+            self.locate(&manifest);
+            tokio::time::sleep(REFRESH_EVERY).await;
+        }
+    }
+
+    /// A parcel that is staged already.
+    pub fn parcel(&self, index: u32) -> Option<(Hash, Relayed<'_>)> {
+        let (filled, bytes) = self.slots.get(index)?;
+        let delta = filled.delta.as_ref().map(|(base, delta)| (*base, delta.as_slice()));
+        Some((filled.digest, Relayed { sum: filled.sum, bytes, delta }))
+    }
+
+    /// A parcel for another host, read through from a store if it isn't here yet.
+    pub async fn relay(&self, name: ParcelName, extent: Located) -> Result<Relayed<'_>> {
+        let plan = &self.slots.plan;
+        if name.index >= plan.parcel_count() || plan.parcel(name.index).extent != extent.index {
+            return Err(Error::invalid(format!("extent {} has no parcel {}", extent.index, name.index)));
+        }
+        if self.slots.get(name.index).is_none() {
+            let (sender, done) = oneshot::channel();
+            self.tell(Input::ReadThrough(name.index, extent, sender));
+            // Whatever the answer, the slot tells.
+            _ = done.await;
+        }
+        let parcel = self.parcel(name.index).filter(|(digest, _)| *digest == name.digest);
+        parcel
+            .map(|(_, parcel)| parcel)
+            .ok_or_else(|| Error::not_found("no store would give this relay the parcel"))
+    }
+}
+
+/// Keeps a [`Staging`] pulling.
+pub struct Want(Arc<Staging>);
+
+impl Drop for Want {
+    fn drop(&mut self) {
+        self.0.tell(Input::Want(false));
+    }
+}

@@ -1,0 +1,138 @@
+//! Holding a version, and one-off reads from it.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use reshard_base::{Error, Result};
+use reshard_plan::{ApplyPlan, DType, Demand, Destinations, Layout, Shard, View};
+use reshard_proto::{HoldId, Selector, VersionInfo, message::Resolved};
+use tokio::sync::OnceCell;
+
+use crate::{
+    Store,
+    engine::{Lease, Need, Stages},
+    local::{Kept, NodeError},
+};
+
+/// Whatever keeps a version from being deleted.
+#[allow(dead_code, reason = "the fields do their work when they are dropped")]
+pub(crate) enum Keeper {
+    Node(Kept),
+    Own(Box<Lease>),
+}
+
+/// A copy of a tensor, or of a box of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tensor {
+    /// The version that it is from.
+    pub version: u64,
+    /// Its dtype.
+    pub dtype: DType,
+    /// The shape of what was read.
+    pub shape: Vec<u64>,
+    /// Its elements, row-major.
+    pub bytes: Vec<u8>,
+}
+
+/// A version that won't be deleted until this is dropped.
+pub struct Held {
+    store: Store,
+    model: String,
+    id: HoldId,
+    version: VersionInfo,
+    layout: Arc<Layout>,
+    resolved: OnceCell<Resolved>,
+    _keeper: Keeper,
+}
+
+impl Held {
+    /// `by_node` has the host's node renew the hold, so that it outlasts a pause of this process.
+    pub(crate) async fn take(store: &Store, model: &str, selector: Selector, by_node: bool) -> Result<Self> {
+        let from_node = match store.node().filter(|_| by_node) {
+            Some(node) => Some(node.hold(model, &selector).await.map_err(NodeError::from)),
+            None => None,
+        };
+        let (id, version, resolved, keeper) = match from_node {
+            Some(Ok(hold)) => {
+                (hold.id, hold.version.clone(), None, Keeper::Node(hold.keep(store.engine(), model)))
+            }
+            Some(Err(NodeError::Refused(error))) => return Err(error),
+            Some(Err(NodeError::Unreachable(_))) | None => {
+                let (lease, _) = store.own_stages(model).resolve(&selector, || None, || {}).await?;
+                let resolved = lease.resolved.clone();
+                (lease.id(), resolved.version.clone(), Some(resolved), Keeper::Own(Box::new(lease)))
+            }
+        };
+        let (layout, resolved) = (store.layout(version.layout).await?, OnceCell::new_with(resolved));
+        Ok(Self {
+            store: store.clone(),
+            model: model.to_owned(),
+            id,
+            version,
+            layout,
+            resolved,
+            _keeper: keeper,
+        })
+    }
+
+    /// The version.
+    pub fn version(&self) -> &VersionInfo {
+        &self.version
+    }
+
+    /// Its tensors.
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+
+    /// Reads boxes straight from the stores, without adding them to the host's demand. If it fails, the
+    /// destinations are as they were.
+    pub async fn read(
+        &self,
+        shards: &[Shard],
+        destinations: &mut Destinations<'_>,
+        timeout: Duration,
+    ) -> Result<()> {
+        let what = || format!("reading version {} of model {:?}", self.version.number, self.model);
+        self.store.engine().within(timeout, what, self.read_into(shards, destinations)).await
+    }
+
+    async fn read_into(&self, shards: &[Shard], destinations: &mut Destinations<'_>) -> Result<()> {
+        let (view, demand) = (View::bind(&self.layout, shards)?, Demand::of(shards)?);
+        let resolve =
+            || self.store.engine().resolve(&self.model, Selector::Number(self.version.number), self.id);
+        let resolved = self.resolved.get_or_try_init(resolve).await?;
+        let stages: Stages = self.store.own_stages(&self.model);
+        let staging = stages.open(self.version.publish, &self.layout, &demand, Need::Reader)?;
+        let apply = ApplyPlan::new(&self.layout, staging.plan(), &view)?;
+        apply.check(destinations)?;
+        staging.fill(self.id, resolved).await?;
+        apply.run(staging.buffer(), destinations)
+    }
+
+    pub(crate) async fn get(&self, name: &str, ranges: Option<&[Range<u64>]>) -> Result<Tensor> {
+        let (model, version) = (&self.model, self.version.number);
+        let missing =
+            || Error::not_found(format!("version {version} of model {model:?} has no tensor {name:?}"));
+        let tensor = self.layout.tensor(name).ok_or_else(missing)?;
+        let shard = match ranges {
+            None => Shard::whole(name, tensor.dtype, tensor.shape),
+            Some(ranges) => {
+                if let Some(range) = ranges.iter().find(|range| range.start > range.end) {
+                    return Err(Error::invalid(format!(
+                        "the range {range:?} of tensor {name:?} runs backwards"
+                    )));
+                }
+                let (offset, size): (Vec<_>, Vec<_>) =
+                    ranges.iter().map(|r| (r.start, r.end - r.start)).unzip();
+                Shard::part(name, tensor.dtype, tensor.shape, &offset, &size)
+            }
+        };
+        let shards = [shard];
+        // Checked before its size is trusted for an allocation.
+        View::bind(&self.layout, &shards)?;
+        let mut bytes = vec![0; shards[0].bytes() as usize];
+        self.read_into(&shards, &mut Destinations::contiguous([&mut bytes[..]])).await?;
+        let [Shard { dtype, size: shape, .. }] = shards;
+        Ok(Tensor { version, dtype, shape, bytes })
+    }
+}

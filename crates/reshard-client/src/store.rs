@@ -1,0 +1,274 @@
+//! The handle on a cluster, and the calls that only ask the catalog.
+
+use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::select_ok};
+use reshard_base::{Context, Error, Hash, NodeId, Result, random_u64};
+use reshard_net::{Address, Endpoint, Lane, Traffic, Url};
+use reshard_plan::{Layout, Shard};
+use reshard_proto::{
+    ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, VersionInfo,
+    catalog::Change,
+    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
+};
+
+use crate::{
+    Held, Reader, Tensor, Writer, WriterOptions,
+    engine::{Budget, Engine, Pool, Stages},
+    expect,
+    local::LocalNode,
+};
+
+/// How to find the cluster. The default follows the environment.
+#[derive(Clone, Default)]
+pub struct ConnectOptions {
+    /// The default is `$RESHARD_URL`, else this user's running `reshard up`.
+    pub url: Option<String>,
+    /// The socket of this host's node. The default is `$RESHARD_SOCKET`, else where a node puts it.
+    pub socket: Option<PathBuf>,
+    /// Don't look for a node on this host.
+    pub no_node: bool,
+    /// Never send or ask for deltas. A writer then keeps one snapshot instead of two.
+    pub no_delta: bool,
+}
+
+/// All that the catalog knows of a version.
+#[derive(Clone, Debug)]
+pub struct Info {
+    /// The version.
+    pub version: VersionInfo,
+    /// Its tensors.
+    pub layout: Arc<Layout>,
+    /// Where its bytes are.
+    pub manifest: Manifest,
+}
+
+/// A handle on a cluster. Clones share their connections.
+#[derive(Clone)]
+pub struct Store {
+    engine: Arc<Engine>,
+    node: Option<Arc<LocalNode>>,
+}
+
+impl Store {
+    /// Connects, and checks that some node accepts the credential.
+    pub async fn connect(options: ConnectOptions, timeout: Duration) -> Result<Self> {
+        let url = find_url(options.url)?;
+        let socket = match options.socket.or_else(|| variable("RESHARD_SOCKET").map(PathBuf::from)) {
+            _ if options.no_node => None,
+            Some(socket) => Some(socket),
+            None => Some(reshard_net::default_socket(&url)?),
+        };
+        reshard_net::raise_file_limit();
+        let engine = Engine::new(Endpoint::new(&url)?, false, None);
+        let node = socket.map(|socket| Arc::new(LocalNode::new(engine.clone(), Address::Unix(socket))));
+        let store = Self { engine, node };
+        store.engine.within(timeout, || format!("connecting to {url}"), store.greet(timeout)).await?;
+        Ok(store)
+    }
+
+    async fn greet(&self, patience: Duration) -> Result<()> {
+        let endpoint = &self.engine.endpoint;
+        let voters = endpoint.url().addresses().iter().map(|address| {
+            async move {
+                match endpoint.connect(&Address::Tcp(address.clone()), Lane::Catalog, patience).await {
+                    Err(error) if error.is_transient() => Err(error),
+                    greeted => Ok(greeted),
+                }
+            }
+            .boxed()
+        });
+        let (greeted, _) =
+            select_ok(voters).await.context(|| format!("no voter of {} answers", endpoint.url()))?;
+        greeted.map(|connection| connection.recycle())
+    }
+
+    /// The cluster's URL.
+    pub fn url(&self) -> &Url {
+        self.engine.endpoint.url()
+    }
+
+    /// The TCP bytes that this handle has moved.
+    pub fn traffic(&self) -> Traffic {
+        self.engine.endpoint.traffic()
+    }
+
+    /// Waits until the catalog has heard of the holds and writers that were dropped, so that nothing is left
+    /// to a lease when the process exits. Any that are still open make it wait for the whole timeout.
+    pub async fn close(&self, timeout: Duration) {
+        self.engine.farewells.close();
+        _ = tokio::time::timeout(timeout, self.engine.farewells.wait()).await;
+    }
+
+    /// Opens one rank of a writer group, and returns once all ranks have.
+    pub async fn writer(
+        &self,
+        model: &str,
+        shards: Vec<Shard>,
+        options: WriterOptions,
+        timeout: Duration,
+    ) -> Result<Writer> {
+        Writer::open(self, model, shards, options, timeout).await
+    }
+
+    /// Opens a reader. The model needn't exist yet: the shards are checked against each version's layout.
+    pub async fn reader(&self, model: &str, shards: Vec<Shard>, timeout: Duration) -> Result<Reader> {
+        self.engine.within(timeout, || "opening a reader".into(), Reader::open(self, model, shards)).await
+    }
+
+    /// Keeps a version from being deleted.
+    pub async fn hold(&self, model: &str, selector: Selector, timeout: Duration) -> Result<Held> {
+        let what = || format!("waiting for a version of model {model:?} to hold");
+        self.engine.within(timeout, what, Held::take(self, model, selector, true)).await
+    }
+
+    /// Reads one tensor, or one range of it in each dimension.
+    pub async fn get(
+        &self,
+        model: &str,
+        tensor: &str,
+        selector: Selector,
+        ranges: Option<&[Range<u64>]>,
+        timeout: Duration,
+    ) -> Result<Tensor> {
+        let get = async { Held::take(self, model, selector, false).await?.get(tensor, ranges).await };
+        self.engine.within(timeout, || format!("reading tensor {tensor:?} of model {model:?}"), get).await
+    }
+
+    /// The highest number that the model has committed. It never falls.
+    pub async fn latest(&self, model: &str, timeout: Duration) -> Result<Option<u64>> {
+        let response = self.ask(CatalogRequest::Latest { model: model.to_owned() }, timeout).await?;
+        expect!(response, CatalogResponse::Numbers(numbers) => numbers.first().copied())
+    }
+
+    /// The versions that are committed and not deleted, in order.
+    pub async fn versions(&self, model: &str, timeout: Duration) -> Result<Vec<u64>> {
+        let response = self.ask(CatalogRequest::Versions { model: model.to_owned() }, timeout).await?;
+        expect!(response, CatalogResponse::Numbers(numbers) => numbers)
+    }
+
+    /// Describes a version.
+    pub async fn info(&self, model: &str, selector: Selector, timeout: Duration) -> Result<Info> {
+        let info = async {
+            let response =
+                self.engine.call(&CatalogRequest::Info { model: model.to_owned(), selector }).await?;
+            let resolved = expect!(response, CatalogResponse::Resolved(resolved) => resolved)?;
+            let layout = self.layout(resolved.version.layout).await?;
+            Ok(Info { version: resolved.version, layout, manifest: resolved.manifest })
+        };
+        self.engine.within(timeout, || format!("describing model {model:?}"), info).await
+    }
+
+    /// All models.
+    pub async fn models(&self, timeout: Duration) -> Result<Vec<ModelSummary>> {
+        expect!(self.ask(CatalogRequest::Models, timeout).await?, CatalogResponse::Models(models) => models)
+    }
+
+    /// The cluster as its leader sees it.
+    pub async fn status(&self, timeout: Duration) -> Result<ClusterStatus> {
+        expect!(self.ask(CatalogRequest::Status, timeout).await?, CatalogResponse::Status(status) => status)
+    }
+
+    /// One node's counters.
+    pub async fn node_stats(&self, address: &Address, timeout: Duration) -> Result<NodeStats> {
+        expect!(self.engine.ask(address, &DataRequest::Stats, timeout).await?, DataResponse::Stats(stats) => stats)
+    }
+
+    /// Names a version, and keeps it until [`Self::unpin`]. A name that is on another version is a conflict.
+    pub async fn pin(&self, model: &str, version: u64, name: &str, timeout: Duration) -> Result<()> {
+        self.change(Change::Pin { model: model.to_owned(), version, name: name.to_owned() }, timeout)
+            .await
+            .map(drop)
+    }
+
+    /// Removes a pin.
+    pub async fn unpin(&self, model: &str, name: &str, timeout: Duration) -> Result<()> {
+        self.change(Change::Unpin { model: model.to_owned(), name: name.to_owned() }, timeout).await.map(drop)
+    }
+
+    /// Removes a version, or a whole model. Pinned versions are refused, and held ones go when released.
+    pub async fn remove(&self, model: &str, version: Option<u64>, timeout: Duration) -> Result<()> {
+        self.change(Change::Remove { model: model.to_owned(), version }, timeout).await.map(drop)
+    }
+
+    /// Changes the settings that are given, and returns all of them.
+    pub async fn configure(
+        &self,
+        model: &str,
+        retain: Option<u32>,
+        durability: Option<Durability>,
+        timeout: Duration,
+    ) -> Result<Settings> {
+        let response =
+            self.change(Change::Configure { model: model.to_owned(), retain, durability }, timeout).await?;
+        expect!(response, CatalogResponse::Settings(settings) => settings)
+    }
+
+    /// Starts moving a store's extents to other stores. [`Self::status`] shows how many are left.
+    pub async fn drain(&self, node: NodeId, timeout: Duration) -> Result<()> {
+        self.change(Change::Drain { node, draining: true }, timeout).await.map(drop)
+    }
+
+    /// Lets a drained store take extents again.
+    pub async fn undrain(&self, node: NodeId, timeout: Duration) -> Result<()> {
+        self.change(Change::Drain { node, draining: false }, timeout).await.map(drop)
+    }
+
+    /// Forgets a voter, or a store that is stopped and holds nothing.
+    pub async fn remove_node(&self, node: NodeId, timeout: Duration) -> Result<()> {
+        self.change(Change::RemoveNode(node), timeout).await.map(drop)
+    }
+
+    /// Revokes a credential.
+    pub async fn revoke(&self, credential_id: u64, timeout: Duration) -> Result<()> {
+        self.change(Change::Revoke(credential_id), timeout).await.map(drop)
+    }
+
+    async fn change(&self, change: Change, timeout: Duration) -> Result<CatalogResponse> {
+        let request = CatalogRequest::Change { request: random_u64(), change };
+        let what = || "asking the catalog, which may still make the change".into();
+        self.engine.within(timeout, what, self.engine.call(&request)).await
+    }
+
+    pub(crate) async fn ask(&self, request: CatalogRequest, timeout: Duration) -> Result<CatalogResponse> {
+        self.engine.within(timeout, || "asking the catalog".into(), self.engine.call(&request)).await
+    }
+
+    pub(crate) fn engine(&self) -> &Arc<Engine> {
+        &self.engine
+    }
+
+    pub(crate) fn node(&self) -> Option<&LocalNode> {
+        self.node.as_deref()
+    }
+
+    pub(crate) async fn layout(&self, hash: Hash) -> Result<Arc<Layout>> {
+        self.engine.layout(hash, self.node().map(|node| &node.address)).await
+    }
+
+    /// Stagings in this process's own memory, pulled straight from the stores.
+    pub(crate) fn own_stages(&self, model: &str) -> Stages {
+        let pool = Pool::new(Budget::new("this process's memory", reshard_net::memory_limit()), false);
+        Stages::new(self.engine.clone(), model, pool, None)
+    }
+}
+
+/// An environment variable that is set and not empty.
+pub(crate) fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+fn find_url(given: Option<String>) -> Result<Url> {
+    let (text, source) = match (given, variable("RESHARD_URL")) {
+        (Some(text), _) => (text, "the given URL"),
+        (None, Some(text)) => (text, "$RESHARD_URL"),
+        (None, None) => {
+            let text = std::fs::read_to_string(reshard_net::runtime_dir()?.join("up.url"));
+            let none = "there is no cluster to connect to: give a URL, set $RESHARD_URL, or run `reshard up`";
+            (text.map_err(|_| Error::invalid(none))?, "`reshard up`")
+        }
+    };
+    let url: Url = text.trim().parse().context(|| source)?;
+    tracing::info!("connecting to {url}, from {source}");
+    Ok(url)
+}

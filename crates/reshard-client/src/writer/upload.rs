@@ -1,0 +1,294 @@
+//! Getting each of a rank's extents onto two stores.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use futures::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
+use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result};
+use reshard_net::{Address, Lane, Memory};
+use reshard_plan::delta;
+use reshard_proto::{
+    Durability, ExtentId, Placed, PublishId, Seal,
+    message::{Base, Body, DataRequest, DataResponse, delta_limit},
+    placement::StoreEntry,
+};
+use tokio::{task::JoinSet, time::sleep};
+
+use super::session::Rank;
+use crate::engine::{PATIENCE, exchange};
+
+/// How many of its extents a rank sends at a time.
+const EXTENTS_IN_FLIGHT: usize = 4;
+/// How long a store that failed is tried last.
+const SHUN_FOR: Duration = Duration::from_secs(10);
+/// The pause after every store has failed an extent.
+const ROUND_PAUSE: Duration = Duration::from_millis(200);
+/// The most failed rounds that lengthen the patience.
+const MAX_PATIENT_ROUNDS: u32 = 6;
+/// How long an extent waits for two stores to be reachable before the publish fails.
+const UNREACHABLE_FOR: Duration = Duration::from_secs(120);
+/// How long it waits for full stores to free something.
+const FULL_FOR: Duration = Duration::from_secs(5);
+/// A third store is tried when an extent has taken this many times as long as the last publish's slowest.
+const SLOW_FACTOR: u32 = 3;
+/// But no sooner than this.
+const SLOW_AT_LEAST: Duration = Duration::from_secs(1);
+/// And with no publish to compare with, after this.
+const SLOW_AT_FIRST: Duration = Duration::from_secs(10);
+
+/// What one publish leaves for the next.
+pub(super) struct History {
+    digests: BTreeMap<u32, Hash>,
+    slowest: Duration,
+    publish: PublishId,
+}
+
+/// What all of a publish's extents share.
+struct Shared {
+    rank: Arc<Rank>,
+    publish: PublishId,
+    snapshot: Arc<Memory>,
+    base: Option<Arc<Memory>>,
+    history: Option<History>,
+}
+
+/// One rank's part of one publish.
+pub(super) struct Upload {
+    shared: Arc<Shared>,
+    durability: Durability,
+    /// Each extent's digest, and the stores that have it.
+    copies: BTreeMap<u32, (Hash, Vec<StoreEntry>)>,
+    slowest: Duration,
+}
+
+impl Upload {
+    pub fn new(
+        rank: Arc<Rank>,
+        publish: PublishId,
+        snapshot: Arc<Memory>,
+        base: Option<Arc<Memory>>,
+        history: Option<History>,
+    ) -> Self {
+        let durability = rank.outlook.lock().durability;
+        let shared = Arc::new(Shared { rank, publish, snapshot, base, history });
+        Self { shared, durability, copies: BTreeMap::new(), slowest: Duration::ZERO }
+    }
+
+    pub fn publish(&self) -> PublishId {
+        self.shared.publish
+    }
+
+    pub fn into_history(self) -> History {
+        let digests = self.copies.iter().map(|(index, (digest, _))| (*index, *digest)).collect();
+        History { digests, slowest: self.slowest, publish: self.shared.publish }
+    }
+
+    /// Forgets the copies that the leader won't accept.
+    pub fn redo(&mut self, lost: Option<NodeId>, durability: Durability) {
+        if durability > self.durability {
+            (self.durability, self.copies) = (durability, BTreeMap::new());
+        }
+        if let Some(lost) = lost {
+            self.shared.rank.outlook.lock().failed.insert(lost, Instant::now());
+            self.copies.values_mut().for_each(|(_, holders)| holders.retain(|holder| holder.peer.id != lost));
+        }
+    }
+
+    fn placed(&self, index: u32) -> Option<(u32, Placed)> {
+        let (digest, holders) = self.copies.get(&index)?;
+        let [first, second] = &holders[..] else { return None };
+        Some((index, Placed { digest: *digest, holders: [first.peer.id, second.peer.id] }))
+    }
+
+    /// Brings every extent to two copies, and lists them. Early ones are reported on the way, so that
+    /// readers can start on them.
+    pub async fn store_all(&mut self) -> Result<(Vec<(u32, Placed)>, Durability)> {
+        let shared = self.shared.clone();
+        let extents = shared.rank.layout.extents_of(shared.rank.rank);
+        let mut waiting =
+            extents.clone().filter(|index| self.placed(*index).is_none()).collect::<Vec<_>>().into_iter();
+        let (mut running, mut unreported, mut reporting) = (JoinSet::new(), Vec::new(), None);
+        loop {
+            for index in waiting.by_ref().take(EXTENTS_IN_FLIGHT - running.len()) {
+                let holders = self.copies.remove(&index).map(|(_, holders)| holders).unwrap_or_default();
+                let (shared, durability) = (shared.clone(), self.durability);
+                running.spawn(async move { Extent::new(&shared, index, durability).store(holders).await });
+            }
+            if running.is_empty() {
+                return Ok((extents.filter_map(|index| self.placed(index)).collect(), self.durability));
+            }
+            if reporting.is_none() && !unreported.is_empty() {
+                reporting = Some(
+                    shared.rank.send_receipt(shared.publish, std::mem::take(&mut unreported), None).boxed(),
+                );
+            }
+            tokio::select! {
+                Some(stored) = running.join_next() => {
+                    let stored = stored.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
+                    self.slowest = self.slowest.max(stored.took);
+                    self.copies.insert(stored.index, (stored.digest, stored.holders));
+                    unreported.extend(self.placed(stored.index));
+                }
+                // The closing receipt learns of any failure again.
+                Some(_) = OptionFuture::from(reporting.as_mut()) => reporting = None,
+            }
+        }
+    }
+}
+
+struct Stored {
+    index: u32,
+    digest: Hash,
+    holders: Vec<StoreEntry>,
+    took: Duration,
+}
+
+/// One extent on its way.
+struct Extent<'a> {
+    shared: &'a Shared,
+    seal: Seal,
+    durability: Durability,
+    bytes: &'a [u8],
+    base: Option<(Base, &'a [u8])>,
+    /// Encoded when the first remote store needs it. `None` inside if it wouldn't pay.
+    delta: OnceLock<Option<Vec<u8>>>,
+}
+
+impl<'a> Extent<'a> {
+    fn new(shared: &'a Shared, index: u32, durability: Durability) -> Self {
+        let info = shared.rank.layout.extent(index);
+        let range = info.offset as usize..(info.offset + info.len) as usize;
+        let bytes = &shared.snapshot[range.clone()];
+        let base = shared.history.as_ref().zip(shared.base.as_ref()).and_then(|(history, snapshot)| {
+            Some((Base { publish: history.publish, digest: *history.digests.get(&index)? }, &snapshot[range]))
+        });
+        let seal = Seal::of(ExtentId { publish: shared.publish, index }, bytes);
+        Self { shared, seal, durability, bytes, base, delta: OnceLock::new() }
+    }
+
+    /// Adds stores to `holders` until there are two.
+    async fn store(self, mut holders: Vec<StoreEntry>) -> Result<Stored> {
+        let began = Instant::now();
+        for round in 0.. {
+            let Err(error) =
+                self.try_all_stores(&mut holders, PATIENCE * (1 + round.min(MAX_PATIENT_ROUNDS))).await
+            else {
+                break;
+            };
+            let limit = match error.kind {
+                ErrorKind::Full => FULL_FOR,
+                _ if error.is_transient() => UNREACHABLE_FOR,
+                _ => Duration::ZERO,
+            };
+            let error = error.context("can't store two copies on different hosts");
+            if began.elapsed() >= limit {
+                return Err(error);
+            }
+            self.shared.rank.engine.note(&error);
+            sleep(ROUND_PAUSE).await;
+        }
+        Ok(Stored { index: self.seal.id.index, digest: self.seal.digest(), holders, took: began.elapsed() })
+    }
+
+    /// Tries each store at most once. A slow one isn't cancelled but raced, since the delay may be ours.
+    async fn try_all_stores(&self, holders: &mut Vec<StoreEntry>, patience: Duration) -> Result<()> {
+        let rank = &self.shared.rank;
+        let history = self.shared.history.as_ref();
+        let mut slow_after =
+            history.map_or(SLOW_AT_FIRST, |history| (history.slowest * SLOW_FACTOR).max(SLOW_AT_LEAST));
+        let (mut puts, mut trying, mut failed) = (FuturesUnordered::new(), Vec::new(), HashMap::new());
+        let mut wanted = 2;
+        while holders.len() < 2 {
+            while holders.len() + trying.len() < wanted {
+                let taken =
+                    |store: &StoreEntry| holders.iter().chain(&trying).any(|other| other.host == store.host);
+                let Some(store) =
+                    self.best_store(|store| !taken(store) && !failed.contains_key(&store.peer.id))
+                else {
+                    break;
+                };
+                trying.push(store.clone());
+                puts.push(async move { (self.put(&store, patience).await, store) });
+            }
+            let Ok(finished) = tokio::time::timeout(slow_after, puts.next()).await else {
+                (wanted, slow_after) = (wanted + 1, slow_after * 2);
+                continue;
+            };
+            let Some((result, store)) = finished else {
+                let none = || Error::unavailable("the cluster needs stores on two hosts");
+                return Err(failed
+                    .into_values()
+                    .max_by_key(|error: &Error| !error.is_transient())
+                    .unwrap_or_else(none));
+            };
+            trying.retain(|other| *other != store);
+            match result {
+                Ok(()) => holders.push(store),
+                Err(error) => {
+                    rank.outlook.lock().failed.insert(store.peer.id, Instant::now());
+                    failed.insert(store.peer.id, error);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn best_store(&self, allowed: impl Fn(&StoreEntry) -> bool) -> Option<StoreEntry> {
+        let (rank, index) = (&self.shared.rank, self.seal.id.index);
+        let outlook = rank.outlook.lock();
+        let turn = rank.turn + index - rank.layout.extents_of(rank.rank).start;
+        let shunned = |store: &&StoreEntry| {
+            outlook.failed.get(&store.peer.id).is_some_and(|when| when.elapsed() < SHUN_FOR)
+        };
+        let ranked = outlook.stores.ranked(&rank.host, index, turn).into_iter();
+        ranked.filter(|store| allowed(store)).min_by_key(|store| (!store.alive, shunned(store))).cloned()
+    }
+
+    async fn put(&self, store: &StoreEntry, patience: Duration) -> Result<()> {
+        let (address, delta) = match &self.shared.rank.local {
+            Some((id, socket)) if *id == store.peer.id => (socket.clone(), None),
+            _ => (Address::Tcp(store.peer.address.clone()), self.delta()),
+        };
+        match self.send(store.peer.id, &address, delta, patience).await {
+            // The store checks what the delta gives it.
+            Err(error) if error.kind == ErrorKind::InvalidArgument && delta.is_some() => {
+                self.send(store.peer.id, &address, None, patience).await
+            }
+            result => result,
+        }
+        .context(|| format!("store {}", store.peer.address))
+    }
+
+    fn delta(&self) -> Option<(Base, &[u8])> {
+        let (base, base_bytes) = self.base?;
+        let delta = self.delta.get_or_init(|| {
+            let mut delta = Vec::new();
+            delta::encode(base_bytes, self.bytes, delta_limit(self.bytes.len()), &mut delta).then_some(delta)
+        });
+        Some((base, delta.as_ref()?))
+    }
+
+    async fn send(
+        &self,
+        store: NodeId,
+        address: &Address,
+        delta: Option<(Base, &[u8])>,
+        patience: Duration,
+    ) -> Result<()> {
+        let mut connection = self.shared.rank.engine.endpoint.connect(address, Lane::Data, patience).await?;
+        let base = delta.map(|(base, _)| base);
+        let offer = DataRequest::Put { store, seal: self.seal.clone(), durability: self.durability, base };
+        if let DataResponse::Admitted { delta: has_base } = exchange(&mut connection, &offer).await? {
+            match delta.filter(|_| has_base) {
+                Some((_, delta)) => connection.send_with(&Body::Delta(delta.len() as u32), delta).await?,
+                None => connection.send_with(&Body::Full, self.bytes).await?,
+            }
+            connection.recv::<Result<DataResponse>>().await??;
+        }
+        connection.recycle();
+        Ok(())
+    }
+}

@@ -1,0 +1,164 @@
+//! The task that runs the [`Leader`] while this voter leads, and carries out its actions.
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use reshard_base::{Error, Result};
+use reshard_client::engine::{Engine, PATIENCE, exchange};
+use reshard_proto::{
+    Time,
+    leader::{Action, Call, Clock, Event, Leader, TICK, Ticket},
+    message::{CatalogRequest, CatalogResponse, DataRequest},
+};
+use reshard_raft::{Leadership, Voter};
+use tokio::sync::{mpsc, oneshot};
+
+use super::{Replicated, Traffic, frame_bytes};
+
+/// The most that the leader's clock moves between two events. A leader that was paused or starved must not
+/// blame others for the silence.
+const MAX_CLOCK_STEP: Duration = Duration::from_millis(250);
+/// The longest that a store may take to confirm or to repair one extent.
+const STORE_DEADLINE: Duration = Duration::from_secs(60);
+
+type Reply = oneshot::Sender<Result<CatalogResponse>>;
+
+/// What connections send. Dropping a reply tells the caller to look for the leader again.
+pub(super) enum Input {
+    Request(Call, Box<CatalogRequest>, Reply),
+    Hangup(Call),
+}
+
+pub(super) async fn run(
+    voter: Voter<Replicated>,
+    engine: Arc<Engine>,
+    traffic: Arc<Traffic>,
+    mut inputs: mpsc::UnboundedReceiver<Input>,
+) {
+    let mut leadership = voter.leadership();
+    // Announcements are counted from the start of each `Leader`, which a Raft term may have several of.
+    let mut epoch = reshard_base::random_u64();
+    loop {
+        let now = leadership.borrow_and_update().clone();
+        let work = async {
+            if matches!(now, Leadership::Following { .. }) {
+                while inputs.recv().await.is_some() {}
+                return std::future::pending().await;
+            }
+            epoch = epoch.wrapping_add(1);
+            tracing::info!("this voter leads the catalog");
+            let term = Term { voter: &voter, engine: &engine, traffic: &traffic, replies: HashMap::new() };
+            let error = term.lead(Leader::new(epoch, Time::ZERO), &mut inputs).await;
+            tracing::warn!(%error, "the leader starts afresh");
+            tokio::time::sleep(TICK).await;
+        };
+        tokio::select! {
+            biased;
+            changed = leadership.changed() => if changed.is_err() { return },
+            () = work => {}
+        }
+    }
+}
+
+struct Term<'a> {
+    voter: &'a Voter<Replicated>,
+    engine: &'a Engine,
+    traffic: &'a Traffic,
+    replies: HashMap<Call, Reply>,
+}
+
+impl<'a> Term<'a> {
+    /// Returns when a proposal or a barrier fails, which leaves the leader's state in doubt.
+    async fn lead(mut self, mut leader: Leader, inputs: &mut mpsc::UnboundedReceiver<Input>) -> Error {
+        let mut running = FuturesUnordered::new();
+        let mut tick = tokio::time::interval(TICK);
+        tick.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let (mut now, mut last) = (Time::ZERO, Instant::now());
+        loop {
+            let event = tokio::select! {
+                Some(event) = running.next() => match event {
+                    Ok(event) => event,
+                    Err(error) => return error,
+                },
+                Some(input) = inputs.recv() => self.event(input),
+                _ = tick.tick() => Event::Tick,
+            };
+            let before = std::mem::replace(&mut last, Instant::now());
+            now += (last - before).min(MAX_CLOCK_STEP);
+            let unix_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
+            let actions = self.voter.read(|catalog| leader.handle(Clock { now, unix_ms }, &catalog.0, event));
+            running.extend(actions.into_iter().filter_map(|action| self.start(action)));
+        }
+    }
+
+    fn event(&mut self, input: Input) -> Event {
+        match input {
+            Input::Request(call, request, reply) => {
+                self.replies.insert(call, reply);
+                Event::Request(call, *request)
+            }
+            Input::Hangup(call) => {
+                self.replies.remove(&call);
+                Event::Hangup(call)
+            }
+        }
+    }
+
+    fn start(&mut self, action: Action) -> Option<BoxFuture<'a, Result<Event>>> {
+        let voter = self.voter;
+        Some(match action {
+            Action::Reply(call, response) => {
+                _ = self.replies.remove(&call)?.send(response);
+                return None;
+            }
+            Action::Propose(ticket, command) => {
+                async move { Ok(Event::Applied(ticket, voter.propose(command).await?)) }.boxed()
+            }
+            Action::Barrier(ticket) => {
+                async move { voter.read_barrier().await.map(|()| Event::Passed(ticket)) }.boxed()
+            }
+            Action::Seal(ticket, job) => async move {
+                let sealed = tokio::task::spawn_blocking(|| job.run()).await;
+                Ok(Event::Sealed(
+                    ticket,
+                    sealed.unwrap_or_else(|error| Err(Error::invalid(error.to_string()))),
+                ))
+            }
+            .boxed(),
+            Action::Confirm { ticket, store, publish, extents, durability } => self.ask(
+                ticket,
+                store.address,
+                DataRequest::Confirm { store: store.id, publish, extents, durability },
+            ),
+            Action::Repair { ticket, store, publish, extent, durability } => self.ask(
+                ticket,
+                store.address,
+                DataRequest::Repair { store: store.id, publish, extent, durability },
+            ),
+        })
+    }
+
+    fn ask(&self, ticket: Ticket, address: String, request: DataRequest) -> BoxFuture<'a, Result<Event>> {
+        let (engine, traffic) = (self.engine, self.traffic);
+        let asked = async move {
+            let mut connection = engine.connect(&address, PATIENCE).await?;
+            let before = frame_bytes(&connection);
+            exchange(&mut connection, &request).await?;
+            traffic.count(frame_bytes(&connection) - before);
+            connection.recycle();
+            Ok(())
+        };
+        let answered = move |result: Result<Result<()>, _>| {
+            let result = result.unwrap_or_else(|_| Err(Error::timeout("a store took too long")));
+            Ok(Event::Answered(
+                ticket,
+                result.inspect_err(|error| tracing::info!(%error, "a store failed the leader")),
+            ))
+        };
+        tokio::time::timeout(STORE_DEADLINE, asked).map(answered).boxed()
+    }
+}

@@ -1,0 +1,172 @@
+//! A voter's side of the catalog: it checks each request's credential, and passes it to the leader's task.
+
+mod lead;
+
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use lead::Input;
+use reshard_base::{Error, Result};
+use reshard_client::engine::Engine;
+use reshard_net::{Connection, Role};
+use reshard_proto::{
+    NodeStats, Peer, VoterStatus,
+    catalog::{Catalog, Change, Command, Outcome},
+    leader::Call,
+    message::{CatalogRequest, CatalogResponse},
+};
+use reshard_raft::{Leadership, Machine, Voter, VoterConfig, VoterInfo};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::server::{Lanes, require};
+
+/// The catalog, as Raft's state machine.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Replicated(Catalog);
+
+impl Machine for Replicated {
+    type Command = Command;
+    type Outcome = Result<Outcome>;
+
+    fn apply(&mut self, command: Command) -> Result<Outcome> {
+        self.0.apply(command)
+    }
+}
+
+pub(crate) struct CatalogServer {
+    pub voter: Voter<Replicated>,
+    own_credential: u64,
+    /// Holds at most one request and one hang-up for each connection.
+    inputs: mpsc::UnboundedSender<Input>,
+    calls: AtomicU64,
+    traffic: Arc<Traffic>,
+}
+
+/// Messages to and from the catalog, heartbeats aside.
+#[derive(Default)]
+struct Traffic {
+    messages: AtomicU64,
+    bytes: AtomicU64,
+}
+
+impl Traffic {
+    /// Counts one request and its answer.
+    fn count(&self, bytes: u64) {
+        self.messages.fetch_add(2, Relaxed);
+        self.bytes.fetch_add(bytes, Relaxed);
+    }
+}
+
+fn frame_bytes(connection: &Connection) -> u64 {
+    let traffic = connection.frame_bytes();
+    traffic.sent + traffic.received
+}
+
+impl CatalogServer {
+    pub async fn start(dir: PathBuf, peer: Peer, engine: Arc<Engine>, lanes: &Lanes) -> Result<Self> {
+        let config =
+            VoterConfig { dir, id: peer.id, address: peer.address, endpoint: engine.endpoint.clone() };
+        let voter = lanes.raft.spawn(Voter::start(config)).await.expect("starting doesn't panic")?;
+        let (inputs, receiver) = mpsc::unbounded_channel();
+        let (traffic, own_credential) = (Arc::<Traffic>::default(), engine.endpoint.url().credential_id());
+        lanes.catalog.spawn(lead::run(voter.clone(), engine, traffic.clone(), receiver));
+        Ok(Self { voter, own_credential, inputs, calls: AtomicU64::new(0), traffic })
+    }
+
+    pub fn report(&self, stats: &mut NodeStats) {
+        let (messages, bytes) = self.voter.traffic();
+        stats.leader = matches!(*self.voter.leadership().borrow(), Leadership::Leading { .. });
+        stats.catalog_messages = messages + self.traffic.messages.load(Relaxed);
+        stats.catalog_bytes = bytes + self.traffic.bytes.load(Relaxed);
+        stats.log_entries = self.voter.log_entries();
+    }
+
+    pub async fn serve(&self, mut connection: Connection) -> Result<()> {
+        loop {
+            let before = frame_bytes(&connection);
+            let Some(request) = connection.next_request().await? else { return Ok(()) };
+            let counted = !is_heartbeat(&request);
+            let call = Call(self.calls.fetch_add(1, Relaxed));
+            let response = match self.authorise(&connection, &request) {
+                Ok(()) => connection.working(self.answer(call, request)).await,
+                Err(error) => Ok(Err(error)),
+            };
+            let response = response.inspect_err(|_| drop(self.inputs.send(Input::Hangup(call))))?;
+            connection.send(&response).await?;
+            if counted {
+                self.traffic.count(frame_bytes(&connection) - before);
+            }
+        }
+    }
+
+    fn authorise(&self, connection: &Connection, request: &CatalogRequest) -> Result<()> {
+        use CatalogRequest::*;
+        use reshard_proto::catalog::Change::{Pin, Revoke, Unpin};
+        let is_store = |id| self.voter.read(|catalog| catalog.0.stores.contains_key(id));
+        let needed = match request {
+            Resolve { .. } | Renew(_) | Release(_) | Watch { .. } | Layout(_) => Role::Reader,
+            Latest { .. } | Versions { .. } | Info { .. } | Models | Status => Role::Reader,
+            Open(_) | Attend { .. } | Leave { .. } | Receipt(_) | Awaited { .. } => Role::Writer,
+            Change { change: Pin { .. } | Unpin { .. }, .. } => Role::Writer,
+            Change { .. } => Role::Admin,
+            Heartbeat(beat) if beat.store || is_store(&beat.peer.id) => Role::Node,
+            Heartbeat(_) => Role::Stager,
+        };
+        require(connection, needed)?;
+        match request {
+            Change { change: Revoke(id), .. }
+                if [self.own_credential, connection.peer_credential_id()].contains(id) =>
+            {
+                Err(Error::invalid(
+                    "revoking the caller's or the leader's own credential would lock the cluster",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn answer(&self, call: Call, request: CatalogRequest) -> Result<CatalogResponse> {
+        let removed = match request {
+            CatalogRequest::Change { change: Change::RemoveNode(id), .. } => Some(id),
+            _ => None,
+        };
+        let (sender, reply) = oneshot::channel();
+        _ = self.inputs.send(Input::Request(call, Box::new(request), sender));
+        let Ok(response) = reply.await else {
+            return Ok(CatalogResponse::Elsewhere(match &*self.voter.leadership().borrow() {
+                Leadership::Following { leader } => leader.clone(),
+                Leadership::Leading { .. } => None,
+            }));
+        };
+        // The leader's state machine knows stores, and only Raft knows voters.
+        let voter = removed.filter(|id| self.voter.voters().iter().any(|voter| voter.id == *id));
+        match (response, voter) {
+            (Err(error), _) if error.kind != reshard_base::ErrorKind::NotFound => Err(error),
+            (_, Some(id)) => self.voter.remove_voter(id).await.map(|()| CatalogResponse::Done),
+            (Ok(CatalogResponse::Status(mut status)), None) => {
+                status.voters = self.voter.voters().into_iter().map(voter_status).collect();
+                Ok(CatalogResponse::Status(status))
+            }
+            (response, None) => response,
+        }
+    }
+}
+
+fn voter_status(VoterInfo { id, address, voting, leader, behind }: VoterInfo) -> VoterStatus {
+    VoterStatus { id, address, voting, leader, behind }
+}
+
+/// Whether the request is sent by the clock, and not because of a version.
+fn is_heartbeat(request: &CatalogRequest) -> bool {
+    match request {
+        CatalogRequest::Heartbeat(beat) => beat.inventory.is_none(),
+        CatalogRequest::Attend { .. } | CatalogRequest::Renew(_) => true,
+        _ => false,
+    }
+}

@@ -1,0 +1,105 @@
+//! The data lane: requests to a node's store and stager.
+
+use std::{sync::Arc, time::Duration};
+
+use reshard_base::{Error, NodeId, Result};
+use reshard_net::{Connection, Role};
+use reshard_proto::message::{Body, DataRequest, DataResponse};
+
+use crate::{Node, server::require, store::Store};
+
+/// How long a peer may stall in mid-exchange while it holds one of this node's buffers.
+const PEER_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How an exchange failed.
+pub(crate) enum Failure {
+    /// The peer is told, and may send another request.
+    Refused(Error),
+    /// The connection can't be used any more.
+    Broken(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Refused(error)
+    }
+}
+
+/// The end of an exchange whose answer has been sent, unless it failed.
+pub(crate) type Served = Result<(), Failure>;
+
+/// Answers a request.
+pub(crate) async fn reply(connection: &mut Connection, response: DataResponse, payload: &[u8]) -> Served {
+    connection.send_with(&Ok::<_, Error>(response), payload).await.map_err(Failure::Broken)
+}
+
+/// Sends a parcel or a delta for it, and returns the bytes sent.
+pub(crate) async fn send_parcel(
+    connection: &mut Connection,
+    sum: u64,
+    bytes: &[u8],
+    delta: bool,
+) -> Result<u64, Failure> {
+    let body = if delta { Body::Delta(bytes.len() as u32) } else { Body::Full };
+    reply(connection, DataResponse::Parcel { sum, body }, bytes).await.map(|()| bytes.len() as u64)
+}
+
+/// Runs `work` while showing the peer that this node lives, and stops if the peer hangs up.
+pub(crate) async fn working<T>(
+    connection: &mut Connection,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T, Failure> {
+    Ok(connection.working(work).await.map_err(Failure::Broken)??)
+}
+
+pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()> {
+    connection.set_patience(PEER_PATIENCE);
+    while let Some(request) = connection.next_request().await? {
+        match dispatch(node, &mut connection, request).await {
+            Ok(()) => {}
+            Err(Failure::Refused(error)) => connection.send(&Err::<DataResponse, _>(error)).await?,
+            Err(Failure::Broken(error)) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest) -> Served {
+    use DataRequest::*;
+    match &request {
+        Put { .. } => require(connection, Role::Writer)?,
+        Confirm { .. } | Repair { .. } | ReadExtent { .. } => require(connection, Role::Node)?,
+        Register { .. } | Hold { .. } if !connection.is_local() => {
+            return Err(Error::invalid("a node stages only for the clients on its Unix socket").into());
+        }
+        _ => require(connection, Role::Reader)?,
+    }
+    match request {
+        Stats => reply(connection, DataResponse::Stats(node.stats()), &[]).await,
+        Layout(hash) => {
+            let layout = working(connection, node.engine.layout(hash, None)).await?;
+            reply(connection, DataResponse::Layout(layout.encode().into()), &[]).await
+        }
+        Put { store: id, seal, durability, base } => {
+            store(node, Some(id))?.put(connection, seal, durability, base).await
+        }
+        Confirm { store: id, publish, extents, durability } => {
+            store(node, Some(id))?.confirm(publish, &extents, durability)?;
+            reply(connection, DataResponse::Done, &[]).await
+        }
+        Repair { store: id, publish, extent, durability } => {
+            working(connection, store(node, Some(id))?.repair(&node.engine, publish, &extent, durability))
+                .await?;
+            reply(connection, DataResponse::Done, &[]).await
+        }
+        ReadExtent { id, digest } => store(node, None)?.send_extent(connection, id, digest).await,
+        Cut { id, name, gather, base } => store(node, None)?.cut(connection, id, name, &gather, base).await,
+        _ => Err(Error::unavailable("nodes don't stage yet").into()),
+    }
+}
+
+/// The node's store, if it is the one that the peer means. A wiped node has a new id at the old address.
+fn store(node: &Node, meant: Option<NodeId>) -> Result<&Arc<Store>> {
+    let store = node.store.as_ref().filter(|_| meant.is_none_or(|id| id == node.peer.id));
+    store.ok_or_else(|| Error::unavailable(format!("{} isn't the store that it was", node.peer.address)))
+}

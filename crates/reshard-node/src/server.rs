@@ -1,0 +1,78 @@
+//! Accepting connections, and giving each to the threads of its lane.
+
+use std::{sync::Arc, time::Duration};
+
+use reshard_base::{Error, Result};
+use reshard_net::{Connection, Greeted, Lane, Listener, Role};
+use reshard_proto::message::{CatalogRequest, CatalogResponse};
+use tokio::runtime::Handle;
+
+use crate::{Node, data};
+
+/// The pause after accepting has failed.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// The runtime of each lane.
+#[derive(Clone)]
+pub(crate) struct Lanes {
+    pub raft: Handle,
+    pub catalog: Handle,
+    pub data: Handle,
+}
+
+pub(crate) async fn accept(node: Arc<Node>, listener: Listener, lanes: Lanes) {
+    loop {
+        let incoming = match listener.accept().await {
+            Ok(incoming) => incoming,
+            Err(error) => {
+                tracing::warn!(%error, "can't accept connections");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+                continue;
+            }
+        };
+        let (node, lanes) = (node.clone(), lanes.clone());
+        tokio::spawn(async move {
+            let greeted = incoming.greet().await.inspect_err(log).ok()?;
+            let runtime = match greeted.lane() {
+                Lane::Raft => lanes.raft,
+                Lane::Catalog => lanes.catalog,
+                Lane::Data => lanes.data,
+            };
+            Some(runtime.spawn(async move { serve(&node, greeted).await.inspect_err(log) }))
+        });
+    }
+}
+
+/// Peers hang up to cancel, so a broken connection is nothing to report.
+fn log(error: &Error) {
+    match error.is_transient() {
+        true => tracing::debug!(%error, "a connection ended"),
+        false => tracing::warn!(%error, "a connection was refused"),
+    }
+}
+
+async fn serve(node: &Node, greeted: Greeted) -> Result<()> {
+    let mut connection = greeted.establish().await?;
+    match (connection.lane(), &node.catalog) {
+        (Lane::Data, _) => data::serve(node, connection).await?,
+        (Lane::Raft, Some(catalog)) => catalog.voter.serve(connection).await,
+        (Lane::Catalog, Some(catalog)) => catalog.serve(connection).await?,
+        (Lane::Raft, None) => {}
+        (Lane::Catalog, None) => {
+            while connection.next_request::<CatalogRequest>().await?.is_some() {
+                connection.send(&Ok::<_, Error>(CatalogResponse::Elsewhere(None))).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Checks that the peer's credential allows what it asks.
+pub(crate) fn require(connection: &Connection, needed: Role) -> Result<()> {
+    match connection.peer_role() {
+        role if role.covers(needed) => Ok(()),
+        role => Err(Error::denied(format!(
+            "this takes a {needed} credential, and the URL has a {role} credential"
+        ))),
+    }
+}

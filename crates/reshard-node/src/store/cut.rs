@@ -1,0 +1,144 @@
+//! Giving extents out: as parcels, as deltas of parcels, or whole for repair.
+
+use std::{
+    borrow::Cow,
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use reshard_base::{Hash, Result};
+use reshard_net::Connection;
+use reshard_plan::{Gather, delta};
+use reshard_proto::{
+    ExtentId,
+    message::{Base, DataResponse, ParcelName, delta_limit},
+};
+
+use super::{Copy, Span, Store};
+use crate::data::{Served, reply, send_parcel, working};
+
+/// The most bytes of deltas that are kept for other hosts with the same demand.
+const DELTA_CACHE_BYTES: usize = 16 << 20;
+/// And the most deltas.
+const DELTAS_CACHED: usize = 1024;
+
+struct Delta {
+    name: ParcelName,
+    base: Base,
+    /// Part of the key, so that one reader's wrong strides can't reach another.
+    gather: Gather,
+    sum: u64,
+    bytes: Vec<u8>,
+}
+
+/// The deltas that were sent last.
+#[derive(Default)]
+pub(super) struct Deltas {
+    newest_first: VecDeque<Arc<Delta>>,
+    bytes: usize,
+}
+
+impl Deltas {
+    fn find(&self, name: ParcelName, base: Base, gather: &Gather) -> Option<Arc<Delta>> {
+        self.newest_first
+            .iter()
+            .find(|delta| (delta.name, delta.base, &delta.gather) == (name, base, gather))
+            .cloned()
+    }
+
+    fn add(&mut self, delta: Delta) -> Arc<Delta> {
+        let delta = Arc::new(delta);
+        self.bytes += delta.bytes.len();
+        self.newest_first.push_front(delta.clone());
+        while self.bytes > DELTA_CACHE_BYTES || self.newest_first.len() > DELTAS_CACHED {
+            self.bytes -= self.newest_first.pop_back().map_or(0, |oldest| oldest.bytes.len());
+        }
+        delta
+    }
+}
+
+/// A parcel's bytes. One contiguous run isn't copied.
+fn pack<'a>(span: &'a Span, gather: &Gather, len: usize) -> Cow<'a, [u8]> {
+    let (bytes, start) = span.bytes();
+    gather.as_range().map_or_else(
+        || {
+            let mut packed = vec![0; len];
+            gather.pack(bytes, start, &mut packed);
+            Cow::Owned(packed)
+        },
+        |range| Cow::Borrowed(&bytes[range.start - start..range.end - start]),
+    )
+}
+
+impl Store {
+    /// Sends a parcel, as a delta if this store has the base and the delta is short.
+    pub async fn cut(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        id: ExtentId,
+        name: ParcelName,
+        gather: &Gather,
+        base: Option<Base>,
+    ) -> Served {
+        self.note_busy();
+        let copy = self.find(id, name.digest)?;
+        let len = gather.check(u64::from(copy.seal.len))? as usize;
+        let cached = base.and_then(|base| self.deltas.lock().find(name, base, gather));
+        let sent = match cached {
+            Some(delta) => send_parcel(connection, delta.sum, &delta.bytes, true).await?,
+            None => {
+                let read = async {
+                    let needs_scratch = gather.as_range().is_none() || copy.memory.lock().is_none();
+                    let permit = if needs_scratch { self.cuts.acquire().await.ok() } else { None };
+                    Ok((
+                        permit,
+                        self.read(&copy, gather.span()).await?,
+                        self.base_span(&copy, base, gather).await,
+                    ))
+                };
+                let (_permit, span, base) = working(connection, read).await?;
+                let parcel = pack(&span, gather, len);
+                let (sum, mut bytes) = (name.checksum(&parcel), Vec::new());
+                match base.filter(|(_, old)| {
+                    delta::encode(&pack(old, gather, len), &parcel, delta_limit(len), &mut bytes)
+                }) {
+                    Some((base, _)) => {
+                        let delta =
+                            self.deltas.lock().add(Delta { name, base, gather: gather.clone(), sum, bytes });
+                        send_parcel(connection, sum, &delta.bytes, true).await?
+                    }
+                    None => send_parcel(connection, sum, &parcel, false).await?,
+                }
+            }
+        };
+        self.counters.sent.fetch_add(sent, Relaxed);
+        Ok(())
+    }
+
+    async fn base_span(
+        self: &Arc<Self>,
+        copy: &Copy,
+        base: Option<Base>,
+        gather: &Gather,
+    ) -> Option<(Base, Span)> {
+        let base = base?;
+        let old = self.find(ExtentId { publish: base.publish, index: copy.seal.id.index }, base.digest);
+        let old = old.ok().filter(|old| old.seal.len == copy.seal.len)?;
+        Some((base, self.read(&old, gather.span()).await.ok()?))
+    }
+
+    /// Sends a whole extent with its seal.
+    pub async fn send_extent(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        id: ExtentId,
+        digest: Hash,
+    ) -> Served {
+        let copy = self.find(id, digest)?;
+        let read = async {
+            Result::Ok((self.cuts.acquire().await, self.read(&copy, 0..copy.seal.len as usize).await?))
+        };
+        let (_permit, span) = working(connection, read).await?;
+        reply(connection, DataResponse::Extent(copy.seal.clone()), span.bytes().0).await
+    }
+}

@@ -1,0 +1,197 @@
+//! Taking extents in: from a writer, or from another store for repair.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use reshard_base::{Error, Hash, Result};
+use reshard_client::{
+    engine::{Buffer, Engine, PATIENCE, exchange},
+    expect,
+};
+use reshard_net::Connection;
+use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES, delta};
+use reshard_proto::{
+    Durability, ExtentId, Located, PublishId, Seal,
+    message::{Base, Body, DataRequest, DataResponse, delta_limit},
+};
+
+use super::{Copy, Span, Store};
+use crate::data::{Failure, Served, reply, working};
+
+/// How long an extent waits for memory that others are using on their way to the disk.
+const WAIT_FOR_MEMORY: Duration = Duration::from_secs(2);
+/// How often it looks again.
+const MEMORY_POLL: Duration = Duration::from_millis(5);
+/// How long repair gives way to live traffic, for each extent.
+const REPAIR_YIELDS_FOR: Duration = Duration::from_secs(2);
+/// How many of a group's publishes stay in memory: the newest, and the base of its deltas.
+pub(super) const PUBLISHES_CACHED: u64 = 2;
+
+impl Store {
+    /// Takes an extent from a writer, and answers once it is as safe as asked.
+    pub async fn put(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        seal: Seal,
+        durability: Durability,
+        base: Option<Base>,
+    ) -> Served {
+        self.note_busy();
+        if !working(connection, self.has(seal.id, seal.digest(), durability)).await? {
+            let buffer = self.take_body(connection, &seal, base).await?;
+            let len = u64::from(seal.len);
+            working(connection, self.save(seal, buffer, durability)).await?;
+            self.counters.stored.fetch_add(len, Relaxed);
+            self.note_busy();
+        }
+        reply(connection, DataResponse::Done, &[]).await
+    }
+
+    async fn take_body(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        seal: &Seal,
+        base: Option<Base>,
+    ) -> Result<Buffer, Failure> {
+        // The host's own writers don't use the link.
+        let remote = !connection.is_local();
+        let admitted = async {
+            let permit = if remote { self.admission.acquire().await.ok() } else { None };
+            Ok((permit, self.buffer_for(seal).await?, self.base_for(seal, base).await))
+        };
+        let (_permit, mut buffer, base) = working(connection, admitted).await?;
+        reply(connection, DataResponse::Admitted { delta: base.is_some() }, &[]).await?;
+        match (connection.recv().await.map_err(Failure::Broken)?, base) {
+            (Body::Full, _) => connection.read_payload(&mut buffer).await.map_err(Failure::Broken)?,
+            (Body::Delta(len), Some(base)) if len as usize <= delta_limit(buffer.len()) => {
+                let mut delta = vec![0; len as usize];
+                connection.read_payload(&mut delta).await.map_err(Failure::Broken)?;
+                delta::apply(base.bytes().0, &delta, &mut buffer)?;
+                if !seal.matches(0, &buffer) {
+                    return Err(
+                        Error::invalid(format!("the delta for {} gave the wrong bytes", seal.id)).into()
+                    );
+                }
+                return Ok(buffer);
+            }
+            (Body::Delta(_), _) => {
+                return Err(Failure::Broken(Error::invalid("a delta came unasked, or is too long")));
+            }
+        }
+        Ok(check_arrival(seal, buffer)?)
+    }
+
+    async fn base_for(self: &Arc<Self>, seal: &Seal, base: Option<Base>) -> Option<Span> {
+        let Base { publish, digest } = base?;
+        let copy = self.find(ExtentId { publish, index: seal.id.index }, digest).ok()?;
+        self.read(&copy, 0..copy.seal.len as usize).await.ok().filter(|_| copy.seal.len == seal.len)
+    }
+
+    /// Copies an extent from whichever holder gives it.
+    pub async fn repair(
+        self: &Arc<Self>,
+        engine: &Engine,
+        publish: PublishId,
+        extent: &Located,
+        durability: Durability,
+    ) -> Result<()> {
+        let id = ExtentId { publish, index: extent.index };
+        // This copy is about to be relied on, so one that was lying around is checked again.
+        self.find(id, extent.digest)
+            .ok()
+            .filter(|copy| copy.file.get().is_some())
+            .inspect(|copy| copy.checked.store(false, Relaxed));
+        if self.has(id, extent.digest, durability).await? {
+            return Ok(());
+        }
+        self.lull(REPAIR_YIELDS_FOR).await;
+        let [first, second] = &extent.holders;
+        let (seal, buffer) = match self.fetch(engine, first, id, extent.digest).await {
+            Ok(fetched) => fetched,
+            Err(error) if !error.is_transient() && error.kind != reshard_base::ErrorKind::NotFound => {
+                return Err(error);
+            }
+            Err(error) => self
+                .fetch(engine, second, id, extent.digest)
+                .await
+                .map_err(|_| Error::not_found(error.message))?,
+        };
+        self.counters.repaired.fetch_add(u64::from(seal.len), Relaxed);
+        self.save(seal, buffer, durability).await
+    }
+
+    async fn fetch(
+        &self,
+        engine: &Engine,
+        holder: &str,
+        id: ExtentId,
+        digest: Hash,
+    ) -> Result<(Seal, Buffer)> {
+        let mut connection = engine.connect(holder, 2 * PATIENCE).await?;
+        let response = exchange(&mut connection, &DataRequest::ReadExtent { id, digest }).await?;
+        let seal = expect!(response, DataResponse::Extent(seal) => seal)?;
+        if seal.digest() != digest {
+            return Err(Error::unavailable(format!("{holder} sent another extent than {id}")));
+        }
+        let mut buffer = self.buffer_for(&seal).await?;
+        connection.read_payload(&mut buffer).await?;
+        connection.recycle();
+        check_arrival(&seal, buffer).map(|buffer| (seal, buffer))
+    }
+
+    /// Whether it has the extent already, as durably as asked.
+    async fn has(self: &Arc<Self>, id: ExtentId, digest: Hash, durability: Durability) -> Result<bool> {
+        self.check_running()?;
+        Ok(match self.find(id, digest) {
+            Ok(copy) if copy.is_as_durable_as(durability) => {
+                copy.checked.load(Relaxed) || self.verify(&copy).await.is_ok()
+            }
+            _ => false,
+        })
+    }
+
+    /// Memory for an extent: that of the same extent two publishes ago, a spare, or the oldest cached one's.
+    async fn buffer_for(&self, seal: &Seal) -> Result<Buffer> {
+        let (ExtentId { publish, index }, len) = (seal.id, seal.len as usize);
+        if !(1..=MAX_EXTENT_BYTES).contains(&len) || seal.sums.len() != len.div_ceil(CHUNK_BYTES) {
+            return Err(Error::invalid(format!(
+                "an extent has 1 to {MAX_EXTENT_BYTES} bytes, and a checksum for each chunk"
+            )));
+        }
+        if let Some(sequence) = publish.sequence.checked_sub(PUBLISHES_CACHED) {
+            let old = ExtentId { publish: PublishId { sequence, ..publish }, index };
+            self.index.lock().copies.get(&old).map(|copy| copy.uncache());
+        }
+        let began = Instant::now();
+        loop {
+            match self.pool.take(len) {
+                Ok(buffer) => return Ok(buffer),
+                Err(_) if self.index.lock().copies.values().any(|copy| copy.uncache()) => {}
+                Err(error) if began.elapsed() > WAIT_FOR_MEMORY => return Err(error),
+                Err(_) => tokio::time::sleep(MEMORY_POLL).await,
+            }
+        }
+    }
+
+    async fn save(self: &Arc<Self>, seal: Seal, buffer: Buffer, durability: Durability) -> Result<()> {
+        if durability == Durability::Memory {
+            self.insert(Copy::new(seal, Some(Arc::new(buffer)), None))?;
+            // If the store began to stop meanwhile, this copy may not be saved with the rest.
+            return self.check_running();
+        }
+        self.blocking(move |store| {
+            let file = store.files.write(&seal, &buffer)?;
+            store.insert(Copy::new(seal, Some(Arc::new(buffer)), Some(file)))
+        })
+        .await
+    }
+}
+
+fn check_arrival(seal: &Seal, buffer: Buffer) -> Result<Buffer> {
+    match seal.matches(0, &buffer) {
+        true => Ok(buffer),
+        false => Err(Error::unavailable(format!("{} was damaged on its way", seal.id))),
+    }
+}
