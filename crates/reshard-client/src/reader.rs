@@ -1,16 +1,31 @@
 //! Staging a view of a version, and applying it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
+use futures::FutureExt;
 use parking_lot::Mutex;
-use reshard_base::{Hash, Result};
+use reshard_base::{Error, Hash, Result};
+use reshard_net::{Connection, Mapping};
 use reshard_plan::{ApplyPlan, Demand, Destinations, Layout, Plan, Shard, View};
-use reshard_proto::{Selector, VersionInfo, limits::check_name};
+use reshard_proto::{
+    Selector, VersionInfo,
+    limits::check_name,
+    message::{DataRequest, DataResponse},
+};
 
 use crate::{
     Store,
-    engine::{Need, Staging},
+    engine::{Need, Stages, Staging},
+    expect,
     hold::Keeper,
+    local::{LocalNode, NodeError},
 };
 
 /// The view, matched with one layout.
@@ -32,6 +47,8 @@ struct Planned {
 struct Cache {
     bound: Option<Arc<Bound>>,
     planned: Option<Arc<Planned>>,
+    /// The node's buffers, by id. Mapping one again would cost a page fault for every few pages.
+    mappings: HashMap<u64, Arc<Mapping>>,
 }
 
 /// One worker's view of a model. Dropping it takes the view out of its host's demand.
@@ -40,6 +57,11 @@ pub struct Reader {
     model: String,
     shards: Vec<Shard>,
     view: Demand,
+    /// The view is in the host's demand for as long as this is open.
+    registration: tokio::sync::Mutex<Option<Connection>>,
+    /// For reading without the node.
+    own_stages: Mutex<Option<Arc<Stages>>>,
+    warned: AtomicBool,
     cache: Mutex<Cache>,
 }
 
@@ -51,8 +73,16 @@ impl Reader {
             model: model.to_owned(),
             view: Demand::of(&shards)?,
             shards,
+            registration: Default::default(),
+            own_stages: Mutex::default(),
+            warned: AtomicBool::new(false),
             cache: Mutex::default(),
         };
+        if let Some(node) = store.node()
+            && let Err(NodeError::Refused(error)) = reader.register(node).await.map_err(NodeError::from)
+        {
+            return Err(error);
+        }
         Ok(reader)
     }
 
@@ -64,7 +94,7 @@ impl Reader {
             }
             _ => format!("staging model {:?}", self.model),
         };
-        self.store.engine().within(timeout, what, self.stage_alone(&selector)).await
+        self.store.engine().within(timeout, what, self.stage_somehow(&selector)).await
     }
 
     /// Stages and applies, and returns the version's number. If it fails, the destinations are as they were.
@@ -78,15 +108,79 @@ impl Reader {
         staged.apply(destinations).map(|()| staged.version.number)
     }
 
+    async fn stage_somehow(&self, selector: &Selector) -> Result<Staged> {
+        if let Some(node) = self.store.node() {
+            match self.stage_by_node(node, selector).await.map_err(NodeError::from) {
+                Ok(staged) => {
+                    self.warned.store(false, Relaxed);
+                    *self.own_stages.lock() = None;
+                    return Ok(staged);
+                }
+                Err(NodeError::Refused(error)) => return Err(error),
+                Err(NodeError::Unreachable(error)) if !self.warned.swap(true, Relaxed) => {
+                    tracing::warn!(
+                        "no node answers on this host, so this reader pulls from the stores: {error}"
+                    );
+                }
+                Err(NodeError::Unreachable(_)) => {}
+            }
+        }
+        self.stage_alone(selector).await
+    }
+
+    /// Registers the view, unless the node that it was registered with is still there.
+    async fn register(&self, node: &LocalNode) -> Result<()> {
+        let mut registration = self.registration.lock().await;
+        if registration.as_mut().is_none_or(|connection| connection.closed().now_or_never().is_some()) {
+            let mut connection = node.connect().await?;
+            let request = DataRequest::Register { model: self.model.clone(), view: self.view.clone() };
+            node.exchange(&mut connection, &request).await?;
+            *registration = Some(connection);
+        }
+        Ok(())
+    }
+
+    async fn stage_by_node(&self, node: &LocalNode, selector: &Selector) -> Result<Staged> {
+        self.register(node).await?;
+        let mut hold = node.hold(&self.model, selector).await?;
+        let bound = self.bind(hold.version.layout).await?;
+        let known = self.cache.lock().planned.as_ref().map(|planned| planned.demand.clone());
+        let request = DataRequest::Stage { view: self.view.hash(), known: known.as_ref().map(Demand::hash) };
+        let response = node.exchange(&mut hold.connection, &request).await?;
+        let (demand, id, live) =
+            expect!(response, DataResponse::Staged { demand, buffer, live } => (demand, buffer, live))?;
+        let descriptor = hold.connection.recv_fd().await?;
+        let demand =
+            demand.or(known).ok_or_else(|| Error::unavailable("the node didn't say what it staged"))?;
+        let planned = self.plan(&bound, &demand, || Arc::new(Plan::new(&bound.layout, &demand)))?;
+
+        let mapped = self.cache.lock().mappings.get(&id).cloned();
+        let mapping = match mapped {
+            Some(mapping) => mapping,
+            None => Arc::new(Mapping::open(descriptor)?),
+        };
+        let mappings = &mut self.cache.lock().mappings;
+        mappings.retain(|id, _| live.contains(id));
+        mappings.insert(id, mapping.clone());
+        let version = hold.version.clone();
+        let keeper = Keeper::Node(hold.keep(self.store.engine(), &self.model));
+        Ok(Staged { version, planned, bytes: Bytes::Shared(mapping), _keeper: keeper })
+    }
+
     async fn stage_alone(&self, selector: &Selector) -> Result<Staged> {
-        let stages = self.store.own_stages(&self.model);
-        let (lease, _) = stages.resolve(selector, || None, || {}).await?;
+        self.cache.lock().mappings.clear();
+        let stages = self
+            .own_stages
+            .lock()
+            .get_or_insert_with(|| Arc::new(self.store.own_stages(&self.model)))
+            .clone();
+        let (lease, _pulling_ahead) = stages.resolve(selector, || Some(self.view.clone()), || {}).await?;
         let version = lease.resolved.version.clone();
         let bound = self.bind(version.layout).await?;
         let staging = stages.open(version.publish, &bound.layout, &self.view, Need::Reader)?;
         let planned = self.plan(&bound, &self.view, || staging.plan().clone())?;
         staging.fill(lease.id(), &lease.resolved).await?;
-        Ok(Staged { version, planned, staging, _keeper: Keeper::Own(Box::new(lease)) })
+        Ok(Staged { version, planned, bytes: Bytes::Own(staging), _keeper: Keeper::Own(Box::new(lease)) })
     }
 
     async fn bind(&self, layout: Hash) -> Result<Arc<Bound>> {
@@ -115,11 +209,16 @@ impl Reader {
     }
 }
 
+enum Bytes {
+    Shared(Arc<Mapping>),
+    Own(Arc<Staging>),
+}
+
 /// A version whose view is on this host, verified and held. Dropping it releases both.
 pub struct Staged {
     version: VersionInfo,
     planned: Arc<Planned>,
-    staging: Arc<Staging>,
+    bytes: Bytes,
     _keeper: Keeper,
 }
 
@@ -147,6 +246,9 @@ impl Staged {
     }
 
     fn bytes(&self) -> &[u8] {
-        self.staging.buffer()
+        match &self.bytes {
+            Bytes::Shared(mapping) => mapping,
+            Bytes::Own(staging) => staging.buffer(),
+        }
     }
 }

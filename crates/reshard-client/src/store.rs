@@ -60,7 +60,7 @@ impl Store {
             None => Some(reshard_net::default_socket(&url)?),
         };
         reshard_net::raise_file_limit();
-        let engine = Engine::new(Endpoint::new(&url)?, false, None);
+        let engine = Engine::new(Endpoint::new(&url)?, !options.no_delta, None);
         let node = socket.map(|socket| Arc::new(LocalNode::new(engine.clone(), Address::Unix(socket))));
         let store = Self { engine, node };
         store.engine.within(timeout, || format!("connecting to {url}"), store.greet(timeout)).await?;

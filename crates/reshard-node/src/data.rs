@@ -94,7 +94,10 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         }
         ReadExtent { id, digest } => store(node, None)?.send_extent(connection, id, digest).await,
         Cut { id, name, gather, base } => store(node, None)?.cut(connection, id, name, &gather, base).await,
-        _ => Err(Error::unavailable("nodes don't stage yet").into()),
+        Relay(relay) => node.stager.relay(connection, relay).await,
+        Register { model, view } => node.stager.register(connection, &model, view).await,
+        Hold { model, selector } => node.stager.hold(connection, &model, selector).await,
+        Stage { .. } | Ping | Release => Err(Error::invalid("this connection holds no version").into()),
     }
 }
 

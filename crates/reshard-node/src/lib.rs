@@ -6,6 +6,7 @@ mod data;
 mod folder;
 mod heartbeat;
 mod server;
+mod stager;
 mod store;
 
 use std::{
@@ -20,6 +21,7 @@ use reshard_client::engine::{Budget, Engine};
 use reshard_net::{Address, Endpoint, Listener, Role, Url};
 use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
 use server::Lanes;
+use stager::Stager;
 use store::Store;
 use tokio::{
     runtime::{Builder, Runtime},
@@ -131,6 +133,7 @@ struct Node {
     host: String,
     folder: Folder,
     engine: Arc<Engine>,
+    stager: Stager,
     store: Option<Arc<Store>>,
     catalog: Option<CatalogServer>,
 }
@@ -152,6 +155,9 @@ impl Node {
 
         let engine = Engine::new(endpoint, config.delta, Some((peer.address.clone(), socket)));
         let memory = reshard_net::memory_limit();
+        let stage_budget =
+            Budget::new("the node's --stage-memory", config.stage_memory.unwrap_or(memory / 2));
+        let stager = Stager::new(engine.clone(), stage_budget, config.relay.then(|| peer.address.clone()));
         let store = config.store.then(|| {
             let memory = Budget::new("the store's --store-memory", config.store_memory.unwrap_or(memory / 4));
             let disk = Budget::new("the store's --disk", config.disk.unwrap_or(u64::MAX));
@@ -162,14 +168,14 @@ impl Node {
             true => Some(CatalogServer::start(folder.catalog(), peer.clone(), engine.clone(), lanes).await?),
             false => None,
         };
-        Ok((Arc::new(Self { peer, host, folder, engine, store, catalog }), [tcp, unix]))
+        Ok((Arc::new(Self { peer, host, folder, engine, stager, store, catalog }), [tcp, unix]))
     }
 
     fn usage(&self) -> Usage {
         let (store_memory_bytes, disk_bytes) =
             self.store.as_ref().map(|store| store.usage()).unwrap_or_default();
-
-        Usage { store_memory_bytes, disk_bytes, ..Default::default() }
+        let (readers, stage_memory_bytes) = self.stager.usage();
+        Usage { readers, stage_memory_bytes, store_memory_bytes, disk_bytes }
     }
 
     fn stats(&self) -> NodeStats {
@@ -182,7 +188,7 @@ impl Node {
             sent_bytes: traffic.sent,
             staged_bytes: self.engine.counters.staged_bytes.load(Relaxed),
             cancelled_pulls: self.engine.counters.cancelled.load(Relaxed),
-
+            relay_sent_bytes: self.stager.relay_sent_bytes.load(Relaxed),
             usage: self.usage(),
             ..Default::default()
         };

@@ -1,0 +1,83 @@
+//! The stager: it pulls its host's demand once into shared memory, for all the host's readers, and relays
+//! it to the cohort. It keeps nothing durable.
+
+mod readers;
+mod relay;
+mod steps;
+mod views;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak, atomic::AtomicU64},
+};
+
+use parking_lot::Mutex;
+use reshard_base::{Hash, Result, encode};
+use reshard_client::engine::{Budget, Engine, Pool, Stages};
+use reshard_proto::{limits::check_name, message::Cohort};
+use tokio::sync::{Notify, watch};
+
+/// One model on this host. It lives, with its buffers, while a reader is open or a version is held.
+struct Model {
+    stages: Stages,
+    views: Mutex<views::Views>,
+    steps: steps::Steps,
+}
+
+pub(crate) struct Stager {
+    engine: Arc<Engine>,
+    budget: Arc<Budget>,
+    relay_as: Option<String>,
+    models: Mutex<HashMap<String, Weak<Model>>>,
+    /// Tells the heartbeat that this host's cohorts may have changed.
+    pub views_changed: Notify,
+    pub relay_sent_bytes: AtomicU64,
+}
+
+impl Stager {
+    /// `relay_as` is this node's address, if it relays.
+    pub fn new(engine: Arc<Engine>, budget: Arc<Budget>, relay_as: Option<String>) -> Self {
+        Self {
+            engine,
+            budget,
+            relay_as,
+            models: Mutex::default(),
+            views_changed: Notify::new(),
+            relay_sent_bytes: 0.into(),
+        }
+    }
+
+    /// The open readers, and the bytes of staging buffers.
+    pub fn usage(&self) -> (u64, u64) {
+        (self.models().iter().map(|(_, model)| model.views.lock().readers()).sum(), self.budget.used())
+    }
+
+    /// The cohorts that this host is in, each with a way to update its list.
+    pub fn cohorts(&self) -> Vec<(Hash, watch::Sender<Cohort>)> {
+        let models = self.models().into_iter().filter(|_| self.relay_as.is_some());
+        let cohorts = models.flat_map(|(name, model)| {
+            let current = model.views.lock().demand().map(|demand| demand.hash());
+            let keyed = move |(demand, cohort)| (Hash::of(&encode(&(&name, demand))), cohort);
+            model.stages.cohorts(current).into_iter().map(keyed)
+        });
+        cohorts.collect()
+    }
+
+    fn models(&self) -> Vec<(String, Arc<Model>)> {
+        let mut models = self.models.lock();
+        models.retain(|_, model| model.strong_count() > 0);
+        models.iter().filter_map(|(name, model)| Some((name.clone(), model.upgrade()?))).collect()
+    }
+
+    fn model(&self, name: &str) -> Result<Arc<Model>> {
+        check_name("model", name)?;
+        let mut models = self.models.lock();
+        Ok(models.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let pool = Pool::new(self.budget.clone(), true);
+            let stages = Stages::new(self.engine.clone(), name, pool, self.relay_as.clone());
+            let model = Arc::new(Model { stages, views: Mutex::default(), steps: Default::default() });
+            models.insert(name.to_owned(), Arc::downgrade(&model));
+            model
+        }))
+    }
+}

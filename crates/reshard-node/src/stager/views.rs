@@ -1,0 +1,65 @@
+//! The views of one model's readers on this host, and their union.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use reshard_base::Hash;
+use reshard_plan::Demand;
+
+/// How long after a reader has opened the host waits for more. Readers that start together then share one
+/// demand, and their hosts one cohort.
+const SETTLE: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Views {
+    /// Each view, with the number of its readers.
+    views: BTreeMap<Hash, (Demand, u64)>,
+    union: Option<Demand>,
+    added: Option<Instant>,
+}
+
+impl Views {
+    pub fn add(&mut self, view: Demand) {
+        let (_, readers) = self.views.entry(view.hash()).or_insert_with(|| {
+            (self.union, self.added) = (None, Some(Instant::now()));
+            (view, 0)
+        });
+        *readers += 1;
+    }
+
+    pub fn remove(&mut self, view: Hash) {
+        let (_, readers) = self.views.get_mut(&view).expect("added before");
+        *readers -= 1;
+        if *readers == 0 {
+            self.views.remove(&view);
+            self.union = None;
+        }
+    }
+
+    pub fn get(&self, view: Hash) -> Option<Demand> {
+        self.views.get(&view).map(|(view, _)| view.clone())
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Demand> {
+        self.views.values().map(|(view, _)| view)
+    }
+
+    pub fn readers(&self) -> u64 {
+        self.views.values().map(|(_, readers)| readers).sum()
+    }
+
+    /// The host's demand, if it has a reader.
+    pub fn demand(&mut self) -> Option<Demand> {
+        if self.union.is_none() && !self.views.is_empty() {
+            self.union = Some(Demand::union(self.all()));
+        }
+        self.union.clone()
+    }
+
+    /// How much longer to wait for more readers.
+    pub fn unsettled_for(&self) -> Option<Duration> {
+        SETTLE.checked_sub(self.added?.elapsed())
+    }
+}
