@@ -37,7 +37,11 @@ pub fn print(report: &(impl Serialize + fmt::Display), json: bool) -> Result<()>
     } else {
         report.to_string()
     };
-    writeln!(io::stdout(), "{}", text.trim_end()).context(|| "cannot print the report")
+    match writeln!(io::stdout(), "{}", text.trim_end()) {
+        // A reader such as `head` has seen all that it wants.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        printed => printed.context(|| "cannot print the report"),
+    }
 }
 
 /// Tells the user something on standard error. The run goes on if nobody listens.

@@ -1,0 +1,190 @@
+//! `reshard bench`, with real nodes and ranks.
+
+mod common;
+
+use std::{fs, net::TcpListener, process::Stdio, thread};
+
+use common::{Home, Process, Ran, eventually, is_running};
+use reshard_client::ErrorKind::{Full, InvalidArgument, Unavailable};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+const MODEL_BYTES: u64 = 6 * 70 * 45 * 2 + 4;
+
+fn workload() -> Value {
+    let rules = |placements: Value| json!([{ "match": "w.*", "placements": placements }, { "match": "*", "placements": ["R", "R"] }]);
+    json!({
+        "name": "small", "seed": 5, "versions": 3, "changed_fraction": 0.1,
+        "tensors": [
+            { "name": "w.{i}", "count": 6, "shape": [70, 45], "dtype": "bf16" },
+            { "name": "scale", "shape": [], "dtype": "f32" }
+        ],
+        "writers": { "mesh": [17, 1], "rules": rules(json!(["S0", "R"])) },
+        "readers": [{ "name": "columns", "mesh": [2, 8], "rules": rules(json!(["R", "S1"])) }],
+    })
+}
+
+fn home_with(workload: &Value) -> Home {
+    let home = Home::new();
+    fs::write(home.path("job.json"), workload.to_string()).unwrap();
+    home
+}
+
+fn bench(home: &Home, options: &[&str]) -> Ran {
+    home.run(&[&["bench", "job.json", "--json", "--dir", "runs"], options].concat())
+}
+
+fn column(report: &Value, key: &str) -> Value {
+    report["versions"].as_array().unwrap().iter().map(|version| version[key].clone()).collect()
+}
+
+#[track_caller]
+fn assert_all_right(report: &Value, versions: u64) {
+    let totals = ["wrong_bytes", "failed_reads", "verified_bytes"].map(|key| report[key].as_u64().unwrap());
+    // Each of a host's 8 ranks holds the scalar.
+    assert_eq!(totals, [0, 0, versions * 2 * (MODEL_BYTES + 7 * 4)], "{report}");
+}
+
+fn leftovers(home: &Home) -> usize {
+    fs::read_dir(home.path("runs")).map_or(0, Iterator::count)
+}
+
+#[test]
+fn every_variant_reads_every_byte() {
+    let home = home_with(&workload());
+    let variants: [&[&str]; 3] = [
+        &["--timeline", "time.svg", "--bound-mbit", "8"],
+        &["--stores", "2", "--no-stagers", "--tls"],
+        &["--durability", "memory", "--no-relay", "--no-delta", "--plain"],
+    ];
+    for options in variants {
+        let report = bench(&home, options).json();
+        assert_all_right(&report, 3);
+        assert_eq!(column(&report, "needed_bytes"), json!(vec![2 * MODEL_BYTES; 3]));
+        assert!(report["versions"][0]["received_bytes"].as_u64().unwrap() >= 2 * MODEL_BYTES, "{report}");
+        assert!(report["versions"][0]["store_sent_bytes"].as_u64().unwrap() >= MODEL_BYTES, "{report}");
+        assert_eq!(report["bound_s"].as_f64(), options.contains(&"8").then_some(MODEL_BYTES as f64 / 1e6));
+        assert_eq!(leftovers(&home), 0);
+    }
+    assert!(fs::read_to_string(home.path("time.svg")).unwrap().contains(">reader-1<"));
+}
+
+#[test]
+fn groups_read_on_their_own_schedules() {
+    let mut workload = workload();
+    let schedules = [("every", 3), ("lag", 5), ("from_version", 5), ("start_delay_ms", 20)];
+    let rules = json!([{ "match": "w.0", "placements": ["S1"] }]);
+    let group = |(key, value): (&str, u64)| json!({ "name": key, key: value, "mesh": [2], "rules": rules });
+    workload["readers"] = schedules.map(group).into_iter().collect();
+    let report = bench(&home_with(&workload), &["--versions", "6"]).json();
+
+    let reads_in = |name: &str| {
+        (1..=6).filter(|version| report["versions"][version - 1]["groups"][name].is_f64()).collect::<Vec<_>>()
+    };
+    assert_eq!(schedules.map(|(name, _)| reads_in(name)), [&[3, 6][..], &[6], &[5, 6], &[1, 2, 3, 4, 5, 6]]);
+    assert_eq!(report["verified_bytes"], 11 * 70 * 45 * 2);
+    assert!(report["versions"][0]["sync_s"].is_null() && report["versions"][2]["sync_s"].is_f64());
+}
+
+#[test]
+fn faults_strike_and_are_undone() {
+    let mut workload = workload();
+    let faults = [
+        ("kill", json!(1)),
+        ("pause", json!("leader")),
+        ("kill", json!("stager:1")),
+        ("kill_wipe", json!(2)),
+    ];
+    let fault = |((action, node), version): (&(&str, Value), u64)| json!({ "version": version, "phase": "publish", "at": 0, "action": action, "node": node, "for_ms": 300 });
+    workload["versions"] = json!(6);
+    workload["faults"] = faults.iter().zip(2..).map(fault).collect();
+    let report = bench(&home_with(&workload), &[]).json();
+    assert_all_right(&report, 6);
+    assert_eq!(column(&report, "faulted"), json!([false, true, true, true, true, false]));
+    assert_eq!(report["versions"][3]["faults"][0]["host"], "reader-1");
+
+    workload["faults"][0]["action"] = json!("slow");
+    bench(&home_with(&workload), &[]).fails(InvalidArgument, &["faults[0].action", "--link-mbit"]);
+}
+
+#[test]
+fn wrong_bytes_fail_the_run() {
+    // Writers get another seed than readers.
+    let home = home_with(&workload());
+    let script = format!(
+        r#"sed -u '/"world_size"/s/"seed":5/"seed":6/' | '{}' bench-worker"#,
+        env!("CARGO_BIN_EXE_reshard")
+    );
+    fs::write(home.path("rank.sh"), script).unwrap();
+    let ran = bench(&home, &["--versions", "1", "--rank-command", "sh rank.sh"]);
+    let report: Value = serde_json::from_str(&ran.stdout).unwrap();
+    assert_eq!(ran.code, Some(1));
+    assert!(report["wrong_bytes"].as_u64().unwrap() > 2 * MODEL_BYTES * 9 / 10, "{report}");
+}
+
+#[test]
+fn what_cannot_run_is_an_error_that_says_why() {
+    let home = home_with(&workload());
+    fs::write(home.path("rank.sh"), "echo last words >&2; exit 9").unwrap();
+    bench(&home, &["--rank-command", "sh rank.sh"]).fails(Unavailable, &["ended", "last words"]);
+    bench(&home, &["--node-arg", "--misspelt"]).fails(Unavailable, &["the node on", "--misspelt"]);
+    assert_eq!(leftovers(&home), 0);
+
+    let mut huge = workload();
+    huge["tensors"][0]["shape"] = json!([700_000, 1_000_000]);
+    bench(&home_with(&huge), &[]).fails(Full, &["needs about", "memory"]);
+}
+
+#[test]
+fn nothing_outlives_the_command() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let home = home_with(&workload());
+        // These ranks note their ids and never answer.
+        fs::write(home.path("rank.sh"), "echo $$ >> pids; exec sleep 1000").unwrap();
+        let arguments = ["bench", "job.json", "--dir", "runs", "--rank-command", "sh rank.sh"];
+        let mut bench = Process::start(home.command(&arguments).stderr(Stdio::null()));
+        let pids = || fs::read_to_string(home.path("pids")).unwrap_or_default();
+        eventually("all ranks start", || pids().lines().count() == 33);
+        let children = children_of(bench.0.id());
+        assert!(children.len() >= 33 + 5);
+
+        assert!(!bench.stop(signal).success());
+        eventually("all processes end", || !children.iter().copied().any(is_running));
+        assert_eq!(leftovers(&home), 0);
+    }
+}
+
+fn children_of(parent: u32) -> Vec<u32> {
+    let pids =
+        fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let status = |pid: &u32| fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    pids.filter(|pid| status(pid).contains(&format!("\nPPid:\t{parent}\n"))).collect()
+}
+
+#[test]
+fn machines_share_a_run_if_they_agree() {
+    let home = home_with(&workload());
+    fs::write(home.path("secret"), "a secret for this test alone").unwrap();
+    // An address of this process's own keeps its ports apart from those of other tests.
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let address = format!("127.{}.{middle}.{low}", high + 1);
+    let is_free = |first: &u16| (*first..first + 20).all(|port| TcpListener::bind((&*address, port)).is_ok());
+    let port = (9000..9900).step_by(20).find(is_free).unwrap();
+    let machines = format!("{address}:{port},{address}:{}", port + 10);
+    let run = |follower_options: &[&str]| {
+        let shared = ["--machines", &machines, "--secret-file", "secret", "--machine"];
+        thread::scope(|scope| {
+            let follower = scope.spawn(|| bench(&home, &[&shared[..], &["1"], follower_options].concat()));
+            (bench(&home, &[&shared[..], &["0"]].concat()), follower.join().unwrap())
+        })
+    };
+
+    let (coordinator, follower) = run(&[]);
+    assert_all_right(&coordinator.json(), 3);
+    assert_eq!(follower.ok(), "");
+
+    let (coordinator, follower) = run(&["--no-stagers"]);
+    coordinator.fails(InvalidArgument, &["the machines differ"]);
+    follower.fails(InvalidArgument, &["the machines differ"]);
+    assert_eq!(leftovers(&home), 0);
+}
