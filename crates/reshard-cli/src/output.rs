@@ -66,7 +66,8 @@ fn hide_credentials(text: &str) -> String {
     for part in parts {
         hidden.push_str(SCHEME);
         match part.split_once('@') {
-            Some((credential, rest)) if !credential.contains(char::is_whitespace) => {
+            // A URL that printed itself has `<role>` there, which is worth keeping.
+            Some((credential, rest)) if !credential.contains([' ', '\n', '<']) => {
                 hidden.push_str("CREDENTIAL@");
                 hidden.push_str(rest);
             }

@@ -21,7 +21,7 @@ async fn every_rank_of_a_bad_group_learns_why() {
     publish(&store, "m", &small_model(1)).await.unwrap();
 
     let cases: [(Shard, u32, &[&str]); 5] = [
-        (rows(5, 8, [8, 4], "f32"), 2, &["\"w\"", "cover"]),
+        (rows(5, 8, [8, 4], "f32"), 2, &["\"w\"", "gap"]),
         (rows(3, 8, [8, 4], "f32"), 2, &["\"w\"", "overlap", "rank"]),
         (rows(4, 9, [9, 4], "f32"), 2, &["\"w\"", "shape", "rank"]),
         (rows(4, 8, [8, 4], "i32"), 2, &["\"w\"", "i32", "rank"]),

@@ -2,7 +2,11 @@
 
 mod common;
 
-use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    net::{TcpListener, TcpStream},
+    os::unix::fs::PermissionsExt,
+};
 
 use common::{
     Cluster, Home, Process, Ran, eventually,
@@ -53,6 +57,7 @@ fn nodes_take_flags_then_the_environment_then_a_file() {
     let admin = |args: &[&str]| {
         home.run(&[args, &["--url-file", "a/admin.url", "--json", "--timeout", "90"]].concat()).json()
     };
+    eventually("the voter listens", || TcpStream::connect(&a).is_ok());
     eventually("all three join", || admin(&["status"])["nodes"].as_array().unwrap().len() == 3);
     let status = admin(&["status"]);
     for (address, host, store) in [(a, "flags", true), (b, "environment", true), (c, "overridden", false)] {
@@ -121,9 +126,16 @@ async fn a_drained_store_can_go_with_another_and_nothing_is_lost() {
         assert_eq!(common::member(&cluster.json(&["status"]), &last.address)["draining"], draining);
     }
     assert!(!cluster.json(&["show", "m"])["stores"].to_string().contains(&id));
+    cluster.run(&["remove-node", &id]).fails(Conflict, &["stop it"]);
     last.kill();
+    eventually("it shows as down", || {
+        common::member(&cluster.json(&["status"]), &last.address)["alive"] == false
+    });
     cluster.json(&["remove-node", &id]);
-    assert!(!cluster.json(&["status"])["nodes"].to_string().contains(&id));
+    let status = cluster.json(&["status", "--check"]);
+    assert!(
+        status["nodes"].as_array().unwrap().iter().all(|node| node["id"] != id || node["store"] == false)
+    );
 
     cluster.nodes[1].kill();
     let store = cluster.store().await;

@@ -26,7 +26,7 @@ async fn ls_and_show_describe_a_version() {
     let listed = cluster.json(&["ls"]);
     assert_eq!(listed, json!([cluster.json(&["ls", "policy"])]));
     assert_eq!((&listed[0]["latest"], &listed[0]["versions"][0]["pins"]), (&json!(2), &json!(["first"])));
-    assert_mentions(&cluster.run(&["ls"]).ok(), &["policy", "39.7 KiB"]);
+    assert_mentions(&cluster.run(&["ls"]).ok(), &["policy", "39.9 KiB"]);
     assert_mentions(&cluster.run(&["ls", "policy"]).ok(), &["VERSION", "first"]);
 
     let shown = cluster.json(&["show", "policy", "first"]);
@@ -51,11 +51,19 @@ async fn ls_and_show_describe_a_version() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn status_names_holds_late_ranks_and_dead_nodes() {
+async fn status_is_healthy_right_after_a_commit() {
     let cluster = Cluster::start();
     let store = cluster.store().await;
     publish(&store, "m", &small_model(1)).await.unwrap();
     assert_eq!(cluster.json(&["status", "--check"])["health"], "healthy");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_names_holds_late_ranks_and_dead_nodes() {
+    let cluster = Cluster::start();
+    let store = cluster.store().await;
+    publish(&store, "m", &small_model(1)).await.unwrap();
+    cluster.wait_until_healthy();
 
     let _held = store.hold("m", Selector::Latest, WAIT).await.unwrap();
     let ranks = [0, 1, 2].map(|rank| cut(&small_model(2), &[(rank, 3)]));

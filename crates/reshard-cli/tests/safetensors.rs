@@ -5,10 +5,11 @@ mod common;
 use std::{collections::HashMap, fs, os::unix::fs::symlink, path::Path};
 
 use common::{
-    Cluster, Home, WAIT,
-    tensors::{Model, cut, load, random_model, save, shards, small_model, sources},
+    Cluster, Home, Process, WAIT, eventually,
+    tensors::{Model, cut, load, publish_ranks, random_model, save, shards, small_model, sources},
 };
 use reshard_client::{ErrorKind::*, PublishOptions, WriterOptions};
+use rustix::process::Signal;
 use safetensors::Dtype::*;
 use serde_json::{Value, json};
 
@@ -94,7 +95,7 @@ fn folders_indexes_and_snapshots_are_all_the_same_model() {
     assert_eq!(names.pop().unwrap(), INDEX);
     assert_eq!(
         names,
-        (1..=4).map(|number| format!("model-0000{number}-of-00004.safetensors")).collect::<Vec<_>>()
+        (1..=3).map(|number| format!("model-0000{number}-of-00003.safetensors")).collect::<Vec<_>>()
     );
     fs::create_dir(home.path("unindexed")).unwrap();
     for name in names {
@@ -143,6 +144,30 @@ async fn an_alias_is_exported_as_a_tensor_of_its_own() {
     cluster.json(&["export", "m", "out.safetensors"]);
     model.insert("head".into(), model["embed"].clone());
     assert_eq!(load(&cluster.home.path("out.safetensors")).0, model);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_cannot_finish_leaves_the_old_file() {
+    let cluster = Cluster::start_in(&Home::new(), &["--nodes", "5"]);
+    // One extent, with one copy on a node that doesn't vote: the catalog outlives both holders.
+    let store = cluster.connect(&cluster.url, Some(4)).await.unwrap();
+    publish_ranks(&[store], "m", &[cut(&small_model(1), &[])], PublishOptions::default()).await.unwrap();
+    let (folder, file) = (cluster.home.path("out"), "out/old.safetensors");
+    save(&small_model(2), &cluster.home.path(file), None);
+    let holders = cluster.json(&["show", "m"])["stores"].to_string();
+    for node in cluster.nodes.iter().filter(|node| holders.contains(&node.address)) {
+        node.kill();
+    }
+    eventually("the copies are missed", || cluster.json(&["status"])["health"] == "unreadable");
+
+    let mut export = Process::start(&mut cluster.home.command(&["export", "m", file]));
+    eventually("the export has begun", || names_in(&folder).len() == 2);
+    assert_eq!(export.stop(Signal::INT).code(), Some(130));
+    assert_eq!(names_in(&folder), ["old.safetensors"]);
+    cluster.run(&["export", "m", file, "--timeout", "2"]).fails(Timeout, &["version 1"]);
+    assert_eq!(names_in(&folder), ["old.safetensors"]);
+    assert_eq!(load(&cluster.home.path(file)).0, small_model(2));
+    eventually("the holds are released", || cluster.json(&["status"])["holds"] == json!([]));
 }
 
 fn write_raw(home: &Home, name: &str, header: &str, data_bytes: usize) {

@@ -116,5 +116,5 @@ fn what_cannot_work_is_refused() {
     cluster.stop(Signal::TERM);
     home.run(&["up", "--nodes", "5"]).fails(InvalidArgument, &["3 nodes"]);
     let _squatter = TcpListener::bind(&cluster.nodes[1].address).unwrap();
-    home.run(&["up"]).fails(Unavailable, &["did not start", &cluster.nodes[1].address, "in use"]);
+    home.run(&["up"]).fails(Unavailable, &["did not start", &cluster.nodes[1].address, "listening"]);
 }
