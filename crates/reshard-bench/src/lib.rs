@@ -1,7 +1,7 @@
 //! Workloads, local clusters with faults, and the `bench` and `plan` commands.
 //!
-//! A benchmark is a `job` that each machine works out for itself. Each machine runs its `share` of the hosts, with one
-//! process for each node of the [`cluster`] and for each `rank`. The first machine leads the `run`.
+//! A benchmark is a `job` that each machine works out for itself. Each machine runs its `share` of the hosts,
+//! with one process for each node of the [`cluster`] and for each `rank`. The first machine leads the `run`.
 
 mod args;
 mod clock;

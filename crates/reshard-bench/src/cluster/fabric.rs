@@ -1,10 +1,12 @@
-//! A private network: one namespace for each host, each joined by a veth pair to a router in a namespace of its own.
+//! A private network: one namespace for each host, each joined by a veth pair to a router in a namespace of
+//! its own.
 //!
 //! The namespaces have no names and no link to the machine's own network. They last as long as a process or a
 //! descriptor refers to them, so there is nothing to clean up.
 //!
-//! The middle routes rather than bridges. A host then has one neighbour, not one for each peer, which would overflow
-//! the kernel's machine-wide table; and a routing rule can drop the traffic of one pair in one direction.
+//! The middle routes rather than bridges. A host then has one neighbour, not one for each peer, which would
+//! overflow the kernel's machine-wide table; and a routing rule can drop the traffic of one pair in one
+//! direction.
 
 use std::{
     fmt::Write as _,

@@ -1,8 +1,9 @@
 //! A cluster of real node processes, with the faults that can be done to it.
 //!
-//! [`Cluster::launch`] starts one. Nodes are named by their host's place in [`ClusterSpec::hosts`]. Faults on processes
-//! and disks are methods of [`Cluster`], and faults on links are methods of its [`Fabric`]. Dropping the cluster, or the
-//! death of this process, ends every node and removes every folder and namespace.
+//! [`Cluster::launch`] starts one. Nodes are named by their host's place in [`ClusterSpec::hosts`]. Faults on
+//! processes and disks are methods of [`Cluster`], and faults on links are methods of its [`Fabric`].
+//! Dropping the cluster, or the death of this process, ends every node and removes every folder and
+//! namespace.
 
 mod fabric;
 mod network;
@@ -225,7 +226,8 @@ impl Cluster {
         self.fabric.as_ref().ok_or_else(|| Error::invalid("a fault on a link needs network namespaces"))
     }
 
-    /// A command that runs `program` on `host`: in its namespace, with its node's socket and a URL for `role`.
+    /// A command that runs `program` on `host`: in its namespace, with its node's socket and a URL for
+    /// `role`.
     pub fn command_on(&self, host: usize, program: &[OsString], role: Role) -> Result<Command> {
         let mut command = command(program)?;
         command

@@ -11,7 +11,8 @@ use super::Fabric;
 
 const NAMESPACE_PORT: u16 = 7400;
 const DEFAULT_MACHINE_PORT: u16 = 7300;
-/// Below the ports that the kernel hands to outgoing connections, which could take one while its node is down.
+/// Below the ports that the kernel hands to outgoing connections, which could take one while its node is
+/// down.
 const LOOPBACK_PORTS: std::ops::Range<u16> = 10_000..16_000;
 
 /// What joins a cluster's hosts.

@@ -119,7 +119,8 @@ impl Drop for Process {
     }
 }
 
-/// The kernel sends the death signal when the *thread* that forked ends, so all forks are made on one that never does.
+/// The kernel sends the death signal when the *thread* that forked ends, so all forks are made on one that
+/// never does.
 fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
     type Request = (Command, mpsc::SyncSender<io::Result<Child>>);
     static REQUESTS: LazyLock<mpsc::SyncSender<Request>> = LazyLock::new(|| {

@@ -2,10 +2,10 @@
 //!
 //! Nothing here comes from the planner, so a mistake in its arithmetic can't cancel out.
 //!
-//! A tensor is a stream of random 8-byte words for each *generation*. With a changed fraction `f`, version `v` has
-//! reached generation `v × f`: each element has a fixed random phase in [0, 1), and takes the next generation's value
-//! once the fractional part has passed that phase. So a scattered share `f` is drawn anew for each version, and no
-//! version needs the one before it.
+//! A tensor is a stream of random 8-byte words for each *generation*. With a changed fraction `f`, version
+//! `v` has reached generation `v × f`: each element has a fixed random phase in [0, 1), and takes the next
+//! generation's value once the fractional part has passed that phase. So a scattered share `f` is drawn anew
+//! for each version, and no version needs the one before it.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,5 @@
-//! What the benchmark and a rank say to each other: one JSON value a line, on the rank's standard input and output.
+//! What the benchmark and a rank say to each other: one JSON value a line, on the rank's standard input and
+//! output.
 //!
 //! Times are nanoseconds of the rank's `CLOCK_MONOTONIC`.
 
@@ -37,8 +38,8 @@ pub enum Order {
     Prepare { version: u64 },
     /// Publish at this time, and wait for the commit. Answer [`Reply::Published`].
     Publish { at_ns: u64 },
-    /// Answer [`Reply::Ready`]; stage this version and apply it; answer [`Reply::Read`] or [`Reply::ReadFailed`].
-    /// With `wait`, ask for whatever comes after the version before.
+    /// Answer [`Reply::Ready`]; stage this version and apply it; answer [`Reply::Read`] or
+    /// [`Reply::ReadFailed`]. With `wait`, ask for whatever comes after the version before.
     Read { version: u64, wait: bool },
     /// Compare the destinations with this version, unless the read failed. Answer [`Reply::Checked`].
     Check { version: u64 },

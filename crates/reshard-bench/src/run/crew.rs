@@ -91,7 +91,8 @@ impl<'a> Crew<'a> {
         Ok(self.take_each(steps).await?.counters)
     }
 
-    /// Estimates each follower's clock from its quickest round trip. Returns the largest possible error, in seconds.
+    /// Estimates each follower's clock from its quickest round trip. Returns the largest possible error, in
+    /// seconds.
     pub async fn align_clocks(&self) -> Result<f64> {
         let align = async |(follower, ahead_ns): &(Follower, Cell<u64>)| {
             let mut quickest_ns = u64::MAX;

@@ -51,7 +51,8 @@ impl Round<'_> {
         Ok(FaultReport { action, host: name, place: host, phase: fault.phase, at, after_s })
     }
 
-    /// Waits until `wanted` of the phase's bytes have moved, or the phase is over. Returns the share that has.
+    /// Waits until `wanted` of the phase's bytes have moved, or the phase is over. Returns the share that
+    /// has.
     async fn reach(&self, phase: Phase, wanted: f64) -> Result<f64> {
         let gauge = self.gauge(phase);
         let over = if phase == Phase::Publish { &self.committed } else { &self.fetched };

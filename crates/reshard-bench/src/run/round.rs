@@ -17,8 +17,8 @@ use crate::{
     topology::Team,
 };
 
-/// The time from the order to publish until the publish. In it the order reaches every writer, and the waiting readers'
-/// requests reach their nodes.
+/// The time from the order to publish until the publish. In it the order reaches every writer, and the
+/// waiting readers' requests reach their nodes.
 const LEAD: Duration = Duration::from_millis(20);
 const LEAD_PER_RANK: Duration = Duration::from_micros(500);
 

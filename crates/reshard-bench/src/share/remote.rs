@@ -1,7 +1,7 @@
 //! Steps between machines. Machine 0 coordinates, and every other one follows.
 //!
-//! The coordinator opens one connection to each follower that lasts for the run, so that either notices when the other
-//! goes. Each step takes a connection of its own from the pool.
+//! The coordinator opens one connection to each follower that lasts for the run, so that either notices when
+//! the other goes. Each step takes a connection of its own from the pool.
 
 use std::{env, fs, future::pending, time::Duration};
 
@@ -143,7 +143,8 @@ struct Following<'a> {
 }
 
 impl Following<'_> {
-    /// Serves one connection. The one that lasts for the run gives the verdict; an error ends only the connection.
+    /// Serves one connection. The one that lasts for the run gives the verdict; an error ends only the
+    /// connection.
     async fn serve(&self, incoming: Incoming) -> Result<Option<Result<bool>>> {
         let mut connection = incoming.greet().await?.establish().await?;
         if connection.peer_role() != Role::Admin {

@@ -13,10 +13,10 @@ use crate::{
 };
 
 /// What a process takes besides tensor bytes: stacks, buffers, tables and the kernel's share.
-const RANK_BYTES: u64 = 4 << 20;
-const NODE_BYTES: u64 = 24 << 20;
-/// A host keeps a version while it collects the next.
-const VERSIONS_IN_MEMORY: u64 = 2;
+const RANK_BYTES: u64 = 2 << 20;
+const NODE_BYTES: u64 = 16 << 20;
+/// A host keeps a version while it collects the next, and may have a spare buffer.
+const VERSIONS_IN_MEMORY: u64 = 3;
 
 pub fn check(job: &Job) -> Result<()> {
     let (mut memory, mut disk) = (0, 0);
