@@ -41,6 +41,11 @@ pub fn plan(args: PlanArgs) -> Result<()> {
     text::print(&planning::Report::new(&args)?, args.json)
 }
 
+/// Checks the text of a workload file.
+pub fn check_workload(text: &str) -> Result<()> {
+    workload::Workload::parse(text).map(drop)
+}
+
 /// Runs `reshard bench-worker`: one rank.
 pub fn worker(_: WorkerArgs) -> Result<()> {
     block_on(rank::run())

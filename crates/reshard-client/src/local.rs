@@ -16,7 +16,7 @@ use reshard_proto::{
 use tokio::sync::oneshot;
 
 use crate::{
-    engine::{Engine, Lease, exchange},
+    engine::{Engine, Lease, Renewal, exchange},
     expect,
 };
 
@@ -105,7 +105,7 @@ impl NodeHold {
     /// Watches the node in the background, and takes the hold over if the node fails.
     pub fn keep(self, engine: &Arc<Engine>, model: &str) -> Kept {
         let (sender, mut released) = oneshot::channel();
-        let (mut connection, number) = (self.connection, self.version.number);
+        let (mut connection, id, number) = (self.connection, self.id, self.version.number);
         let (tasks, engine, model) = (&engine.farewells, engine.clone(), model.to_owned());
         tasks.spawn(async move {
             loop {
@@ -121,6 +121,8 @@ impl NodeHold {
                     (Err(_), _) => break,
                 }
             }
+            // A version that a user has removed takes no new hold, so the node's is kept alive too.
+            let _renewal = Renewal::adopt(&engine, id);
             // The connection stays open meanwhile: a node that wakes up takes its end as a release.
             tokio::select! {
                 _ = &mut released => {}

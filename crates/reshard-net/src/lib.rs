@@ -30,7 +30,7 @@ pub use endpoint::Endpoint;
 pub use handshake::PROTOCOL_VERSION;
 pub use host::{default_host_id, default_socket, memory_limit, raise_file_limit, runtime_dir};
 pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS};
-pub use memory::{Mapping, Memory};
+pub use memory::{HUGE_PAGE_BYTES, Mapping, Memory};
 pub use role::Role;
 pub use socket::Traffic;
 pub use url::Url;

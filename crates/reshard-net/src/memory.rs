@@ -18,7 +18,8 @@ use rustix::{
 
 use crate::{host::Owner, memory_limit};
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The size of a huge page, and so the unit of [`Memory::populate_page`].
+pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Populating locks the address space against `mmap` in other threads, so it goes in steps.
 const POPULATE_STEP_BYTES: usize = 16 * HUGE_PAGE_BYTES;
 /// From Linux 6.1. The libc crate has it for some targets only.
@@ -157,14 +158,21 @@ impl Memory {
 
     /// Takes every page fault now. It changes no byte, so other threads may be writing meanwhile.
     pub fn populate(&self) {
-        for step in self.region.steps() {
-            if self.file.is_some() {
-                self.collapse(step.clone());
-            }
-            // Linux before 5.14 doesn't know this advice.
-            if !self.region.advise(step.clone(), libc::MADV_POPULATE_WRITE) {
-                step.step_by(page_size()).for_each(|offset| self.touch(offset));
-            }
+        self.region.steps().for_each(|step| self.populate_range(step));
+    }
+
+    /// [`Memory::populate`] for the huge page with this index.
+    pub fn populate_page(&self, index: usize) {
+        self.populate_range(index * HUGE_PAGE_BYTES..self.len().min((index + 1) * HUGE_PAGE_BYTES));
+    }
+
+    fn populate_range(&self, range: Range<usize>) {
+        if self.file.is_some() {
+            self.collapse(range.clone());
+        }
+        // Linux before 5.14 doesn't know this advice.
+        if !self.region.advise(range.clone(), libc::MADV_POPULATE_WRITE) {
+            range.step_by(page_size()).for_each(|offset| self.touch(offset));
         }
     }
 

@@ -42,6 +42,9 @@ const MAX_SOCKET_PATH_BYTES: usize = 107;
 const UNIX_BUFFER_BYTES: usize = 4 << 20;
 /// The kernel gives no event when a Unix listener's full backlog has room again.
 const BACKLOG_POLL: Duration = Duration::from_millis(10);
+/// A reader that expects at least the first of these is woken for up to the second at a time.
+const MIN_LOW_WATER_BYTES: usize = 16 << 10;
+const MAX_LOW_WATER_BYTES: usize = 256 << 10;
 /// With these three, a peer whose host has vanished is noticed within a minute.
 const PROBE_AFTER: Duration = Duration::from_secs(30);
 const PROBE_EVERY: Duration = Duration::from_secs(10);
@@ -83,6 +86,9 @@ pub(crate) struct Socket {
     kind: Kind,
     owner: Owner,
     pub patience: Duration,
+    /// How many bytes are sure to arrive, so that a wait needn't end for fewer.
+    pub coming: usize,
+    low_water: usize,
 }
 
 /// A socket that is not yet bound or connected.
@@ -121,13 +127,13 @@ impl Socket {
         sockopt::set_tcp_keepintvl(&fd, PROBE_EVERY)?;
         sockopt::set_tcp_keepcnt(&fd, PROBE_COUNT)?;
         let kind = Kind::Tcp { loopback: peer.ip().to_canonical().is_loopback(), meter: meter.clone() };
-        Ok(Self { registration: None, fd, kind, owner: Owner::current(), patience })
+        Ok(Self { registration: None, fd, kind, owner: Owner::current(), patience, coming: 0, low_water: 1 })
     }
 
     pub fn unix(fd: OwnedFd, patience: Duration) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&fd, UNIX_BUFFER_BYTES)?;
         let kind = Kind::Unix { fds: VecDeque::new() };
-        Ok(Self { registration: None, fd, kind, owner: Owner::current(), patience })
+        Ok(Self { registration: None, fd, kind, owner: Owner::current(), patience, coming: 0, low_water: 1 })
     }
 
     pub async fn connect(address: &Address, meter: &Arc<Meter>, patience: Duration) -> Result<Self> {
@@ -210,6 +216,9 @@ impl Socket {
             if silent_slices == PATIENCE_SLICES {
                 return Err(silent(self.patience));
             }
+            if interest.is_readable() {
+                self.set_low_water()?;
+            }
             let end = *slice_end.get_or_insert_with(|| Instant::now() + slice);
             if let Ok(ready) = timeout_at(end, self.register()?.ready(interest)).await {
                 ready?.clear_ready();
@@ -233,6 +242,24 @@ impl Socket {
             }
             // Unread bytes aren't forgotten, because `patiently` tries before it waits.
             ready.clear_ready();
+        }
+    }
+
+    /// On a link that is slower than the reader, each packet would otherwise wake a thread.
+    fn set_low_water(&mut self) -> io::Result<()> {
+        let batches = !self.is_unix() && self.coming >= MIN_LOW_WATER_BYTES;
+        let bytes = if batches { self.coming.min(MAX_LOW_WATER_BYTES) } else { 1 };
+        if std::mem::replace(&mut self.low_water, bytes) == bytes {
+            return Ok(());
+        }
+        let (fd, value) = (self.fd.as_raw_fd(), bytes as libc::c_int);
+        let len = size_of_val(&value) as libc::socklen_t;
+        // SAFETY: the option is one int, which the kernel only reads.
+        match unsafe {
+            libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_RCVLOWAT, (&raw const value).cast(), len)
+        } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
         }
     }
 

@@ -14,6 +14,9 @@ const SMALL_BUFFER_BYTES: usize = 4 << 10;
 /// How much TLS moves per system call: many records, yet few enough to stay in a core's cache.
 const TLS_BATCH_BYTES: usize = 256 << 10;
 
+/// The longest TLS record, with its header and tag.
+const MAX_RECORD_BYTES: usize = 17 << 10;
+
 /// Bytes that were read from the socket and not yet used.
 #[derive(Default)]
 struct Inbox {
@@ -125,7 +128,10 @@ impl Stream {
 
     pub async fn read_exact(&mut self, mut into: &mut [u8]) -> io::Result<()> {
         let Self { socket, tls, inbox, .. } = self;
+        // rustls may already hold most of a record.
+        let early = if tls.is_some() { MAX_RECORD_BYTES } else { 0 };
         while !into.is_empty() {
+            socket.coming = into.len().saturating_sub(early);
             let attempt = |socket: &mut Socket| match tls {
                 None => inbox.try_read(socket, into),
                 Some(tls) => try_decrypt(socket, tls, inbox, into),
@@ -133,6 +139,7 @@ impl Stream {
             let count = socket.patiently(Interest::READABLE, attempt).await?;
             into = &mut into[count..];
         }
+        socket.coming = 0;
         Ok(())
     }
 

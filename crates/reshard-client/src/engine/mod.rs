@@ -16,6 +16,7 @@ use std::{
 };
 
 pub use lease::Lease;
+pub(crate) use lease::Renewal;
 use parking_lot::Mutex;
 pub use pool::{Budget, Buffer, Pool};
 use reshard_base::{Error, Hash, Result};

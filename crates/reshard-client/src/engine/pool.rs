@@ -1,30 +1,30 @@
 //! Large buffers, reused because touching fresh pages costs many times more than copying into old ones.
 
 use std::{
-    ops::{Deref, DerefMut},
+    ops::{Deref, DerefMut, Range},
     sync::{
-        Arc, Weak,
+        Arc, Once, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result, random_u64};
-use reshard_net::Memory;
+use reshard_net::{HUGE_PAGE_BYTES, Memory};
 
 /// A limit on the memory of several pools.
-#[derive(Debug)]
 pub struct Budget {
     /// What the limit is called where a user sets it.
     name: &'static str,
     limit: u64,
     used: AtomicU64,
+    pools: Mutex<Vec<Weak<Pool>>>,
 }
 
 impl Budget {
     /// A budget of `limit` bytes.
     pub fn new(name: &'static str, limit: u64) -> Arc<Self> {
-        Arc::new(Self { name, limit, used: AtomicU64::new(0) })
+        Arc::new(Self { name, limit, used: AtomicU64::new(0), pools: Mutex::default() })
     }
 
     /// The bytes in use.
@@ -50,8 +50,15 @@ impl Budget {
 struct Allocation {
     memory: Memory,
     id: u64,
-    touched: AtomicBool,
+    /// One for each huge page, run when the kernel has backed it.
+    touched: Box<[Once]>,
     budget: Arc<Budget>,
+}
+
+impl Allocation {
+    fn touch(&self, page: usize) {
+        self.touched[page].call_once(|| self.memory.populate_page(page));
+    }
 }
 
 impl Drop for Allocation {
@@ -64,33 +71,45 @@ impl Drop for Allocation {
 pub struct Pool {
     budget: Arc<Budget>,
     shared: bool,
-    spares: Mutex<Vec<Allocation>>,
+    spares: Mutex<Vec<Arc<Allocation>>>,
 }
 
 impl Pool {
     /// A pool of private memory, or of memory that other processes can map.
     pub fn new(budget: Arc<Budget>, shared: bool) -> Arc<Self> {
-        Arc::new(Self { budget, shared, spares: Mutex::default() })
+        let pool = Arc::new(Self { budget, shared, spares: Mutex::default() });
+        let mut pools = pool.budget.pools.lock();
+        pools.retain(|pool| pool.strong_count() > 0);
+        pools.push(Arc::downgrade(&pool));
+        drop(pools);
+        pool
     }
 
-    /// A buffer of exactly `len` bytes, with any contents.
+    /// A buffer of exactly `len` bytes, with any contents. The spares of the budget's pools make room for it.
     pub fn take(self: &Arc<Self>, len: usize) -> Result<Buffer> {
         let spare = {
             let mut spares = self.spares.lock();
-            spares.iter().rposition(|spare| spare.memory.len() == len).map(|at| spares.swap_remove(at))
+            spares.iter().position(|spare| spare.memory.len() == len).map(|at| spares.remove(at))
         };
-        match spare {
-            Some(allocation) => Ok(self.lend(allocation, false)),
-            None => self.allocate(len).or_else(|_| {
-                self.keep_spares(|_| false);
-                self.allocate(len)
-            }),
-        }
+        let allocation = spare.map_or_else(|| self.allocate(len), Ok).or_else(|_| {
+            let pools: Vec<_> = self.budget.pools.lock().iter().filter_map(Weak::upgrade).collect();
+            pools.iter().for_each(|pool| pool.keep_spares(|_| false));
+            self.allocate(len)
+        })?;
+        Ok(Buffer { allocation, pool: Arc::downgrade(self), retired: AtomicBool::new(false) })
     }
 
-    /// Makes a spare of `len` bytes and touches its pages, if the budget allows. This blocks.
-    pub fn prepare(self: &Arc<Self>, len: usize) -> Result<()> {
-        self.allocate(len).map(|buffer| buffer.touch())
+    /// Adds a spare of `len` bytes if the budget allows, and returns the blocking work of touching its pages.
+    /// The spare can be lent before that has run.
+    pub fn prepare(&self, len: usize) -> Result<impl FnOnce() + Send + use<>> {
+        let allocation = self.allocate(len)?;
+        let (pages, weak) = (allocation.touched.len(), Arc::downgrade(&allocation));
+        self.spares.lock().push(allocation);
+        Ok(move || {
+            (0..pages)
+                .map_while(|page| Some((page, weak.upgrade()?)))
+                .for_each(|(page, spare)| spare.touch(page))
+        })
     }
 
     /// Frees the spares whose length `keep` refuses.
@@ -105,68 +124,40 @@ impl Pool {
         self.spares.lock().iter().map(|spare| spare.id).collect()
     }
 
-    fn allocate(self: &Arc<Self>, len: usize) -> Result<Buffer> {
+    fn allocate(&self, len: usize) -> Result<Arc<Allocation>> {
         self.budget.claim(len as u64)?;
         let memory = if self.shared { Memory::shared(len) } else { Memory::private(len) };
         let memory = memory.inspect_err(|_| self.budget.give_back(len as u64))?;
-        Ok(self.lend(
-            Allocation {
-                memory,
-                id: random_u64(),
-                touched: AtomicBool::new(false),
-                budget: self.budget.clone(),
-            },
-            true,
-        ))
-    }
-
-    fn lend(self: &Arc<Self>, allocation: Allocation, fresh: bool) -> Buffer {
-        Buffer {
-            allocation: Some(allocation),
-            pool: Arc::downgrade(self),
-            fresh,
-            retired: AtomicBool::new(false),
-        }
+        let touched = (0..len.div_ceil(HUGE_PAGE_BYTES)).map(|_| Once::new()).collect();
+        Ok(Arc::new(Allocation { memory, id: random_u64(), touched, budget: self.budget.clone() }))
     }
 }
 
 /// Memory on loan from a [`Pool`].
 pub struct Buffer {
-    allocation: Option<Allocation>,
+    allocation: Arc<Allocation>,
     pool: Weak<Pool>,
-    fresh: bool,
     retired: AtomicBool,
 }
 
 impl Buffer {
-    fn allocation(&self) -> &Allocation {
-        self.allocation.as_ref().expect("present until dropped")
-    }
-
     /// The memory itself.
     pub fn memory(&self) -> &Memory {
-        &self.allocation().memory
+        &self.allocation.memory
     }
 
     /// Names the memory, through all its loans.
     pub fn id(&self) -> u64 {
-        self.allocation().id
+        self.allocation.id
     }
 
-    /// Whether this is the memory's first loan.
-    pub fn is_fresh(&self) -> bool {
-        self.fresh
-    }
-
-    /// Whether [`Self::touch`] has run on this memory.
-    pub fn is_touched(&self) -> bool {
-        self.allocation().touched.load(Relaxed)
-    }
-
-    /// Has the kernel back every page now. This blocks.
-    pub fn touch(&self) {
-        self.memory().populate();
-        self.allocation().touched.store(true, Relaxed);
+    /// The blocking work of touching the pages of these bytes, unless that has been done. Shared memory only
+    /// gets huge pages cheaply before it is first written.
+    pub fn touching(&self, bytes: Range<usize>) -> Option<impl FnOnce() + Send + use<>> {
+        let pages = bytes.start / HUGE_PAGE_BYTES..bytes.end.div_ceil(HUGE_PAGE_BYTES);
+        let allocation = self.allocation.clone();
+        let fresh = !allocation.touched[pages.clone()].iter().all(Once::is_completed);
+        fresh.then_some(move || pages.for_each(|page| allocation.touch(page)))
     }
 
     /// Keeps the memory from ever being lent again, because some process may still read it.
@@ -185,14 +176,16 @@ impl Deref for Buffer {
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.allocation.as_mut().expect("present until dropped").memory
+        // SAFETY: the memory has one loan at a time. Others who share the allocation only touch its pages,
+        // which changes no byte.
+        unsafe { std::slice::from_raw_parts_mut(self.memory().as_ptr(), self.memory().len()) }
     }
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
         if let Some(pool) = self.pool.upgrade().filter(|_| !*self.retired.get_mut()) {
-            pool.spares.lock().extend(self.allocation.take());
+            pool.spares.lock().push(self.allocation.clone());
         }
     }
 }
@@ -209,7 +202,7 @@ mod tests {
         let pool = Pool::new(budget.clone(), false);
         let first = pool.take(60).unwrap().id();
         let again = pool.take(60).unwrap();
-        assert_eq!((again.id(), again.is_fresh()), (first, false));
+        assert_eq!(again.id(), first);
         again.retire();
         drop(again);
         assert_eq!(budget.used(), 0);
@@ -218,8 +211,9 @@ mod tests {
 
     #[test]
     fn spares_make_room_and_loans_do_not() {
-        let pool = Pool::new(Budget::new("the test's budget", 100), false);
-        drop(pool.take(60));
+        let budget = Budget::new("the test's budget", 100);
+        let (pool, other) = (Pool::new(budget.clone(), false), Pool::new(budget, false));
+        drop(other.take(60));
         let _loan = pool.take(70).unwrap();
         assert_eq!(pool.take(60).err().map(|error| error.kind), Some(ErrorKind::Full));
     }

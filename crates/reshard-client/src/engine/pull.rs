@@ -7,7 +7,7 @@ use std::{
 };
 
 use reshard_base::{Context, Error, ErrorKind, Result, random_u64};
-use reshard_plan::delta;
+use reshard_plan::{Parcel, delta};
 use reshard_proto::{
     ExtentId, Located,
     message::{Base, Body, DataRequest, DataResponse, ParcelName, Relay, delta_limit},
@@ -74,11 +74,6 @@ impl Puller {
     }
 
     pub async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
-        if !self.slots.buffer.is_touched() {
-            // Shared memory only gets huge pages cheaply before it is first written.
-            let slots = self.slots.clone();
-            _ = task::spawn_blocking(move || slots.buffer.touch()).await;
-        }
         self.update_cohort();
         let mut check = tokio::time::interval(CHECK_EVERY);
         check.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -203,10 +198,13 @@ struct Pull {
 
 impl Pull {
     async fn run(self) -> Result<()> {
-        let (start, len) = self.slots.slot(self.parcel);
+        let Parcel { offset, len, .. } = self.slots.plan.parcel(self.parcel);
+        if let Some(touch) = self.slots.buffer.touching(offset as usize..offset as usize + len as usize) {
+            _ = task::spawn_blocking(touch).await;
+        }
         // SAFETY: the slot is inside the buffer, which `self.slots` keeps alive. The scheduler gives an
         // unfilled parcel to one pull at a time, and nothing reads a slot before it is filled.
-        let slot = unsafe { std::slice::from_raw_parts_mut(start, len) };
+        let slot = unsafe { &mut *self.slots.slot(self.parcel) };
         let base = self.base.as_ref().and_then(|base| {
             let (filled, bytes) = base.get(self.parcel)?;
             Some((Base { publish: base.publish, digest: filled.digest }, bytes))
@@ -219,7 +217,7 @@ impl Pull {
         }
         let filled = filled.ok_or_else(|| Error::unavailable("its checksum is wrong")).context(what)?;
         assert!(self.slots.filled[self.parcel as usize].set(filled).is_ok(), "a parcel is staged once");
-        self.engine.counters.staged_bytes.fetch_add(len as u64, Relaxed);
+        self.engine.counters.staged_bytes.fetch_add(u64::from(len), Relaxed);
         Ok(())
     }
 

@@ -20,6 +20,7 @@ use super::{
     pull::Puller,
     staging::{Progress, Slots},
 };
+use crate::expect;
 
 /// A host's place in a cohort.
 #[derive(Clone)]
@@ -121,7 +122,10 @@ impl Stages {
             Err(_) if need == Need::Reader && base.take().is_some() => evict(&mut stagings),
             buffer => buffer,
         }?;
-        self.pool.keep_spares(|_| false);
+        let mut room = self.buffers().saturating_sub(stagings.len() + 1);
+        self.pool.keep_spares(|len| {
+            len == buffer.memory().len() && room.checked_sub(1).map(|rest| room = rest).is_some()
+        });
         let slots = Arc::new(Slots {
             model: self.model.clone(),
             publish,
@@ -174,7 +178,6 @@ impl Stages {
     }
 
     async fn wait_for_newer(&self, after: u64, demand: &impl Fn() -> Option<Demand>) -> Result<Option<Want>> {
-        self.prepare_next();
         let (mut seen, mut want) = (demand().map(|_| Cursor::default()), None);
         loop {
             let watch = CatalogRequest::Watch { model: self.model.clone(), after, seen };
@@ -204,12 +207,26 @@ impl Stages {
         Some(staging.want(&announcement.manifest))
     }
 
-    /// Touches the pages of a second buffer while the reader waits, not while the next version arrives.
-    fn prepare_next(&self) {
-        let [only] = &self.stagings.lock()[..] else { return };
-        if self.engine.delta && only.slots.buffer.is_fresh() && self.pool.spare_ids().is_empty() {
-            let (pool, len) = (self.pool.clone(), only.plan().bytes() as usize);
-            self.engine.runtime.spawn_blocking(move || pool.prepare(len));
-        }
+    /// Waits until the model has a layout, then readies the buffers that `demand` will need, so that the
+    /// first two versions don't wait for fresh pages.
+    pub async fn prepare(&self, demand: impl Fn() -> Option<Demand>) -> Result<()> {
+        let response = self.engine.call(&CatalogRequest::Upcoming { model: self.model.clone() }).await?;
+        let layout = expect!(response, CatalogResponse::Upcoming(layout) => layout)?;
+        let layout = self.engine.layout(layout, None).await?;
+        let Some(len) = demand().map(|demand| Plan::new(&layout, &demand).bytes() as usize) else {
+            return Ok(());
+        };
+        let stagings = self.stagings.lock();
+        let mut ready = stagings.iter().filter(|staging| staging.plan().bytes() as usize == len).count();
+        self.pool.keep_spares(|spare| spare == len);
+        ready += self.pool.spare_ids().len();
+        let touches: Vec<_> = (ready..self.buffers()).map_while(|_| self.pool.prepare(len).ok()).collect();
+        self.engine.runtime.spawn_blocking(|| touches.into_iter().for_each(|touch| touch()));
+        Ok(())
+    }
+
+    /// One for the version that is pulled, and one for the base of its deltas.
+    fn buffers(&self) -> usize {
+        1 + usize::from(self.engine.delta)
     }
 }

@@ -40,18 +40,18 @@ pub(super) struct Slots {
 }
 
 impl Slots {
-    /// Where a parcel's slot starts, and its length.
-    pub fn slot(&self, parcel: u32) -> (*mut u8, usize) {
+    /// A parcel's place in the buffer.
+    pub fn slot(&self, parcel: u32) -> *mut [u8] {
         let parcel = self.plan.parcel(parcel);
         assert!(parcel.offset + u64::from(parcel.len) <= self.buffer.memory().len() as u64);
-        (self.buffer.memory().as_ptr().wrapping_add(parcel.offset as usize), parcel.len as usize)
+        let start = self.buffer.memory().as_ptr().wrapping_add(parcel.offset as usize);
+        std::ptr::slice_from_raw_parts_mut(start, parcel.len as usize)
     }
 
     pub fn get(&self, parcel: u32) -> Option<(&Filled, &[u8])> {
         let filled = self.filled.get(parcel as usize)?.get()?;
-        let (start, len) = self.slot(parcel);
         // SAFETY: the slot is inside the buffer, and nothing writes to a slot once it is filled.
-        Some((filled, unsafe { std::slice::from_raw_parts(start, len) }))
+        Some((filled, unsafe { &*self.slot(parcel) }))
     }
 }
 

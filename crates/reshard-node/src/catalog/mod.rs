@@ -110,7 +110,7 @@ impl CatalogServer {
         use reshard_proto::catalog::Change::{Pin, Revoke, Unpin};
         let is_store = |id| self.voter.read(|catalog| catalog.0.stores.contains_key(id));
         let needed = match request {
-            Resolve { .. } | Renew(_) | Release(_) | Watch { .. } | Layout(_) => Role::Reader,
+            Resolve { .. } | Renew(_) | Release(_) | Watch { .. } | Upcoming { .. } | Layout(_) => Role::Reader,
             Latest { .. } | Versions { .. } | Info { .. } | Models | Status => Role::Reader,
             Open(_) | Attend { .. } | Leave { .. } | Receipt(_) | Awaited { .. } => Role::Writer,
             Change { change: Pin { .. } | Unpin { .. }, .. } => Role::Writer,

@@ -1,7 +1,7 @@
 //! The conversations with this host's readers. Each lasts as long as its connection, so the kernel tells
 //! the node when a reader dies, and a paused reader keeps what it has.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use reshard_base::{Error, Hash, Result};
 use reshard_client::engine::{Need, Staging};
@@ -18,6 +18,9 @@ use crate::data::{Failure, Served, reply, working};
 /// How many times staging waits for more readers to open.
 const MAX_SETTLES: usize = 20;
 
+/// How long after the last reader has opened the host prepares its buffers.
+const PREPARE_AFTER: Duration = Duration::from_millis(100);
+
 /// A buffer that a reader may be reading. Unless the reader says that it has finished, the buffer is never
 /// written again: a connection can end while a process still has the mapping.
 struct Lent(Option<Arc<Staging>>);
@@ -32,11 +35,22 @@ impl Stager {
     /// Keeps a view in the host's demand until the reader hangs up.
     pub async fn register(&self, connection: &mut Connection, model: &str, view: Demand) -> Served {
         let (model, hash) = (self.model(model)?, view.hash());
-        model.views.lock().add(view);
+        let added = model.views.lock().add(view);
         self.views_changed.notify_one();
         let replied = reply(connection, DataResponse::Done, &[]).await;
         if replied.is_ok() {
-            connection.closed().await;
+            // Of the readers that open together, the last prepares for all.
+            let prepare = async {
+                tokio::time::sleep(PREPARE_AFTER).await;
+                if model.views.lock().is_newest(added) {
+                    _ = model.stages.prepare(|| model.views.lock().demand()).await;
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = connection.closed() => {}
+                () = prepare => {}
+            }
         }
         model.views.lock().remove(hash);
         self.views_changed.notify_one();
@@ -69,7 +83,9 @@ impl Stager {
                     connection.send_fd(descriptor).await.map_err(Failure::Broken)?;
                 }
                 _ => {
-                    return Err(Failure::Broken(Error::invalid("a request that doesn't belong under a hold")));
+                    return Err(Failure::Broken(Error::invalid(
+                        "a request that doesn't belong under a hold",
+                    )));
                 }
             }
         }

@@ -18,15 +18,23 @@ pub(super) struct Views {
     views: BTreeMap<Hash, (Demand, u64)>,
     union: Option<Demand>,
     added: Option<Instant>,
+    opened: u64,
 }
 
 impl Views {
-    pub fn add(&mut self, view: Demand) {
+    /// Returns the reader's number.
+    pub fn add(&mut self, view: Demand) -> u64 {
         let (_, readers) = self.views.entry(view.hash()).or_insert_with(|| {
             (self.union, self.added) = (None, Some(Instant::now()));
             (view, 0)
         });
         *readers += 1;
+        self.opened += 1;
+        self.opened
+    }
+
+    pub fn is_newest(&self, reader: u64) -> bool {
+        self.opened == reader
     }
 
     pub fn remove(&mut self, view: Hash) {

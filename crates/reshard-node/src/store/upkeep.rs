@@ -93,7 +93,10 @@ impl Store {
         let (mut buffers, mut files) = self.wanted_spares(groups);
         self.pool.keep_spares(|len| buffers.take(len));
         self.files.keep_spares(|len| files.take(len));
-        buffers.lens().take_while(|_| self.is_idle()).try_for_each(|len| self.pool.prepare(len))?;
+        buffers
+            .lens()
+            .take_while(|_| self.is_idle())
+            .try_for_each(|len| self.pool.prepare(len).map(|touch| touch()))?;
         files.lens().take_while(|_| self.is_idle()).try_for_each(|len| self.files.prepare(len))
     }
 

@@ -228,6 +228,11 @@ impl State {
                 self.watchers.watch(call, model, after, seen);
                 self.watchers.answer(step, &self.publishes);
             }
+            Upcoming { model } => {
+                check_name("model", &model)?;
+                self.watchers.await_group(call, model);
+                self.watchers.answer(step, &self.publishes);
+            }
             Change { request, change } => {
                 self.nodes.check_change(step, &change)?;
                 step.propose(Pending::Reply(call), Command::Change { request, change });
@@ -302,7 +307,10 @@ impl State {
             (Pending::Confirm(publish, store), Event::Answered(ticket, result)) => {
                 self.publishes.confirmed(step, publish, ticket, store, result);
             }
-            (Pending::Commit(publish), _) => self.publishes.commit_applied(step, publish),
+            (Pending::Commit(publish), _) => {
+                self.nodes.note_commit(step, publish);
+                self.publishes.commit_applied(step, publish);
+            }
             (Pending::Repair(extent), Event::Answered(_, result)) => {
                 self.repair.copied(step, &self.nodes, extent, result)
             }

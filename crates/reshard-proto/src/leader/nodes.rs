@@ -9,7 +9,7 @@ use reshard_base::{Error, Hash, NodeId, Result, checksum, encode};
 
 use super::{Pending, Step};
 use crate::{
-    ExtentId, Peer, Time, Usage,
+    ExtentId, Peer, PublishId, Time, Usage,
     catalog::{Change, Command},
     limits::check_name,
     message::{Cohort, Guidance, Heartbeat, Inventory},
@@ -22,6 +22,8 @@ const DEAD_AFTER: Duration = Duration::from_secs(3);
 const LOST_AFTER: Duration = Duration::from_secs(20);
 /// A new leader's cohorts are incomplete for this long, so nodes keep the lists that they have.
 const COHORTS_SETTLE: Duration = Duration::from_millis(1500);
+/// For this long after a commit, the holders' confirmations are newer than their inventories.
+const INVENTORY_TRAILS: Duration = Duration::from_millis(1500);
 /// A node that is silent for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
 
@@ -40,13 +42,15 @@ pub(super) struct Node {
 pub(super) struct Nodes {
     pub heard: BTreeMap<NodeId, Node>,
     started: Time,
+    /// When the last few commits were applied.
+    committed: BTreeMap<PublishId, Time>,
     /// Built when asked for, and dropped when a member comes or goes.
     cohorts: BTreeMap<Hash, Cohort>,
 }
 
 impl Nodes {
     pub fn new(now: Time) -> Self {
-        Self { heard: BTreeMap::new(), started: now, cohorts: BTreeMap::new() }
+        Self { heard: BTreeMap::new(), started: now, committed: BTreeMap::new(), cohorts: BTreeMap::new() }
     }
 
     pub fn heartbeat(&mut self, step: &mut Step, beat: Heartbeat) -> Result<Guidance> {
@@ -102,7 +106,12 @@ impl Nodes {
         self.heard.entry(id).and_modify(|node| node.registering = false);
     }
 
+    pub fn note_commit(&mut self, step: &Step, publish: PublishId) {
+        self.committed.insert(publish, step.now);
+    }
+
     pub fn tick(&mut self, step: &Step) {
+        self.committed.retain(|_, when| step.now <= *when + INVENTORY_TRAILS);
         for node in self.heard.values_mut().filter(|node| step.now > node.heard + DEAD_AFTER) {
             for key in std::mem::take(&mut node.cohorts) {
                 self.cohorts.remove(&key);
@@ -147,7 +156,7 @@ impl Nodes {
     /// Whether the store's last inventory is without this extent.
     pub fn lacks(&self, id: NodeId, extent: ExtentId) -> bool {
         let inventory = self.heard.get(&id).and_then(|node| node.inventory.as_ref());
-        inventory.is_some_and(|has| {
+        inventory.filter(|_| !self.committed.contains_key(&extent.publish)).is_some_and(|has| {
             !has.get(&extent.publish).is_some_and(|indices| indices.contains(&extent.index))
         })
     }

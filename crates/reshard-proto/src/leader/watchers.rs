@@ -21,23 +21,35 @@ struct Watcher {
 pub(super) struct Watchers {
     term: u64,
     by_model: BTreeMap<String, BTreeMap<Call, Watcher>>,
+    /// Hosts that wait for a model's layout, to prepare their buffers.
+    preparing: BTreeMap<Call, String>,
 }
 
 impl Watchers {
     pub fn new(term: u64) -> Self {
-        Self { term, by_model: BTreeMap::new() }
+        Self { term, by_model: BTreeMap::new(), preparing: BTreeMap::new() }
     }
 
     pub fn watch(&mut self, call: Call, model: String, after: u64, seen: Option<Cursor>) {
         self.by_model.entry(model).or_default().insert(call, Watcher { after, seen });
     }
 
+    pub fn await_group(&mut self, call: Call, model: String) {
+        self.preparing.insert(call, model);
+    }
+
     pub fn hangup(&mut self, call: Call) {
+        self.preparing.remove(&call);
         self.by_model.values_mut().for_each(|watchers| _ = watchers.remove(&call));
     }
 
     /// Answers the watchers for whom there is news.
     pub fn answer(&mut self, step: &mut Step, publishes: &Publishes) {
+        let catalog = step.catalog;
+        self.preparing.retain(|call, model| {
+            let group = catalog.models.get(model).and_then(|model| catalog.groups.get(&model.group?));
+            group.map(|group| step.reply(*call, Ok(CatalogResponse::Upcoming(group.sealed.layout)))).is_none()
+        });
         self.by_model.retain(|_, watchers| !watchers.is_empty());
         for (name, watchers) in &mut self.by_model {
             let Some(model) = step.catalog.models.get(name) else { continue };

@@ -37,6 +37,8 @@ pub enum CatalogRequest {
     /// Waits for a version newer than `after`, and is then answered with `Done`. If `seen` is given, it may
     /// be answered sooner, with `Announced`: extents of the open publish past that cursor.
     Watch { model: String, after: u64, seen: Option<Cursor> },
+    /// Waits until the model has an open writer group. Answered with `Upcoming`: its layout.
+    Upcoming { model: String },
     /// Answered with `Layout`.
     Layout(Hash),
     /// Answered with `Numbers`: none or one.
@@ -78,6 +80,7 @@ pub enum CatalogResponse {
     },
     Resolved(Resolved),
     Announced(Announcement),
+    Upcoming(Hash),
     Layout(Bytes),
     Numbers(Vec<u64>),
     Models(Vec<ModelSummary>),

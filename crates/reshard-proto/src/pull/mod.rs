@@ -36,6 +36,9 @@ const MAX_ROUNDS: u32 = 8;
 /// With this few sources still sending, they are compared with the past and not with each other.
 const TAIL_SOURCES: usize = 2;
 
+/// At most one source in this many is passed over for being slow.
+const SOURCES_PER_LAGGARD: usize = 16;
+
 /// What a source is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -285,7 +288,16 @@ impl Scheduler {
                     .route(**parcel)
                     .any(|other| other != flight.source && self.sources[other].shunned_until <= now)
         });
-        for (parcel, source) in late.map(|(parcel, flight)| (*parcel, flight.source)).collect::<Vec<_>>() {
+        let late: Vec<_> = late.map(|(parcel, flight)| (*parcel, flight.source)).collect();
+        for (parcel, source) in late {
+            // When many sources are slow the cause isn't theirs, and moving their load only adds to it.
+            let kind = self.sources[source].kind;
+            let peers = self.sources.iter().filter(|other| other.kind == kind);
+            let (count, shunned) =
+                (peers.clone().count(), peers.filter(|other| other.shunned_until > now).count());
+            if self.sources[source].shunned_until <= now && shunned >= count.div_ceil(SOURCES_PER_LAGGARD) {
+                continue;
+            }
             self.parcels[parcel as usize].cancels += 1;
             self.cancel(parcel);
             self.shun(now, source);
