@@ -1,0 +1,177 @@
+//! A list of shards with their arrays, examined once and checked again before every copy.
+
+use pyo3::{exceptions::PyException, intern, prelude::*};
+use reshard_client::{DType, Destinations, RawArray, Shard, Sources};
+use tokio::sync::{Mutex, MutexGuard};
+
+use crate::{
+    error::{invalid, raise},
+    memory::{Geometry, Owner, find},
+};
+
+/// A Python `Shard`, with the names of its array's dtype and of its `store_as`.
+type Entry<'py> = (Bound<'py, PyAny>, Bound<'py, PyAny>, Option<Bound<'py, PyAny>>);
+
+/// An array as it was first seen.
+struct Seen {
+    array: Py<PyAny>,
+    dtype: Py<PyAny>,
+    geometry: Geometry,
+}
+
+enum Pointers {
+    Sources(Sources<'static>),
+    /// Two threads may apply at once.
+    Destinations(Mutex<Destinations<'static>>),
+}
+
+#[pyclass(frozen, module = "reshard._native")]
+pub struct Arrays {
+    pub shards: Vec<Shard>,
+    pub bytes: u64,
+    seen: Vec<Seen>,
+    pointers: Pointers,
+}
+
+#[pymethods]
+impl Arrays {
+    #[new]
+    fn new(entries: Vec<Entry<'_>>, writable: bool) -> PyResult<Self> {
+        let (shards, seen): (Vec<_>, Vec<_>) =
+            entries.iter().map(|entry| examine(entry, writable)).collect::<PyResult<_>>()?;
+        let raw = |Seen { geometry, .. }: &Seen| RawArray {
+            data: geometry.address as *mut u8,
+            strides: geometry.strides.to_vec(),
+        };
+        let raw = seen.iter().map(raw).collect();
+        // SAFETY: the shards were made from these arrays. The pointers are only reached through `Locked`,
+        // which shows that they are still right and keeps their memory in place. As with NumPy's own
+        // operations, keeping other threads off the elements meanwhile is the caller's part.
+        let pointers = unsafe {
+            match writable {
+                true => Pointers::Destinations(Destinations::strided(&shards, raw).map_err(raise)?.into()),
+                false => Pointers::Sources(Sources::strided(raw)),
+            }
+        };
+        let bytes = shards.iter().map(Shard::bytes).fold(0, u64::saturating_add);
+        Ok(Self { shards, bytes, seen, pointers })
+    }
+
+    /// Refuses arrays that can't stand in for those that a writer or reader was opened with.
+    fn check_like(&self, opened: &Self) -> PyResult<()> {
+        let opened = &opened.shards;
+        let (given, expected) = (self.shards.len(), opened.len());
+        let problem = match self.shards.iter().zip(opened).position(|(new, old)| !same_box(new, old)) {
+            _ if given != expected => format!("there are {given} shards instead of {expected}"),
+            Some(at) => {
+                format!("shard {at} is {} instead of {}", describe(&self.shards[at]), describe(&opened[at]))
+            }
+            None => return Ok(()),
+        };
+        Err(invalid(format!("other arrays must have the same boxes in the same order, but {problem}")))
+    }
+}
+
+impl Arrays {
+    /// Checks that no array has changed, and keeps their memory in place until the owners are dropped.
+    pub fn lock<'py>(&self, py: Python<'py>) -> PyResult<(Locked<'_>, Vec<Owner<'py>>)> {
+        let writable = matches!(self.pointers, Pointers::Destinations(_));
+        let check = |(shard, seen): (&Shard, &Seen)| {
+            seen.check(py, shard.dtype, writable).map_err(|error| about(py, &shard.name, error))
+        };
+        Ok((Locked(&self.pointers), self.shards.iter().zip(&self.seen).map(check).collect::<PyResult<_>>()?))
+    }
+}
+
+/// Pointers that are valid while the owners that came with them live.
+pub struct Locked<'a>(&'a Pointers);
+
+impl<'a> Locked<'a> {
+    pub fn sources(&self) -> reshard_client::Result<&'a Sources<'static>> {
+        match self.0 {
+            Pointers::Sources(sources) => Ok(sources),
+            Pointers::Destinations(_) => Err(reshard_client::Error::invalid("these arrays are a reader's")),
+        }
+    }
+
+    pub async fn destinations(&self) -> reshard_client::Result<MutexGuard<'a, Destinations<'static>>> {
+        match self.0 {
+            Pointers::Destinations(destinations) => Ok(destinations.lock().await),
+            Pointers::Sources(_) => Err(reshard_client::Error::invalid("these arrays are a writer's")),
+        }
+    }
+}
+
+impl Seen {
+    fn check<'py>(&self, py: Python<'py>, dtype: DType, writable: bool) -> PyResult<Owner<'py>> {
+        let found = find(self.array.bind(py), dtype.size())?;
+        let (was, is) = (&self.geometry, &found.geometry);
+        let change = if !found.dtype.is(&self.dtype) && !found.dtype.eq(&self.dtype)? {
+            format!("its dtype has changed to {}", found.dtype)
+        } else if is.size != was.size {
+            format!("it was resized from {:?} to {:?}", was.size, is.size)
+        } else if is != was && !is.is_empty() {
+            "its storage was replaced".to_owned()
+        } else if writable && !found.writable {
+            "it was made read-only".to_owned()
+        } else {
+            return Ok(found.owner);
+        };
+        Err(invalid(format!("{change} since it was given: pass the current arrays to rebind()")))
+    }
+}
+
+fn examine((shard, dtype, store_as): &Entry<'_>, writable: bool) -> PyResult<(Shard, Seen)> {
+    let py = shard.py();
+    let name: String = field(shard, intern!(py, "name"), "a tensor's name must be a string")?;
+    let parse = |name: &Bound<'_, PyAny>| name.extract::<&str>()?.parse::<DType>().map_err(raise);
+    let rest = || {
+        let (dtype, array) = (parse(dtype)?, shard.getattr(intern!(py, "array"))?);
+        let found = find(&array, dtype.size())?;
+        if writable && !found.writable {
+            return Err(invalid("the destination is read-only"));
+        }
+        let shard = Shard {
+            name: name.clone(),
+            dtype,
+            size: found.geometry.size.iter().map(|&len| len as u64).collect(),
+            offset: field(shard, intern!(py, "offset"), "offset must be a tuple of integers from 0")?,
+            shape: field(shard, intern!(py, "shape"), "shape must be a tuple of integers from 0")?,
+            cast: field(shard, intern!(py, "cast"), "cast must be True or False")?,
+            store_as: store_as.as_ref().map(parse).transpose()?,
+        };
+        Ok((shard, Seen { array: array.unbind(), dtype: found.dtype.unbind(), geometry: found.geometry }))
+    };
+    rest().map_err(|error| about(py, &name, error))
+}
+
+fn field<'py, T: FromPyObjectOwned<'py>>(
+    shard: &Bound<'py, PyAny>,
+    name: &Bound<'py, pyo3::types::PyString>,
+    rule: &str,
+) -> PyResult<T> {
+    let value = shard.getattr(name)?;
+    value.extract().map_err(|_| invalid(format!("{rule}, not {value:?}")))
+}
+
+/// Names the tensor. Whatever NumPy or torch raised about an array is bad input too.
+fn about(py: Python<'_>, name: &str, error: PyErr) -> PyErr {
+    match error.is_instance_of::<PyException>(py) {
+        true => invalid(format!("tensor {name:?}: {}", error.value(py))),
+        false => error,
+    }
+}
+
+fn same_box(new: &Shard, old: &Shard) -> bool {
+    let at_origin = |shard: &Shard| shard.offset.iter().flatten().all(|&start| start == 0);
+    (&new.name, new.dtype, &new.size, new.store_as) == (&old.name, old.dtype, &old.size, old.store_as)
+        && (new.offset == old.offset || at_origin(new) && at_origin(old))
+        && new.shape.as_ref().zip(old.shape.as_ref()).is_none_or(|(new, old)| new == old)
+}
+
+fn describe(shard: &Shard) -> String {
+    let offset = shard.offset.as_ref().map(|offset| format!(" at {offset:?}")).unwrap_or_default();
+    let shape = shard.shape.as_ref().map(|shape| format!(" of {shape:?}")).unwrap_or_default();
+    let stored = shard.store_as.map(|dtype| format!(" stored as {dtype}")).unwrap_or_default();
+    format!("{:?} ({} {:?}{offset}{shape}{stored})", shard.name, shard.dtype, shard.size)
+}

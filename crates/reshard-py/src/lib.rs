@@ -1,0 +1,39 @@
+//! The native half of the Python package. `python/reshard` checks arguments and holds the public classes;
+//! `python/reshard/_native.pyi` lists what is here.
+
+mod arrays;
+mod error;
+mod handle;
+mod logs;
+mod memory;
+mod process;
+mod reader;
+mod store;
+mod wait;
+mod writer;
+
+#[pyo3::pymodule(gil_used = true)]
+mod _native {
+    use std::ffi::OsString;
+
+    use pyo3::prelude::*;
+
+    #[pymodule_export]
+    use crate::{
+        arrays::Arrays,
+        process::shut_down,
+        reader::{Held, Reader, Staged, Version},
+        store::Store,
+        wait::Canceller,
+        writer::{Commit, Writer},
+    };
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+    /// Runs the `reshard` command, and returns its exit code.
+    #[pyfunction]
+    fn main(py: Python<'_>, args: Vec<OsString>, program: Vec<OsString>) -> u8 {
+        py.detach(|| reshard_cli::main(args, program))
+    }
+}

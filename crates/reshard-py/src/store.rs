@@ -1,0 +1,181 @@
+//! The handle on a cluster.
+
+use std::{ops::Deref, path::PathBuf};
+
+use pyo3::prelude::*;
+use reshard_client::{self as client, ConnectOptions, FOREVER, Selector, WriterOptions};
+
+use crate::{
+    arrays::Arrays,
+    error::raise,
+    handle::Handle,
+    process::{FAREWELL_WITHIN, Process},
+    reader::{Held, Reader, Version},
+    wait::{seconds, wait},
+    writer::Writer,
+};
+
+/// A [`Selector`] as Python gives it. `None` is the latest.
+#[derive(FromPyObject)]
+pub enum Which {
+    Number(u64),
+    Pin(String),
+    /// A tuple of one number.
+    After((u64,)),
+}
+
+pub fn selector(which: Option<Which>) -> Selector {
+    match which {
+        None => Selector::Latest,
+        Some(Which::Number(number)) => Selector::Number(number),
+        Some(Which::Pin(name)) => Selector::Pin(name),
+        Some(Which::After((number,))) => Selector::After(number),
+    }
+}
+
+/// Makes an exit wait for the store's goodbyes, even if the store itself was dropped before.
+struct Connected(client::Store, &'static Process);
+
+impl Deref for Connected {
+    type Target = client::Store;
+
+    fn deref(&self) -> &client::Store {
+        &self.0
+    }
+}
+
+impl Drop for Connected {
+    fn drop(&mut self) {
+        let (store, process) = (self.0.clone(), self.1);
+        process.farewells.spawn_on(async move { store.close(FOREVER).await }, process.control.handle());
+    }
+}
+
+#[pyclass(frozen, module = "reshard._native")]
+pub struct Store {
+    handle: Handle<Connected>,
+    /// Without the secret.
+    #[pyo3(get)]
+    url: String,
+}
+
+#[pymethods]
+impl Store {
+    #[new]
+    fn new(
+        py: Python<'_>,
+        url: Option<String>,
+        socket: Option<PathBuf>,
+        node: bool,
+        delta: bool,
+        timeout: f64,
+    ) -> PyResult<Self> {
+        let process = Process::current_or_start(py)?;
+        let options = ConnectOptions { url, socket, no_node: !node, no_delta: !delta };
+        let connect = async { client::Store::connect(options, seconds(timeout)).await.map_err(raise) };
+        let store = wait(py, process, &process.control, connect)?;
+        Ok(Self {
+            url: store.url().to_string(),
+            handle: Handle::new("store", process, Connected(store, process)),
+        })
+    }
+
+    fn writer(
+        &self,
+        py: Python<'_>,
+        model: &str,
+        arrays: &Arrays,
+        launch: (u32, u32, Option<String>),
+        aliases: Vec<(String, String)>,
+        timeout: f64,
+    ) -> PyResult<Writer> {
+        let (rank, world_size, run) = launch;
+        let run = run.unwrap_or_else(|| WriterOptions::default().run);
+        let (shards, options) = (arrays.shards.clone(), WriterOptions { rank, world_size, run, aliases });
+        let writer = self.handle.call_moving(py, arrays.bytes, async |store| {
+            store.writer(model, shards, options, seconds(timeout)).await
+        })?;
+        Ok(Writer(self.handle.child("writer", Some(writer).into())))
+    }
+
+    fn reader(&self, py: Python<'_>, model: &str, arrays: &Arrays, timeout: f64) -> PyResult<Reader> {
+        let shards = arrays.shards.clone();
+        let reader =
+            self.handle.call(py, async |store| store.reader(model, shards, seconds(timeout)).await)?;
+        Ok(Reader { handle: self.handle.child("reader", reader), bytes: arrays.bytes })
+    }
+
+    fn hold(
+        &self,
+        py: Python<'_>,
+        model: &str,
+        which: Option<Which>,
+        timeout: f64,
+    ) -> PyResult<(Held, Version)> {
+        let held =
+            self.handle.call(py, async |store| store.hold(model, selector(which), seconds(timeout)).await)?;
+        let version = Version::new(held.version(), held.layout());
+        Ok((Held(self.handle.child("hold", held)), version))
+    }
+
+    fn info(&self, py: Python<'_>, model: &str, which: Option<Which>, timeout: f64) -> PyResult<Version> {
+        let info =
+            self.handle.call(py, async |store| store.info(model, selector(which), seconds(timeout)).await)?;
+        Ok(Version::new(&info.version, &info.layout))
+    }
+
+    fn latest(&self, py: Python<'_>, model: &str, timeout: f64) -> PyResult<Option<u64>> {
+        self.handle.call(py, async |store| store.latest(model, seconds(timeout)).await)
+    }
+
+    fn versions(&self, py: Python<'_>, model: &str, timeout: f64) -> PyResult<Vec<u64>> {
+        self.handle.call(py, async |store| store.versions(model, seconds(timeout)).await)
+    }
+
+    fn models(&self, py: Python<'_>, timeout: f64) -> PyResult<Vec<String>> {
+        let models = self.handle.call(py, async |store| store.models(seconds(timeout)).await)?;
+        Ok(models.into_iter().map(|model| model.name).collect())
+    }
+
+    fn pin(&self, py: Python<'_>, model: &str, version: u64, name: &str, timeout: f64) -> PyResult<()> {
+        self.handle.call(py, async |store| store.pin(model, version, name, seconds(timeout)).await)
+    }
+
+    fn unpin(&self, py: Python<'_>, model: &str, name: &str, timeout: f64) -> PyResult<()> {
+        self.handle.call(py, async |store| store.unpin(model, name, seconds(timeout)).await)
+    }
+
+    fn remove(&self, py: Python<'_>, model: &str, version: Option<u64>, timeout: f64) -> PyResult<()> {
+        self.handle.call(py, async |store| store.remove(model, version, seconds(timeout)).await)
+    }
+
+    fn configure(
+        &self,
+        py: Python<'_>,
+        model: &str,
+        retain: Option<u32>,
+        durability: Option<&str>,
+        timeout: f64,
+    ) -> PyResult<(u32, String)> {
+        let durability = durability.map(str::parse).transpose().map_err(raise)?;
+        let settings = self
+            .handle
+            .call(py, async |store| store.configure(model, retain, durability, seconds(timeout)).await)?;
+        Ok((settings.retain, settings.durability.to_string()))
+    }
+
+    fn traffic(&self) -> PyResult<(u64, u64)> {
+        let traffic = self.handle.get()?.traffic();
+        Ok((traffic.sent, traffic.received))
+    }
+
+    fn close(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
+        let Ok(store) = self.handle.get() else { return Ok(()) };
+        self.handle.close();
+        let process = self.handle.process;
+        wait(py, process, &process.control, async {
+            store.close(seconds(timeout).min(FAREWELL_WITHIN)).await;
+            Ok(())
+        })
+    }
+}

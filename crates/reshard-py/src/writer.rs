@@ -1,0 +1,73 @@
+//! Publishing.
+
+use pyo3::prelude::*;
+use reshard_client::{self as client, Error, PublishOptions};
+use tokio::sync::Mutex;
+
+use crate::{arrays::Arrays, handle::Handle, wait::seconds};
+
+/// Empty while it is being closed.
+#[pyclass(frozen, module = "reshard._native")]
+pub struct Writer(pub Handle<Mutex<Option<client::Writer>>>);
+
+#[pymethods]
+impl Writer {
+    fn publish(
+        &self,
+        py: Python<'_>,
+        arrays: &Arrays,
+        version: Option<u64>,
+        meta: Option<String>,
+        pin: Option<String>,
+        timeout: f64,
+    ) -> PyResult<Commit> {
+        let (locked, _owners) = arrays.lock(py)?;
+        let commit = self.0.call(py, async |writer| {
+            let mut writer = writer.lock().await;
+            let writer = writer.as_mut().ok_or_else(|| Error::invalid("this writer is closed"))?;
+            writer.publish(locked.sources()?, PublishOptions { version, meta, pin }, seconds(timeout)).await
+        })?;
+        // A commit can be waited for after its writer and store are closed.
+        Ok(Commit(Handle::new("commit", self.0.process, commit)))
+    }
+
+    /// It never waits, so that it works in a call that was cancelled.
+    fn abandon(&self, reason: String) {
+        let Ok(writer) = self.0.get() else { return };
+        let abandon = move |writer: &mut Option<client::Writer>| {
+            if let Some(writer) = writer {
+                writer.abandon(&reason);
+            }
+        };
+        if let Ok(mut writer) = writer.try_lock() {
+            return abandon(&mut writer);
+        }
+        self.0.process.control.spawn(async move { abandon(&mut *writer.lock().await) });
+    }
+
+    fn close(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
+        if self.0.get().is_err() {
+            return Ok(());
+        }
+        let closed = self.0.call(py, async |writer| {
+            let Some(writer) = writer.lock().await.take() else { return Ok(()) };
+            writer.close(seconds(timeout)).await
+        });
+        self.0.close();
+        closed
+    }
+
+    fn check_open(&self) -> PyResult<()> {
+        self.0.get().map(drop)
+    }
+}
+
+#[pyclass(frozen, module = "reshard._native")]
+pub struct Commit(Handle<client::Commit>);
+
+#[pymethods]
+impl Commit {
+    fn wait(&self, py: Python<'_>, timeout: f64) -> PyResult<u64> {
+        self.0.call(py, async |commit| commit.wait(seconds(timeout)).await)
+    }
+}

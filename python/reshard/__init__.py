@@ -1,0 +1,59 @@
+"""Weight sync: publish a sharded model cut one way, and read it cut another.
+
+    store = reshard.connect()
+    store.writer("policy", [reshard.Shard("w", weights)]).publish().wait()
+    store.reader("policy", [reshard.Shard("w", out, offset=(0, 128))]).fetch()
+
+`reshard.torch` works out the shards from a module or a state dict.
+"""
+
+import atexit
+import importlib
+from types import ModuleType
+from typing import TYPE_CHECKING
+
+from . import _native
+from ._errors import Conflict, Denied, Error, Full, InvalidArgument, NotFound, Timeout, Unavailable
+from ._info import Info, TensorInfo
+from ._reader import Held, Reader, Staged
+from ._shard import Shard
+from ._store import Settings, Store, Traffic, connect
+from ._threads import to_thread
+from ._writer import Commit, Writer
+
+__version__: str = _native.VERSION
+
+__all__ = [
+    "Commit",
+    "Conflict",
+    "Denied",
+    "Error",
+    "Full",
+    "Held",
+    "Info",
+    "InvalidArgument",
+    "NotFound",
+    "Reader",
+    "Settings",
+    "Shard",
+    "Staged",
+    "Store",
+    "TensorInfo",
+    "Timeout",
+    "Traffic",
+    "Unavailable",
+    "Writer",
+    "connect",
+    "to_thread",
+]
+
+# Registered at import, so that it runs after any handler that the program registers later.
+atexit.register(_native.shut_down)
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name: str) -> ModuleType:
+        """Import `reshard.torch`, and torch with it, on first use."""
+        if name == "torch":
+            return importlib.import_module("reshard.torch")
+        raise AttributeError(f"module 'reshard' has no attribute {name!r}")

@@ -1,0 +1,38 @@
+"""Errors, sorted by what the caller should do next."""
+
+
+class Error(Exception):
+    """The base of everything that reshard raises."""
+
+
+class InvalidArgument(Error, ValueError):
+    """The call is wrong, or its handle is closed. No array has changed: fix the call."""
+
+
+class NotFound(Error, LookupError):
+    """There is no such model, version, pin or tensor."""
+
+
+class Conflict(Error):
+    """The writer group has ended or was fenced, or the number or name is taken."""
+
+
+class Unavailable(Error):
+    """A node or a quorum can't be reached. Try again."""
+
+
+class Timeout(Error, TimeoutError):
+    """Time ran out. A commit's outcome may be unknown: wait again."""
+
+
+class Denied(Error):
+    """The credential is missing, wrong, revoked or too weak for this call."""
+
+
+class Full(Error):
+    """A memory or disk budget is used up. Free something, or raise the budget."""
+
+
+# Tracebacks show the public names.
+for _kind in (Error, *Error.__subclasses__()):
+    _kind.__module__ = "reshard"

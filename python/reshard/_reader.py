@@ -1,0 +1,164 @@
+"""Reading versions."""
+
+import math
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Any
+
+from . import _native
+from ._arguments import TRANSFER_TIMEOUT, read_timeout, seconds, selector, text
+from ._closing import Closing
+from ._dtypes import numpy_dtype
+from ._errors import NotFound
+from ._index import select
+from ._info import Info, describe
+from ._shard import Shard, examine
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+    from ._store import Store
+
+
+class Reader(Closing):
+    """One worker's view of a model. It keeps working when the writers' layout changes."""
+
+    def __init__(self, store: "Store", native: _native.Reader, arrays: _native.Arrays) -> None:
+        self._store = store  # Dropping the store would close this reader.
+        self._native = native
+        self._arrays = arrays
+
+    def fetch(
+        self, version: int | str | None = None, *, after: int | None = None, timeout: float | None = None
+    ) -> int:
+        """Fill the arrays with one version, and return its number. If it fails, they are as they were.
+
+        `version` is a number or a pin's name, and by default the latest. With `after`, it waits until the
+        latest is newer than that number, by default for ever.
+        """
+        with self.stage(version, after=after, timeout=timeout) as staged:
+            return staged.apply()
+
+    def stage(
+        self,
+        version: int | str | None = None,
+        *,
+        after: int | None = None,
+        wait: bool = True,
+        timeout: float | None = None,
+    ) -> "Staged":
+        """Bring a version to this host and verify it, without touching the arrays.
+
+        It takes the arguments of `fetch`. With `wait=False` it returns at once and stages in the background.
+        """
+        staged = Staged(self, self._native.stage(selector(version, after), read_timeout(timeout, after)))
+        if wait:
+            try:
+                staged.wait()
+            except BaseException:
+                staged.close()
+                raise
+        return staged
+
+    def rebind(self, shards: Iterable[Shard]) -> None:
+        """Use other arrays with the same boxes from now on, also for versions that are already staged."""
+        self._native.check_open()
+        arrays = examine(shards, writable=True)
+        arrays.check_like(self._arrays)
+        self._arrays = arrays
+
+    def close(self) -> None:
+        """Release the reader's staged versions, and end its waits in other threads."""
+        self._native.close()
+
+
+class Staged(Closing):
+    """A version that is on this host, or on its way there. It is held until this is closed."""
+
+    def __init__(self, reader: Reader, native: _native.Staged) -> None:
+        self._reader = reader
+        self._native = native
+        self._info: Info | None = None
+
+    def ready(self) -> bool:
+        """Tell whether `apply` would go ahead, or raise, without waiting."""
+        return self._native.ready()
+
+    def wait(self, timeout: float | None = None) -> int:
+        """Wait until the version is staged, and return its number. The default timeout is that of `stage`."""
+        return self._wait(timeout).version
+
+    def apply(self, timeout: float | None = None) -> int:
+        """Copy the version into the reader's arrays, and return its number. It waits like `wait` first."""
+        version = self.wait(timeout)
+        self._native.copy(self._reader._arrays, True)
+        return version
+
+    def copy(self, shards: Iterable[Shard], timeout: float | None = None) -> None:
+        """Copy any part of the reader's boxes into other arrays. It waits like `wait` first."""
+        arrays = examine(shards, writable=True)
+        self.wait(timeout)
+        self._native.copy(arrays, False)
+
+    @property
+    def info(self) -> Info:
+        """The version's description. It waits like `wait`."""
+        return self._wait(None)
+
+    @property
+    def version(self) -> int:
+        """The version's number. It waits like `wait`."""
+        return self.info.version
+
+    @property
+    def meta(self) -> Any:
+        """What the writers gave to `publish`, or None. It waits like `wait`."""
+        return self.info.meta
+
+    def close(self) -> None:
+        """Release the version, or stop staging it."""
+        self._native.close()
+
+    def _wait(self, timeout: float | None) -> Info:
+        limit = seconds(timeout, math.inf)
+        if self._info is None:
+            self._info = describe(self._native.wait(limit))
+        return self._info
+
+
+class Held(Closing):
+    """A version that won't be deleted until this is closed.
+
+    Attributes:
+        info: The version's description.
+        version: Its number.
+        meta: What the writers gave to `publish`, or None.
+    """
+
+    def __init__(self, store: "Store", model: str, native: _native.Held, info: Info) -> None:
+        self._store = store  # Dropping the store would release this hold.
+        self._model = model
+        self._native = native
+        self.info = info
+        self.version = info.version
+        self.meta = info.meta
+
+    def read(self, shards: Iterable[Shard], *, timeout: float | None = None) -> None:
+        """Fill arrays once, straight from the stores. If it fails, they are as they were."""
+        self._native.read(examine(shards, writable=True), seconds(timeout, TRANSFER_TIMEOUT))
+
+    def get(self, name: str, *, index: object = ..., timeout: float | None = None) -> "NDArray[Any]":
+        """Return a tensor, or `tensor[index]`, as a new NumPy array."""
+        import numpy as np
+
+        tensor = self.info.tensors.get(text("a tensor's name", name))
+        if tensor is None:
+            raise NotFound(f"version {self.version} of model {self._model!r} has no tensor {name!r}")
+        offset, size, rest = select(index, tensor.shape)
+        box = np.empty(size, numpy_dtype(tensor.dtype))
+        self.read([Shard(name, box, offset)], timeout=timeout)
+        # Only an index with steps makes this a copy.
+        return np.asarray(box[rest], order="C")
+
+    def close(self) -> None:
+        """Release the hold."""
+        self._native.close()

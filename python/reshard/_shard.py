@@ -1,0 +1,72 @@
+"""What a caller says about one of its arrays."""
+
+import sys
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from . import _native
+from ._arguments import refuse
+from ._dtypes import name_of
+from ._errors import InvalidArgument
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Shard:
+    """An array, and the box of a tensor that it covers.
+
+    Attributes:
+        name: The tensor's name.
+        array: A NumPy array or a torch tensor in host memory, with any strides.
+        offset: Where the array starts in the tensor. Without it, the array must be the whole tensor.
+        shape: The whole tensor's shape. A writer of several ranks must give it, and a reader's is checked.
+        cast: For a reader: allow a cast from the stored dtype to the array's.
+        store_as: For a writer: the dtype to cast to on publish, such as "bf16" or `torch.bfloat16`.
+    """
+
+    name: str
+    array: Any = field(repr=False)
+    offset: Sequence[int] | None = None
+    shape: Sequence[int] | None = None
+    cast: bool = field(default=False, kw_only=True)
+    store_as: object = field(default=None, kw_only=True)
+
+
+def examine(shards: Iterable[Shard], *, writable: bool) -> _native.Arrays:
+    """Hand shards to the native module. This is the only Python work that is done per tensor."""
+    # Imported late, so that the command and its nodes start without NumPy's threads.
+    from numpy import ndarray
+
+    if not isinstance(shards, Iterable):
+        raise refuse("shards", "a list of reshard.Shard", shards)
+    entries = []
+    for shard in shards:
+        if not isinstance(shard, Shard):
+            raise refuse("each shard", "a reshard.Shard", shard)
+        try:
+            if not isinstance(shard.array, ndarray):
+                _check_tensor(shard.array)
+            store_as = None if shard.store_as is None else name_of(shard.store_as)
+            entries.append((shard, name_of(shard.array.dtype), store_as))
+        except InvalidArgument as error:
+            raise InvalidArgument(f"tensor {shard.name!r}: {error}") from None
+    return _native.Arrays(entries, writable)
+
+
+def _check_tensor(tensor: Any) -> None:
+    # Whoever has a tensor has imported torch.
+    torch = sys.modules.get("torch")
+    if torch is None or not isinstance(tensor, torch.Tensor):
+        raise InvalidArgument(
+            f"the array must be a NumPy array or a torch tensor, not {type(tensor).__name__}"
+        )
+    if type(tensor).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__:
+        raise InvalidArgument(
+            f"a {type(tensor).__name__} has no memory of its own: use reshard.torch, or pass its local tensor"
+        )
+    if not tensor.is_cpu:
+        raise InvalidArgument(
+            f"it is on device {tensor.device}, not in host memory: use reshard.torch for an accelerator"
+        )
+    if tensor.layout is not torch.strided or tensor.is_nested or tensor.is_neg():
+        raise InvalidArgument("sparse, nested and lazily negated tensors aren't supported: pass a dense one")

@@ -1,0 +1,234 @@
+"""The handle on a cluster."""
+
+import os
+import weakref
+from collections.abc import Iterable, Mapping
+from contextlib import ExitStack
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
+
+from . import _native
+from ._arguments import (
+    ASK_TIMEOUT,
+    TRANSFER_TIMEOUT,
+    Deadline,
+    natural,
+    read_timeout,
+    refuse,
+    seconds,
+    selector,
+    text,
+)
+from ._closing import Closing
+from ._errors import InvalidArgument
+from ._info import Info, describe
+from ._reader import Held, Reader
+from ._shard import Shard, examine
+from ._writer import Writer
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+
+class Settings(NamedTuple):
+    """How many of a model's newest versions are kept, and what they survive."""
+
+    retain: int
+    durability: str
+
+
+class Traffic(NamedTuple):
+    """Bytes moved over TCP. What goes through the host's node isn't counted."""
+
+    sent: int
+    received: int
+
+
+def connect(
+    url: str | None = None,
+    *,
+    socket: str | os.PathLike[str] | None = None,
+    node: bool = True,
+    delta: bool = True,
+    timeout: float | None = None,
+) -> "Store":
+    """Connect to a cluster, and log which.
+
+    Args:
+        url: The default is `$RESHARD_URL`, else this user's running `reshard up`.
+        socket: The socket of this host's node. The default is `$RESHARD_SOCKET`, else where a node puts it.
+        node: False ignores this host's node.
+        delta: False never sends or asks for deltas. A writer then keeps one snapshot instead of two.
+        timeout: Seconds to wait for a voter.
+    """
+    if not isinstance(socket, str | os.PathLike | None):
+        raise refuse("socket", "a path", socket)
+    # The message must not show a URL of the wrong type, since it has a secret.
+    if url is not None and not (isinstance(url, str) and url.isascii()):
+        raise InvalidArgument("url must be a string like reshard://CREDENTIAL@HOST:PORT")
+    return Store(_native.Store(url, socket, bool(node), bool(delta), seconds(timeout, ASK_TIMEOUT)))
+
+
+class Store(Closing):
+    """A handle on a cluster, from `connect`. A pin's name works wherever a version's number does."""
+
+    def __init__(self, native: _native.Store) -> None:
+        self._native = native
+        self._writers: weakref.WeakKeyDictionary[Writer, None] = weakref.WeakKeyDictionary()
+
+    def __repr__(self) -> str:
+        return f"<reshard.Store {self._native.url}>"
+
+    def writer(
+        self,
+        model: str,
+        shards: Iterable[Shard],
+        *,
+        rank: int | None = None,
+        world_size: int | None = None,
+        run: str | None = None,
+        aliases: Mapping[str, str] | None = None,
+        timeout: float | None = None,
+    ) -> Writer:
+        """Open one rank of a writer group, and return once all ranks have.
+
+        Args:
+            model: The model's name.
+            shards: This rank's arrays. It may give several boxes of a tensor, or none.
+            rank: From 0. Only a group of one rank may leave it out.
+            world_size: How many ranks open together. The default is one.
+            run: A name that one launch's ranks share, unique to that launch. One rank needs none.
+            aliases: More names for tensors, as {alias: tensor}. Tied weights are stored once this way.
+            timeout: Seconds to wait for the other ranks.
+        """
+        launch = _launch(rank, world_size, run)
+        if not isinstance(aliases, Mapping | None):
+            raise refuse("aliases", "a mapping from an alias to a tensor's name", aliases)
+        pairs = [
+            (text("an alias", alias), text("a tensor's name", to)) for alias, to in (aliases or {}).items()
+        ]
+        arrays = examine(shards, writable=False)
+        native = self._native.writer(_model(model), arrays, launch, pairs, seconds(timeout, TRANSFER_TIMEOUT))
+        writer = Writer(self, native, arrays)
+        self._writers[writer] = None
+        return writer
+
+    def reader(self, model: str, shards: Iterable[Shard], *, timeout: float | None = None) -> Reader:
+        """Open a reader. The model needn't exist yet: the shards are checked against each version."""
+        arrays = examine(shards, writable=True)
+        return Reader(self, self._native.reader(_model(model), arrays, seconds(timeout, ASK_TIMEOUT)), arrays)
+
+    def hold(
+        self,
+        model: str,
+        version: int | str | None = None,
+        *,
+        after: int | None = None,
+        timeout: float | None = None,
+    ) -> Held:
+        """Keep a version from being deleted. It takes the arguments of `Reader.fetch`."""
+        native, held = self._native.hold(
+            _model(model), selector(version, after), read_timeout(timeout, after)
+        )
+        return Held(self, model, native, describe(held))
+
+    def get(
+        self,
+        model: str,
+        name: str,
+        version: int | str | None = None,
+        index: object = None,
+        *,
+        timeout: float | None = None,
+    ) -> "NDArray[Any]":
+        """Return a tensor, or `tensor[index]`, as a new NumPy array. The default version is the latest."""
+        deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+        with self.hold(model, version, timeout=deadline.left()) as held:
+            return held.get(name, index=... if index is None else index, timeout=deadline.left())
+
+    def info(self, model: str, version: int | str | None = None, *, timeout: float | None = None) -> Info:
+        """Describe a version, by default the latest."""
+        return describe(self._native.info(_model(model), selector(version), seconds(timeout, ASK_TIMEOUT)))
+
+    def latest(self, model: str, *, timeout: float | None = None) -> int | None:
+        """Return the highest number that the model has committed, or None before its first commit."""
+        return self._native.latest(_model(model), seconds(timeout, ASK_TIMEOUT))
+
+    def versions(self, model: str, *, timeout: float | None = None) -> list[int]:
+        """Return the versions that are committed and not deleted, in order."""
+        return self._native.versions(_model(model), seconds(timeout, ASK_TIMEOUT))
+
+    def models(self, *, timeout: float | None = None) -> list[str]:
+        """Return the names of all models."""
+        return self._native.models(seconds(timeout, ASK_TIMEOUT))
+
+    def pin(self, model: str, version: int | str, name: str, *, timeout: float | None = None) -> None:
+        """Name a version, and keep it until `unpin`. A name that is on another version is a `Conflict`."""
+        deadline = Deadline(timeout, ASK_TIMEOUT)
+        number = self._number(model, version, deadline)
+        self._native.pin(_model(model), number, text("a pin's name", name), deadline.left())
+
+    def unpin(self, model: str, name: str, *, timeout: float | None = None) -> None:
+        """Remove a pin."""
+        self._native.unpin(_model(model), text("a pin's name", name), seconds(timeout, ASK_TIMEOUT))
+
+    def remove(self, model: str, version: int | str, *, timeout: float | None = None) -> None:
+        """Delete a version. A pinned one is refused, and a held one goes when it is released."""
+        deadline = Deadline(timeout, ASK_TIMEOUT)
+        self._native.remove(_model(model), self._number(model, version, deadline), deadline.left())
+
+    def remove_model(self, model: str, *, timeout: float | None = None) -> None:
+        """Delete all of a model's versions. It is refused while one is pinned."""
+        self._native.remove(_model(model), None, seconds(timeout, ASK_TIMEOUT))
+
+    def configure(
+        self,
+        model: str,
+        *,
+        retain: int | None = None,
+        durability: Literal["disk", "memory"] | None = None,
+        timeout: float | None = None,
+    ) -> Settings:
+        """Change the settings that are given, and return all of them."""
+        count = None if retain is None else natural("retain", retain, bits=32)
+        survives = None if durability is None else text("durability", durability)
+        return Settings(
+            *self._native.configure(_model(model), count, survives, seconds(timeout, ASK_TIMEOUT))
+        )
+
+    def traffic(self) -> Traffic:
+        """Return the bytes that this handle has moved over TCP."""
+        return Traffic(*self._native.traffic())
+
+    def close(self, timeout: float | None = None) -> None:
+        """Close the store's writers, readers and holds. Like `Writer.close`, it waits for commits."""
+        deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+        with ExitStack() as closing:
+            closing.callback(lambda: self._native.close(deadline.left()))
+            for reference in self._writers.keyrefs():
+                if (writer := reference()) is not None:
+                    closing.callback(lambda it: it.close(deadline.left()), writer)
+
+    def _number(self, model: str, version: int | str, deadline: Deadline) -> int:
+        if isinstance(version, str):
+            return self.info(model, version, timeout=deadline.left()).version
+        return natural("version", version)
+
+
+def _model(name: str) -> str:
+    return text("a model's name", name)
+
+
+def _launch(rank: int | None, world_size: int | None, run: str | None) -> tuple[int, int, str | None]:
+    """No default may let one rank pass for a whole group."""
+    if rank is not None and world_size is None:
+        raise InvalidArgument("a writer that gives its rank must give world_size too")
+    ranks = 1 if world_size is None else natural("world_size", world_size, bits=32)
+    if ranks > 1 and rank is None:
+        raise InvalidArgument(f"a writer with world_size={ranks} must give its rank")
+    if ranks > 1 and run is None:
+        raise InvalidArgument(f"{ranks} ranks need run=, a name that they share and no other launch has")
+    return (
+        0 if rank is None else natural("rank", rank, bits=32),
+        ranks,
+        None if run is None else text("run", run),
+    )

@@ -1,0 +1,109 @@
+"""Publishing versions."""
+
+import json
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Any
+
+from . import _native
+from ._arguments import TRANSFER_TIMEOUT, Deadline, natural, seconds, text
+from ._closing import Closing
+from ._errors import Error, InvalidArgument
+from ._shard import Shard, examine
+
+if TYPE_CHECKING:
+    from ._store import Store
+
+# How much of a reason the other ranks are shown.
+_MAX_REASON_CHARS = 300
+
+
+class Commit:
+    """A publish on its way to becoming a version."""
+
+    def __init__(self, native: _native.Commit) -> None:
+        self._native = native
+
+    def wait(self, timeout: float | None = None) -> int:
+        """Return the version's number once it is saved. After a `Timeout` it may still be: wait again."""
+        return self._native.wait(seconds(timeout, TRANSFER_TIMEOUT))
+
+
+class Writer(Closing):
+    """One rank of a writer group. The k-th publish of every rank forms one version."""
+
+    def __init__(self, store: "Store", native: _native.Writer, arrays: _native.Arrays) -> None:
+        self._store = store  # Dropping the store would close this writer.
+        self._native = native
+        self._arrays = arrays
+        self._last: Commit | None = None
+
+    def publish(
+        self,
+        shards: Iterable[Shard] | None = None,
+        *,
+        version: int | None = None,
+        meta: Any = None,
+        pin: str | None = None,
+        timeout: float | None = None,
+    ) -> Commit:
+        """Wait for this rank's previous commit, copy the arrays, and return. They may then change again.
+
+        Any failure, Ctrl-C included, ends the group, since this rank would be a step behind the others from
+        then on. All ranks then open a new writer.
+
+        Args:
+            shards: Other arrays with the same boxes, for this publish only.
+            version: A number higher than any before. The default is the next one.
+            meta: Anything that JSON can hold, kept with the version.
+            pin: A pin to set in the same commit.
+            timeout: Seconds to wait for the previous commit.
+        """
+        self._native.check_open()
+        try:
+            deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+            arrays = self._arrays if shards is None else self._like_opened(shards)
+            number = None if version is None else natural("version", version)
+            options = (number, _encode(meta), None if pin is None else text("pin", pin))
+            # Waiting here lets the arrays be checked just before they are copied.
+            if self._last is not None:
+                self._last.wait(deadline.left())
+            self._last = commit = Commit(self._native.publish(arrays, *options, deadline.left()))
+        except BaseException as error:
+            self.abandon(str(error) if isinstance(error, Error) else repr(error))
+            raise
+        return commit
+
+    def rebind(self, shards: Iterable[Shard]) -> None:
+        """Use other arrays with the same boxes from now on."""
+        self._native.check_open()
+        self._arrays = self._like_opened(shards)
+
+    def abandon(self, reason: str) -> None:
+        """End the group because this rank can't publish its next version. The other ranks see `reason`."""
+        self._native.abandon(str(reason)[:_MAX_REASON_CHARS].encode(errors="replace").decode())
+
+    def close(self, timeout: float | None = None) -> None:
+        """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet."""
+        self._native.close(seconds(timeout, TRANSFER_TIMEOUT))
+
+    def _like_opened(self, shards: Iterable[Shard]) -> _native.Arrays:
+        arrays = examine(shards, writable=False)
+        arrays.check_like(self._arrays)
+        return arrays
+
+
+def _encode(meta: Any) -> str | None:
+    if meta is None:
+        return None
+    try:
+        # Sorted, since ranks must agree on the text.
+        return json.dumps(meta, sort_keys=True, separators=(",", ":"), allow_nan=False, default=_number)
+    except (TypeError, ValueError, RecursionError) as error:
+        raise InvalidArgument(f"meta can't be written as JSON: {error}") from None
+
+
+def _number(value: Any) -> Any:
+    """A step or a loss is often a NumPy scalar or a tensor without dimensions."""
+    if getattr(value, "shape", None) != ():
+        raise TypeError(f"it has a {type(value).__name__}")
+    return value.item()

@@ -1,0 +1,102 @@
+"""Clusters for tests, each started by `reshard up --json` in a private folder."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import reshard
+
+COMMAND = [sys.executable, "-m", "reshard"]
+
+
+class Cluster:
+    """A running `reshard up`. `nodes` is the list that it printed."""
+
+    def __init__(self, folder: Path, nodes: int = 3) -> None:
+        # Its own runtime folder keeps it from becoming the user's default cluster.
+        self.environment = {**os.environ, "RESHARD_RUNTIME_DIR": str(folder / "run")}
+        command = [*COMMAND, "up", "--json", "--nodes", str(nodes), "--dir", str(folder / "cluster")]
+        self._up = subprocess.Popen(command, stdout=subprocess.PIPE, env=self.environment)
+        self._restarted: list[subprocess.Popen[bytes]] = []
+        ready = json.loads(self._up.stdout.readline())
+        self.url: str = ready["url"]
+        self.nodes: list[dict] = ready["nodes"]
+
+    def kill(self, index: int) -> None:
+        os.kill(self.nodes[index]["pid"], signal.SIGKILL)
+
+    def restart(self, index: int) -> None:
+        node = subprocess.Popen(self.nodes[index]["command"], env=self.environment)
+        self._restarted.append(node)
+        self.nodes[index]["pid"] = node.pid
+
+    @contextlib.contextmanager
+    def paused(self) -> Iterator[None]:
+        """Stop every node for a while, so that any call that needs one waits."""
+        for node in self.nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for node in self.nodes:
+                os.kill(node["pid"], signal.SIGCONT)
+
+    def status(self) -> dict:
+        command = [*COMMAND, "status", "--json"]
+        return json.loads(subprocess.check_output(command, env={**self.environment, "RESHARD_URL": self.url}))
+
+    def stop(self) -> None:
+        for process in (*self._restarted, self._up):
+            process.terminate()
+        for process in (*self._restarted, self._up):
+            process.communicate(timeout=60)
+
+
+@contextlib.contextmanager
+def running(nodes: int = 3) -> Iterator[Cluster]:
+    """Run a cluster, and make it the default of this process and its children."""
+    # pytest's own folders have names too long for a Unix socket.
+    with tempfile.TemporaryDirectory(prefix="reshard-") as folder, pytest.MonkeyPatch.context() as patch:
+        cluster = Cluster(Path(folder), nodes)
+        try:
+            patch.setenv("RESHARD_URL", cluster.url)
+            patch.setenv("RESHARD_RUNTIME_DIR", cluster.environment["RESHARD_RUNTIME_DIR"])
+            patch.delenv("RESHARD_SOCKET", raising=False)
+            yield cluster
+        finally:
+            cluster.stop()
+
+
+@pytest.fixture(scope="session")
+def cluster() -> Iterator[Cluster]:
+    """Shared by all tests, so don't harm it."""
+    with running() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def own_cluster() -> Iterator[Cluster]:
+    """For a test that kills or pauses nodes."""
+    with running() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def store(cluster: Cluster) -> Iterator[reshard.Store]:
+    with reshard.connect(cluster.url) as store:
+        yield store
+
+
+@pytest.fixture
+def model() -> str:
+    """A name that no other test uses."""
+    return f"model-{uuid.uuid4().hex}"
