@@ -13,6 +13,9 @@ use crate::{
     topology::Host,
 };
 
+/// With fewer versions than this, a 99th percentile is just the worst.
+const VERSIONS_FOR_PERCENTILES: usize = 100;
+
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub workload: String,
@@ -225,6 +228,13 @@ impl fmt::Display for Report {
         writeln!(formatter)?;
         if self.bound_s.is_some() {
             writeln!(formatter, "Link bound:        {}", time(self.bound_s))?;
+        }
+        let mut syncs: Vec<f64> = self.versions.iter().skip(1).filter_map(|version| version.sync_s).collect();
+        if syncs.len() >= VERSIONS_FOR_PERCENTILES {
+            syncs.sort_by(f64::total_cmp);
+            let [median, tail, worst] =
+                [50, 99, 100].map(|percent| time(syncs[(syncs.len() * percent).div_ceil(100) - 1]));
+            writeln!(formatter, "Sync, from 2 on:   median {median}, 99th percentile {tail}, worst {worst}")?;
         }
         writeln!(formatter, "Opening writers:   {}", time(self.open_writers_s))?;
         if let Some(last) = self.versions.last() {

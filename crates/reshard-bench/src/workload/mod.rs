@@ -39,8 +39,16 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "halvard-faults",
     "halvard-full",
     "halvard-small",
+    "hot-tensors",
+    "late-readers",
     "llama70b",
-    "moe"
+    "many-groups",
+    "moe",
+    "old-version",
+    "one-writer",
+    "overlapping",
+    "small-version",
+    "tiny-tensors"
 );
 
 /// A workload that has passed every check.

@@ -20,14 +20,18 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use reshard_base::{Context, Error, ErrorKind, Result, checksum, decode, encode, random_u64};
 use reshard_client::engine::Budget;
+use reshard_net::Memory;
 use reshard_plan::CHUNK_BYTES;
 use reshard_proto::Seal;
 use rustix::fs::{Advice, fadvise, fstatvfs};
+
+use super::direct::{trying, write_from_start};
 
 const HEADER_BYTES: usize = 4096;
 const MAGIC: &[u8; 7] = b"RSHDEXT";
@@ -40,6 +44,8 @@ const MAX_RESERVE_BYTES: u64 = 1 << 30;
 struct Slot {
     path: PathBuf,
     len: usize,
+    /// When it was made, or last freed.
+    since: Instant,
 }
 
 /// The extents that were on the disk at the start.
@@ -79,7 +85,7 @@ impl Files {
                 fs::remove_file(&path)?;
                 continue;
             };
-            let slot = Slot { path, len: seal.len as usize };
+            let slot = Slot { path, len: seal.len as usize, since: Instant::now() };
             if files.budget.claim(slot.bytes()).is_err() {
                 *files.overdraft.lock() += slot.bytes();
             }
@@ -96,31 +102,32 @@ impl Files {
     pub fn write(self: &Arc<Self>, seal: &Seal, bytes: &[u8]) -> Result<ExtentFile> {
         let spare = {
             let mut spares = self.spares.lock();
-            spares.iter().rposition(|spare| spare.len == bytes.len()).map(|at| spares.swap_remove(at))
+            spares.iter().rposition(|spare| spare.len == bytes.len()).map(|at| spares.remove(at))
         };
         let new = spare.is_none();
         let slot = spare.map_or_else(|| self.claim_or_make_room(bytes.len()), Ok)?;
-        let write = |file: &File| {
-            file.write_all_at(&header(seal), 0)?;
-            file.write_all_at(bytes, HEADER_BYTES as u64)
-        };
+        let write = |file: &File| write_from_start(file, [&header(seal).0, bytes]);
         self.fill(slot, new, write).map(|slot| self.hold(slot))
     }
 
     /// Makes a spare file with its blocks already written.
     pub fn prepare(&self, len: usize) -> Result<()> {
+        if trying("new") || trying("unprepared") {
+            return Ok(());
+        }
         let slot = self.claim(len)?;
-        let (bytes, zeros) = (slot.bytes(), vec![0; CHUNK_BYTES]);
+        // Pages that are only read cost no memory.
         let write = |file: &File| {
-            let mut starts = (0..bytes).step_by(CHUNK_BYTES);
-            starts.try_for_each(|at| file.write_all_at(&zeros[..CHUNK_BYTES.min((bytes - at) as usize)], at))
+            let zeros = Memory::private(len).map_err(io::Error::other)?;
+            write_from_start(file, [&Header([0; HEADER_BYTES]).0, &zeros])
         };
         self.fill(slot, true, write).map(|slot| self.spares.lock().push(slot))
     }
 
-    /// Deletes the spares whose length `keep` refuses.
-    pub fn keep_spares(&self, mut keep: impl FnMut(usize) -> bool) {
-        let unwanted: Vec<_> = self.spares.lock().extract_if(.., |spare| !keep(spare.len)).collect();
+    /// Deletes the spares that `keep` refuses, by their length and how long they have been spare.
+    pub fn keep_spares(&self, mut keep: impl FnMut(usize, Duration) -> bool) {
+        let refused = |spare: &mut Slot| !keep(spare.len, spare.since.elapsed());
+        let unwanted: Vec<_> = self.spares.lock().extract_if(.., refused).collect();
         unwanted.into_iter().for_each(|slot| self.delete(slot));
     }
 
@@ -143,13 +150,14 @@ impl Files {
 
     fn claim_or_make_room(&self, len: usize) -> Result<Slot> {
         self.claim(len).or_else(|_| {
-            self.keep_spares(|_| false);
+            self.keep_spares(|_, _| false);
             self.claim(len)
         })
     }
 
     fn claim(&self, len: usize) -> Result<Slot> {
-        let slot = Slot { path: self.dir.join(format!("{:016x}.{SUFFIX}", random_u64())), len };
+        let path = self.dir.join(format!("{:016x}.{SUFFIX}", random_u64()));
+        let slot = Slot { path, len, since: Instant::now() };
         let disk = fstatvfs(&self.handle).map_err(io::Error::from)?;
         let reserve = (disk.f_blocks * disk.f_frsize / 32).min(MAX_RESERVE_BYTES);
         if disk.f_bavail * disk.f_frsize < slot.bytes() + reserve {
@@ -225,19 +233,27 @@ impl ExtentFile {
 impl Drop for ExtentFile {
     fn drop(&mut self) {
         match self.slot.take() {
-            Some(slot) if *self.damaged.get_mut() => self.files.delete(slot),
-            Some(slot) if *self.freed.get_mut() => self.files.spares.lock().push(slot),
+            Some(slot) if *self.damaged.get_mut() || (*self.freed.get_mut() && trying("new")) => {
+                self.files.delete(slot)
+            }
+            Some(slot) if *self.freed.get_mut() => {
+                self.files.spares.lock().push(Slot { since: Instant::now(), ..slot })
+            }
             _ => {}
         }
     }
 }
 
-fn header(seal: &Seal) -> Vec<u8> {
-    let mut header = [&[0; 8][..], MAGIC, &[FORMAT], &encode(seal)].concat();
-    header.resize(HEADER_BYTES, 0);
+/// Aligned, so that the disk can take it straight from memory.
+#[repr(align(4096))]
+struct Header([u8; HEADER_BYTES]);
+
+fn header(seal: &Seal) -> Header {
+    let (mut header, fields) = ([0; HEADER_BYTES], [&MAGIC[..], &[FORMAT], &encode(seal)].concat());
+    header[8..][..fields.len()].copy_from_slice(&fields);
     let sum = checksum(&header[8..]);
     header[..8].copy_from_slice(&sum.to_le_bytes());
-    header
+    Header(header)
 }
 
 /// `None` for a spare, and for a header that is torn or damaged.

@@ -4,6 +4,7 @@
 //! sends, and frees a publish only when the catalog says that a committed entry has ended it.
 
 mod cut;
+mod direct;
 mod file;
 mod receive;
 mod upkeep;

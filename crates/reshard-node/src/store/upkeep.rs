@@ -13,6 +13,9 @@ use super::{Store, receive::PUBLISHES_CACHED};
 
 /// How long the store must have been idle for background work to run.
 const LULL: Duration = Duration::from_millis(150);
+/// How long a freed file is kept beyond those that the next publish needs. Frees come with heartbeats, so a
+/// group that publishes more often than that needs several at once.
+const SURPLUS_LASTS: Duration = Duration::from_secs(2);
 /// How long after it was written a copy is first scrubbed. Each later gap is twice the last.
 const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(30);
 /// The longest gap between scrubs of one copy.
@@ -92,7 +95,8 @@ impl Store {
     fn match_spares(&self, groups: &BTreeSet<u64>) -> Result<()> {
         let (mut buffers, mut files) = self.wanted_spares(groups);
         self.pool.keep_spares(|len| buffers.take(len));
-        self.files.keep_spares(|len| files.take(len));
+        self.files
+            .keep_spares(|len, age| files.take(len) || (age < SURPLUS_LASTS && files.0.contains_key(&len)));
         buffers
             .lens()
             .take_while(|_| self.is_idle())

@@ -1,0 +1,71 @@
+//! Writing past the page cache. The store has the bytes in memory already, so a second copy there would
+//! cost a core's time and push out pages that others need.
+
+use std::{
+    fs::File,
+    io::{self, IoSlice},
+    os::unix::fs::FileExt,
+};
+
+use rustix::{
+    fs::{OFlags, fcntl_setfl},
+    io::{Errno, pwritev},
+};
+
+/// What direct writes are aligned to, in memory and in the file. Disks' sectors are no larger.
+const BLOCK_BYTES: usize = 4096;
+
+/// Whether `$RESHARD_DISK_WRITES` names this variant, `buffered`, `new` or `unprepared`.
+pub(super) fn trying(variant: &str) -> bool {
+    std::env::var("RESHARD_DISK_WRITES").is_ok_and(|variants| variants.contains(variant))
+}
+
+/// Writes a head of whole blocks and a body, without syncing them. What can't go straight to the disk goes
+/// through the page cache: the last part of a block, or everything where the file system refuses.
+pub(super) fn write_from_start(file: &File, [head, body]: [&[u8]; 2]) -> io::Result<()> {
+    let blocks = &body[..body.len() - body.len() % BLOCK_BYTES];
+    let mut written = 0;
+    if !trying("buffered") && fcntl_setfl(file, OFlags::DIRECT).is_ok() {
+        written = match pwritev(file, &[IoSlice::new(head), IoSlice::new(blocks)], 0) {
+            // It wants another alignment, or was interrupted, and has written nothing.
+            Err(Errno::INVAL | Errno::INTR) => 0,
+            written => written?,
+        };
+        fcntl_setfl(file, OFlags::empty())?;
+    }
+    let (of_head, of_body) = (written.min(head.len()), written.saturating_sub(head.len()));
+    file.write_all_at(&head[of_head..], of_head as u64)?;
+    file.write_all_at(&body[of_body..], (head.len() + of_body) as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use reshard_net::Memory;
+    use rustix::fs::{MemfdFlags, memfd_create};
+
+    use super::*;
+
+    #[test]
+    fn every_byte_is_written_whatever_the_alignment_and_the_file_system() {
+        let mut memory = Memory::private(4 * BLOCK_BYTES).unwrap();
+        memory.iter_mut().enumerate().for_each(|(at, byte)| *byte = (at % 251) as u8);
+        for (skew, len) in [(0, 1), (0, BLOCK_BYTES), (0, 2 * BLOCK_BYTES + 7), (1, 2 * BLOCK_BYTES)] {
+            let in_memory = File::from(memfd_create("test", MemfdFlags::CLOEXEC).unwrap());
+            for mut file in [tempfile::tempfile().unwrap(), in_memory] {
+                let parts = [&memory[..BLOCK_BYTES], &memory[BLOCK_BYTES + skew..][..len]];
+                write_from_start(&file, parts).unwrap();
+                let mut read = Vec::new();
+                file.read_to_end(&mut read).unwrap();
+                assert!(read == parts.concat(), "{len} bytes, {skew} off alignment");
+            }
+        }
+    }
+
+    #[test]
+    fn a_write_that_fails_is_an_error() {
+        let (file, memory) = (tempfile::NamedTempFile::new().unwrap(), Memory::private(BLOCK_BYTES).unwrap());
+        assert!(write_from_start(&File::open(file.path()).unwrap(), [&memory, &memory]).is_err());
+    }
+}
