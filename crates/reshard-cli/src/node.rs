@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use reshard_base::{Context, Error, Result};
 use reshard_net::{Role, Url};
-use reshard_node::NodeConfig;
+use reshard_node::{HttpConfig, NodeConfig};
 use serde::Deserialize;
 
 use crate::{files, init::url_file, output};
@@ -89,6 +89,15 @@ struct Settings {
     /// Threads that move data [default: follows the cores]
     #[arg(long, env = "RESHARD_THREADS")]
     threads: Option<std::num::NonZeroU16>,
+    /// Serve the status page, /metrics, /healthz and /readyz here; a port alone is on loopback
+    #[arg(long, env = "RESHARD_HTTP", value_name = "[HOST:]PORT")]
+    http: Option<String>,
+    /// A PEM certificate chain for HTTPS, which other hosts need for the page and the metrics
+    #[arg(long, env = "RESHARD_HTTP_CERT", value_name = "FILE")]
+    http_cert: Option<PathBuf>,
+    /// Its PEM private key
+    #[arg(long, env = "RESHARD_HTTP_KEY", value_name = "FILE")]
+    http_key: Option<PathBuf>,
     /// Log lines of JSON
     #[arg(long, env = "RESHARD_LOG_JSON", switch = true)]
     log_json: Option<bool>,
@@ -119,6 +128,11 @@ pub fn node(args: NodeArgs) -> Result<()> {
     reshard_node::run(merge(given, file)?)
 }
 
+/// A port alone means loopback.
+pub fn http_address(given: &str) -> String {
+    given.parse::<u16>().map_or_else(|_| given.to_owned(), |port| format!("127.0.0.1:{port}"))
+}
+
 fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
     let Some(dir) = given.dir.clone().or(file.dir.clone()) else {
         return Err(Error::invalid("a node needs a folder: give --dir, $RESHARD_DIR or `dir` in --config"));
@@ -131,6 +145,12 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         files::read_url(&url_file(&dir, Role::Node))
             .context(|| "a node needs the cluster's URL in --url-file, $RESHARD_URL or its folder")
     })?;
+    let tls = match (given.http_cert.or(file.http_cert), given.http_key.or(file.http_key)) {
+        (Some(_), None) | (None, Some(_)) => {
+            return Err(Error::invalid("HTTPS needs both --http-cert and --http-key"));
+        }
+        (chain, key) => chain.zip(key),
+    };
     let bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64());
     Ok(NodeConfig {
         dir,
@@ -147,5 +167,6 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         stage_memory: bytes(given.stage_memory.or(file.stage_memory)),
         disk: bytes(given.disk.or(file.disk)),
         threads: given.threads.or(file.threads).map(|threads| threads.get().into()),
+        http: given.http.or(file.http).map(|given| HttpConfig { listen: http_address(&given), tls }),
     })
 }

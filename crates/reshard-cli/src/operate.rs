@@ -28,6 +28,11 @@ pub enum CredentialCommand {
         #[command(flatten)]
         client: Client,
     },
+    /// Print a token that opens only the status page and metrics, until this URL's credential is revoked
+    Token {
+        #[command(flatten)]
+        client: Client,
+    },
     /// Refuse a credential from now on, on open connections too
     Revoke {
         /// The id that `issue` gave, or a file with the URL
@@ -41,6 +46,10 @@ pub enum CredentialCommand {
 pub async fn credential(command: CredentialCommand) -> Result<()> {
     match command {
         CredentialCommand::Issue { role, out, client } => issue(role, out.as_deref(), &client).await,
+        CredentialCommand::Token { client } => {
+            let token = client.connect().await?.url().status_token();
+            client.format.print(json!({ "token": token }), || token)
+        }
         CredentialCommand::Revoke { credential, client } => revoke(&credential, &client).await,
     }
 }

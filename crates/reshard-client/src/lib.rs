@@ -35,7 +35,7 @@ pub use reshard_net::{Address, Traffic, Url};
 pub use reshard_plan::{DType, Destinations, Layout, RawArray, Shard, Sources};
 pub use reshard_proto::{
     ClusterStatus, Durability, GroupPhase, GroupStatus, HoldStatus, Manifest, ModelSummary, NodeStats,
-    NodeStatus, PublishOptions, Selector, Settings, Usage, VersionInfo, VoterStatus,
+    NodeStatus, PublishOptions, Selector, Settings, SyncReport, Usage, VersionInfo, VoterStatus,
 };
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{Commit, Writer, WriterOptions};

@@ -7,7 +7,8 @@ use reshard_base::{Context, Error, Hash, NodeId, Result, random_u64};
 use reshard_net::{Address, Endpoint, Lane, Traffic, Url};
 use reshard_plan::{Layout, Shard};
 use reshard_proto::{
-    ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, VersionInfo,
+    ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, SyncReport,
+    VersionInfo,
     catalog::Change,
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
 };
@@ -167,6 +168,13 @@ impl Store {
     /// The cluster as its leader sees it.
     pub async fn status(&self, timeout: Duration) -> Result<ClusterStatus> {
         expect!(self.ask(CatalogRequest::Status, timeout).await?, CatalogResponse::Status(status) => status)
+    }
+
+    /// How a version's sync went, if it is among the last few and this leader saw it.
+    pub async fn sync_report(&self, version: &VersionInfo, timeout: Duration) -> Result<Option<SyncReport>> {
+        let response = self.ask(CatalogRequest::Timeline { detail: Some(version.publish) }, timeout).await?;
+        let syncs = expect!(response, CatalogResponse::Timeline(syncs) => syncs)?;
+        Ok(syncs.into_iter().find(|sync| sync.publish == version.publish))
     }
 
     /// One node's counters.

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::Role;
 
 const TOKEN_FORMAT: u8 = 1;
+/// What a holder signs to make a status token. No handshake accepts that signature.
+const STATUS_MESSAGE: &[u8] = b"reshard status token";
 
 /// Bytes from the kernel's generator.
 pub(crate) fn random_bytes() -> [u8; 32] {
@@ -95,6 +97,13 @@ impl Grant {
     pub fn is_genuine(&self) -> bool {
         self.terms.cluster.signed(&self.terms.message(), &self.signature)
     }
+
+    /// The grant in a status token, if its holder made the token. The grant itself isn't checked.
+    pub fn from_status_token(text: &str) -> Option<Self> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+        let (grant, signature): (Self, Signature) = postcard::from_bytes(&bytes).ok()?;
+        grant.terms.holder.signed(STATUS_MESSAGE, &signature).then_some(grant)
+    }
 }
 
 /// A credential as a URL holds it. The holder's public key follows from the seed.
@@ -136,6 +145,10 @@ impl Credential {
 
     pub fn sign(&self, message: &[u8]) -> Signature {
         self.key.sign(message)
+    }
+
+    pub fn status_token(&self) -> String {
+        BASE64_URL_SAFE_NO_PAD.encode(encode(&(self.grant, self.sign(STATUS_MESSAGE))))
     }
 
     pub fn token(&self) -> String {

@@ -1,11 +1,11 @@
 use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Context, Result};
 
 use crate::{
-    Address, Connection, Lane, Listener, MAX_CONNECTIONS, Role, Traffic, Url,
+    Address, Connection, Lane, Listener, MAX_CONNECTIONS, Traffic, Url,
     connection::Side,
-    credential::Credential,
+    credential::Grant,
     handshake,
     pool::Pool,
     socket::{Meter, Socket},
@@ -52,7 +52,7 @@ impl Endpoint {
 
     /// A live idle connection from the pool, or else a new one.
     ///
-    /// The server must cover [`Role::Stager`], or [`Role::Node`] on the Raft and catalog lanes.
+    /// The server must cover [`crate::Role::Stager`], or [`crate::Role::Node`] on the Raft and catalog lanes.
     pub async fn connect(&self, address: &Address, lane: Lane, patience: Duration) -> Result<Connection> {
         if let Some(mut connection) = self.0.pool.take(address, lane) {
             connection.set_patience(patience);
@@ -89,13 +89,11 @@ impl Endpoint {
         self.0.trust.set_revoked(credential_ids);
     }
 
-    /// Checks a credential that was handed over whole, as to a web page: a URL, or its part before the `@`.
-    pub fn check_credential(&self, text: &str) -> Result<Role> {
-        let token = text.trim().trim_start_matches("reshard://").split('@').next().unwrap_or_default();
-        let refused = |refusal: Refusal| -> Error { refusal.error("the credential") };
-        let credential = Credential::from_token(token).ok_or(Refusal::NotGenuine).map_err(refused)?;
-        self.0.trust.check(&credential.grant).map_err(refused)?;
-        Ok(credential.grant.terms.role)
+    /// Checks what [`Url::status_token`] gave.
+    pub fn check_status_token(&self, text: &str) -> Result<()> {
+        let grant = Grant::from_status_token(text.trim()).ok_or(Refusal::NotGenuine);
+        let checked = grant.and_then(|grant| self.0.trust.check(&grant));
+        checked.map_err(|refusal| refusal.error("the status token"))
     }
 
     /// The bytes that all its TCP sockets have moved, TLS's overhead included.

@@ -55,6 +55,12 @@ impl Url {
         self.spell(&self.credential.token())
     }
 
+    /// Opens nodes' status pages and metrics, and nothing else, until the credential is revoked. The URL's
+    /// secret can't be worked out from it.
+    pub fn status_token(&self) -> String {
+        self.credential.status_token()
+    }
+
     /// The voters to try first.
     pub fn addresses(&self) -> &[String] {
         &self.addresses

@@ -2,13 +2,18 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_client::expect;
 use reshard_proto::{
+    Condition,
     limits::HEARTBEAT,
     message::{CatalogRequest, CatalogResponse, Heartbeat},
 };
@@ -22,6 +27,27 @@ const QUICK_HEARTBEAT: Duration = Duration::from_millis(50);
 const QUICK_FOR: Duration = Duration::from_millis(400);
 /// A heartbeat that has found no leader for this long is out of date, and is made afresh.
 const STALE_AFTER: Duration = Duration::from_secs(10);
+/// How long after its last answered heartbeat a node is still ready. An election takes less.
+const READY_FOR: Duration = Duration::from_secs(5);
+/// How long a stopping node tries to tell the leader.
+const GOODBYE_TIME: Duration = Duration::from_millis(300);
+
+/// How the heartbeats are going.
+#[derive(Default)]
+pub(crate) struct Pulse {
+    answered: Mutex<Option<Instant>>,
+    stopping: AtomicBool,
+}
+
+impl Pulse {
+    pub fn reaches_leader(&self) -> bool {
+        self.answered.lock().is_some_and(|answered| answered.elapsed() < READY_FOR)
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.load(Relaxed)
+    }
+}
 
 #[derive(Default)]
 struct Sent {
@@ -48,14 +74,23 @@ pub(crate) async fn run(node: Arc<Node>) {
     }
 }
 
+/// Without this, `reshard status --check` would pass for a few seconds after a node has stopped, and a rolling
+/// restart would take the next node down too.
+pub(crate) async fn say_goodbye(node: &Node) {
+    node.pulse.stopping.store(true, Relaxed);
+    _ = timeout(GOODBYE_TIME, beat(node, &mut Sent::default())).await;
+}
+
 async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
-    let cohorts: BTreeMap<_, _> = node.stager.cohorts().into_iter().collect();
+    let cohorts: BTreeMap<_, _> =
+        node.stager.cohorts().into_iter().filter(|_| !node.pulse.is_stopping()).collect();
     let inventory = node.store.as_ref().and_then(|store| store.inventory_since(sent.inventory));
     let (generation, inventory) = inventory.unzip();
     let epochs = cohorts.iter().map(|(key, cohort)| {
         let cohort = cohort.borrow();
         (*key, (!cohort.members.is_empty()).then_some(cohort.epoch))
     });
+    let stagings = node.stager.waits.news();
     let heartbeat = Heartbeat {
         peer: node.peer.clone(),
         host: node.host.clone(),
@@ -64,10 +99,13 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         cohorts: epochs.collect(),
         revoked: sent.revoked,
         usage: node.usage(),
+        condition: Condition { unready: node.is_in_transit(), stagings: stagings.clone() },
     };
     let response = node.engine.call(&CatalogRequest::Heartbeat(heartbeat)).await?;
     let guidance = expect!(response, CatalogResponse::Guidance(guidance) => guidance)?;
 
+    *node.pulse.answered.lock() = Some(Instant::now());
+    node.stager.waits.told(&stagings);
     sent.inventory = generation.or(sent.inventory).filter(|_| !guidance.send_inventory);
     for (key, list) in guidance.cohorts {
         cohorts.get(&key).inspect(|cohort| drop(cohort.send_replace(list)));

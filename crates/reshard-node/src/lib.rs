@@ -5,9 +5,11 @@ mod catalog;
 mod data;
 mod folder;
 mod heartbeat;
+mod http;
 mod server;
 mod stager;
 mod store;
+mod waits;
 
 use std::{
     path::{Path, PathBuf},
@@ -16,6 +18,9 @@ use std::{
 
 use catalog::CatalogServer;
 use folder::Folder;
+use futures::future::OptionFuture;
+use heartbeat::Pulse;
+pub use http::HttpConfig;
 use reshard_base::{Context, Error, Result};
 use reshard_client::engine::{Budget, Engine};
 use reshard_net::{Address, Endpoint, Listener, Role, Url};
@@ -26,6 +31,7 @@ use store::Store;
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
+    task::JoinSet,
 };
 
 /// The most threads that move bytes by default. More than this don't fit through one link.
@@ -64,6 +70,8 @@ pub struct NodeConfig {
     pub disk: Option<u64>,
     /// The threads that move bytes.
     pub threads: Option<usize>,
+    /// Where it serves health, metrics and the status page.
+    pub http: Option<HttpConfig>,
 }
 
 /// Makes `dir` the folder of the voter that founds a cluster.
@@ -105,24 +113,34 @@ fn runtime(name: &str, threads: usize) -> Result<Runtime> {
 
 async fn serve(config: NodeConfig, lanes: Lanes) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let web = OptionFuture::from(config.http.as_ref().map(http::Server::bind)).await.transpose()?;
     let (node, listeners) = Node::start(config, &lanes).await?;
     tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, "the node has started");
+    let mut accepting = JoinSet::new();
     for listener in listeners {
-        lanes.catalog.spawn(server::accept(node.clone(), listener, lanes.clone()));
+        accepting.spawn_on(server::accept(node.clone(), listener, lanes.clone()), &lanes.catalog);
     }
-    lanes.catalog.spawn(heartbeat::run(node.clone()));
+    if let Some(web) = web {
+        accepting.spawn(web.run(node.clone()));
+    }
+    let beating = lanes.catalog.spawn(heartbeat::run(node.clone()));
     let voter_failed = async { Some(node.catalog.as_ref()?.voter.failed().await) };
     let result = tokio::select! {
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
         Some(error) = voter_failed => Err(error),
     };
+    beating.abort();
+    _ = beating.await;
+    heartbeat::say_goodbye(&node).await;
     if let Some(store) = &node.store {
         store.stop().await;
     }
     if let Some(catalog) = &node.catalog {
         catalog.voter.shutdown().await;
     }
+    // Waited for, since that is what removes the socket's file.
+    accepting.shutdown().await;
     tracing::info!("the node has stopped");
     result
 }
@@ -136,6 +154,7 @@ struct Node {
     stager: Stager,
     store: Option<Arc<Store>>,
     catalog: Option<CatalogServer>,
+    pulse: Pulse,
 }
 
 impl Node {
@@ -168,7 +187,21 @@ impl Node {
             true => Some(CatalogServer::start(folder.catalog(), peer.clone(), engine.clone(), lanes).await?),
             false => None,
         };
-        Ok((Arc::new(Self { peer, host, folder, engine, stager, store, catalog }), [tcp, unix]))
+        Ok((
+            Arc::new(Self { peer, host, folder, engine, stager, store, catalog, pulse: Pulse::default() }),
+            [tcp, unix],
+        ))
+    }
+
+    /// Whether it is stopping, or has a voter that doesn't count yet.
+    fn is_in_transit(&self) -> bool {
+        self.pulse.is_stopping()
+            || self.catalog.as_ref().is_some_and(|catalog| !catalog.voter.has_recovered())
+    }
+
+    /// Whether it does its whole job, so that a rolling restart may go on to the next node.
+    fn is_ready(&self) -> bool {
+        self.pulse.reaches_leader() && !self.is_in_transit()
     }
 
     fn usage(&self) -> Usage {

@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 use crate::{Node, data};
 
 /// The pause after accepting has failed.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// The runtime of each lane.
 #[derive(Clone)]

@@ -2,15 +2,18 @@
 //! argument, so the same code runs in a node and in a simulation.
 
 pub mod catalog;
+mod health;
 pub mod leader;
 pub mod limits;
 pub mod message;
 pub mod placement;
 pub mod pull;
 mod report;
+mod timeline;
 mod version;
 
 pub use report::*;
+pub use timeline::*;
 pub use version::*;
 
 /// Time since some fixed moment on a monotonic clock.

@@ -39,6 +39,21 @@ pub struct ClusterStatus {
     pub groups: Vec<GroupStatus>,
     /// The ids of revoked credentials.
     pub revoked: Vec<u64>,
+    /// The clients that have lately read without a node.
+    pub direct_reads: Vec<DirectReads>,
+}
+
+/// One host's reads of one model that went straight to the stores.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectReads {
+    /// The host's IP address, as the leader sees it.
+    pub from: String,
+    /// The model.
+    pub model: String,
+    /// How many.
+    pub reads: u64,
+    /// The seconds since the last.
+    pub idle_s: u64,
 }
 
 /// A member of the Raft group.
@@ -69,6 +84,8 @@ pub struct NodeStatus {
     pub store: bool,
     /// Whether the leader has heard from it lately.
     pub alive: bool,
+    /// False while it stops, and while its voter recovers after a start.
+    pub ready: bool,
     /// Whether its extents are being moved away.
     pub draining: bool,
     /// The extents that committed manifests expect it to hold.

@@ -132,6 +132,11 @@ impl<M: Machine> Voter<M> {
         self.member.leadership.subscribe()
     }
 
+    /// Whether it has caught up since it started, and so counts towards a quorum again.
+    pub fn has_recovered(&self) -> bool {
+        !self.member.suspect.load(std::sync::atomic::Ordering::SeqCst)
+    }
+
     /// Commits and applies `command`, on the leader. After an error it may yet be committed.
     pub async fn propose(&self, command: M::Command) -> Result<M::Outcome> {
         decode(&self.member.propose(encode(&command).into()).await?, "a command's outcome")

@@ -2,7 +2,7 @@
 
 use reshard_base::Result;
 use reshard_client::{Info, Selector};
-use reshard_proto::ClusterStatus;
+use reshard_proto::{ClusterStatus, HostReport, SyncReport};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -14,6 +14,8 @@ use crate::{
 
 /// How many tensors the text lists without `--all`.
 const SHOWN_TENSORS: usize = 20;
+/// How many of the slowest hosts it lists.
+const SHOWN_HOSTS: usize = 5;
 
 #[derive(clap::Args)]
 pub struct ShowArgs {
@@ -25,7 +27,7 @@ pub struct ShowArgs {
     /// The same, as `export` takes it
     #[arg(long = "version", hide = true, conflicts_with = "version", value_parser = parse_selector)]
     version_flag: Option<Selector>,
-    /// List every tensor, as --json does
+    /// List every tensor and more hosts, as --json does
     #[arg(long)]
     all: bool,
     #[command(flatten)]
@@ -47,7 +49,8 @@ pub async fn show(args: ShowArgs) -> Result<()> {
     let (store, timeout) = (args.client.connect().await?, args.client.timeout());
     let selector = args.version.or(args.version_flag).unwrap_or(Selector::Latest);
     let info = store.info(&args.model, selector, timeout).await?;
-    let holders = holders(&info, &store.status(timeout).await?);
+    let (status, sync) = tokio::try_join!(store.status(timeout), store.sync_report(&info.version, timeout))?;
+    let holders = holders(&info, &status);
 
     let tensors = info.layout.tensors().map(|tensor| {
         json!({ "name": tensor.name, "dtype": tensor.dtype.name(), "shape": tensor.shape, "alias_of": tensor.alias_of })
@@ -60,10 +63,14 @@ pub async fn show(args: ShowArgs) -> Result<()> {
     json["world_size"] = json!(info.layout.world_size());
     json["extents"] = json!(info.layout.extent_count());
     json["stores"] = json!(holders);
+    json["sync"] = json!(sync.as_ref().map(|sync| sync_json(sync, &status)));
     json["tensors"] = tensors.collect::<Value>();
     args.client.format.print(json, || {
-        let shown = if args.all { usize::MAX } else { SHOWN_TENSORS };
-        [summary(&args.model, &info), holders_table(&holders), tensors_table(&info, shown)].join("\n")
+        let (hosts, tensors) = if args.all { (usize::MAX, usize::MAX) } else { (SHOWN_HOSTS, SHOWN_TENSORS) };
+        let mut parts = vec![summary(&args.model, &info, sync.as_ref())];
+        parts.extend(sync.filter(|sync| sync.host_count > 0).map(|sync| hosts_table(&sync, &status, hosts)));
+        parts.extend([holders_table(&holders), tensors_table(&info, tensors)]);
+        parts.join("\n")
     })
 }
 
@@ -94,7 +101,7 @@ fn holders(Info { layout, manifest, .. }: &Info, status: &ClusterStatus) -> Vec<
     holders
 }
 
-fn summary(model: &str, Info { version, layout, .. }: &Info) -> String {
+fn summary(model: &str, Info { version, layout, .. }: &Info, sync: Option<&SyncReport>) -> String {
     let (tensors, ranks, extents) = (layout.tensor_count(), layout.world_size(), layout.extent_count());
     let fields = [
         ("model", model.to_owned()),
@@ -109,7 +116,50 @@ fn summary(model: &str, Info { version, layout, .. }: &Info) -> String {
             format!("{} (tensors: {tensors}, writer ranks: {ranks}, extents: {extents})", version.layout),
         ),
     ];
-    output::table(fields.map(|(name, value)| [name.to_owned(), value]))
+    let publish = sync.and_then(|sync| sync.publishing).map(|report| {
+        let (duration, behind) = (seconds(report.duration_ms), seconds(report.last_rank_behind_ms));
+        let last = format!("rank {} came last, {behind} after the median", report.last_rank);
+        ("publish", format!("{duration} from the first stored extent to the commit; {last}"))
+    });
+    let readers = sync.filter(|sync| sync.host_count > 0).map(|sync| {
+        let (stores, relays) = (output::size(sync.store_bytes), output::size(sync.relay_bytes));
+        let wait = format!("median wait {}", seconds(sync.median_wait_ms));
+        ("reader hosts", format!("{}, {wait}; stores sent {stores} and relays {relays}", sync.host_count))
+    });
+    output::table(
+        fields.into_iter().chain(publish).chain(readers).map(|(name, value)| [name.to_owned(), value]),
+    )
+}
+
+fn seconds(ms: u64) -> String {
+    format!("{:.2} s", ms as f64 / 1000.0)
+}
+
+/// The report with each source named, in place of its key.
+fn sync_json(sync: &SyncReport, status: &ClusterStatus) -> Value {
+    let mut json = json!(sync);
+    for (at, host) in sync.slowest.iter().enumerate() {
+        let sources = host.staging.sources.iter().map(|share| {
+            let host = status.source(share.key).map(|node| &node.host);
+            json!({ "host": host, "bytes": share.bytes, "failed": share.failed })
+        });
+        json["slowest"][at]["staging"]["sources"] = sources.collect();
+    }
+    json
+}
+
+fn hosts_table(sync: &SyncReport, status: &ClusterStatus, shown: usize) -> String {
+    let rows = sync.slowest.iter().take(shown).map(|HostReport { host, staging, .. }| {
+        [
+            host.clone(),
+            seconds(staging.wait_ms),
+            output::size(staging.needed_bytes),
+            output::size(staging.store_bytes),
+            output::size(staging.relay_bytes),
+            output::list(status.explain(staging)),
+        ]
+    });
+    output::headed(["SLOWEST HOST", "WAITED", "NEEDED", "FROM STORES", "FROM RELAYS", "NOTES"], rows)
 }
 
 fn holders_table(holders: &[Holder]) -> String {

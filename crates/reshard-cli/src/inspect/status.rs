@@ -1,14 +1,11 @@
 //! `reshard status`.
 
 use reshard_base::{Error, NodeId, Result};
-use reshard_proto::{ClusterStatus, GroupPhase, list_ranks};
+use reshard_proto::{ClusterStatus, list_ranks};
 use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::{client::Client, output};
-
-/// A voter this many entries behind has stopped following, whereas a few are always on their way.
-const MAX_LAG_ENTRIES: u64 = 100;
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -21,12 +18,7 @@ pub struct StatusArgs {
 
 pub async fn status(args: StatusArgs) -> Result<()> {
     let status = args.client.connect().await?.status(args.client.timeout()).await?;
-    let problems = problems(&status);
-    let health = match (status.extents_with_no_copy, problems.len()) {
-        (0, 0) => "healthy",
-        (0, _) => "degraded",
-        _ => "unreadable",
-    };
+    let (health, problems) = (status.health(), status.problems());
     let mut json = json!(status);
     json["health"] = json!(health);
     json["problems"] = json!(problems);
@@ -38,6 +30,7 @@ pub async fn status(args: StatusArgs) -> Result<()> {
         let mut parts = vec![summary(&status, health, &problems), nodes_table(&status)];
         parts.extend((!status.groups.is_empty()).then(|| groups_table(&status)));
         parts.extend((!status.holds.is_empty()).then(|| holds_table(&status)));
+        parts.extend((!status.direct_reads.is_empty()).then(|| direct_table(&status)));
         parts.join("\n")
     })?;
     if args.check && !problems.is_empty() {
@@ -52,37 +45,9 @@ fn with_id(item: &impl Serialize, id: NodeId) -> Value {
     json
 }
 
-/// Everything that weakens the cluster's promises, worst first. A stager that is gone weakens none.
-fn problems(status: &ClusterStatus) -> Vec<String> {
-    let mut problems = Vec::new();
-    for (count, copies) in
-        [(status.extents_with_no_copy, "no copy"), (status.extents_with_one_copy, "only one copy")]
-    {
-        problems.extend(
-            (count > 0).then(|| format!("{count} of {} extents have {copies} within reach", status.extents)),
-        );
-    }
-    let mut usable = status.nodes.iter().filter(|node| node.store && node.alive && !node.draining);
-    if !usable.next().is_some_and(|first| usable.any(|other| other.host != first.host)) {
-        problems.push("nothing can be published until stores are up on two hosts".into());
-    }
-    for store in status.nodes.iter().filter(|node| node.store && !node.alive) {
-        problems.push(format!("store {} at {} is down", store.id, store.address));
-    }
-    for voter in &status.voters {
-        let name = format!("voter {} at {}", voter.id, voter.address);
-        if !status.nodes.iter().any(|node| node.id == voter.id && node.alive) {
-            problems.push(format!("{name} is down"));
-        } else if !voter.voting || voter.behind.is_some_and(|behind| behind > MAX_LAG_ENTRIES) {
-            problems.push(format!("{name} is catching up"));
-        }
-    }
-    problems
-}
-
 fn summary(status: &ClusterStatus, health: &str, problems: &[String]) -> String {
     let (one, none) = (status.extents_with_one_copy, status.extents_with_no_copy);
-    let two = status.extents.saturating_sub(one + none);
+    let two = status.extents_with_two_copies();
     let leader = status.voters.iter().find(|voter| voter.leader).map(|voter| &voter.address);
     let mut fields = vec![("health", health.to_owned())];
     fields.extend(problems.iter().map(|problem| ("problem", problem.clone())));
@@ -99,23 +64,12 @@ fn nodes_table(status: &ClusterStatus) -> String {
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     nodes.sort_by_key(|node| (!node.store, &node.host));
     let rows = nodes.into_iter().map(|node| {
-        let vote = status.voters.iter().find(|voter| voter.id == node.id).map(|voter| match voter {
-            _ if voter.leader => "leader",
-            _ if voter.voting => "voter",
-            _ => "learner",
-        });
-        let state = match (node.alive, node.draining) {
-            (false, _) => "DOWN",
-            (true, true) if node.extents == 0 => "drained",
-            (true, true) => "draining",
-            (true, false) => "up",
-        };
         [
             node.id.to_string(),
             node.address.clone(),
             node.host.clone(),
-            output::list([if node.store { "store" } else { "stager" }].into_iter().chain(vote)),
-            state.into(),
+            status.roles(node),
+            node.state().into(),
             node.extents.to_string(),
             output::size(node.usage.disk_bytes),
             output::size(node.usage.store_memory_bytes.saturating_add(node.usage.stage_memory_bytes)),
@@ -130,17 +84,12 @@ fn nodes_table(status: &ClusterStatus) -> String {
 
 fn groups_table(status: &ClusterStatus) -> String {
     let rows = status.groups.iter().map(|group| {
-        let phase = match group.phase {
-            GroupPhase::Opening => "opening",
-            GroupPhase::Idle => "idle",
-            GroupPhase::Publishing => "publishing",
-        };
         let waiting = (!group.waiting_for.is_empty()).then(|| list_ranks(&group.waiting_for));
         [
             group.model.clone(),
             group.run.clone(),
             group.world_size.to_string(),
-            phase.into(),
+            group.phase.name().into(),
             output::list(waiting),
         ]
     });
@@ -152,4 +101,11 @@ fn holds_table(status: &ClusterStatus) -> String {
         [hold.model.clone(), hold.version.to_string(), hold.holds.to_string(), hold.without_node.to_string()]
     });
     output::headed(["HELD MODEL", "VERSION", "HOLDS", "WITHOUT A NODE"], rows)
+}
+
+fn direct_table(status: &ClusterStatus) -> String {
+    let rows = status.direct_reads.iter().map(|reads| {
+        [reads.from.clone(), reads.model.clone(), reads.reads.to_string(), format!("{} s ago", reads.idle_s)]
+    });
+    output::headed(["READ WITHOUT A NODE FROM", "MODEL", "READS", "LAST"], rows)
 }

@@ -38,6 +38,9 @@ pub struct UpArgs {
     /// The first node's port, which the others follow [default: any free ports]
     #[arg(long)]
     port: Option<u16>,
+    /// Have the first node serve the status page and metrics here; a port alone is on loopback
+    #[arg(long, env = "RESHARD_HTTP", value_name = "[HOST:]PORT")]
+    http: Option<String>,
     #[command(flatten)]
     format: Format,
 }
@@ -46,7 +49,7 @@ pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
     let folder = Folder::open(args.dir, args.nodes, args.port)?;
     client::block_on(async {
         let stop = client::stop_signal()?;
-        let start = |index| Node::start(&folder, index, program);
+        let start = |index| Node::start(&folder, index, program, args.http.as_deref().filter(|_| index == 0));
         let mut nodes = (0..folder.ports.len()).map(start).collect::<Result<Vec<_>>>()?;
         let outcome = tokio::select! {
             // Ctrl-C reaches the nodes too, and their exits are then no news.
@@ -120,11 +123,15 @@ fn describe(folder: &Folder, nodes: &[Node]) -> String {
         [node.address.clone(), roles.into(), node.pid.to_string(), node.log.display().to_string()]
     });
     let admin_file = url_file(&folder.path, Role::Admin).display().to_string();
+    let page = nodes[0].http.as_ref().map(|address| {
+        format!("The status page is at http://{address}/. `reshard credential token` prints its password.\n")
+    });
     format!(
-        "The cluster in {} is ready.\n\n{}\nYour clients on this machine find it by themselves. To name it:\n  \
+        "The cluster in {} is ready.\n\n{}\n{}Your clients on this machine find it by themselves. To name it:\n  \
          export RESHARD_URL=$(cat {})\nCtrl-C stops it, and the same folder brings it back.",
         output::escape(&folder.path.to_string_lossy()),
         output::headed(["NODE", "ROLES", "PID", "LOG"], rows),
+        page.unwrap_or_default(),
         output::escape(&shell_words::quote(&admin_file))
     )
 }

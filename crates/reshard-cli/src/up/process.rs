@@ -20,6 +20,7 @@ use super::folder::{Folder, MAX_VOTERS, address, node_dir};
 use crate::{
     files::{PRIVATE, path_error},
     init::url_file,
+    node::http_address,
 };
 
 /// How long a node gets to stop cleanly before it is killed.
@@ -35,6 +36,7 @@ pub struct Node {
     pub address: String,
     pub socket: String,
     pub voter: bool,
+    pub http: Option<String>,
     pub log: PathBuf,
     #[serde(skip)]
     child: Child,
@@ -42,7 +44,7 @@ pub struct Node {
 
 impl Node {
     /// The node dies with the calling thread, which must therefore last as long as the command.
-    pub fn start(folder: &Folder, index: usize, program: &[OsString]) -> Result<Self> {
+    pub fn start(folder: &Folder, index: usize, program: &[OsString], http: Option<&str>) -> Result<Self> {
         let text = |path: PathBuf| path.to_string_lossy().into_owned();
         let (dir, address) = (text(node_dir(&folder.path, index)), address(folder.ports[index]));
         let default = default_socket(&folder.admin)?;
@@ -56,13 +58,15 @@ impl Node {
         command
             .extend(["--host-id", &format!("up-{index}"), "--socket", &socket, "--store"].map(String::from));
         command.extend(voter.then(|| "--voter".into()));
+        let http = http.map(http_address);
+        command.extend(http.iter().flat_map(|address| ["--http".into(), address.clone()]));
 
         let log = folder.path.join(format!("node-{index}.log"));
         let log_file = OpenOptions::new().create(true).append(true).mode(PRIVATE).open(&log);
         let log_file = log_file.map_err(|error| path_error("write", &log, error))?;
         let child = spawn(&command, log_file).context(|| format!("cannot start {:?}", command[0]))?;
         let pid = child.id().expect("nobody has waited for it yet");
-        Ok(Self { pid, dir, command, address, socket, voter, log, child })
+        Ok(Self { pid, dir, command, address, socket, voter, http, log, child })
     }
 
     /// How the node ended, if it has.
@@ -98,7 +102,7 @@ fn spawn(words: &[String], log: File) -> io::Result<Child> {
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
     // Budgets and log settings are inherited, but these would give every node the same identity.
-    for name in ["RESHARD_ADVERTISE", "RESHARD_CONFIG", "RESHARD_VOTER"] {
+    for name in ["RESHARD_ADVERTISE", "RESHARD_CONFIG", "RESHARD_HTTP", "RESHARD_VOTER"] {
         command.env_remove(name);
     }
     let parent = getpid();

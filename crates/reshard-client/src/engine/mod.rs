@@ -7,6 +7,7 @@ mod pool;
 mod pull;
 mod stages;
 mod staging;
+mod tally;
 
 use std::{
     collections::VecDeque,
@@ -25,6 +26,7 @@ use reshard_plan::Layout;
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 pub use stages::{Membership, Need, Stages};
 pub use staging::{Relayed, Staging, Want};
+pub use tally::Tally;
 use tokio::sync::OnceCell;
 use tokio_util::task::TaskTracker;
 

@@ -224,6 +224,7 @@ impl Pull {
     /// Gives `None` if what arrived isn't the parcel.
     async fn receive(&self, slot: &mut [u8], base: Option<(Base, &[u8])>) -> Result<Option<Filled>> {
         let name = ParcelName { digest: self.extent.digest, demand: self.slots.demand, index: self.parcel };
+        self.slots.tally.asked(&self.address);
         let mut connection = self.engine.connect(&self.address, self.patience).await?;
         let response = exchange(&mut connection, &self.request(name, base.map(|(base, _)| base))).await?;
         let (sum, body) = expect!(response, DataResponse::Parcel { sum, body } => (sum, body))?;
@@ -240,6 +241,7 @@ impl Pull {
             (Body::Delta(_), _) => return Ok(None),
         };
         connection.recycle();
+        self.slots.tally.received(&self.address, self.kind, body, slot.len());
         Ok((name.checksum(slot) == sum).then_some(Filled { digest: name.digest, sum, delta }))
     }
 

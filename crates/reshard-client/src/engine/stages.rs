@@ -131,6 +131,7 @@ impl Stages {
             publish,
             layout: layout.hash(),
             demand: demand.hash(),
+            tally: Default::default(),
             filled: (0..plan.parcel_count()).map(|_| OnceLock::new()).collect(),
             plan,
             buffer,

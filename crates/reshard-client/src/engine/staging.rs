@@ -37,6 +37,7 @@ pub(super) struct Slots {
     pub plan: Arc<Plan>,
     pub buffer: Buffer,
     pub filled: Box<[OnceLock<Filled>]>,
+    pub tally: super::Tally,
 }
 
 impl Slots {

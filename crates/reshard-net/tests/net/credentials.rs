@@ -92,15 +92,24 @@ fn roles_cover_what_is_documented() {
 }
 
 #[test]
-fn a_credential_can_be_checked_as_text() {
+fn a_status_token_and_a_credential_do_not_stand_in_for_each_other() {
     let admin = admin_url();
     let (endpoint, reader) = (Endpoint::new(&admin).unwrap(), admin.issue(Role::Reader).unwrap());
-    assert_eq!(endpoint.check_credential(&reader.reveal()), Ok(Role::Reader));
-    assert_eq!(endpoint.check_credential(&token(&reader)), Ok(Role::Reader));
-    assert_fails(endpoint.check_credential(""), Denied, "not genuine");
-    assert_fails(endpoint.check_credential(&admin_url().reveal()), Denied, "another cluster");
+    assert_eq!(endpoint.check_status_token(&reader.status_token()), Ok(()));
+    assert!(reader.reveal().replace(&token(&reader), &reader.status_token()).parse::<Url>().is_err());
+    for text in ["", &token(&reader), &reader.reveal()] {
+        assert_fails(endpoint.check_status_token(text), Denied, "not genuine");
+    }
+    // A grant is public, so one holder's signature must not go with another's grant.
+    let (own, other) = (reader.status_token(), admin.status_token());
+    assert_fails(
+        endpoint.check_status_token(&format!("{}{}", &other[..176], &own[176..])),
+        Denied,
+        "not genuine",
+    );
+    assert_fails(endpoint.check_status_token(&admin_url().status_token()), Denied, "another cluster");
     endpoint.set_revoked([reader.credential_id()].into());
-    assert_fails(endpoint.check_credential(&reader.reveal()), Denied, "revoked");
+    assert_fails(endpoint.check_status_token(&reader.status_token()), Denied, "revoked");
 }
 
 proptest! {

@@ -1,5 +1,6 @@
 //! A voter's side of the catalog: it checks each request's credential, and passes it to the leader's task.
 
+mod direct;
 mod lead;
 
 use std::{
@@ -46,6 +47,7 @@ pub(crate) struct CatalogServer {
     inputs: mpsc::UnboundedSender<Input>,
     calls: AtomicU64,
     traffic: Arc<Traffic>,
+    direct: direct::Direct,
 }
 
 /// Messages to and from the catalog, heartbeats aside.
@@ -76,7 +78,14 @@ impl CatalogServer {
         let (inputs, receiver) = mpsc::unbounded_channel();
         let (traffic, own_credential) = (Arc::<Traffic>::default(), engine.endpoint.url().credential_id());
         lanes.catalog.spawn(lead::run(voter.clone(), engine, traffic.clone(), receiver));
-        Ok(Self { voter, own_credential, inputs, calls: AtomicU64::new(0), traffic })
+        Ok(Self {
+            voter,
+            own_credential,
+            inputs,
+            calls: AtomicU64::new(0),
+            traffic,
+            direct: Default::default(),
+        })
     }
 
     pub fn report(&self, stats: &mut NodeStats) {
@@ -92,12 +101,16 @@ impl CatalogServer {
             let before = frame_bytes(&connection);
             let Some(request) = connection.next_request().await? else { return Ok(()) };
             let counted = !is_heartbeat(&request);
+            let direct = self.begins_direct_read(&request);
             let call = Call(self.calls.fetch_add(1, Relaxed));
             let response = match self.authorise(&connection, &request) {
                 Ok(()) => connection.working(self.answer(call, request)).await,
                 Err(error) => Ok(Err(error)),
             };
             let response = response.inspect_err(|_| drop(self.inputs.send(Input::Hangup(call))))?;
+            if let (Some(model), Ok(CatalogResponse::Resolved(_))) = (direct, &response) {
+                self.direct.note(connection.peer(), &model);
+            }
             connection.send(&response).await?;
             if counted {
                 self.traffic.count(frame_bytes(&connection) - before);
@@ -105,13 +118,21 @@ impl CatalogServer {
         }
     }
 
+    /// The model, if a client takes a new hold by itself.
+    fn begins_direct_read(&self, request: &CatalogRequest) -> Option<String> {
+        let CatalogRequest::Resolve { model, hold, by_node: false, .. } = request else { return None };
+        (!self.voter.read(|catalog| catalog.0.holds.contains_key(hold))).then(|| model.clone())
+    }
+
     fn authorise(&self, connection: &Connection, request: &CatalogRequest) -> Result<()> {
         use CatalogRequest::*;
         use reshard_proto::catalog::Change::{Pin, Revoke, Unpin};
         let is_store = |id| self.voter.read(|catalog| catalog.0.stores.contains_key(id));
         let needed = match request {
-            Resolve { .. } | Renew(_) | Release(_) | Watch { .. } | Upcoming { .. } | Layout(_) => Role::Reader,
-            Latest { .. } | Versions { .. } | Info { .. } | Models | Status => Role::Reader,
+            Resolve { .. } | Renew(_) | Release(_) | Watch { .. } | Upcoming { .. } | Layout(_) => {
+                Role::Reader
+            }
+            Latest { .. } | Versions { .. } | Info { .. } | Models | Status | Timeline { .. } => Role::Reader,
             Open(_) | Attend { .. } | Leave { .. } | Receipt(_) | Awaited { .. } => Role::Writer,
             Change { change: Pin { .. } | Unpin { .. }, .. } => Role::Writer,
             Change { .. } => Role::Admin,
@@ -151,6 +172,7 @@ impl CatalogServer {
             (_, Some(id)) => self.voter.remove_voter(id).await.map(|()| CatalogResponse::Done),
             (Ok(CatalogResponse::Status(mut status)), None) => {
                 status.voters = self.voter.voters().into_iter().map(voter_status).collect();
+                status.direct_reads = self.direct.list();
                 Ok(CatalogResponse::Status(status))
             }
             (response, None) => response,

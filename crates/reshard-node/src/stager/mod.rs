@@ -32,6 +32,7 @@ pub(crate) struct Stager {
     /// Tells the heartbeat that this host's cohorts may have changed.
     pub views_changed: Notify,
     pub relay_sent_bytes: AtomicU64,
+    pub waits: crate::waits::Waits,
 }
 
 impl Stager {
@@ -44,6 +45,7 @@ impl Stager {
             models: Mutex::default(),
             views_changed: Notify::new(),
             relay_sent_bytes: 0.into(),
+            waits: crate::waits::Waits::new(),
         }
     }
 

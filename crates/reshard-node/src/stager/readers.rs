@@ -121,6 +121,6 @@ impl Stager {
                 }
             }
         };
-        staging.fill(step.lease.id(), resolved).await.map(|()| staging)
+        self.waits.time(&staging, staging.fill(step.lease.id(), resolved)).await.map(|()| staging)
     }
 }

@@ -91,7 +91,7 @@ impl Catalog {
                 self.stores.insert(peer.id, Store { address: peer.address, host, draining });
             }
             Command::OpenGroup { group, layout } => {
-                return Ok(Outcome::Group(self.open_group(group, layout)));
+                return self.open_group(group, layout).map(Outcome::Group);
             }
             Command::EndGroup { group, reason } => self.end_group(group, reason),
             Command::Commit(commit) => return self.commit(commit).map(Outcome::Version),
@@ -175,7 +175,20 @@ impl Catalog {
         matches!(holders.map(|id| self.stores.get(&id)), [Some(a), Some(b)] if a.host != b.host)
     }
 
-    fn open_group(&mut self, sealed: NewGroup, layout: Bytes) -> u64 {
+    /// The group that an opening has joined.
+    pub fn group_with(&self, rank: u32, token: u64) -> Option<u64> {
+        let mut groups = self.groups.iter();
+        groups.find(|(_, group)| group.sealed.tokens.get(rank as usize) == Some(&token)).map(|(id, _)| *id)
+    }
+
+    fn open_group(&mut self, sealed: NewGroup, layout: Bytes) -> Result<u64> {
+        // A leader that starts afresh gathers the ranks' retries while its first entry is still on the way.
+        if let Some(id) = (0..).zip(&sealed.tokens).find_map(|(rank, token)| self.group_with(rank, *token)) {
+            return match self.groups[&id].sealed.tokens == sealed.tokens {
+                true => Ok(id),
+                false => Err(Error::unavailable("some of these ranks have joined another group")),
+            };
+        }
         self.last_group += 1;
         let id = self.last_group;
         let model = self.models.entry(sealed.model.clone()).or_insert_with(|| Model::new(&sealed.model));
@@ -187,7 +200,7 @@ impl Catalog {
         if let Some(fenced) = fenced {
             self.end_group(fenced, Error::conflict(reason));
         }
-        id
+        Ok(id)
     }
 
     fn end_group(&mut self, id: u64, reason: Error) {

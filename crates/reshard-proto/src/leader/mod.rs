@@ -14,6 +14,7 @@ mod presence;
 mod publishing;
 mod repair;
 mod status;
+mod timeline;
 mod watchers;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -157,6 +158,7 @@ struct State {
     watchers: watchers::Watchers,
     holds: holds::Holds,
     repair: repair::Repair,
+    timeline: timeline::Timeline,
 }
 
 impl Leader {
@@ -170,6 +172,7 @@ impl Leader {
             watchers: watchers::Watchers::new(term),
             holds: Default::default(),
             repair: Default::default(),
+            timeline: Default::default(),
         };
         Self { outbox: Outbox::default(), state }
     }
@@ -211,6 +214,7 @@ impl State {
                 step.propose(Pending::Reply(call), presence::end(group, rank, &reason))
             }
             Receipt(receipt) => {
+                self.timeline.note_receipt(step, &receipt);
                 self.publishes.receive(step, call, receipt)?;
                 self.watchers.answer(step, &self.publishes);
             }
@@ -237,7 +241,13 @@ impl State {
                 self.nodes.check_change(step, &change)?;
                 step.propose(Pending::Reply(call), Command::Change { request, change });
             }
+            Timeline { detail } => {
+                step.reply(call, Ok(CatalogResponse::Timeline(self.timeline.report(detail))))
+            }
             Heartbeat(heartbeat) => {
+                check_name("host", &heartbeat.host)?;
+                check_name("node address", &heartbeat.peer.address)?;
+                self.timeline.note_heartbeat(step, &heartbeat);
                 let guidance = self.nodes.heartbeat(step, heartbeat)?;
                 step.reply(call, Ok(CatalogResponse::Guidance(guidance)));
             }
@@ -332,7 +342,8 @@ impl State {
 
     fn tick(&mut self, step: &mut Step) {
         self.nodes.tick(step);
-        self.openings.tick(step);
+        self.timeline.tick(step);
+        self.openings.tick(step, &self.nodes);
         self.presence.tick(step, &self.nodes, &self.publishes);
         self.watchers.answer(step, &self.publishes);
         self.holds.tick(step);

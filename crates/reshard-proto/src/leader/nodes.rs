@@ -11,7 +11,6 @@ use super::{Pending, Step};
 use crate::{
     ExtentId, Peer, PublishId, Time, Usage,
     catalog::{Change, Command},
-    limits::check_name,
     message::{Cohort, Guidance, Heartbeat, Inventory},
     placement::{StoreEntry, Stores},
 };
@@ -24,6 +23,9 @@ const LOST_AFTER: Duration = Duration::from_secs(20);
 const COHORTS_SETTLE: Duration = Duration::from_millis(1500);
 /// For this long after a commit, the holders' confirmations are newer than their inventories.
 const INVENTORY_TRAILS: Duration = Duration::from_millis(1500);
+/// A store is asked for its inventory again after this long. It sends each change only once, and that heartbeat
+/// may be overtaken by an older one, or reach a deposed leader.
+const INVENTORY_LASTS: Duration = Duration::from_secs(15);
 /// A node that is silent for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
 
@@ -32,8 +34,10 @@ pub(super) struct Node {
     pub address: String,
     pub host: String,
     pub usage: Usage,
+    pub unready: bool,
     heard: Time,
     inventory: Option<Inventory>,
+    inventory_heard: Time,
     cohorts: BTreeSet<Hash>,
     registering: bool,
 }
@@ -54,8 +58,6 @@ impl Nodes {
     }
 
     pub fn heartbeat(&mut self, step: &mut Step, beat: Heartbeat) -> Result<Guidance> {
-        check_name("host", &beat.host)?;
-        check_name("node address", &beat.peer.address)?;
         let catalog = step.catalog;
         let node = self.heard.entry(beat.peer.id).or_default();
         let cohorts: BTreeSet<Hash> = beat.cohorts.keys().copied().collect();
@@ -64,7 +66,11 @@ impl Nodes {
         }
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
         (node.heard, node.usage, node.cohorts) = (step.now, beat.usage, cohorts);
-        node.inventory = beat.inventory.or(node.inventory.take());
+        node.unready = beat.condition.unready;
+        if beat.inventory.is_some() {
+            (node.inventory, node.inventory_heard) = (beat.inventory, step.now);
+        }
+        let outdated = node.inventory.is_none() || step.now > node.inventory_heard + INVENTORY_LASTS;
 
         let registered = catalog.stores.get(&beat.peer.id);
         let current =
@@ -78,7 +84,7 @@ impl Nodes {
         let publishes = node.inventory.iter().flat_map(Inventory::keys);
         let is_open = |group: &u64| catalog.groups.get(group).is_some_and(|group| group.ended.is_none());
         Ok(Guidance {
-            send_inventory: beat.store && node.inventory.is_none(),
+            send_inventory: beat.store && outdated,
             free: publishes.clone().copied().filter(|publish| catalog.is_dead(*publish)).collect(),
             open_groups: publishes.map(|publish| publish.group).filter(is_open).collect(),
             cohorts: self.changed_cohorts(step.now, beat.cohorts),

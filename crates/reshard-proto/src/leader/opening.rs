@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use reshard_base::{Error, Result};
-use reshard_plan::{Declaration, Layout};
+use reshard_plan::{Declaration, Layout, MAX_EXTENT_BYTES};
 
 use super::{Action, Call, Pending, Step, durability, nodes::Nodes};
 use crate::{
@@ -28,8 +28,13 @@ pub struct SealJob(Vec<Opening>);
 impl SealJob {
     /// Gives the group and its encoded layout.
     pub fn run(self) -> Result<(NewGroup, Bytes)> {
+        self.run_with_extent_bytes(MAX_EXTENT_BYTES)
+    }
+
+    /// [`Self::run`] with a lower bound on extents' lengths. See [`Layout::seal_with_extent_bytes`].
+    pub fn run_with_extent_bytes(self, extent_bytes: usize) -> Result<(NewGroup, Bytes)> {
         let declarations: Vec<Declaration> = self.0.iter().map(|rank| rank.declaration.clone()).collect();
-        let layout = Layout::seal(&declarations)?;
+        let layout = Layout::seal_with_extent_bytes(&declarations, extent_bytes)?;
         let extents: Vec<_> = self.0.iter().map(|opening| layout.extents_of(opening.rank)).collect();
         let mut extents_by_host = BTreeMap::<&str, u32>::new();
         let turns = self.0.iter().zip(&extents).map(|(opening, own)| {
@@ -87,7 +92,13 @@ impl Forming {
     }
 
     pub fn opened(self, step: &mut Step, nodes: &Nodes, outcome: Result<Outcome>) {
-        let Ok(Outcome::Group(id)) = outcome else { unreachable!("opening a group can't be refused") };
+        let id = match outcome {
+            Ok(Outcome::Group(id)) => id,
+            other => {
+                let error = other.expect_err("opening a group gives its id");
+                return self.reply(step, |_, _| Err(error.clone()));
+            }
+        };
         let stores = nodes.stores(step);
         self.reply(step, |step, rank| opened(step, id, rank, stores.clone()));
     }
@@ -97,6 +108,8 @@ impl Forming {
 pub(super) struct Openings {
     /// By model and run.
     forming: BTreeMap<(String, String), Forming>,
+    /// The catalog's newest group at the last tick.
+    newest_group: Option<u64>,
 }
 
 impl Openings {
@@ -105,11 +118,8 @@ impl Openings {
         check_name("run", &opening.run)?;
         check_rank(opening.rank, opening.world_size)?;
         let rank = opening.rank;
-        let mut groups = step.catalog.groups.iter();
-        if let Some((id, _)) =
-            groups.find(|(_, group)| group.sealed.tokens.get(rank as usize) == Some(&opening.token))
-        {
-            step.reply(call, opened(step, *id, rank, nodes.stores(step)));
+        if let Some(id) = step.catalog.group_with(rank, opening.token) {
+            step.reply(call, opened(step, id, rank, nodes.stores(step)));
             return Ok(());
         }
         let sealing = step.outbox.pending.values_mut().filter_map(|pending| match pending {
@@ -165,7 +175,25 @@ impl Openings {
         }
     }
 
-    pub fn tick(&mut self, step: &Step) {
+    /// Answers the ranks that an earlier leader's entry has put in a group since they arrived here. The others
+    /// were told of that group when they came, so they would never join these.
+    fn answer_joined(&mut self, step: &mut Step, nodes: &Nodes) {
+        for forming in self.forming.values_mut() {
+            forming.arrivals.retain(|rank, arrival| {
+                let Some(id) = step.catalog.group_with(*rank, arrival.opening.token) else { return true };
+                for call in &arrival.calls {
+                    step.reply(*call, opened(step, id, *rank, nodes.stores(step)));
+                }
+                false
+            });
+        }
+    }
+
+    pub fn tick(&mut self, step: &mut Step, nodes: &Nodes) {
+        let newest = step.catalog.groups.keys().next_back().copied();
+        if std::mem::replace(&mut self.newest_group, newest) != newest {
+            self.answer_joined(step, nodes);
+        }
         self.forming.retain(|_, forming| {
             if !forming.arrivals.is_empty() {
                 forming.last_attended = step.now;

@@ -86,8 +86,9 @@ impl Presence {
     pub fn note_opening(&mut self, step: &Step, opening: &Opening) {
         let Some(id) = step.catalog.models.get(&opening.model).and_then(|model| model.group) else { return };
         let sealed = &step.catalog.groups[&id].sealed;
-        let token = sealed.tokens.get(opening.rank as usize);
-        if sealed.run == opening.run && token.is_some_and(|token| *token != opening.token) {
+        // A late copy of an opening that has had its group says nothing of the rank's present one.
+        let is_new = || step.catalog.group_with(opening.rank, opening.token).is_none();
+        if sealed.run == opening.run && (opening.rank as usize) < sealed.tokens.len() && is_new() {
             self.ranks(step, id, sealed.tokens.len())[opening.rank as usize].reopened.get_or_insert(step.now);
         }
     }

@@ -63,6 +63,10 @@ impl Repair {
         let missed_before = std::mem::take(&mut self.missed);
         (self.wanted, self.load) = Default::default();
         for (extent, placed) in catalog.extents() {
+            // A store can come back on the host of the other copy.
+            if !catalog.are_apart(placed.holders) {
+                self.wanted.insert(extent, placed.holders[1]);
+            }
             for holder in placed.holders {
                 *self.load.entry(holder).or_default() += 1;
                 let missed = nodes.lacks(holder, extent) && self.missed.insert((extent, holder));
@@ -110,7 +114,7 @@ impl Repair {
         let placed = version.extents[extent.index as usize];
         let kept = placed.holders[1 - placed.holders.iter().position(|holder| *holder == from)?];
         // A holder that runs gets its own copy back. Otherwise the emptiest store takes its place.
-        let to = match room.get(&from) {
+        let to = match room.get(&from).filter(|_| catalog.are_apart(placed.holders)) {
             Some(free) => (*free > 0).then_some(from)?,
             None => {
                 let open = room.iter().filter(|(id, free)| **free > 0 && catalog.are_apart([kept, **id]));

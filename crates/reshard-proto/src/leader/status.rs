@@ -6,7 +6,7 @@ use super::{State, Step};
 use crate::{ClusterStatus, GroupPhase, GroupStatus, HoldStatus, NodeStatus, catalog::Catalog};
 
 impl State {
-    /// Everything but the voters, which only Raft knows.
+    /// Everything but the voters and the clients' addresses, which only the node knows.
     pub(super) fn status(&self, step: &Step) -> ClusterStatus {
         let catalog = step.catalog;
         let mut by_copies = [0; 3];
@@ -26,6 +26,7 @@ impl State {
                 host: host.clone(),
                 store: store.is_some(),
                 alive: self.nodes.is_alive(step, *id),
+                ready: heard.is_some_and(|node| !node.unready),
                 draining: store.is_some_and(|store| store.draining),
                 extents: by_store.get(id).copied().unwrap_or(0),
                 usage: heard.map(|node| node.usage).unwrap_or_default(),
@@ -33,6 +34,7 @@ impl State {
         });
         ClusterStatus {
             voters: Vec::new(),
+            direct_reads: Vec::new(),
             nodes: nodes.collect(),
             extents: by_copies.iter().sum(),
             extents_with_one_copy: by_copies[1],

@@ -8,8 +8,8 @@ use reshard_plan::Declaration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterStatus, Durability, HoldId, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions,
-    Selector, Settings, Usage, VersionInfo, catalog::Change, placement::Stores,
+    ClusterStatus, Condition, Durability, HoldId, Manifest, ModelSummary, Peer, Placed, PublishId,
+    PublishOptions, Selector, Settings, SyncReport, Usage, VersionInfo, catalog::Change, placement::Stores,
 };
 
 /// A request to the leader.
@@ -55,6 +55,9 @@ pub enum CatalogRequest {
     Change { request: u64, change: Change },
     /// A node's report. Answered with `Guidance`.
     Heartbeat(Heartbeat),
+    /// Answered with `Timeline`: the last syncs, newest first. `detail`, or else the newest that any host has
+    /// read, lists many hosts, and the others only their slowest.
+    Timeline { detail: Option<PublishId> },
 }
 
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.
@@ -87,6 +90,7 @@ pub enum CatalogResponse {
     Status(ClusterStatus),
     Settings(Settings),
     Guidance(Guidance),
+    Timeline(Vec<SyncReport>),
 }
 
 /// One rank's wish to join a group.
@@ -198,6 +202,8 @@ pub struct Heartbeat {
     pub revoked: usize,
     /// What it has in use.
     pub usage: Usage,
+    /// What else it tells operators.
+    pub condition: Condition,
 }
 
 /// The leader's answer to a heartbeat.

@@ -1,0 +1,108 @@
+//! Prometheus metrics, read from the node's counters at each scrape. No label holds a user's name or a
+//! version, so the number of series is fixed.
+
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{
+        counter::ConstCounter,
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+    },
+    registry::Registry,
+};
+use reshard_proto::{ClusterStatus, NodeStats};
+
+use crate::Node;
+
+pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(super) async fn render(node: &Node) -> String {
+    let mut registry = Registry::with_prefix("reshard");
+    register_node(&mut registry, &node.stats(), node.is_ready());
+    let waits = node.stager.waits.seconds.clone();
+    registry.register(
+        "stage_wait_seconds",
+        "How long this host's readers waited for a committed version",
+        waits,
+    );
+    // Only voters ask, so that scraping hundreds of hosts costs the leader nothing.
+    if node.catalog.is_some() {
+        let status = super::cluster_status(node).await;
+        let cluster = registry.sub_registry_with_prefix("cluster");
+        register_gauges(cluster, [("up", "Whether the catalog answered this voter", status.is_ok().into())]);
+        status.iter().for_each(|status| register_cluster(cluster, status));
+    }
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("a string takes any write");
+    text
+}
+
+fn register_node(registry: &mut Registry, stats: &NodeStats, ready: bool) {
+    for (name, help, value) in [
+        ("received_bytes", "TCP bytes received", stats.received_bytes),
+        ("sent_bytes", "TCP bytes sent", stats.sent_bytes),
+        ("stored_bytes", "Extent bytes taken from writers", stats.stored_bytes),
+        ("staged_bytes", "Parcel bytes staged for this host's readers", stats.staged_bytes),
+        ("store_sent_bytes", "Parcel bytes that the store sent", stats.store_sent_bytes),
+        ("relay_sent_bytes", "Parcel bytes relayed to other hosts", stats.relay_sent_bytes),
+        ("repaired_bytes", "Extent bytes copied here by repair", stats.repaired_bytes),
+        ("damaged_extents", "Stored copies found damaged", stats.damaged_extents),
+        ("cancelled_pulls", "Pulls cancelled because their source fell behind", stats.cancelled_pulls),
+        ("catalog_messages", "Messages of this voter's catalog, heartbeats aside", stats.catalog_messages),
+        ("catalog_bytes", "Bytes of those messages", stats.catalog_bytes),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    register_gauges(
+        registry,
+        [
+            ("ready", "Whether /readyz passes", ready.into()),
+            ("leader", "Whether this node leads the catalog", stats.leader.into()),
+            ("log_entries", "Entries in this voter's log", stats.log_entries),
+            ("readers", "Open readers on this host", stats.usage.readers),
+            ("stage_memory_bytes", "Staging buffers", stats.usage.stage_memory_bytes),
+            ("store_memory_bytes", "Extents in memory", stats.usage.store_memory_bytes),
+            ("disk_bytes", "Extent files", stats.usage.disk_bytes),
+        ],
+    );
+}
+
+fn register_cluster(registry: &mut Registry, status: &ClusterStatus) {
+    let awaited = status.groups.iter().map(|group| group.waiting_for.len() as u64).sum();
+    register_gauges(
+        registry,
+        [
+            ("problems", "The problems that `reshard status` lists", status.problems().len() as u64),
+            ("repairs_running", "Copies that repair is making", status.repairs_running),
+            ("holds", "Holds on versions", status.holds.iter().map(|hold| hold.holds).sum()),
+            ("awaited_ranks", "Ranks that their writer groups wait for", awaited),
+            (
+                "direct_readers",
+                "Hosts and models with reads that used no node",
+                status.direct_reads.len() as u64,
+            ),
+        ],
+    );
+    let extents = Family::<[(&str, &str); 1], Gauge>::default();
+    let counts =
+        [status.extents_with_no_copy, status.extents_with_one_copy, status.extents_with_two_copies()];
+    for (copies, count) in ["0", "1", "2"].into_iter().zip(counts) {
+        extents.get_or_create(&[("copies", copies)]).set(count as i64);
+    }
+    registry.register("extents", "Extents, by their copies within reach", extents);
+
+    let nodes = Family::<[(&str, &str); 2], Gauge>::default();
+    for (role, store) in [("store", true), ("stager", false)] {
+        for (state, alive) in [("up", true), ("down", false)] {
+            let count = status.nodes.iter().filter(|node| (node.store, node.alive) == (store, alive)).count();
+            nodes.get_or_create(&[("role", role), ("state", state)]).set(count as i64);
+        }
+    }
+    registry.register("nodes", "Nodes that the leader knows", nodes);
+}
+
+fn register_gauges<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, u64); N]) {
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}

@@ -1,0 +1,111 @@
+//! The node's web server: health and readiness for anyone, and metrics and a status page for a status token.
+
+mod access;
+mod charts;
+mod listener;
+mod metrics;
+mod page;
+
+use std::{path::PathBuf, time::Duration};
+
+use http_body_util::Full;
+use hyper::{Method, Request, StatusCode, body::Bytes, header};
+pub(crate) use listener::Server;
+use reshard_base::{Error, Result};
+use reshard_client::expect;
+use reshard_proto::{
+    ClusterStatus, PublishId,
+    message::{CatalogRequest, CatalogResponse},
+};
+
+use crate::Node;
+
+/// How long the catalog has to answer: less than Prometheus's default of 10 s for a scrape.
+const CATALOG_DEADLINE: Duration = Duration::from_secs(4);
+/// The page runs no script and loads nothing, so a name that got past the escaping could do nothing either.
+const CONTENT_POLICY: &str =
+    "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'";
+const TEXT: &str = "text/plain; charset=utf-8";
+
+/// Where and how a node serves HTTP.
+#[derive(Clone, Debug)]
+pub struct HttpConfig {
+    /// The `host:port` to listen on.
+    pub listen: String,
+    /// PEM files with a certificate chain and its key, for HTTPS.
+    pub tls: Option<(PathBuf, PathBuf)>,
+}
+
+type Response = hyper::Response<Full<Bytes>>;
+
+fn response(status: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Response {
+    let mut response = hyper::Response::builder()
+        .status(status)
+        .header(header::CONTENT_TYPE, content_type)
+        .header(header::CONTENT_SECURITY_POLICY, CONTENT_POLICY)
+        .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
+        .header(header::CACHE_CONTROL, "no-store");
+    if status == StatusCode::UNAUTHORIZED {
+        response = response.header(header::WWW_AUTHENTICATE, "Basic realm=\"reshard\"");
+    }
+    response.body(Full::new(body.into())).expect("the headers are constants")
+}
+
+fn text(status: StatusCode, line: &str) -> Response {
+    response(status, TEXT, format!("{line}\n"))
+}
+
+/// `private` tells whether the connection may carry a token.
+async fn route<B>(node: &Node, request: Request<B>, private: bool) -> Response {
+    let path = request.uri().path();
+    match (request.method(), path) {
+        (&Method::GET | &Method::HEAD, "/healthz") => return text(StatusCode::OK, "ok"),
+        (&Method::GET | &Method::HEAD, "/readyz") if node.is_ready() => return text(StatusCode::OK, "ready"),
+        (&Method::GET | &Method::HEAD, "/readyz") => {
+            return text(StatusCode::SERVICE_UNAVAILABLE, "not ready");
+        }
+        (&Method::GET | &Method::HEAD, "/" | "/metrics") => {}
+        (&Method::GET | &Method::HEAD, _) => return text(StatusCode::NOT_FOUND, "there is no such page"),
+        _ => return text(StatusCode::METHOD_NOT_ALLOWED, "only GET is served"),
+    }
+    if let Err((status, reason)) = access::check(&node.engine.endpoint, request.headers(), private) {
+        return text(status, &reason);
+    }
+    if path == "/metrics" {
+        return response(StatusCode::OK, metrics::CONTENT_TYPE, metrics::render(node).await);
+    }
+    let (status, html) = match overview(node, request.uri().query().and_then(parse_sync)).await {
+        Ok(overview) => (StatusCode::OK, page::render(&node.host, &overview)),
+        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, page::render_failure(&node.host, &error)),
+    };
+    response(status, "text/html; charset=utf-8", html)
+}
+
+/// `sync=GROUP.SEQUENCE` chooses the version that the page explains.
+fn parse_sync(query: &str) -> Option<PublishId> {
+    let (group, sequence) = query.strip_prefix("sync=")?.split_once('.')?;
+    Some(PublishId { group: group.parse().ok()?, sequence: sequence.parse().ok()? })
+}
+
+async fn overview(node: &Node, chosen: Option<PublishId>) -> Result<page::Overview> {
+    let (status, models, syncs) = tokio::try_join!(
+        cluster_status(node),
+        ask(node, CatalogRequest::Models),
+        ask(node, CatalogRequest::Timeline { detail: chosen })
+    )?;
+    Ok(page::Overview {
+        status,
+        models: expect!(models, CatalogResponse::Models(models) => models)?,
+        syncs: expect!(syncs, CatalogResponse::Timeline(syncs) => syncs)?,
+        chosen,
+    })
+}
+
+async fn cluster_status(node: &Node) -> Result<ClusterStatus> {
+    expect!(ask(node, CatalogRequest::Status).await?, CatalogResponse::Status(status) => status)
+}
+
+async fn ask(node: &Node, request: CatalogRequest) -> Result<CatalogResponse> {
+    let answer = tokio::time::timeout(CATALOG_DEADLINE, node.engine.call(&request)).await;
+    answer.unwrap_or_else(|_| Err(Error::timeout("the catalog has no leader that this node can reach")))
+}

@@ -1,0 +1,127 @@
+//! How the last syncs went: what hosts report with their heartbeats, and what the leader makes of it.
+//!
+//! Hosts report durations and never times, so their clocks needn't agree.
+
+use reshard_base::checksum;
+use serde::{Deserialize, Serialize};
+
+use crate::PublishId;
+
+/// The most sources that a host lists for one version: those that failed it most, then those that sent most.
+pub const MAX_SOURCES: usize = 128;
+
+/// Stands for an advertised address in a few bytes, since every host lists nearly every other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SourceKey([u8; 4]);
+
+impl SourceKey {
+    /// The key of this address.
+    pub fn of(address: &str) -> Self {
+        Self((checksum(address.as_bytes()) as u32).to_le_bytes())
+    }
+}
+
+/// What one host got from one store or relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceShare {
+    /// The source.
+    pub key: SourceKey,
+    /// The bytes that it sent, as deltas or in full.
+    pub bytes: u64,
+    /// The pulls from it that failed or were cancelled.
+    pub failed: u32,
+}
+
+/// Whether a host's readers have their version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StagingState {
+    /// They wait, as far as the leader has heard.
+    #[default]
+    Waiting,
+    /// It is staged.
+    Done,
+    /// They gave up, or got an error.
+    Abandoned,
+}
+
+/// One host's staging of one version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagingReport {
+    /// Whether it has ended.
+    pub state: StagingState,
+    /// How long the host had been pulling when its readers asked for the committed version.
+    pub ahead_ms: u64,
+    /// How long they then waited.
+    pub wait_ms: u64,
+    /// The size of the host's demand.
+    pub needed_bytes: u64,
+    /// How much of that is staged.
+    pub staged_bytes: u64,
+    /// What stores sent for it.
+    pub store_bytes: u64,
+    /// What relays sent for it.
+    pub relay_bytes: u64,
+    /// The pulls that failed or were cancelled. Counted once it has ended.
+    pub failed_pulls: u64,
+    /// Listed once it has ended.
+    pub sources: Vec<SourceShare>,
+}
+
+/// What a heartbeat tells operators. Nothing that is decided depends on it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Condition {
+    /// The node is stopping, or its voter is still recovering.
+    pub unready: bool,
+    /// The stagings that the leader doesn't know the end of, each with the milliseconds since readers asked.
+    pub stagings: Vec<(PublishId, u64, StagingReport)>,
+}
+
+/// One host's part in a [`SyncReport`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostReport {
+    /// Its failure domain.
+    pub host: String,
+    /// Its node's address.
+    pub address: String,
+    /// How long after the commit its readers asked.
+    pub asked_ms: u64,
+    /// How that went.
+    pub staging: StagingReport,
+}
+
+/// How a version's ranks handed it in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishReport {
+    /// From the first receipt for a stored extent to the commit.
+    pub duration_ms: u64,
+    /// The rank that finished last.
+    pub last_rank: u32,
+    /// How long after the median rank it did.
+    pub last_rank_behind_ms: u64,
+}
+
+/// One version's way from its writers to its readers' hosts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncReport {
+    /// The model.
+    pub model: String,
+    /// The version.
+    pub version: u64,
+    /// Its publish.
+    pub publish: PublishId,
+    /// When it was committed, in Unix milliseconds.
+    pub time_ms: u64,
+    /// Absent if another leader committed it.
+    pub publishing: Option<PublishReport>,
+    /// How many hosts have asked for it.
+    pub host_count: u64,
+    /// The wait of the median host.
+    pub median_wait_ms: u64,
+    /// What stores sent to all hosts.
+    pub store_bytes: u64,
+    /// What relays did.
+    pub relay_bytes: u64,
+    /// The hosts that waited longest, longest first.
+    pub slowest: Vec<HostReport>,
+}
