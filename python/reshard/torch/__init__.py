@@ -1,0 +1,37 @@
+"""Weight sync for modules and state dicts. Boxes, ranks and run names come from the DTensors.
+
+reshard.torch.Publisher(store, "policy", model).publish()   # on every trainer rank
+reshard.torch.Subscriber(store, "policy", model).fetch()    # on every inference rank
+"""
+
+from typing import TYPE_CHECKING
+
+from ._keys import KeyMismatch
+from ._publisher import Publisher
+from ._state import Part
+from ._subscriber import StagedWeights, Subscriber
+from ._weights import iter_weights
+
+if TYPE_CHECKING:
+    from ._checkpoint import CheckpointReader, CheckpointWriter
+else:
+
+    def __getattr__(name: str) -> type:
+        """Import torch.distributed.checkpoint only for those who use it."""
+        if name in ("CheckpointReader", "CheckpointWriter"):
+            from . import _checkpoint
+
+            return getattr(_checkpoint, name)
+        raise AttributeError(f"module 'reshard.torch' has no attribute {name!r}")
+
+
+__all__ = [
+    "CheckpointReader",
+    "CheckpointWriter",
+    "KeyMismatch",
+    "Part",
+    "Publisher",
+    "StagedWeights",
+    "Subscriber",
+    "iter_weights",
+]

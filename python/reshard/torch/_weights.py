@@ -1,0 +1,68 @@
+"""Whole tensors by name, for engines that only have `load_weights`."""
+
+from __future__ import annotations
+
+import math
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+
+import torch
+
+from reshard import Shard, Store, TensorInfo
+from reshard._arguments import natural
+from reshard._dtypes import FRAMEWORK_NAMES
+
+#: Large enough to move in bulk, and small beside a host's memory.
+BATCH_BYTES = 256 << 20
+
+
+def dtype_of(tensor: TensorInfo) -> torch.dtype:
+    dtype: torch.dtype = getattr(torch, FRAMEWORK_NAMES[tensor.dtype])
+    return dtype
+
+
+def iter_weights(
+    store: Store,
+    name: str,
+    version: int | str | None = None,
+    *,
+    keep: Callable[[str], bool] | None = None,
+    batch_bytes: int = BATCH_BYTES,
+    timeout: float | None = None,
+) -> Iterator[tuple[str, torch.Tensor]]:
+    """Yield (name, whole tensor) for one version, which is held until the iterator ends or is closed.
+
+    The tensors are new, in host memory, and the caller's to keep. They come straight from the stores.
+
+    Args:
+        store: From `reshard.connect`.
+        name: The model's name.
+        version: A number or a pin's name. The default is the latest when the iteration starts.
+        keep: Says by name which tensors to read. The default is all, tied ones under each of their names.
+        batch_bytes: How much to read at once. It needs twice this, or twice the largest tensor, in memory.
+        timeout: Seconds for each batch.
+    """
+    limit = natural("batch_bytes", batch_bytes)
+    with store.hold(name, version, timeout=timeout) as held:
+        wanted = (tensor for tensor in held.info.tensors.values() if keep is None or keep(tensor.name))
+        for batch in _batches(wanted, limit):
+            shards = deque(
+                Shard(it.name, torch.empty(it.shape, dtype=dtype_of(it), device="cpu")) for it in batch
+            )
+            held.read(shards, timeout=timeout)
+            while shards:
+                yield shards[0].name, shards.popleft().array
+
+
+def _batches(tensors: Iterable[TensorInfo], limit: int) -> Iterator[list[TensorInfo]]:
+    batch: list[TensorInfo] = []
+    total = 0
+    for tensor in tensors:
+        size = math.prod(tensor.shape) * dtype_of(tensor).itemsize
+        if batch and total + size > limit:
+            yield batch
+            batch, total = [], 0
+        batch.append(tensor)
+        total += size
+    if batch:
+        yield batch
