@@ -32,7 +32,7 @@ enum Command {
     Node(Box<node::NodeArgs>),
     /// List the models, or one model's versions
     Ls(inspect::LsArgs),
-    /// Explain a version: its layout and where its bytes are
+    /// Explain a version: its layout, where its bytes are, and its slowest hosts
     Show(inspect::ShowArgs),
     /// Show health, copies, holds and open publishes
     Status(inspect::StatusArgs),
@@ -54,7 +54,11 @@ enum Command {
     Bench(Box<reshard_bench::BenchArgs>),
     #[command(hide = true)]
     BenchWorker(reshard_bench::WorkerArgs),
-    /// Issue or revoke a credential
+    /// Break a cluster of its own under load, and check every promise
+    Chaos(Box<reshard_chaos::ChaosArgs>),
+    #[command(hide = true)]
+    ChaosWorker(reshard_chaos::WorkerArgs),
+    /// Issue or revoke a credential, or print a status token
     #[command(subcommand)]
     Credential(operate::CredentialCommand),
     /// Move every copy off a store
@@ -100,6 +104,10 @@ fn run(command: Command, program: Vec<OsString>) -> Result<u8> {
             reshard_bench::bench(*args, program).map(|right| if right { 0 } else { WRONG_READS })
         }
         Command::BenchWorker(args) => reshard_bench::worker(args).map(|()| 0),
+        Command::Chaos(args) => {
+            reshard_chaos::chaos(*args, program).map(|kept| if kept { 0 } else { WRONG_READS })
+        }
+        Command::ChaosWorker(args) => reshard_chaos::worker(args).map(|()| 0),
         Command::Ls(args) => client::run(inspect::ls(args)),
         Command::Show(args) => client::run(inspect::show(args)),
         Command::Status(args) => client::run(inspect::status(args)),

@@ -1,0 +1,98 @@
+//! Each version is one whole publish, of a group that wasn't fenced, and the one that its caller asked for.
+
+use reshard_client::Selector;
+
+use super::{History, Judge};
+use crate::{
+    models::Stamp,
+    record::{Call, Found},
+    report::Rule,
+};
+
+/// Also works out which publish each version is.
+pub fn check(judge: &mut Judge, history: &mut History) {
+    judge.report.checked.launches += history.launches.len() as u64;
+    judge.report.checked.versions += history.versions.len() as u64;
+    let mut previous = None;
+    for number in Vec::from_iter(history.versions.keys().copied()) {
+        let version = &history.versions[&number];
+        let mut stamps = Vec::from_iter(version.claims.iter().copied());
+        if stamps.is_empty() {
+            let possible = history.unheard_of(number).filter(|(_, publish)| {
+                !history.before(version.first_seen.to, publish.began)
+                    && publish.wanted.is_none_or(|it| it == number)
+            });
+            stamps = possible.map(|(stamp, _)| stamp).collect();
+        }
+        let flaw = match (stamps.as_slice(), version.claims.len()) {
+            ([], _) => Some("no publish that every rank had begun can be it".to_owned()),
+            ([stamp], 1) => flaw(history, number, *stamp, previous.replace(*stamp))
+                .map(|it| format!("it is {stamp:?}, {it}")),
+            (_, 0) => None,
+            _ => Some(format!("it is several publishes: {stamps:?}")),
+        };
+        if let Some(flaw) = flaw {
+            judge.blame(
+                Rule::Commits,
+                history.model,
+                version.first_seen,
+                format_args!("saw version {number}, but {flaw}"),
+            );
+        }
+        let began = stamps.iter().map(|stamp| history.publishes[stamp].began).min();
+        let version = history.versions.get_mut(&number).expect("listed above");
+        (version.began, version.stamps) = (began.unwrap_or(version.began), stamps);
+    }
+    for (entry, call) in &history.calls {
+        if let Call::Resolve { selector, result: Ok(found) } = call
+            && !is_as_asked(history, selector, found)
+        {
+            judge.blame(
+                Rule::Commits,
+                history.model,
+                entry,
+                format_args!("asked for {selector:?} and got {found:?}"),
+            );
+        }
+    }
+}
+
+fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -> Option<String> {
+    let publish = &history.publishes[&stamp];
+    let is_fenced_by = |(newer, launch): (&u64, &super::history::Launch)| {
+        history.fences(*newer, stamp.launch)
+            && launch.opened.is_some_and(|opened| history.before(opened, publish.began))
+    };
+    let before = stamp.step.checked_sub(1).and_then(|step| history.publishes.get(&Stamp { step, ..stamp }));
+    if !history.is_whole(stamp) {
+        Some(format!("which only ranks {:?} began", publish.ranks))
+    } else if let Some(error) = publish.refused {
+        Some(format!("and a rank was told that this failed: {:?}", error.message))
+    } else if publish.numbers.len() > 1 || publish.wanted.is_some_and(|wanted| wanted != number) {
+        Some(format!("which asked for {:?} and became {:?}", publish.wanted, publish.numbers))
+    } else if before.is_some_and(|before| before.numbers.last().is_none_or(|it| *it >= number)) {
+        Some("and the step before it is no earlier version".into())
+    } else if history.launches.iter().any(is_fenced_by)
+        || previous.is_some_and(|previous| history.fences(previous.launch, stamp.launch))
+    {
+        Some("and a newer group had fenced its launch".into())
+    } else {
+        None
+    }
+}
+
+fn is_as_asked(history: &History, selector: &Selector, found: &Found) -> bool {
+    let is_from_its_run = found.origin.as_ref().is_none_or(|origin| {
+        origin
+            .stamp
+            .and_then(|stamp| history.launches.get(&stamp.launch))
+            .is_some_and(|it| it.run == origin.run)
+    });
+    is_from_its_run
+        && match selector {
+            Selector::Number(number) => found.version == *number,
+            Selector::After(after) => found.version > *after,
+            // These two depend on time, and are judged with the order and with the pins.
+            Selector::Latest | Selector::Pin(_) => true,
+        }
+}

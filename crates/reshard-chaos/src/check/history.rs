@@ -1,0 +1,134 @@
+//! One model's calls, gathered by launch, by publish and by version.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reshard_base::{Error, ErrorKind};
+
+use crate::{
+    models::{Model, Stamp},
+    record::{Call, Entry, Event, Found, Origin, Time},
+};
+
+pub struct Launch<'a> {
+    pub run: &'a str,
+    pub world_size: u32,
+    /// Its group was formed between these times, if it ever was.
+    pub opening: Time,
+    pub opened: Option<Time>,
+}
+
+#[derive(Default)]
+pub struct Publish<'a> {
+    pub ranks: BTreeSet<u32>,
+    /// When its last rank began: it can't have committed before.
+    pub began: Time,
+    /// When its first rank began: none of its bytes were stored before.
+    pub first_began: Option<Time>,
+    pub wanted: Option<u64>,
+    pub pin: Option<&'a str>,
+    /// Some rank was told that it will never commit.
+    pub refused: Option<&'a Error>,
+    /// The numbers that it was acknowledged or seen as.
+    pub numbers: BTreeSet<u64>,
+}
+
+pub struct Version<'a> {
+    /// The first call that returned its number.
+    pub first_seen: &'a Entry,
+    /// The publishes that clients were told it is.
+    pub claims: BTreeSet<Stamp>,
+    /// The publishes that it can be. There is one, unless nobody heard more than its number.
+    pub stamps: Vec<Stamp>,
+    /// It can't have committed before this.
+    pub began: Time,
+}
+
+pub struct History<'a> {
+    pub model: Model,
+    pub skew: Time,
+    pub calls: Vec<(&'a Entry, &'a Call)>,
+    pub launches: BTreeMap<u64, Launch<'a>>,
+    pub publishes: BTreeMap<Stamp, Publish<'a>>,
+    pub versions: BTreeMap<u64, Version<'a>>,
+}
+
+impl<'a> History<'a> {
+    pub fn new(model: Model, entries: &'a [Entry], skew: Time) -> Self {
+        let calls = entries.iter().filter_map(|entry| match &entry.event {
+            Event::Call(of, call) if *of == model => Some((entry, call)),
+            _ => None,
+        });
+        let (launches, publishes, versions) = Default::default();
+        let mut history = Self { model, skew, calls: calls.clone().collect(), launches, publishes, versions };
+        calls.for_each(|(entry, call)| history.add(entry, call));
+        history
+    }
+
+    fn add(&mut self, entry: &'a Entry, call: &'a Call) {
+        match call {
+            Call::Open { launch, run, world_size, result, .. } => {
+                let new = Launch { run, world_size: *world_size, opening: entry.from, opened: None };
+                let launch = self.launches.entry(*launch).or_insert(new);
+                launch.opening = launch.opening.min(entry.from);
+                // Under a reused run name, some ranks may form a stillborn group with a dead launch's.
+                launch.opened = launch.opened.max(result.is_ok().then_some(entry.to));
+            }
+            Call::Publishing { stamp, rank, version, pin } => {
+                let publish = self.publishes.entry(*stamp).or_default();
+                publish.ranks.insert(*rank);
+                publish.began = publish.began.max(entry.from);
+                publish.first_began.get_or_insert(entry.from);
+                publish.wanted = publish.wanted.or(*version);
+                publish.pin = publish.pin.or(pin.as_deref());
+            }
+            Call::Published { stamp, result: Ok(version) } => self.saw(entry, *version, Some(*stamp)),
+            Call::Published { stamp, result: Err(error) } if error.kind != ErrorKind::Timeout => {
+                self.publishes.entry(*stamp).or_default().refused = Some(error);
+            }
+            Call::Latest(Ok(Some(version))) => self.saw(entry, *version, None),
+            Call::Versions(Ok(versions)) => {
+                versions.iter().for_each(|version| self.saw(entry, *version, None))
+            }
+            Call::Resolve { result: Ok(Found { version, origin }), .. } => {
+                self.saw(entry, *version, origin.as_ref().and_then(|Origin { stamp, .. }| *stamp));
+            }
+            _ => {}
+        }
+    }
+
+    fn saw(&mut self, entry: &'a Entry, number: u64, stamp: Option<Stamp>) {
+        let new =
+            Version { first_seen: entry, claims: BTreeSet::new(), stamps: Vec::new(), began: Time::MIN };
+        self.versions.entry(number).or_insert(new).claims.extend(stamp);
+        if let Some(stamp) = stamp {
+            self.publishes.entry(stamp).or_default().numbers.insert(number);
+        }
+    }
+
+    /// Whether the first time is before the second on any clock.
+    pub fn before(&self, first: Time, second: Time) -> bool {
+        first.saturating_add(self.skew) < second
+    }
+
+    pub fn is_whole(&self, stamp: Stamp) -> bool {
+        let size = self.launches.get(&stamp.launch).map(|launch| launch.world_size as usize);
+        self.publishes.get(&stamp).is_some_and(|publish| size == Some(publish.ranks.len()))
+    }
+
+    /// Whether `newer` began to open after `older` had opened, and so fenced it by opening.
+    pub fn fences(&self, newer: u64, older: u64) -> bool {
+        let times = self.launches.get(&older).and_then(|older| older.opened).zip(self.launches.get(&newer));
+        times.is_some_and(|(opened, newer)| self.before(opened, newer.opening))
+    }
+
+    /// The publishes that may have committed with nobody hearing of it, after every version below `number`.
+    pub fn unheard_of(&self, number: u64) -> impl Iterator<Item = (Stamp, &Publish<'a>)> {
+        let previous = self.versions.range(..number).rev().find_map(|(_, version)| version.claims.first());
+        self.publishes.iter().map(|(stamp, publish)| (*stamp, publish)).filter(move |(stamp, publish)| {
+            publish.numbers.is_empty()
+                && publish.refused.is_none()
+                && self.is_whole(*stamp)
+                && previous.is_none_or(|previous| !self.fences(previous.launch, stamp.launch))
+        })
+    }
+}

@@ -1,0 +1,187 @@
+//! A version exists for as long as it is retained, pinned or held.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use reshard_base::{Error, ErrorKind};
+use reshard_client::{Durability, Selector};
+
+use super::{History, Judge, order::latest_in};
+use crate::{
+    load::MAX_SILENCE,
+    record::{Call, Entry, Time},
+    report::Rule,
+};
+
+/// A time during which a version certainly had to exist.
+pub struct Claim {
+    pub version: u64,
+    pub during: Range<Time>,
+    pub why: &'static str,
+}
+
+pub struct Keeping<'a> {
+    pub history: &'a History<'a>,
+    /// In the order of their starts.
+    claims: Vec<Claim>,
+    /// For each claim, the last end of it and all before it.
+    reach: Vec<Time>,
+    pins: BTreeMap<&'a str, (u64, Range<Time>)>,
+    /// When each version was first asked to be removed.
+    removals: BTreeMap<u64, Time>,
+}
+
+impl<'a> Keeping<'a> {
+    pub fn new(history: &'a History<'a>) -> Self {
+        let (mut claims, mut pins, mut removals) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        for (number, version) in &history.versions {
+            let pin = version.claims.first().and_then(|stamp| history.publishes[stamp].pin);
+            pins.extend(pin.map(|pin| (pin, (*number, version.first_seen.to..Time::MAX))));
+        }
+        let (mut unpins, mut holds) = (BTreeMap::new(), BTreeMap::new());
+        for (entry, call) in &history.calls {
+            match call {
+                Call::Pinned { name, version } => _ = pins.insert(name, (*version, entry.to..Time::MAX)),
+                Call::Unpinning(name) => _ = unpins.entry(name.as_str()).or_insert(entry.from),
+                Call::Removing(version) => _ = removals.entry(*version).or_insert(entry.from),
+                Call::Held(version) => _ = holds.insert((*version, entry.from), entry.to),
+                _ => {}
+            }
+        }
+        for (name, (version, during)) in &mut pins {
+            during.end = unpins.get(name).copied().unwrap_or(Time::MAX);
+            claims.push(Claim { version: *version, during: during.clone(), why: "pinned" });
+        }
+        claims.extend(holds.into_iter().map(|((version, from), to)| Claim {
+            version,
+            during: from..to,
+            why: "held",
+        }));
+        claims.extend(retention(history, &removals));
+        claims.sort_by_key(|claim| claim.during.start);
+        let reach = claims.iter().scan(Time::MIN, |end, claim| {
+            *end = claim.during.end.max(*end);
+            Some(*end)
+        });
+        Self { history, reach: reach.collect(), claims, pins, removals }
+    }
+
+    fn covers(&self, during: &Range<Time>, from: Time, to: Time) -> bool {
+        self.history.before(during.start, from) && self.history.before(to, during.end)
+    }
+
+    /// The claims that last from before `from` until after `to`.
+    pub fn throughout(&self, from: Time, to: Time) -> impl Iterator<Item = &Claim> {
+        let begun = self.claims.partition_point(|claim| claim.during.start < from);
+        let over = self.reach.partition_point(|end| *end <= to).min(begun);
+        self.claims[over..begun].iter().filter(move |claim| self.covers(&claim.during, from, to))
+    }
+
+    /// Removing a held version hides it from others, though its holder still reads it.
+    fn visible_during(&self, entry: &Entry) -> impl Iterator<Item = &Claim> {
+        self.throughout(entry.from, entry.to).filter(|claim| {
+            claim.why != "held"
+                || self.removals.get(&claim.version).is_none_or(|at| self.history.before(entry.to, *at))
+        })
+    }
+
+    /// Why `selector` had to resolve for the whole of this call.
+    fn why_it_exists(&self, entry: &Entry, selector: &Selector) -> Option<&'static str> {
+        match selector {
+            Selector::Number(number) => {
+                self.visible_during(entry).find(|it| it.version == *number).map(|it| it.why)
+            }
+            Selector::Pin(name) => {
+                let pin = self.pins.get(name.as_str());
+                pin.filter(|(_, during)| self.covers(during, entry.from, entry.to)).map(|_| "pinned")
+            }
+            // The call holds what it resolves, unless it takes so long that its lease may end.
+            Selector::Latest | Selector::After(_) => {
+                let first = self.history.versions.values().next()?.first_seen.to;
+                (self.history.before(first, entry.from) && entry.to - entry.from < MAX_SILENCE)
+                    .then_some("the latest")
+            }
+        }
+    }
+
+    fn denies(&self, error: &Error) -> bool {
+        let may_be_lost = self.history.model.spec().durability == Durability::Memory;
+        error.kind == ErrorKind::NotFound && !(may_be_lost && error.message.contains("is lost"))
+    }
+}
+
+/// A version is retained until `retain` newer ones may have committed.
+fn retention(history: &History, removals: &BTreeMap<u64, Time>) -> Vec<Claim> {
+    // Until each time, no number above its key had committed.
+    let mut ceilings = BTreeMap::<u64, Time>::new();
+    let answers = history.calls.iter().filter_map(|(entry, call)| Some((latest_in(call)?, entry.from)));
+    let publishes =
+        history.versions.iter().map(|(number, version)| (number.saturating_sub(1), version.began));
+    let newest = history.versions.keys().last().copied().unwrap_or(0);
+    let unheard = history.unheard_of(u64::MAX).count() as u64;
+    for (ceiling, until) in answers.chain(publishes).chain([(newest.saturating_add(unheard), Time::MAX)]) {
+        ceilings.entry(ceiling).and_modify(|time| *time = until.max(*time)).or_insert(until);
+    }
+    let spare = u64::from(history.model.spec().retain) - 1;
+    let claim = |(&version, it): (&u64, &super::history::Version)| {
+        let until = ceilings.range(version..=version.saturating_add(spare)).map(|(_, until)| *until).max()?;
+        let until = removals.get(&version).map_or(until, |removed| until.min(*removed));
+        Some(Claim { version, during: it.first_seen.to..until, why: "retained" })
+    };
+    history.versions.iter().filter_map(claim).collect()
+}
+
+pub fn check(judge: &mut Judge, keeping: &Keeping) {
+    for (entry, call) in &keeping.history.calls {
+        let flaw = match call {
+            Call::Versions(Ok(listed)) => keeping
+                .visible_during(entry)
+                .find(|claim| !listed.contains(&claim.version))
+                .map(|Claim { version, why, .. }| {
+                    format!("version {version} is {why}, but the list is {listed:?}")
+                }),
+            Call::Resolve { selector, result: Err(error) } if keeping.denies(error) => keeping
+                .why_it_exists(entry, selector)
+                .map(|why| format!("{selector:?} is {why}, but: {:?}", error.message)),
+            Call::Resolve { selector: Selector::Pin(name), result: Ok(found) } => {
+                keeping.pins.get(name.as_str()).filter(|(version, _)| *version != found.version).map(
+                    |(version, _)| {
+                        format!("pin {name:?} is on version {version}, but gave {}", found.version)
+                    },
+                )
+            }
+            Call::Read { version, result: Err(error), .. } if keeping.denies(error) => keeping
+                .throughout(entry.from, entry.to)
+                .find(|claim| claim.version == *version)
+                .map(|claim| format!("version {version} is {}, but: {:?}", claim.why, error.message)),
+            _ => None,
+        };
+        flaw.into_iter().for_each(|flaw| judge.blame(Rule::Kept, keeping.history.model, entry, flaw));
+    }
+    check_deletions_last(judge, keeping.history);
+}
+
+/// A version that a list has passed over is deleted for good.
+fn check_deletions_last(judge: &mut Judge, history: &History) {
+    let (mut listed_before, mut gone) = (BTreeSet::new(), BTreeMap::new());
+    for (entry, call) in &history.calls {
+        let Call::Versions(Ok(listed)) = call else { continue };
+        let is_back = |version: &&u64| gone.get(*version).is_some_and(|at| history.before(*at, entry.from));
+        if let Some(version) = listed.iter().find(is_back) {
+            judge.blame(
+                Rule::Kept,
+                history.model,
+                entry,
+                format_args!("the deleted version {version} is listed again"),
+            );
+        }
+        let passed_over =
+            |version: &u64| listed.last().is_some_and(|last| version < last) && !listed.contains(version);
+        for version in listed_before.extract_if(.., passed_over) {
+            gone.entry(version).or_insert(entry.to);
+        }
+        listed_before.extend(listed.iter().copied());
+    }
+}

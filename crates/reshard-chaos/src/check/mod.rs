@@ -1,0 +1,105 @@
+//! Judging a record. Nothing here talks to a cluster.
+
+mod commits;
+mod contents;
+mod history;
+mod kept;
+mod order;
+#[cfg(test)]
+mod tests;
+
+use history::History;
+use kept::Keeping;
+use reshard_base::{Error, ErrorKind};
+
+use crate::{
+    models::Model,
+    record::{Call, Entry, Event, SECOND, Time},
+    report::{Report, Rule, Violation},
+};
+
+/// Collects the verdict.
+struct Judge {
+    report: Report,
+    start: Time,
+}
+
+impl Judge {
+    fn seconds(&self, time: Time) -> f64 {
+        time.saturating_sub(self.start) as f64 / SECOND as f64
+    }
+
+    fn violation(&mut self, rule: Rule, at: Time, what: String) {
+        self.report.add(Violation { rule, at_s: self.seconds(at), what });
+    }
+
+    /// A violation in one client's call.
+    fn blame(&mut self, rule: Rule, model: Model, entry: &Entry, what: impl std::fmt::Display) {
+        self.violation(rule, entry.to, format!("{}: {}: {what}", model.name(), entry.who.escape_debug()));
+    }
+}
+
+/// `entries` are in the order of their ends. `skew` is the most that two machines' clocks differed.
+pub fn judge(entries: &[Entry], skew: Time) -> Report {
+    let start = entries.iter().map(|entry| entry.from).min().unwrap_or(0);
+    let mut judge = Judge { report: Report::default(), start };
+    judge.report.seconds = judge.seconds(entries.last().map_or(start, |entry| entry.to));
+    for entry in entries {
+        match &entry.event {
+            Event::Fault { kind, .. } => *judge.report.faults.entry(*kind).or_default() += 1,
+            Event::Crash(what) => judge.violation(Rule::Crash, entry.to, what.clone()),
+            Event::Stall(what) => judge.violation(Rule::Progress, entry.from, what.clone()),
+            Event::Leak(what) => judge.violation(Rule::Freed, entry.from, what.clone()),
+            Event::Call(model, call) => check_error(&mut judge, *model, entry, call),
+            Event::Harm | Event::Repaired | Event::Listing { .. } => {}
+        }
+    }
+    judge.report.fault_count = judge.report.faults.values().sum();
+    let surveys = contents::surveys(entries);
+    for model in Model::ALL {
+        let mut history = History::new(model, entries, skew);
+        commits::check(&mut judge, &mut history);
+        order::check(&mut judge, &history);
+        let keeping = Keeping::new(&history);
+        kept::check(&mut judge, &keeping);
+        contents::check_reads(&mut judge, &history);
+        contents::check_copies(&mut judge, &keeping, &surveys);
+    }
+    if judge.report.checked.reads == 0 {
+        judge.violation(Rule::Progress, start, "the record has no read, so it shows nothing".into());
+    }
+    judge.report.violations.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    judge.report
+}
+
+fn error_of(call: &Call) -> Option<&Error> {
+    match call {
+        Call::Open { result: Err(error), .. }
+        | Call::Published { result: Err(error), .. }
+        | Call::Latest(Err(error))
+        | Call::Versions(Err(error))
+        | Call::Resolve { result: Err(error), .. }
+        | Call::Read { result: Err(error), .. } => Some(error),
+        _ => None,
+    }
+}
+
+/// A fault may delay or refuse a call, but must not tell a caller that did nothing wrong to fix its call.
+fn check_error(judge: &mut Judge, model: Model, entry: &Entry, call: &Call) {
+    let Some(error) = error_of(call) else { return };
+    judge.report.checked.failed_calls += 1;
+    let is_fair = match (error.kind, call) {
+        (ErrorKind::Unavailable | ErrorKind::Timeout | ErrorKind::Full, _) => true,
+        (ErrorKind::NotFound, Call::Resolve { .. } | Call::Read { .. }) => true,
+        (ErrorKind::Conflict, Call::Open { .. } | Call::Published { .. }) => true,
+        // Under a run name that is used again, a dead rank's opening may still be waiting, with another cut.
+        (ErrorKind::InvalidArgument, Call::Open { launch, run, .. }) => {
+            *run != crate::load::fresh_run(*launch)
+        }
+        (ErrorKind::InvalidArgument, Call::Published { .. }) => error.message.contains("meta isn't JSON"),
+        _ => false,
+    };
+    if !is_fair {
+        judge.blame(Rule::Errors, model, entry, format_args!("{:?}: {:?}", error.kind, error.message));
+    }
+}

@@ -1,0 +1,48 @@
+//! Which client runs on which host.
+
+use super::{Part, reader::Habit};
+use crate::models::{Cut, Model};
+
+/// The first hosts are stores, and run the trainers. Up to five of them vote.
+pub const STORES: usize = 6;
+/// The hosts between the stores and this one only stage. This one has no node.
+pub const BARE_HOST: usize = 9;
+pub const HOSTS: usize = BARE_HOST + 1;
+
+/// Every client but the trainers, as (host, part).
+pub fn cast() -> Vec<(usize, Part)> {
+    use Habit::*;
+    use Model::*;
+    let columns = |piece, pieces| Cut { by_columns: 0b1111, piece, pieces };
+    let rows = |piece, pieces| Cut { by_columns: 0, piece, pieces };
+    let [first, second, third] = [STORES, STORES + 1, STORES + 2];
+    let mut cast = Vec::new();
+    // These hosts have the same demands, so they are cohorts and relay to each other.
+    for host in [first, second, third] {
+        cast.push((host, Part::Reader(Policy, columns(0, 3), Prompt)));
+        cast.push((host, Part::Reader(Large, rows(1, 2), if host == third { Skipping } else { Prompt })));
+    }
+    cast.extend([
+        (first, Part::Reader(Policy, columns(2, 3), Slow)),
+        (second, Part::Reader(Policy, columns(2, 3), Lagging)),
+        (third, Part::Reader(Policy, columns(2, 3), Skipping)),
+        (first, Part::Reader(Value, columns(0, 1), Prompt)),
+        (second, Part::Reader(Value, columns(0, 1), Prompt)),
+        (second, Part::Reader(Value, rows(1, 2), Slow)),
+        (second, Part::Reader(Scratch, rows(0, 2), Prompt)),
+        (third, Part::Reader(Scratch, rows(0, 2), Skipping)),
+        (0, Part::Reader(Policy, rows(3, 4), Skipping)),
+        (BARE_HOST, Part::Reader(Policy, columns(1, 3), Prompt)),
+        (BARE_HOST, Part::Reader(Value, rows(0, 3), Slow)),
+        (BARE_HOST, Part::Reader(Large, columns(3, 5), Lagging)),
+        (third, Part::Holder(Value)),
+        (1, Part::Holder(Policy)),
+        (BARE_HOST, Part::Holder(Value)),
+        (first, Part::Curator(Policy)),
+        (second, Part::Curator(Large)),
+        (BARE_HOST, Part::Curator(Value)),
+    ]);
+    // One beside each voter, so that a leader that is cut off still has someone to mislead.
+    cast.extend((0..5).chain([BARE_HOST]).map(|host| (host, Part::Poller)));
+    cast
+}

@@ -1,0 +1,245 @@
+//! Starting the clients, and launching trainers again as a job scheduler would.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    thread::sleep,
+    time::Duration,
+};
+
+use reshard_base::{Error, Result, random_u64};
+use reshard_bench::cluster::Process;
+use rustix::process::Signal;
+
+use super::{BARE_HOST, Job, Part, STORES, cast::cast, progress_file, rank::Rank};
+use crate::{
+    args,
+    models::{Cut, Model},
+    record::{Event, MILLISECOND, Recorder, SECOND, Time},
+};
+
+/// How often [`Crew::tend`] should be called.
+pub const TEND_EVERY: Duration = Duration::from_millis(50);
+const MAX_RANKS: u32 = 4;
+/// How long a client gets to release what it has at the end.
+const LEAVE_WITHIN: Time = 5 * SECOND;
+
+type CommandOn<'a> = Box<dyn Fn(usize) -> Result<Command> + 'a>;
+
+struct Member {
+    name: String,
+    host: usize,
+    part: Part,
+    process: Option<Process>,
+    /// Killed or paused by a fault.
+    hit: bool,
+}
+
+struct Trainer {
+    model: Model,
+    run: String,
+    cut: Cut,
+    ranks: Vec<Member>,
+    /// The launch before, left running until it learns that it was fenced.
+    zombies: Vec<Member>,
+    launched: Time,
+    /// When it is launched again although nothing is wrong.
+    preempted: Time,
+    /// When it is launched again because a rank has ended.
+    failed: Option<Time>,
+}
+
+/// Starts processes, and notices their ends.
+struct Launcher<'a> {
+    recorder: &'a Recorder,
+    out: PathBuf,
+    random: fastrand::Rng,
+    command_on: CommandOn<'a>,
+}
+
+/// This machine's clients.
+pub struct Crew<'a> {
+    launcher: Launcher<'a>,
+    readers: Vec<Member>,
+    trainers: Vec<Trainer>,
+    /// While set, only a trainer that has failed is launched again, so that a new launch can't hide a hang.
+    pub calm: bool,
+}
+
+impl Launcher<'_> {
+    fn start(&mut self, member: &mut Member) -> Result<()> {
+        let job = Job {
+            name: member.name.clone(),
+            part: member.part.clone(),
+            no_node: member.host == BARE_HOST,
+            seed: self.random.u64(..),
+            clock: self.recorder.clock,
+            out: self.out.clone(),
+        };
+        let job = serde_json::to_string(&job).map_err(|error| Error::invalid(format!("--out: {error}")))?;
+        let mut command = (self.command_on)(member.host)?;
+        command.args(["chaos-worker", &job]).stdin(Stdio::null()).stdout(Stdio::null());
+        let log = self.out.join("logs").join(format!("{}.log", member.name));
+        member.process = Some(Process::spawn(member.name.clone(), command, &log)?);
+        Ok(())
+    }
+
+    fn is_running(&self, member: &mut Member) -> Result<bool> {
+        if let Some(status) = member.process.as_mut().and_then(Process::exit_status)
+            && let Some(process) = member.process.take().filter(|_| !status.success())
+        {
+            let failure = process.failure(format!("ended by itself ({status})"));
+            self.recorder.write(self.recorder.now(), Event::Crash(failure.message))?;
+        }
+        Ok(member.process.is_some())
+    }
+
+    fn has_succeeded_since(&self, member: &Member, since: Time) -> bool {
+        let bytes = fs::read(progress_file(&self.out, &member.name)).unwrap_or_default();
+        bytes.try_into().is_ok_and(|bytes| Time::from_le_bytes(bytes) > since)
+    }
+
+    fn relaunch(&mut self, trainer: &mut Trainer) -> Result<()> {
+        let (model, launch, now) = (trainer.model, random_u64(), self.recorder.now());
+        let old = std::mem::take(&mut trainer.ranks);
+        let same_run = !trainer.run.is_empty() && self.random.bool();
+        // A rank that is still opening under the same run name would rightly join the new launch's group.
+        let has_opened = trainer.zombies.is_empty()
+            && old.iter().all(|rank| self.has_succeeded_since(rank, trainer.launched));
+        trainer.zombies = old.into_iter().filter(|_| has_opened || !same_run).collect();
+        if !same_run {
+            trainer.run = super::fresh_run(launch);
+        }
+        if trainer.cut.pieces == 0 || self.random.bool() {
+            trainer.cut =
+                Cut { by_columns: self.random.u8(..), piece: 0, pieces: self.random.u32(1..=MAX_RANKS) };
+        }
+        for piece in 0..trainer.cut.pieces {
+            let rank = Rank { model, launch, run: trainer.run.clone(), cut: Cut { piece, ..trainer.cut } };
+            let host = Some(self.random.usize(..=STORES)).filter(|host| *host < STORES).unwrap_or(BARE_HOST);
+            let name = format!("{}-rank-{piece}", model.name());
+            let mut member = Member { name, host, part: Part::Rank(rank), process: None, hit: false };
+            self.start(&mut member)?;
+            trainer.ranks.push(member);
+        }
+        (trainer.launched, trainer.failed) = (now, None);
+        trainer.preempted = now + self.random.i64(2 * SECOND..30 * SECOND);
+        Ok(())
+    }
+}
+
+impl<'a> Crew<'a> {
+    /// Starts nothing yet. `command_on` gives the `reshard` command as it runs on a host.
+    pub fn new(
+        recorder: &'a Recorder,
+        out: &Path,
+        seed: u64,
+        share: args::Part,
+        command_on: CommandOn<'a>,
+    ) -> Result<Self> {
+        ["logs", "progress"].iter().try_for_each(|folder| fs::create_dir_all(out.join(folder)))?;
+        let member = |(at, (host, part)): (usize, (usize, Part))| {
+            let what = match &part {
+                Part::Reader(model, _, habit) => format!("{model:?}-{habit:?}-reader"),
+                Part::Holder(model) => format!("{model:?}-holder"),
+                Part::Curator(model) => format!("{model:?}-curator"),
+                _ => "poller".into(),
+            };
+            let name = format!("{}-{at}-on-host{host}", what.to_lowercase());
+            Member { name, host, part, process: None, hit: false }
+        };
+        let is_ours = |member: &Member| member.host % share.count == share.index;
+        let trainer = |model| Trainer {
+            model,
+            run: String::new(),
+            cut: Cut { by_columns: 0, piece: 0, pieces: 0 },
+            ranks: Vec::new(),
+            zombies: Vec::new(),
+            launched: 0,
+            preempted: 0,
+            failed: Some(0),
+        };
+        let random = fastrand::Rng::with_seed(seed ^ (share.index as u64) << 32);
+        Ok(Self {
+            launcher: Launcher { recorder, out: std::path::absolute(out)?, random, command_on },
+            readers: cast().into_iter().enumerate().map(member).filter(is_ours).collect(),
+            trainers: Model::ALL.into_iter().skip(share.index).step_by(share.count).map(trainer).collect(),
+            calm: false,
+        })
+    }
+
+    /// Starts whatever should be running and isn't.
+    pub fn tend(&mut self) -> Result<()> {
+        let (now, launcher) = (self.launcher.recorder.now(), &mut self.launcher);
+        for reader in &mut self.readers {
+            if !launcher.is_running(reader)? && !reader.hit {
+                launcher.start(reader)?;
+            }
+        }
+        for trainer in &mut self.trainers {
+            for rank in &mut trainer.ranks {
+                if !launcher.is_running(rank)? {
+                    // Meanwhile the other ranks go on without it.
+                    trainer.failed.get_or_insert(now + launcher.random.i64(0..1500 * MILLISECOND));
+                }
+            }
+            trainer.zombies.iter_mut().try_for_each(|rank| launcher.is_running(rank).map(drop))?;
+            trainer.zombies.retain(|rank| rank.process.is_some());
+            if trainer.failed.is_some_and(|due| due <= now) || (!self.calm && trainer.preempted <= now) {
+                launcher.relaunch(trainer)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn members(&mut self) -> impl Iterator<Item = &mut Member> {
+        let ranks =
+            self.trainers.iter_mut().flat_map(|trainer| trainer.ranks.iter_mut().chain(&mut trainer.zombies));
+        self.readers.iter_mut().chain(ranks)
+    }
+
+    /// Kills or pauses the `pick`-th writer or reader, counting round, and gives its name.
+    pub fn hit(&mut self, writer: bool, pick: usize, kill: bool) -> String {
+        let wanted = |member: &&mut Member| match member.part {
+            Part::Rank(_) => writer,
+            Part::Poller => false,
+            _ => !writer,
+        };
+        let mut members: Vec<_> = self.members().filter(wanted).collect();
+        let member = members.swap_remove(pick % members.len());
+        member.hit = true;
+        member.process.take_if(|_| kill);
+        member.process.iter_mut().for_each(|process| process.signal(Signal::STOP));
+        member.name.clone()
+    }
+
+    /// Undoes [`Self::hit`].
+    pub fn release(&mut self, name: &str) {
+        for member in self.members().filter(|member| member.name == name) {
+            member.hit = false;
+            member.process.iter_mut().for_each(|process| process.signal(Signal::CONT));
+        }
+    }
+
+    /// Names the clients that haven't succeeded since that time, if there are any.
+    pub fn idle_since(&self, since: Time) -> Option<String> {
+        let members = self.readers.iter().chain(self.trainers.iter().flat_map(|trainer| &trainer.ranks));
+        let idle = members.filter(|member| !self.launcher.has_succeeded_since(member, since));
+        let names: Vec<_> = idle.map(|member| member.name.as_str()).collect();
+        (!names.is_empty()).then(|| format!("no call of {} has succeeded", names.join(", ")))
+    }
+
+    /// Asks every client to leave, and kills those that don't.
+    pub fn dismiss(&mut self) {
+        let recorder = self.launcher.recorder;
+        let mut processes: Vec<_> = self.members().filter_map(|member| member.process.take()).collect();
+        processes.iter_mut().for_each(|process| process.signal(Signal::TERM));
+        let deadline = recorder.now() + LEAVE_WITHIN;
+        while processes.iter_mut().any(|process| process.exit_status().is_none()) && recorder.now() < deadline
+        {
+            sleep(TEND_EVERY);
+        }
+        (self.readers, self.trainers) = Default::default();
+    }
+}

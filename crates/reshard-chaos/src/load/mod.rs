@@ -1,0 +1,228 @@
+//! The recorded clients. Each is a process of its own, so that it can be killed and paused.
+
+mod cast;
+mod crew;
+mod rank;
+mod reader;
+mod visitors;
+
+use std::{
+    ffi::OsString,
+    fs,
+    path::{Path, PathBuf},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+pub use cast::{BARE_HOST, HOSTS, STORES};
+pub use crew::{Crew, TEND_EVERY};
+use reshard_base::{Result, checksum};
+use reshard_bench::cluster;
+use reshard_client::{ConnectOptions, Selector, Store, VersionInfo};
+use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{
+    ChaosArgs,
+    models::{Cut, Model, Region},
+    record::{Call, Clock, Event, Found, Origin, Recorder, SECOND, Time},
+};
+
+/// The timeout of most calls.
+const TIMEOUT: Duration = Duration::from_secs(8);
+/// A client that reaches the catalog at least this often isn't cut off, so its holds must last.
+pub const MAX_SILENCE: Time = 10 * SECOND;
+/// How long every client gets to succeed once faults are undone. It outlasts all of the product's timers.
+pub const RECOVER_WITHIN: Duration = Duration::from_secs(90);
+const POISON: u8 = 0xa5;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Part {
+    Rank(rank::Rank),
+    Reader(Model, Cut, reader::Habit),
+    Holder(Model),
+    Poller,
+    Curator(Model),
+}
+
+/// What one process is to do.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Job {
+    /// A process that takes another's place has the same name.
+    name: String,
+    part: Part,
+    no_node: bool,
+    seed: u64,
+    clock: Clock,
+    out: PathBuf,
+}
+
+/// The file in which the client called `name` keeps the time of its last success.
+fn progress_file(out: &Path, name: &str) -> PathBuf {
+    out.join("progress").join(name)
+}
+
+struct Client {
+    store: Store,
+    recorder: Recorder,
+    random: fastrand::Rng,
+    progress: fs::File,
+}
+
+impl Client {
+    fn now(&self) -> Time {
+        self.recorder.now()
+    }
+
+    fn record(&self, model: Model, from: Time, call: Call) -> Result<()> {
+        self.recorder.write(from, Event::Call(model, call))
+    }
+
+    fn note_progress(&self) -> Result<()> {
+        Ok(std::os::unix::fs::FileExt::write_all_at(&self.progress, &self.now().to_le_bytes(), 0)?)
+    }
+
+    /// Mostly short pauses, with a few long ones.
+    async fn pause(&mut self, mean_ms: u64) {
+        let millis = mean_ms as f64 * 3.0 * self.random.f64().powi(2);
+        tokio::time::sleep(Duration::from_millis(millis as u64)).await;
+    }
+
+    fn one_in(&mut self, count: u32) -> bool {
+        self.random.u32(..count) == 0
+    }
+
+    async fn latest(&self, model: Model) -> Result<Option<u64>> {
+        let (from, result) = (self.now(), self.store.latest(model.name(), TIMEOUT).await);
+        self.record(model, from, Call::Latest(result.clone())).map(|()| result.ok().flatten())
+    }
+
+    async fn versions(&self, model: Model) -> Result<Option<Vec<u64>>> {
+        let (from, result) = (self.now(), self.store.versions(model.name(), TIMEOUT).await);
+        self.record(model, from, Call::Versions(result.clone())).map(|()| result.ok())
+    }
+
+    /// Makes a call that resolves `selector`, and records which version it gave.
+    async fn resolve<T>(
+        &self,
+        model: Model,
+        selector: Selector,
+        call: impl AsyncFnOnce(Selector) -> Result<T>,
+        version: fn(&T) -> &VersionInfo,
+    ) -> Result<Option<T>> {
+        let (from, outcome) = (self.now(), call(selector.clone()).await);
+        let result = outcome.as_ref().map(version).map_err(Clone::clone).map(|info| {
+            let stamp = info.meta.as_deref().and_then(|meta| serde_json::from_str(meta).ok());
+            Found { version: info.number, origin: Some(Origin { run: info.run.clone(), stamp }) }
+        });
+        self.record(model, from, Call::Resolve { selector, result }).map(|()| outcome.ok())
+    }
+
+    /// Reads into poisoned buffers, and records what they hold afterwards. Gives whether it succeeded.
+    async fn read(
+        &self,
+        model: Model,
+        version: u64,
+        regions: &[Region],
+        call: impl AsyncFnOnce(&mut reshard_client::Destinations<'_>) -> Result<()>,
+    ) -> Result<bool> {
+        let mut buffers = model.buffers(regions);
+        buffers.iter_mut().for_each(|buffer| buffer.fill(POISON));
+        let from = self.now();
+        let slices = buffers.iter_mut().map(Vec::as_mut_slice);
+        let outcome = call(&mut reshard_client::Destinations::contiguous(slices)).await;
+        if outcome.is_err() && buffers.iter().flatten().any(|byte| *byte != POISON) {
+            self.record(model, from, Call::Scribbled)?;
+        }
+        let result = outcome.map(|()| buffers.iter().map(|buffer| checksum(buffer)).collect());
+        let succeeded = result.is_ok();
+        self.record(model, from, Call::Read { version, regions: regions.to_vec(), result })
+            .map(|()| succeeded)
+    }
+
+    async fn play(mut self, part: Part) -> Result<()> {
+        match part {
+            Part::Rank(rank) => self.train(rank).await,
+            Part::Reader(model, cut, habit) => self.follow(model, cut, habit).await,
+            Part::Holder(model) => self.keep_holding(model).await,
+            Part::Poller => self.poll().await,
+            Part::Curator(model) => self.curate(model).await,
+        }
+    }
+}
+
+/// Plays a part until it is over or SIGTERM comes. An error is the harness's own, never the cluster's.
+pub async fn work(job: Job) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let recorder = Recorder::create(&job.out, &job.name, job.clock)?;
+    let progress = fs::File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(progress_file(&job.out, &job.name))?;
+    let store = tokio::select! {
+        store = connect(job.no_node) => store?,
+        _ = terminate.recv() => return Ok(()),
+    };
+    let client =
+        Client { store: store.clone(), recorder, random: fastrand::Rng::with_seed(job.seed), progress };
+    tokio::select! {
+        played = client.play(job.part) => played?,
+        _ = terminate.recv() => {}
+    }
+    store.close(Duration::from_secs(2)).await;
+    Ok(())
+}
+
+async fn connect(no_node: bool) -> Result<Store> {
+    loop {
+        match Store::connect(ConnectOptions { no_node, ..Default::default() }, TIMEOUT).await {
+            Err(error) if error.is_transient() => tokio::time::sleep(TEND_EVERY).await,
+            store => return store,
+        }
+    }
+}
+
+/// Gives the models the settings that the checker assumes.
+pub async fn configure(store: Store) -> Result<()> {
+    for spec in Model::ALL.map(Model::spec) {
+        store.configure(spec.name, Some(spec.retain), Some(spec.durability), RECOVER_WITHIN).await?;
+    }
+    Ok(())
+}
+
+/// Runs `reshard chaos --load`.
+pub fn alone(args: &ChaosArgs, seed: u64, out: &Path, program: Vec<OsString>) -> Result<()> {
+    let url = args.url.clone().unwrap_or_default();
+    let options = ConnectOptions { url: Some(url.clone()), no_node: true, ..Default::default() };
+    crate::runtime()?.block_on(async { configure(Store::connect(options, RECOVER_WITHIN).await?).await })?;
+    let command_on = |_host| {
+        let mut command = cluster::command(&program)?;
+        command.env("RESHARD_URL", &url);
+        Ok(command)
+    };
+    let recorder = Recorder::create(out, "load", Clock::set_now())?;
+    let mut crew = Crew::new(&recorder, out, seed, args.part, Box::new(command_on))?;
+    let began = Instant::now();
+    while began.elapsed().as_secs() < args.seconds {
+        crew.tend()?;
+        sleep(TEND_EVERY);
+    }
+    let (began, since) = (Instant::now(), recorder.now());
+    crew.calm = true;
+    while let Some(idle) = crew.idle_since(since) {
+        if began.elapsed() > RECOVER_WITHIN {
+            recorder.write(since, Event::Stall(idle))?;
+            break;
+        }
+        crew.tend()?;
+        sleep(TEND_EVERY);
+    }
+    crew.dismiss();
+    Ok(())
+}
+
+/// The run name of a launch that doesn't reuse the one before.
+pub fn fresh_run(launch: u64) -> String {
+    format!("run-{launch:x}")
+}

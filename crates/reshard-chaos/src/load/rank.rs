@@ -1,0 +1,95 @@
+//! One rank of one launch of a trainer.
+
+use std::time::Duration;
+
+use reshard_base::{ErrorKind, Result};
+use reshard_client::{Commit, Durability, PublishOptions, Sources, WriterOptions};
+use serde::{Deserialize, Serialize};
+
+use super::{Client, TIMEOUT};
+use crate::{
+    models::{Cut, Model, Stamp},
+    record::{Call, Time},
+};
+
+const OPEN_WITHIN: Duration = Duration::from_secs(15);
+/// A rank carries on after its first failure, as a careless trainer would. That must not commit.
+const MAX_FAILURES: u32 = 2;
+/// The meta of a publish that is meant to be refused.
+const NOT_JSON: &str = "{";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rank {
+    pub model: Model,
+    pub launch: u64,
+    pub run: String,
+    /// Its piece is its rank.
+    pub cut: Cut,
+}
+
+impl Client {
+    pub(super) async fn train(&mut self, Rank { model, launch, run, cut }: Rank) -> Result<()> {
+        let (regions, rank, world_size) = (model.regions(cut), cut.piece, cut.pieces);
+        let options = WriterOptions { rank, world_size, run: run.clone(), aliases: Vec::new() };
+        let from = self.now();
+        let opened = self.store.writer(model.name(), model.shards(&regions), options, OPEN_WITHIN).await;
+        let result = opened.as_ref().map(drop).map_err(Clone::clone);
+        self.record(model, from, Call::Open { launch, run, rank, world_size, result })?;
+        let Ok(mut writer) = opened else { return Ok(()) };
+
+        let (mut buffers, mut stamp, mut failures) = (model.buffers(&regions), Stamp { launch, step: 0 }, 0);
+        while failures < MAX_FAILURES {
+            regions.iter().zip(&mut buffers).for_each(|(region, buffer)| model.fill(stamp, region, buffer));
+            let options = self.options(model, stamp, rank).await?;
+            let (from, version, pin) = (self.now(), options.version, options.pin.clone());
+            self.record(model, from, Call::Publishing { stamp, rank, version, pin })?;
+            let sources = Sources::contiguous(buffers.iter().map(Vec::as_slice));
+            let commit = writer.publish(&sources, options, TIMEOUT).await;
+            // The arrays are the trainer's again as soon as `publish` returns.
+            buffers.iter_mut().for_each(|buffer| buffer.fill(0));
+            match self.await_outcome(model, stamp, from, commit).await? {
+                true => self.note_progress()?,
+                false => failures += 1,
+            }
+            self.pause(model.spec().pause_ms / u64::from(world_size.min(2))).await;
+            stamp.step += 1;
+        }
+        Ok(())
+    }
+
+    /// Only rank 0 gives `meta`, so that no disagreement can stop a mix of steps or launches from committing.
+    async fn options(&mut self, model: Model, stamp: Stamp, rank: u32) -> Result<PublishOptions> {
+        if self.one_in(500) {
+            return Ok(PublishOptions { meta: Some(NOT_JSON.into()), ..Default::default() });
+        } else if rank > 0 {
+            return Ok(PublishOptions::default());
+        }
+        let version = if self.one_in(30) { self.latest(model).await?.map(|latest| latest + 3) } else { None };
+        let pinned = model.spec().durability == Durability::Disk && self.one_in(40);
+        let pin = pinned.then(|| format!("step-{}-of-{:x}", stamp.step, stamp.launch));
+        Ok(PublishOptions { version, pin, meta: serde_json::to_string(&stamp).ok() })
+    }
+
+    /// Gives whether the publish committed.
+    async fn await_outcome(
+        &self,
+        model: Model,
+        stamp: Stamp,
+        from: Time,
+        commit: Result<Commit>,
+    ) -> Result<bool> {
+        loop {
+            let result = match &commit {
+                Ok(commit) => commit.wait(TIMEOUT).await,
+                Err(error) => Err(error.clone()),
+            };
+            self.record(model, from, Call::Published { stamp, result: result.clone() })?;
+            match result {
+                Err(error) if error.kind == ErrorKind::Timeout && commit.is_ok() => {
+                    tokio::time::sleep(super::TEND_EVERY).await
+                }
+                result => return Ok(result.is_ok()),
+            }
+        }
+    }
+}

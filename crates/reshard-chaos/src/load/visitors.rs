@@ -1,0 +1,122 @@
+//! The clients that neither train nor serve: they hold, pin, remove and ask.
+
+use reshard_base::{Result, checksum};
+use reshard_client::{Held, Selector};
+
+use super::{Client, MAX_SILENCE, TIMEOUT};
+use crate::{
+    models::Model,
+    record::{Call, Found, SECOND},
+};
+
+/// How many pins a curator leaves on its model.
+const PINS_KEPT: usize = 2;
+
+impl Client {
+    /// Holds a version while newer ones push it out of retention, and goes on reading it.
+    pub(super) async fn keep_holding(&mut self, model: Model) -> Result<()> {
+        loop {
+            self.pause(100).await;
+            let mut heard = self.now();
+            let Some(held) = self.hold(model, Selector::Latest).await? else { continue };
+            // Some holds outlast their first lease.
+            let lasts = SECOND * if self.one_in(6) { 45 } else { self.random.i64(1..5) };
+            let (version, since) = (held.version().number, self.now());
+            while self.now() < since + lasts {
+                self.pause(300).await;
+                let asked = self.now();
+                let answered = self.versions(model).await?.is_some();
+                self.read_held(model, &held).await?;
+                if self.now() - heard > MAX_SILENCE {
+                    // The lease may have run out. The last read still had to be right or an error.
+                    break;
+                }
+                self.record(model, since, Call::Held(version))?;
+                heard = if answered { asked } else { heard };
+            }
+        }
+    }
+
+    async fn hold(&self, model: Model, selector: Selector) -> Result<Option<Held>> {
+        let hold = async |selector| self.store.hold(model.name(), selector, TIMEOUT).await;
+        self.resolve(model, selector, hold, Held::version).await
+    }
+
+    async fn read_held(&mut self, model: Model, held: &Held) -> Result<()> {
+        let regions = [model.random_region(&mut self.random)];
+        let (version, shards) = (held.version().number, model.shards(&regions));
+        match self
+            .read(model, version, &regions, async |into| held.read(&shards, into, TIMEOUT).await)
+            .await?
+        {
+            true => self.note_progress(),
+            false => Ok(()),
+        }
+    }
+
+    /// Asks about every model, often.
+    pub(super) async fn poll(&mut self) -> Result<()> {
+        loop {
+            self.pause(40).await;
+            let model = self.random.choice(Model::ALL).expect("there are models");
+            match self.random.u32(..20) {
+                0 => self.get(model).await?,
+                1..=3 => _ = self.versions(model).await?,
+                4..=6 => {
+                    let info = async |selector| self.store.info(model.name(), selector, TIMEOUT).await;
+                    self.resolve(model, Selector::Latest, info, |info| &info.version).await?;
+                }
+                _ if self.latest(model).await?.is_some() => self.note_progress()?,
+                _ => {}
+            }
+        }
+    }
+
+    async fn get(&mut self, model: Model) -> Result<()> {
+        let region = model.random_region(&mut self.random);
+        let (name, ranges) = (model.shard(&region).name, [region.rows.clone(), region.columns.clone()]);
+        let from = self.now();
+        let got = self.store.get(model.name(), &name, Selector::Latest, Some(&ranges), TIMEOUT).await;
+        let result = got.as_ref().map(|tensor| Found { version: tensor.version, origin: None });
+        self.record(
+            model,
+            from,
+            Call::Resolve { selector: Selector::Latest, result: result.map_err(Clone::clone) },
+        )?;
+        let Ok(tensor) = got else { return Ok(()) };
+        let result = Ok(vec![checksum(&tensor.bytes)]);
+        self.record(model, from, Call::Read { version: tensor.version, regions: vec![region], result })
+    }
+
+    /// Pins versions, reads them by their pins long after, unpins them, and removes a version now and then.
+    /// A pin's name is used once, so a request that arrives late can't touch another pin.
+    pub(super) async fn curate(&mut self, model: Model) -> Result<()> {
+        loop {
+            self.pause(500).await;
+            let Ok(models) = self.store.models(TIMEOUT).await else { continue };
+            let summary = models.into_iter().filter(|summary| summary.name == model.name());
+            let versions: Vec<_> = summary.flat_map(|summary| summary.versions).collect();
+            let mut pins: Vec<_> = versions.iter().flat_map(|version| version.pins.clone()).collect();
+            self.random.shuffle(&mut pins);
+            for name in pins.split_off(PINS_KEPT.min(pins.len())) {
+                self.record(model, self.now(), Call::Unpinning(name.clone()))?;
+                _ = self.store.unpin(model.name(), &name, TIMEOUT).await;
+            }
+            let selector = pins.pop().map_or(Selector::Latest, Selector::Pin);
+            if let Some(held) = self.hold(model, selector).await? {
+                self.read_held(model, &held).await?;
+            }
+            let Some((newest, older)) = versions.split_last() else { continue };
+            if self.one_in(6) {
+                let (name, version) = (format!("pin-{:x}", reshard_base::random_u64()), newest.number);
+                let from = self.now();
+                if self.store.pin(model.name(), version, &name, TIMEOUT).await.is_ok() {
+                    self.record(model, from, Call::Pinned { name, version })?;
+                }
+            } else if let Some(victim) = self.random.choice(older).filter(|_| self.one_in(6)) {
+                self.record(model, self.now(), Call::Removing(victim.number))?;
+                _ = self.store.remove(model.name(), Some(victim.number), TIMEOUT).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! The models that the load publishes, and their bytes.
+//!
+//! Every 16-bit word is a function of its place, its launch and the step at which it last changed. So the
+//! checker can make any publish's bytes again, and bytes from another launch or step don't match.
+
+use std::ops::Range;
+
+use reshard_client::{DType, Durability, Shard};
+use serde::{Deserialize, Serialize};
+
+/// Between dense steps, one word in this many changes per step: few enough for deltas.
+const SPARSE_PERIOD: u32 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Model {
+    /// Steady, and mostly sparse.
+    Policy,
+    /// Small, fast and dense. Only holds and pins keep more than its newest version.
+    Value,
+    /// Slow, with extents of several chunks.
+    Large,
+    /// Kept in memory only, so overlapping faults may lose a version.
+    Scratch,
+}
+
+pub struct Spec {
+    pub name: &'static str,
+    pub retain: u32,
+    pub durability: Durability,
+    /// The mean pause between publishes.
+    pub pause_ms: u64,
+    /// Every word changes at the steps that are a multiple of this.
+    dense_every: u32,
+    rows: u64,
+}
+
+struct Tensor {
+    name: &'static str,
+    dtype: DType,
+    rows: u64,
+    columns: u64,
+}
+
+/// Indices into [`Model::tensors`].
+const FROZEN: usize = 2;
+const REPLICATED: usize = 3;
+
+/// One publish: the `step`-th of a launch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    pub launch: u64,
+    pub step: u32,
+}
+
+/// A box of one tensor.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Region {
+    pub tensor: usize,
+    pub rows: Range<u64>,
+    pub columns: Range<u64>,
+}
+
+/// The same piece of every tensor.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cut {
+    /// Bit k is set if tensor k is cut by columns, not by rows.
+    pub by_columns: u8,
+    pub piece: u32,
+    pub pieces: u32,
+}
+
+impl Model {
+    pub const ALL: [Self; 4] = [Self::Policy, Self::Value, Self::Large, Self::Scratch];
+
+    pub fn spec(self) -> Spec {
+        let (name, retain, durability, pause_ms, dense_every, rows) = match self {
+            Self::Policy => ("chaos-policy", 3, Durability::Disk, 200, 11, 1021),
+            Self::Value => ("chaos-value", 1, Durability::Disk, 60, 1, 101),
+            Self::Large => ("chaos-large", 4, Durability::Disk, 1200, 5, 4099),
+            Self::Scratch => ("chaos-scratch", 2, Durability::Memory, 300, 7, 307),
+        };
+        Spec { name, retain, durability, pause_ms, dense_every, rows }
+    }
+
+    pub fn name(self) -> &'static str {
+        self.spec().name
+    }
+
+    fn tensors(self) -> [Tensor; 4] {
+        let rows = self.spec().rows;
+        [
+            ("up", DType::BF16, rows, 602),
+            ("down", DType::F32, 211, rows),
+            ("frozen", DType::BF16, rows, 67),
+            ("norm", DType::F32, 5, 97),
+        ]
+        .map(|(name, dtype, rows, columns)| Tensor { name, dtype, rows, columns })
+    }
+
+    pub fn whole(self) -> Vec<Region> {
+        self.regions(Cut { by_columns: 0, piece: 0, pieces: 1 })
+    }
+
+    pub fn regions(self, cut: Cut) -> Vec<Region> {
+        let piece = |len: u64| {
+            let edge = |at: u32| len * u64::from(at) / u64::from(cut.pieces);
+            edge(cut.piece)..edge(cut.piece + 1)
+        };
+        let region = |(tensor, Tensor { rows, columns, .. })| match cut.by_columns >> tensor & 1 {
+            _ if tensor == REPLICATED => Region { tensor, rows: 0..rows, columns: 0..columns },
+            0 => Region { tensor, rows: piece(rows), columns: 0..columns },
+            _ => Region { tensor, rows: 0..rows, columns: piece(columns) },
+        };
+        self.tensors().into_iter().enumerate().map(region).collect()
+    }
+
+    pub fn random_region(self, random: &mut fastrand::Rng) -> Region {
+        let Region { tensor, rows, columns } = random.choice(self.whole()).expect("a model has tensors");
+        let mut within = |len: u64| {
+            let start = random.u64(..len);
+            start..random.u64(start + 1..=len)
+        };
+        Region { tensor, rows: within(rows.end), columns: within(columns.end) }
+    }
+
+    pub fn has(self, region: &Region) -> bool {
+        let fits = |range: &Range<u64>, len: u64| range.start < range.end && range.end <= len;
+        let tensors = self.tensors();
+        let tensor = tensors.get(region.tensor);
+        tensor.is_some_and(|it| fits(&region.rows, it.rows) && fits(&region.columns, it.columns))
+    }
+
+    pub fn shard(self, Region { tensor, rows, columns }: &Region) -> Shard {
+        let it = &self.tensors()[*tensor];
+        let size = [rows.end - rows.start, columns.end - columns.start];
+        Shard::part(it.name, it.dtype, &[it.rows, it.columns], &[rows.start, columns.start], &size)
+    }
+
+    pub fn shards(self, regions: &[Region]) -> Vec<Shard> {
+        regions.iter().map(|region| self.shard(region)).collect()
+    }
+
+    pub fn buffers(self, regions: &[Region]) -> Vec<Vec<u8>> {
+        regions.iter().map(|region| vec![0; self.shard(region).bytes() as usize]).collect()
+    }
+
+    /// The bytes that `stamp` writes to `region`, row-major.
+    pub fn bytes(self, stamp: Stamp, region: &Region) -> Vec<u8> {
+        let mut bytes = vec![0; self.shard(region).bytes() as usize];
+        self.fill(stamp, region, &mut bytes);
+        bytes
+    }
+
+    pub fn fill(self, stamp: Stamp, region: &Region, bytes: &mut [u8]) {
+        let tensor = &self.tensors()[region.tensor];
+        let words = tensor.dtype.size() as u64 / 2;
+        let step = if region.tensor == FROZEN { 0 } else { stamp.step };
+        let since_dense = step % self.spec().dense_every;
+        let key = mix(stamp.launch as u32 ^ mix((stamp.launch >> 32) as u32 ^ region.tensor as u32));
+        let row_bytes = ((region.columns.end - region.columns.start) * words * 2) as usize;
+        for (row, bytes) in region.rows.clone().zip(bytes.chunks_exact_mut(row_bytes)) {
+            let first = ((row * tensor.columns + region.columns.start) * words) as u32;
+            for (at, word) in bytes.as_chunks_mut::<2>().0.iter_mut().enumerate() {
+                let place = first.wrapping_add(at as u32).wrapping_mul(0x9e37_79b1);
+                let age = (step.wrapping_add(place >> 20) % SPARSE_PERIOD).min(since_dense);
+                let changed_at = step.wrapping_sub(age);
+                *word = (mix(place ^ key.wrapping_add(changed_at << 11)) as u16).to_le_bytes();
+            }
+        }
+    }
+}
+
+fn mix(value: u32) -> u32 {
+    let value = (value ^ value >> 16).wrapping_mul(0x85eb_ca6b);
+    let value = (value ^ value >> 13).wrapping_mul(0xc2b2_ae35);
+    value ^ value >> 16
+}
+
+/// A sum over 16-bit words that ignores their order, and zeros. The tallies of a version's extents add up to
+/// that of its tensors, however they were cut and packed, so a version can be found on the disks by content.
+pub fn tally(bytes: &[u8]) -> u64 {
+    let term = |word: &[u8; 2]| {
+        let word = u64::from(u16::from_le_bytes(*word));
+        word.wrapping_mul(word).wrapping_mul(word ^ 0x5bd1)
+    };
+    bytes.as_chunks::<2>().0.iter().map(term).fold(0, u64::wrapping_add)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn changed_share(first: Stamp, second: Stamp) -> f64 {
+        let [first, second] =
+            [first, second].map(|stamp| Model::Policy.bytes(stamp, &Model::Policy.whole()[0]));
+        let changed = first.chunks(2).zip(second.chunks(2)).filter(|(a, b)| a != b).count();
+        changed as f64 / (first.len() / 2) as f64
+    }
+
+    #[test]
+    fn steps_are_sparse_or_dense_and_launches_differ() {
+        let stamp = |launch, step| Stamp { launch, step };
+        assert!((0.01..0.02).contains(&changed_share(stamp(1, 3), stamp(1, 4))));
+        assert!(changed_share(stamp(1, 10), stamp(1, 11)) > 0.99);
+        assert!(changed_share(stamp(1, 3), stamp(2, 3)) > 0.99);
+    }
+
+    #[test]
+    fn the_pieces_of_any_cut_tally_to_the_whole() {
+        let (model, stamp) = (Model::Value, Stamp { launch: 7, step: 2 });
+        let sum = |regions: Vec<Region>| {
+            let split = regions.iter().filter(|region| region.tensor != REPLICATED);
+            split.map(|region| tally(&model.bytes(stamp, region))).fold(0, u64::wrapping_add)
+        };
+        let pieces = (0..3).flat_map(|piece| model.regions(Cut { by_columns: 0b011, piece, pieces: 3 }));
+        assert_eq!(sum(pieces.collect()), sum(model.whole()));
+    }
+}

@@ -1,0 +1,234 @@
+//! The record: one file of JSON lines for each process, with what it sent and what it got back.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::{Path, PathBuf},
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use reshard_base::{Context, Error, Result, random_u64};
+use reshard_client::Selector;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    extents::Extent,
+    models::{Model, Region, Stamp},
+};
+
+const SUFFIX: &str = "record";
+
+/// Nanoseconds since 1970.
+pub type Time = i64;
+pub const MILLISECOND: Time = 1_000_000;
+pub const SECOND: Time = 1000 * MILLISECOND;
+
+/// The monotonic clock, set once by the wall clock. One machine's processes agree exactly, and different
+/// machines as closely as their wall clocks did.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Clock(Time);
+
+impl Clock {
+    pub fn set_now() -> Self {
+        let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        Self(wall.as_nanos() as Time - Self(0).now())
+    }
+
+    pub fn now(self) -> Time {
+        let time = clock_gettime(ClockId::Monotonic);
+        self.0 + time.tv_sec * SECOND + time.tv_nsec
+    }
+}
+
+/// Something that happened between two times.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// The process, from its file's name.
+    #[serde(skip)]
+    pub who: String,
+    pub from: Time,
+    pub to: Time,
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    Call(Model, Call),
+    Fault {
+        kind: FaultKind,
+        on: String,
+    },
+    /// One node's stored copies were damaged or destroyed.
+    Harm,
+    /// All that was harmed has two copies again.
+    Repaired,
+    /// The intact extents on one node's disk.
+    Listing {
+        survey: String,
+        node: String,
+        extents: Vec<Extent>,
+    },
+    /// A process ended by itself, or panicked.
+    Crash(String),
+    /// Something didn't move on after every fault was undone.
+    Stall(String),
+    /// Memory or disk didn't come back after every version was deleted.
+    Leak(String),
+}
+
+/// A call on one model. One that changes something is written before it is made, in case its process dies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Call {
+    Open {
+        launch: u64,
+        run: String,
+        rank: u32,
+        world_size: u32,
+        result: Result<()>,
+    },
+    Publishing {
+        stamp: Stamp,
+        rank: u32,
+        version: Option<u64>,
+        pin: Option<String>,
+    },
+    /// An error other than a timeout says that this publish will never be a version.
+    Published {
+        stamp: Stamp,
+        result: Result<u64>,
+    },
+    Latest(Result<Option<u64>>),
+    Versions(Result<Vec<u64>>),
+    /// A stage, hold, info or get.
+    Resolve {
+        selector: Selector,
+        result: Result<Found>,
+    },
+    /// The checksum of each region, as it was in the reader's own buffers.
+    Read {
+        version: u64,
+        regions: Vec<Region>,
+        result: Result<Vec<u64>>,
+    },
+    /// A read failed, and had changed its destinations.
+    Scribbled,
+    /// The client held this version for the whole time, and was never cut off for long.
+    Held(u64),
+    Pinned {
+        name: String,
+        version: u64,
+    },
+    Unpinning(String),
+    Removing(u64),
+}
+
+/// The version that a call resolved to. `get` doesn't tell its origin.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Found {
+    pub version: u64,
+    pub origin: Option<Origin>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    pub run: String,
+    /// From the version's `meta`; `None` if that isn't a stamp.
+    pub stamp: Option<Stamp>,
+}
+
+/// The kinds of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    Kill,
+    Stop,
+    Pause,
+    Wipe,
+    RollBack,
+    FlipExtents,
+    FlipLog,
+    FillDisk,
+    PowerCut,
+    PowerCutAll,
+    Partition,
+    OneWay,
+    Noise,
+    ClockJump,
+    KillWriter,
+    PauseWriter,
+    KillReader,
+    PauseReader,
+}
+
+impl std::fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(clap::ValueEnum::to_possible_value(self).expect("none is hidden").get_name())
+    }
+}
+
+/// Writes one process's entries.
+pub struct Recorder {
+    file: File,
+    pub clock: Clock,
+}
+
+impl Recorder {
+    pub fn create(folder: &Path, name: &str, clock: Clock) -> Result<Self> {
+        fs::create_dir_all(folder).context(|| format!("cannot make the folder {folder:?}"))?;
+        let path = folder.join(format!("{name}-{:08x}.{SUFFIX}", random_u64() >> 32));
+        let file = File::create_new(&path).context(|| format!("cannot create {path:?}"))?;
+        Ok(Self { file, clock })
+    }
+
+    pub fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    /// Writes something that began at `from` and has just ended.
+    pub fn write(&self, from: Time, event: Event) -> Result<()> {
+        let entry = Entry { who: String::new(), from, to: self.now(), event };
+        let mut line = serde_json::to_vec(&entry).expect("entries have a JSON form");
+        line.push(b'\n');
+        (&self.file).write_all(&line).context(|| "cannot write the record")
+    }
+}
+
+/// Reads every record in these folders and below.
+pub fn read(folders: &[PathBuf]) -> Result<Vec<Entry>> {
+    let (mut entries, mut pending) = (Vec::new(), folders.to_vec());
+    while let Some(folder) = pending.pop() {
+        for item in fs::read_dir(&folder).context(|| format!("cannot list {folder:?}"))? {
+            let item = item?;
+            if item.file_type()?.is_dir() {
+                pending.push(item.path());
+            } else if item.path().extension().is_some_and(|suffix| suffix == SUFFIX) {
+                read_file(&item.path(), &mut entries)?;
+            }
+        }
+    }
+    if entries.is_empty() {
+        return Err(Error::invalid(format!("there is no record in {folders:?}")));
+    }
+    entries.sort_by_key(|entry| entry.to);
+    Ok(entries)
+}
+
+fn read_file(path: &Path, entries: &mut Vec<Entry>) -> Result<()> {
+    let text = fs::read_to_string(path).context(|| format!("cannot read {path:?}"))?;
+    let who = path.file_stem().unwrap_or_default().to_string_lossy();
+    // A process that is killed may leave half a line.
+    for (at, line) in text.split_inclusive('\n').take_while(|line| line.ends_with('\n')).enumerate() {
+        let damaged = |why: String| Error::invalid(format!("line {} of {path:?} is damaged: {why}", at + 1));
+        let entry: Entry = serde_json::from_str(line).map_err(|error| damaged(error.to_string()))?;
+        if let Event::Call(model, Call::Read { regions, .. }) = &entry.event
+            && !regions.iter().all(|region| model.has(region))
+        {
+            return Err(damaged("a region is outside its model".into()));
+        }
+        entries.push(Entry { who: who.to_string(), ..entry });
+    }
+    Ok(())
+}

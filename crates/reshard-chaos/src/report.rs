@@ -1,0 +1,120 @@
+//! The verdict.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    io::{self, Write},
+    path::PathBuf,
+};
+
+use reshard_base::{Context, Result};
+use serde::Serialize;
+
+use crate::record::FaultKind;
+
+/// The most violations of one rule that are spelled out.
+const MAX_SHOWN_PER_RULE: usize = 5;
+
+/// What a violation breaks. `docs/guarantees.md` ties each to its promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Rule {
+    /// An acknowledged version is on two nodes' disks.
+    Copies,
+    /// A read gives the bytes that were written.
+    Bytes,
+    /// A version is one whole publish of one group that wasn't fenced.
+    Commits,
+    /// Commits and `latest` are linearizable.
+    Order,
+    /// A version stays while it is retained, pinned or held.
+    Kept,
+    /// Memory and disk come back.
+    Freed,
+    /// A fault gives no error that blames the caller.
+    Errors,
+    /// No process crashes.
+    Crash,
+    /// Work goes on once faults are undone.
+    Progress,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Violation {
+    pub rule: Rule,
+    /// Seconds from the start of the record.
+    pub at_s: f64,
+    pub what: String,
+}
+
+/// How much evidence the verdict rests on.
+#[derive(Debug, Default, Serialize)]
+pub struct Checked {
+    pub launches: u64,
+    pub versions: u64,
+    pub reads: u64,
+    pub read_bytes: u64,
+    /// Commits and answers in the linearizability check.
+    pub ordered_calls: u64,
+    pub failed_calls: u64,
+    /// Once for each survey that had to find the version.
+    pub versions_on_disk: u64,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    pub seed: Option<u64>,
+    pub seconds: f64,
+    pub fault_count: u64,
+    pub faults: BTreeMap<FaultKind, u64>,
+    /// The kinds that this machine can't do, and why.
+    pub skipped: BTreeMap<FaultKind, String>,
+    /// The longest wait, after faults were undone, for repair and for every client to succeed.
+    pub slowest_recovery_s: Option<f64>,
+    pub checked: Checked,
+    pub violation_count: u64,
+    pub violations: Vec<Violation>,
+    /// Where the record and the logs are, if they were kept.
+    pub record: Option<PathBuf>,
+}
+
+impl Report {
+    pub fn add(&mut self, violation: Violation) {
+        self.violation_count += 1;
+        if self.violations.iter().filter(|shown| shown.rule == violation.rule).count() < MAX_SHOWN_PER_RULE {
+            self.violations.push(violation);
+        }
+    }
+
+    pub fn print(&self, json: bool) -> Result<()> {
+        let text =
+            if json { serde_json::to_string(self).map_err(io::Error::other)? } else { self.to_string() };
+        match writeln!(io::stdout(), "{text}") {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            written => written.context(|| "cannot print the report"),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.seed.iter().try_for_each(|seed| writeln!(out, "seed      {seed}"))?;
+        let kinds: String = self.faults.iter().map(|(kind, count)| format!(", {count} {kind}")).collect();
+        writeln!(out, "faults    {} in {:.0} s{kinds}", self.fault_count, self.seconds)?;
+        self.skipped.iter().try_for_each(|(kind, why)| writeln!(out, "skipped   {kind}: {why}"))?;
+        self.slowest_recovery_s.iter().try_for_each(|time| writeln!(out, "recovery  {time:.1} s at most"))?;
+        let Checked { launches, versions, reads, read_bytes, ordered_calls, failed_calls, versions_on_disk } =
+            &self.checked;
+        writeln!(
+            out,
+            "checked   {versions} versions of {launches} launches, {reads} reads ({} MB), the order of \
+             {ordered_calls} calls, {failed_calls} errors, {versions_on_disk} versions on the disks",
+            read_bytes / 1_000_000
+        )?;
+        for Violation { rule, at_s, what } in &self.violations {
+            writeln!(out, "VIOLATION {} at {at_s:.3} s: {what}", format!("{rule:?}").to_lowercase())?;
+        }
+        self.record.iter().try_for_each(|folder| writeln!(out, "record    {folder:?}"))?;
+        write!(out, "{} violations", self.violation_count)
+    }
+}

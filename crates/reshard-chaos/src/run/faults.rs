@@ -1,0 +1,181 @@
+//! Doing and undoing each kind of fault. One fault may undo another early, as a restart undoes a pause.
+
+use std::{thread::sleep, time::Duration};
+
+use fastrand::Rng;
+use reshard_base::Result;
+
+use super::{
+    Run, clock,
+    disk::flip_bits,
+    plan::Fault,
+    testbed::{host_name, set_noise},
+};
+use crate::{
+    extents,
+    load::{BARE_HOST, HOSTS, STORES},
+    record::{
+        Event,
+        FaultKind::{self, *},
+        Time,
+    },
+};
+
+const FIND_LEADER_WITHIN: Duration = Duration::from_millis(300);
+const STOP_WITHIN: Duration = Duration::from_secs(60);
+/// How long a signal gets to stop every thread of a node.
+const FREEZE: Duration = Duration::from_millis(100);
+const LOG_BITS_FLIPPED: usize = 8;
+
+/// A fault that is in place.
+pub struct Active {
+    kind: FaultKind,
+    host: usize,
+    on: String,
+    since: Time,
+}
+
+impl Run<'_> {
+    pub(super) fn inflict(&mut self, fault: &Fault) -> Result<Active> {
+        let (kind, mut random) = (fault.kind, Rng::with_seed(fault.seed));
+        let host = self.pick_host(kind, &mut random);
+        let (cluster, since, mut on) = (&self.bed.cluster, self.recorder.now(), host_name(host));
+        match kind {
+            Kill => cluster.kill(host),
+            Stop => self.stop(host)?,
+            Pause => cluster.pause(host),
+            Wipe | RollBack | FlipExtents | FlipLog => self.damage(kind, host, &mut random)?,
+            FillDisk => _ = self.full.insert(host),
+            PowerCut => self.cut_power(&[host])?,
+            PowerCutAll => {
+                on = "every node".into();
+                self.cut_power(&Vec::from_iter(0..BARE_HOST))?;
+            }
+            Partition | OneWay => on = self.partition(host, kind == Partition, &mut random)?,
+            Noise => set_noise(cluster.fabric()?, host, true)?,
+            ClockJump => clock::set_offset(&cluster.socket(host), clock::random_offset(&mut random))?,
+            KillWriter | PauseWriter | KillReader | PauseReader => {
+                let (writer, kill) =
+                    (matches!(kind, KillWriter | PauseWriter), matches!(kind, KillWriter | KillReader));
+                on = self.crew.hit(writer, random.usize(..), kill);
+            }
+        }
+        Ok(Active { kind, host, on, since })
+    }
+
+    pub(super) fn undo(&mut self, Active { kind, host, on, since }: Active) -> Result<()> {
+        let cluster = &self.bed.cluster;
+        match kind {
+            Kill | Stop | Wipe | RollBack | FlipLog | PowerCut => cluster.start(host)?,
+            Pause => cluster.resume(host),
+            // A restart empties its memory, so reads meet the damage.
+            FlipExtents => cluster.restart(host)?,
+            FillDisk => {
+                self.bed.disks[host].unfill()?;
+                // A voter that has just met the full disk may still be on its way out.
+                if host < self.bed.voters && !self.answers(host) {
+                    cluster.kill(host);
+                }
+                self.tend_nodes()?;
+                self.full.remove(&host);
+                cluster.start(host)?;
+            }
+            PowerCutAll => (0..BARE_HOST).try_for_each(|host| cluster.start(host))?,
+            Partition | OneWay => cluster.fabric()?.heal()?,
+            Noise => set_noise(cluster.fabric()?, host, false)?,
+            ClockJump => clock::set_offset(&cluster.socket(host), 0)?,
+            KillWriter | PauseWriter | KillReader | PauseReader => self.crew.release(&on),
+        }
+        self.recorder.write(since, Event::Fault { kind, on })
+    }
+
+    /// A third of the faults go to the leader.
+    fn pick_host(&self, kind: FaultKind, random: &mut Rng) -> usize {
+        let host = random.usize(match kind {
+            FlipLog => ..self.bed.voters,
+            Wipe | RollBack | FlipExtents | FillDisk | PowerCut => ..STORES,
+            Partition | OneWay | Noise => ..HOSTS,
+            _ => ..BARE_HOST,
+        });
+        let leader = || {
+            let status =
+                self.bed.admin(|store| async move { store.status(FIND_LEADER_WITHIN).await }).ok()?;
+            self.bed.host_at(&status.voters.iter().find(|voter| voter.leader)?.address)
+        };
+        (random.u32(..3) == 0).then(leader).flatten().unwrap_or(host)
+    }
+
+    fn answers(&self, host: usize) -> bool {
+        self.bed.runtime.block_on(self.bed.cluster.stats(host, FIND_LEADER_WITHIN)).is_ok()
+    }
+
+    fn stop(&self, host: usize) -> Result<()> {
+        let (cluster, from) = (&self.bed.cluster, self.recorder.now());
+        // One that is still starting doesn't handle the signal yet.
+        if !self.answers(host) || self.full.contains(&host) || self.damaged_logs.contains(&host) {
+            cluster.kill(host);
+        }
+        match self.bed.runtime.block_on(cluster.stop(host, STOP_WITHIN)) {
+            Ok(()) => Ok(()),
+            Err(error) => self.recorder.write(from, Event::Crash(error.message)),
+        }
+    }
+
+    fn damage(&mut self, kind: FaultKind, host: usize, random: &mut Rng) -> Result<()> {
+        let (cluster, disk) = (&self.bed.cluster, &self.bed.disks[host]);
+        if kind == FlipLog {
+            self.damaged_logs.insert(host);
+        }
+        // A backup that was kept may be from before a wipe, and so from a member that has been replaced.
+        if kind == RollBack && (!disk.has_backup() || random.bool()) {
+            cluster.pause(host);
+            sleep(FREEZE);
+            disk.back_up()?;
+            cluster.resume(host);
+            (0..random.u32(10..50)).try_for_each(|_| self.tend())?;
+        }
+        self.harm(|_| {
+            if kind == FlipExtents {
+                extents::files(&disk.dir)?.iter().for_each(|path| flip_bits(path, random.usize(..3), random));
+                return Ok(());
+            }
+            cluster.kill(host);
+            match kind {
+                Wipe => disk.wipe(),
+                RollBack => disk.roll_back(),
+                _ => {
+                    flip_bits(&disk.dir.join("catalog/log.redb"), LOG_BITS_FLIPPED, random);
+                    Ok(())
+                }
+            }
+        })
+    }
+
+    /// The nodes are frozen first, so that none acts on a disk that has already stopped. The survey comes before
+    /// any of them can repair what wasn't synced.
+    fn cut_power(&mut self, hosts: &[usize]) -> Result<()> {
+        let (cluster, disks) =
+            (&self.bed.cluster, || hosts.iter().filter_map(|host| self.bed.disks.get(*host)));
+        hosts.iter().for_each(|host| cluster.pause(*host));
+        disks().try_for_each(|disk| disk.cut_power())?;
+        hosts.iter().for_each(|host| cluster.kill(*host));
+        disks().try_for_each(|disk| disk.restore_power())?;
+        self.survey().map(drop)
+    }
+
+    /// Cuts `host` and a few others off from the rest, or from only some of the rest.
+    fn partition(&self, host: usize, both_ways: bool, random: &mut Rng) -> Result<String> {
+        let mut others: Vec<_> = (0..HOSTS).filter(|other| *other != host).collect();
+        random.shuffle(&mut others);
+        let mut side = others.split_off(others.len() - random.usize(..4));
+        side.push(host);
+        others.truncate(if random.u32(..3) == 0 { others.len() / 2 } else { HOSTS });
+        let (senders, receivers) = if random.bool() { (side, others) } else { (others, side) };
+        let fabric = self.bed.cluster.fabric()?;
+        fabric.block(&senders, &receivers)?;
+        if both_ways {
+            fabric.block(&receivers, &senders)?;
+        }
+        Ok(format!("hosts {senders:?} to {receivers:?}"))
+    }
+}

@@ -1,0 +1,86 @@
+//! Drawing faults from the seed, within what the promises cover.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use reshard_base::{Error, Result};
+
+use super::testbed::Testbed;
+use crate::record::FaultKind::{self, *};
+
+const MAX_OVERLAPPING: usize = 4;
+/// Long faults outlast the timers that give up on a store, and the lease of a hold.
+const LONG_MS: std::ops::Range<u64> = 21_000..36_000;
+const SHORT_MS: std::ops::Range<u64> = 100..5000;
+const START_MS: std::ops::Range<u64> = 0..2500;
+
+pub struct Fault {
+    pub kind: FaultKind,
+    /// From the start of the round.
+    pub starts: Duration,
+    pub ends: Duration,
+    /// Picks the targets.
+    pub seed: u64,
+}
+
+/// Faults that overlap.
+pub struct Round {
+    pub faults: Vec<Fault>,
+    /// Otherwise the next round hits a cluster that is still recovering.
+    pub then_recover: bool,
+}
+
+pub struct Planner {
+    random: fastrand::Rng,
+    kinds: Vec<FaultKind>,
+    /// Kinds are dealt like cards, so that even a short run has many of them.
+    deck: Vec<FaultKind>,
+    voters: usize,
+}
+
+fn destroys(kind: FaultKind) -> bool {
+    matches!(kind, Wipe | RollBack | FlipExtents | FlipLog)
+}
+
+fn restarts(kind: FaultKind) -> bool {
+    matches!(kind, Kill | Stop | FillDisk | PowerCut | PowerCutAll)
+}
+
+impl Planner {
+    pub fn new(seed: u64, wanted: &[FaultKind], bed: &Testbed) -> Result<Self> {
+        let mut kinds = if wanted.is_empty() { FaultKind::value_variants() } else { wanted }.to_vec();
+        kinds.retain(|kind| !bed.skipped.contains_key(kind));
+        if let Some((kind, why)) = wanted.iter().find_map(|kind| bed.skipped.get_key_value(kind)) {
+            return Err(Error::invalid(format!("this machine can't do the fault {kind}: {why}")));
+        }
+        Ok(Self { random: fastrand::Rng::with_seed(seed), kinds, deck: Vec::new(), voters: bed.voters })
+    }
+
+    /// No long fault is drawn that would outlast `time_left`.
+    pub fn next_round(&mut self, time_left: Duration) -> Round {
+        let mut faults: Vec<Fault> = Vec::new();
+        let is_long = self.random.u32(..12) == 0 && time_left > Duration::from_millis(LONG_MS.end);
+        for _ in 0..self.random.usize(1..=MAX_OVERLAPPING) {
+            if self.deck.is_empty() {
+                self.deck = self.kinds.clone();
+                self.random.shuffle(&mut self.deck);
+            }
+            let fits = |kind: &FaultKind| faults.iter().all(|fault| self.may_overlap(fault.kind, *kind));
+            let Some(at) = self.deck.iter().position(fits) else { break };
+            let [starts, short, long] = [START_MS, SHORT_MS, LONG_MS].map(|range| self.random.u64(range));
+            let ends = starts + if is_long { long } else { short };
+            let [starts, ends] = [starts, ends].map(Duration::from_millis);
+            faults.push(Fault { kind: self.deck.remove(at), starts, ends, seed: self.random.u64(..) });
+        }
+        let then_recover = self.random.u32(..3) == 0 || faults.iter().any(|fault| destroys(fault.kind));
+        Round { faults, then_recover }
+    }
+
+    /// Two copies survive the loss of one. And with three voters, none can restart while one has no log.
+    fn may_overlap(&self, first: FaultKind, second: FaultKind) -> bool {
+        let excludes = |one: FaultKind, other: FaultKind| {
+            destroys(one) && (destroys(other) || (self.voters == 3 && one != FlipExtents && restarts(other)))
+        };
+        !excludes(first, second) && !excludes(second, first)
+    }
+}

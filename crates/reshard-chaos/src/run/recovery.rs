@@ -1,0 +1,179 @@
+//! What must happen once faults are undone: repair, progress, and at the end the return of memory and disk.
+
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
+
+use reshard_base::{Error, ErrorKind, Result};
+use reshard_client::{Durability, Info, Selector, Store, Usage};
+
+use super::{Run, testbed::host_name};
+use crate::{
+    extents,
+    load::{BARE_HOST, RECOVER_WITHIN},
+    record::Event,
+};
+
+const ASK_WITHIN: Duration = Duration::from_secs(3);
+/// The pause between two looks, in calls of `tend`.
+const TENDS_PER_LOOK: usize = 6;
+/// A voter that lacks more entries than this hasn't caught up.
+const MAX_BEHIND: u64 = 16;
+/// What an empty node may keep besides its buffers: the catalog, and the allocator's free lists.
+const MAX_IDLE_HEAP_BYTES: u64 = 128 << 20;
+/// libfaketime maps two pages. The smallest staging buffer is many times this.
+const MAX_IDLE_SHARED_BYTES: u64 = 16 << 10;
+
+impl Run<'_> {
+    /// Waits until every client has succeeded and nothing is left to repair. Gives whether that came in time.
+    pub(super) fn recover(&mut self) -> Result<bool> {
+        let (began, since) = (Instant::now(), self.recorder.now());
+        self.crew.calm = true;
+        let recovered = self.wait_for(Event::Stall, |run| {
+            run.crew.idle_since(since).map_or(Ok(()), |idle| Err(Error::timeout(idle)))?;
+            run.check_members()?;
+            run.check_copies()
+        })?;
+        self.crew.calm = false;
+        self.damaged_logs.clear();
+        self.slowest_recovery = self.slowest_recovery.max(began.elapsed());
+        if recovered {
+            self.recorder.write(since, Event::Repaired)?;
+        }
+        Ok(recovered)
+    }
+
+    fn wait_for(
+        &mut self,
+        failure: fn(String) -> Event,
+        check: impl Fn(&mut Self) -> Result<()>,
+    ) -> Result<bool> {
+        let (began, since) = (Instant::now(), self.recorder.now());
+        loop {
+            (0..TENDS_PER_LOOK).try_for_each(|_| self.tend())?;
+            match check(self) {
+                Ok(()) => return Ok(true),
+                Err(error) if began.elapsed() > RECOVER_WITHIN => {
+                    let what = format!("after {} s without a fault, {error}", RECOVER_WITHIN.as_secs());
+                    return self.recorder.write(since, failure(what)).map(|()| false);
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Every node that runs is alive in the catalog's eyes, under its present id, and every voter has caught up.
+    fn check_members(&self) -> Result<()> {
+        let status = self.bed.admin(|store| async move { store.status(ASK_WITHIN).await })?;
+        for host in 0..BARE_HOST {
+            let id = self.bed.runtime.block_on(self.bed.cluster.stats(host, ASK_WITHIN))?.id;
+            let voter = status.voters.iter().find(|voter| voter.id == id && voter.voting);
+            let votes =
+                voter.is_some_and(|voter| voter.leader || voter.behind.is_some_and(|it| it <= MAX_BEHIND));
+            if !status.nodes.iter().any(|node| node.id == id && node.alive)
+                || (host < self.bed.voters && !votes)
+            {
+                return Err(Error::timeout(format!(
+                    "{} ({id}) hasn't caught up: {:?}",
+                    host_name(host),
+                    status.voters
+                )));
+            }
+        }
+        match status.extents_with_one_copy + status.extents_with_no_copy {
+            _ if status.voters.len() > self.bed.voters => {
+                Err(Error::timeout(format!("a replaced voter is still a member: {:?}", status.voters)))
+            }
+            0 => Ok(()),
+            count => Err(Error::timeout(format!("the catalog lists {count} extents without two copies"))),
+        }
+    }
+
+    /// Both holders of each extent really have it. The catalog can't know of damage that no scrub has found yet.
+    fn check_copies(&mut self) -> Result<()> {
+        let before = self.bed.admin(describe_versions)?;
+        let disks = self.survey()?;
+        let after = self.bed.admin(describe_versions)?;
+        let stayed = |info: &&Info| after.iter().any(|other| other.version.publish == info.version.publish);
+        for Info { version, manifest, .. } in before.iter().filter(stayed) {
+            let publish = (version.publish.group, version.publish.sequence);
+            for extent in manifest.located() {
+                let is_it =
+                    |found: &extents::Extent| (found.publish, found.index) == (publish, extent.index.into());
+                let has = |holder: &String| {
+                    self.bed.host_at(holder).is_some_and(|host| disks[host].iter().any(is_it))
+                };
+                if let Some(holder) = extent.holders.iter().find(|holder| !has(holder)) {
+                    let index = extent.index;
+                    return Err(Error::timeout(format!(
+                        "{holder} lacks extent {index} of publish {publish:?}"
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes every model, and waits until the nodes have given back all that they took.
+    pub(super) fn delete_everything(&mut self) -> Result<()> {
+        let freed = |run: &mut Self| {
+            run.bed.admin(remove_models)?;
+            (0..BARE_HOST).try_for_each(|host| {
+                run.check_empty(host)
+                    .map_err(|error| error.context(format!("with every model removed, {}", host_name(host))))
+            })
+        };
+        self.wait_for(Event::Leak, freed).map(drop)
+    }
+
+    fn check_empty(&self, host: usize) -> Result<()> {
+        let cluster = &self.bed.cluster;
+        let files = extents::files(&cluster.data_dir(host))?.len();
+        let usage = self.bed.runtime.block_on(cluster.stats(host, ASK_WITHIN))?.usage;
+        let peer = async { tokio::net::UnixStream::connect(cluster.socket(host)).await?.peer_cred() };
+        let status = fs::read_to_string(format!(
+            "/proc/{}/status",
+            self.bed.runtime.block_on(peer)?.pid().unwrap_or(0)
+        ))?;
+        let bytes = |key: &str| {
+            let line = status.lines().find_map(|line| line.strip_prefix(key));
+            line.and_then(|line| line.split_whitespace().next()?.parse::<u64>().ok()).unwrap_or(0) * 1024
+        };
+        let (heap, shared) = (bytes("RssAnon:"), bytes("RssShmem:"));
+        if files == 0
+            && usage == Usage::default()
+            && shared <= MAX_IDLE_SHARED_BYTES
+            && heap <= MAX_IDLE_HEAP_BYTES
+        {
+            return Ok(());
+        }
+        Err(Error::full(format!(
+            "{files} extent files, {shared} bytes of shared memory and {heap} of heap are left; it reports {usage:?}"
+        )))
+    }
+}
+
+/// The versions that should be on the disks.
+async fn describe_versions(store: Store) -> Result<Vec<Info>> {
+    let mut infos = Vec::new();
+    for model in store.models(ASK_WITHIN).await? {
+        for version in model.versions.iter().filter(|version| version.durability == Durability::Disk) {
+            match store.info(&model.name, Selector::Number(version.number), ASK_WITHIN).await {
+                Err(error) if error.kind == ErrorKind::NotFound => {}
+                info => infos.push(info?),
+            }
+        }
+    }
+    Ok(infos)
+}
+
+async fn remove_models(store: Store) -> Result<()> {
+    for model in store.models(ASK_WITHIN).await? {
+        for pin in model.versions.iter().flat_map(|version| &version.pins) {
+            store.unpin(&model.name, pin, ASK_WITHIN).await?;
+        }
+        store.remove(&model.name, None, ASK_WITHIN).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! A cluster on this machine, with all the means of breaking it that the machine offers.
+
+use std::{collections::BTreeMap, ffi::OsString, path::Path, process::Command, time::Duration};
+
+use reshard_base::Result;
+use reshard_bench::cluster::{Cluster, ClusterSpec, Fabric, HostSpec, Network, Roles};
+use tokio::runtime::Runtime;
+
+use super::{
+    clock,
+    disk::{self, Disk},
+    tool,
+};
+use crate::{
+    load::{self, BARE_HOST, HOSTS, STORES},
+    record::FaultKind::{self, *},
+};
+
+const READY_WITHIN: Duration = Duration::from_secs(90);
+/// Drops 3% of packets, doubles 5%, and overwrites a byte in 2% of the long ones. TCP's checksum is made to fit.
+const NOISE: &str = "add chain ip noise out { type filter hook output priority 0; }
+add rule ip noise out numgen random mod 100 < 3 drop
+add rule ip noise out meta length > 1000 numgen random mod 100 < 2 @th,4000,8 set 0x55
+add rule ip noise out oifname eth0 numgen random mod 100 < 5 dup to ip daddr";
+
+pub struct Testbed {
+    pub cluster: Cluster,
+    pub runtime: Runtime,
+    /// The stores' folders.
+    pub disks: Vec<Disk>,
+    pub voters: usize,
+    pub skipped: BTreeMap<FaultKind, String>,
+}
+
+pub fn host_name(host: usize) -> String {
+    format!("host{host}")
+}
+
+impl Testbed {
+    /// Starts the cluster inside `folder`, which the caller removes.
+    pub fn launch(program: &[OsString], voters: usize, folder: &Path) -> Result<Self> {
+        let mut skipped = BTreeMap::new();
+        let mut allows = |kinds: &[FaultKind], trial: Result<()>| {
+            let skip = |error: reshard_base::Error| {
+                skipped.extend(kinds.iter().map(|kind| (*kind, error.message.clone())));
+            };
+            trial.map_err(skip).is_ok()
+        };
+        // First, so that every thread that is started later shares the mounts.
+        let trial = disk::make_mounts_private().and_then(|()| try_file_system(folder));
+        let own_disks = allows(&[FillDisk, PowerCut, PowerCutAll], trial);
+        let fabric = Fabric::new(1, None);
+        allows(&[Noise], fabric.as_ref().map_err(Clone::clone).and_then(|fabric| set_noise(fabric, 0, true)));
+        let namespaces = allows(&[Partition, OneWay], fabric.map(drop));
+        let wrapper = clock::wrapper(folder);
+        allows(&[ClockJump], wrapper.clone().map(drop));
+
+        let host = |host| {
+            let roles = Roles { voter: host < voters, store: host < STORES };
+            HostSpec { name: host_name(host), node: (host != BARE_HOST).then_some(roles) }
+        };
+        let cluster = Cluster::new(ClusterSpec {
+            program: [&wrapper.unwrap_or_default(), program].concat(),
+            hosts: (0..HOSTS).map(host).collect(),
+            network: if namespaces { Network::Namespaces { link_mbit: None } } else { Network::Loopback },
+            parent: Some(folder.to_owned()),
+            keep: true,
+            // Little enough memory that stores also read from their disks.
+            node_args: ["--threads", "2", "--store-memory", "48MiB"].map(OsString::from).to_vec(),
+            ..Default::default()
+        })?;
+        let mut disks =
+            (0..STORES).map(|host| Disk::new(cluster.data_dir(host))).collect::<Result<Vec<_>>>()?;
+        disks.iter_mut().filter(|_| own_disks).try_for_each(Disk::give_file_system)?;
+        (0..HOSTS).try_for_each(|host| clock::set_offset(&cluster.socket(host), 0))?;
+        let runtime = crate::runtime()?;
+        runtime.block_on(async {
+            cluster.start_all(cluster.init().await?)?;
+            cluster.wait_ready(READY_WITHIN).await?;
+            cluster.admin(load::configure).await
+        })?;
+        Ok(Self { cluster, runtime, disks, voters, skipped })
+    }
+
+    /// Runs `call` with an administrator's client.
+    pub fn admin<T, F>(&self, call: impl FnOnce(reshard_client::Store) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.runtime.block_on(self.cluster.admin(call))
+    }
+
+    pub fn host_at(&self, address: &str) -> Option<usize> {
+        (0..BARE_HOST).find(|host| self.cluster.address(*host) == address)
+    }
+}
+
+impl Drop for Testbed {
+    fn drop(&mut self) {
+        (0..HOSTS).for_each(|host| clock::clean_up(&self.cluster.socket(host)));
+    }
+}
+
+fn try_file_system(folder: &Path) -> Result<()> {
+    let mut disk = Disk::new(folder.join("trial-disk"))?;
+    disk.give_file_system()?;
+    disk.cut_power()
+}
+
+/// Drops, doubles and damages the packets that a host sends, or stops doing so.
+pub fn set_noise(fabric: &Fabric, host: usize, noisy: bool) -> Result<()> {
+    let mut command = Command::new("nft");
+    command.arg(format!("add table ip noise\n{}", if noisy { NOISE } else { "delete table ip noise" }));
+    fabric.host(host).confine(&mut command);
+    tool(&mut command).map(drop)
+}
