@@ -48,7 +48,7 @@ def examine(shards: Iterable[Shard], *, writable: bool) -> _native.Arrays:
                 _check_tensor(shard.array)
             store_as = None if shard.store_as is None else name_of(shard.store_as)
             entries.append((shard, name_of(shard.array.dtype), store_as))
-        except InvalidArgument as error:
+        except (ValueError, RuntimeError) as error:  # Ours, or what torch says of a tensor.
             raise InvalidArgument(f"tensor {shard.name!r}: {error}") from None
     return _native.Arrays(entries, writable)
 

@@ -18,7 +18,7 @@ from ._arguments import (
     selector,
     text,
 )
-from ._closing import Closing
+from ._closing import ClosingAfterCommits
 from ._errors import InvalidArgument
 from ._info import Info, describe
 from ._reader import Held, Reader
@@ -68,7 +68,7 @@ def connect(
     return Store(_native.Store(url, socket, bool(node), bool(delta), seconds(timeout, ASK_TIMEOUT)))
 
 
-class Store(Closing):
+class Store(ClosingAfterCommits):
     """A handle on a cluster, from `connect`. A pin's name works wherever a version's number does."""
 
     def __init__(self, native: _native.Store) -> None:
@@ -206,6 +206,8 @@ class Store(Closing):
             closing.callback(lambda: self._native.close(deadline.left()))
             for reference in self._writers.keyrefs():
                 if (writer := reference()) is not None:
+                    # All ranks leave before any is waited for, since one's commit may be waiting for another.
+                    writer.abandon("its store was closed")
                     closing.callback(lambda it: it.close(deadline.left()), writer)
 
     def _number(self, model: str, version: int | str, deadline: Deadline) -> int:

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 
 from . import _native
 from ._arguments import TRANSFER_TIMEOUT, Deadline, natural, seconds, text
-from ._closing import Closing
+from ._closing import ClosingAfterCommits
 from ._errors import Error, InvalidArgument
 from ._shard import Shard, examine
 
@@ -28,7 +28,7 @@ class Commit:
         return self._native.wait(seconds(timeout, TRANSFER_TIMEOUT))
 
 
-class Writer(Closing):
+class Writer(ClosingAfterCommits):
     """One rank of a writer group. The k-th publish of every rank forms one version."""
 
     def __init__(self, store: "Store", native: _native.Writer, arrays: _native.Arrays) -> None:

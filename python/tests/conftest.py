@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import time
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
@@ -53,6 +54,14 @@ class Cluster:
     def status(self) -> dict:
         command = [*COMMAND, "status", "--json"]
         return json.loads(subprocess.check_output(command, env={**self.environment, "RESHARD_URL": self.url}))
+
+    def wait_until_healthy(self) -> None:
+        """Wait until every node is back, and every version has its two copies."""
+        command, deadline = [*COMMAND, "status", "--check"], time.monotonic() + 120
+        environment = {**self.environment, "RESHARD_URL": self.url}
+        while (check := subprocess.run(command, env=environment, capture_output=True)).returncode:
+            assert time.monotonic() < deadline, check
+            time.sleep(0.1)
 
     def stop(self) -> None:
         for process in (*self._restarted, self._up):

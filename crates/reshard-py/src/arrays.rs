@@ -110,8 +110,10 @@ impl Seen {
             format!("its dtype has changed to {}", found.dtype)
         } else if is.size != was.size {
             format!("it was resized from {:?} to {:?}", was.size, is.size)
-        } else if is != was && !is.is_empty() {
+        } else if is.address != was.address && !is.is_empty() {
             "its storage was replaced".to_owned()
+        } else if is.strides != was.strides && !is.is_empty() {
+            "its strides have changed".to_owned()
         } else if writable && !found.writable {
             "it was made read-only".to_owned()
         } else {

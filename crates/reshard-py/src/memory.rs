@@ -19,7 +19,6 @@ use crate::error::invalid;
 type Dims<T> = SmallVec<[T; 4]>;
 
 /// An array's place in memory.
-#[derive(PartialEq)]
 pub struct Geometry {
     pub address: usize,
     pub size: Dims<usize>,

@@ -1,0 +1,149 @@
+"""One rank of `reshard bench`, through the Python API. docs/benchmark.md has the protocol.
+
+reshard bench halvard --rank-command "$(which python) $PWD/benchmarks/python_rank.py"
+"""
+
+import json
+import math
+import os
+import sys
+import time
+from collections.abc import Iterator
+from typing import Any
+
+# Hundreds of ranks share one machine, and none of them multiplies matrices.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+import numpy as np
+
+import reshard
+from reshard._dtypes import numpy_dtype
+
+# How many elements' data is made at a time.
+BATCH_ELEMENTS = 1 << 16
+
+
+def scramble(keys: np.ndarray, *salts: int) -> np.ndarray:
+    """A random function of 64-bit keys. Salts mix in one after another."""
+    for salt in salts:
+        keys = (keys + np.uint64(salt)) * np.uint64(0xD6E8FEB86659FD93)
+        keys ^= keys >> np.uint64(32)
+    return keys
+
+
+class Part:
+    """One box of several like tensors, with an array for each."""
+
+    def __init__(self, spec: dict[str, Any], data: dict[str, Any]) -> None:
+        self.spec, self.data = spec, data
+        self.indices = spec["first"] + spec["step"] * np.arange(spec["count"], dtype=np.uint64)
+        self.arrays = np.zeros((spec["count"], *spec["size"]), numpy_dtype(spec["dtype"]))
+        self.bits = self.arrays.reshape(spec["count"], math.prod(spec["size"])).view(
+            f"u{self.arrays.itemsize}"
+        )
+        positions = np.zeros((), np.uint64)
+        for length, start, size in zip(spec["shape"], spec["offset"], spec["size"], strict=True):
+            positions = positions[..., None] * np.uint64(length) + np.arange(
+                start, start + size, dtype=np.uint64
+            )
+        self.positions = positions.ravel()
+
+    def shards(self) -> Iterator[reshard.Shard]:
+        for at, index in enumerate(self.indices):
+            name = self.spec["name"].replace("{i}", str(index))
+            yield reshard.Shard(name, self.arrays[at, ...], self.spec["offset"], self.spec["shape"])
+
+    def batches(self, version: int) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        """Yield pieces of the arrays' bits, each with what it should be in `version`."""
+        step = max(1, BATCH_ELEMENTS // max(1, len(self.positions)))
+        for at in range(0, len(self.indices), step):
+            tensors = scramble(self.indices[at : at + step, None], self.data["seed"], self.spec["entry"])
+            keys = tensors + self.positions
+            values = scramble(keys, version, 0)
+            if (fraction := self.data["changed_fraction"]) < 1:
+                values = scramble(keys, 1, 0)
+                for later in range(2, version + 1):
+                    changed = scramble(keys, later, 1, 0) < np.uint64(fraction * 2**64)
+                    values[changed] = scramble(keys[changed], later, 0)
+            yield self.bits[at : at + step], values.astype(self.bits.dtype)
+
+
+class Rank:
+    """Each method follows the order of the same name, and returns the answer."""
+
+    def __init__(self, setup: dict[str, Any]) -> None:
+        self.model, self.launch, self.timeout = setup["model"], setup["writer"], setup["timeout_s"]
+        self.store = reshard.connect(
+            node=not setup["no_node"], delta=not setup["no_delta"], timeout=self.timeout
+        )
+        self.parts = [Part(spec, setup["data"]) for spec in setup["parts"]]
+        self.failed, self.reported_bytes = False, 0
+
+    def open(self) -> object:
+        shards = [shard for part in self.parts for shard in part.shards()]
+        if self.launch:
+            self.writer = self.store.writer(self.model, shards, **self.launch, timeout=self.timeout)
+        else:
+            self.reader = self.store.reader(self.model, shards, timeout=self.timeout)
+        return "ready"
+
+    def prepare(self, version: int) -> object:
+        for part in self.parts:
+            for bits, expected in part.batches(version):
+                bits[:] = expected if self.launch else ~expected
+        return "ready"
+
+    def publish(self, at_ns: int) -> object:
+        time.sleep(max(0, at_ns - time.monotonic_ns()) / 1e9)
+        called = time.monotonic_ns()
+        commit = self.writer.publish(timeout=self.timeout)
+        returned = time.monotonic_ns()
+        version = commit.wait(self.timeout)
+        times = {"called_ns": called, "returned_ns": returned, "committed_ns": time.monotonic_ns()}
+        return {"published": {"version": version, **times}}
+
+    def read(self, version: int, wait: bool) -> object:
+        answer("ready")
+        self.failed, called = True, time.monotonic_ns()
+        which = {"after": version - 1} if wait else {"version": version}
+        try:
+            with self.reader.stage(**which, timeout=self.timeout) as staged:
+                arrived = time.monotonic_ns()
+                got = staged.apply()
+                applied = time.monotonic_ns()
+        except reshard.Error as error:
+            return {"read_failed": {"error": str(error)}}
+        if got != version:
+            return {"read_failed": {"error": f"got version {got} in place of {version}"}}
+        self.failed = False
+        return {"read": {"called_ns": called, "staged_ns": arrived, "applied_ns": applied}}
+
+    def check(self, version: int) -> object:
+        verified = wrong = 0
+        for part in [] if self.failed else self.parts:
+            for bits, expected in part.batches(version):
+                verified += bits.nbytes
+                wrong += int(np.count_nonzero((bits ^ expected).view(np.uint8)))
+        received = self.store.traffic().received - self.reported_bytes
+        self.reported_bytes += received
+        return {"checked": {"verified_bytes": verified, "wrong_bytes": wrong, "received_bytes": received}}
+
+
+def answer(reply: object) -> None:
+    print(json.dumps(reply), flush=True)
+
+
+def main() -> None:
+    rank = Rank(json.loads(sys.stdin.readline()))
+    orders = {
+        follow.__name__: follow for follow in (rank.open, rank.prepare, rank.publish, rank.read, rank.check)
+    }
+    answer("ready")
+    for line in sys.stdin:
+        order = json.loads(line)
+        [(name, arguments)] = [(order, {})] if isinstance(order, str) else order.items()
+        answer(orders[name](**arguments))
+
+
+if __name__ == "__main__":
+    main()
