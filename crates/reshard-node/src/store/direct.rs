@@ -15,17 +15,12 @@ use rustix::{
 /// What direct writes are aligned to, in memory and in the file. Disks' sectors are no larger.
 const BLOCK_BYTES: usize = 4096;
 
-/// Whether `$RESHARD_DISK_WRITES` names this variant, `buffered`, `new` or `unprepared`.
-pub(super) fn trying(variant: &str) -> bool {
-    std::env::var("RESHARD_DISK_WRITES").is_ok_and(|variants| variants.contains(variant))
-}
-
 /// Writes a head of whole blocks and a body, without syncing them. What can't go straight to the disk goes
 /// through the page cache: the last part of a block, or everything where the file system refuses.
 pub(super) fn write_from_start(file: &File, [head, body]: [&[u8]; 2]) -> io::Result<()> {
     let blocks = &body[..body.len() - body.len() % BLOCK_BYTES];
     let mut written = 0;
-    if !trying("buffered") && fcntl_setfl(file, OFlags::DIRECT).is_ok() {
+    if fcntl_setfl(file, OFlags::DIRECT).is_ok() {
         written = match pwritev(file, &[IoSlice::new(head), IoSlice::new(blocks)], 0) {
             // It wants another alignment, or was interrupted, and has written nothing.
             Err(Errno::INVAL | Errno::INTR) => 0,

@@ -7,8 +7,8 @@
 //! | 16..4096 | The extent's [`Seal`], then zeros |
 //! | 4096.. | The extent |
 //!
-//! Files are overwritten, because syncing a new file costs several times more. A write that a crash tears
-//! fails its checksums, and was never acknowledged.
+//! Files are overwritten, because a new file also needs its blocks and its name synced. A write that a crash
+//! tears fails its checksums, and was never acknowledged.
 
 use std::{
     fs::{self, File},
@@ -31,7 +31,7 @@ use reshard_plan::CHUNK_BYTES;
 use reshard_proto::Seal;
 use rustix::fs::{Advice, fadvise, fstatvfs};
 
-use super::direct::{trying, write_from_start};
+use super::direct::write_from_start;
 
 const HEADER_BYTES: usize = 4096;
 const MAGIC: &[u8; 7] = b"RSHDEXT";
@@ -112,9 +112,6 @@ impl Files {
 
     /// Makes a spare file with its blocks already written.
     pub fn prepare(&self, len: usize) -> Result<()> {
-        if trying("new") || trying("unprepared") {
-            return Ok(());
-        }
         let slot = self.claim(len)?;
         // Pages that are only read cost no memory.
         let write = |file: &File| {
@@ -233,9 +230,7 @@ impl ExtentFile {
 impl Drop for ExtentFile {
     fn drop(&mut self) {
         match self.slot.take() {
-            Some(slot) if *self.damaged.get_mut() || (*self.freed.get_mut() && trying("new")) => {
-                self.files.delete(slot)
-            }
+            Some(slot) if *self.damaged.get_mut() => self.files.delete(slot),
             Some(slot) if *self.freed.get_mut() => {
                 self.files.spares.lock().push(Slot { since: Instant::now(), ..slot })
             }
