@@ -65,6 +65,9 @@ struct Settings {
     /// The Unix socket for this host's clients [default: where clients look by themselves]
     #[arg(long, env = "RESHARD_SOCKET", value_name = "PATH")]
     socket: Option<PathBuf>,
+    /// Its permissions, such as 660, for clients that run as other users [default: 600]
+    #[arg(long, env = "RESHARD_SOCKET_MODE", value_name = "OCTAL")]
+    socket_mode: Option<String>,
     /// Vote in the catalog
     #[arg(long, env = "RESHARD_VOTER", switch = true)]
     voter: Option<bool>,
@@ -133,6 +136,11 @@ pub fn http_address(given: &str) -> String {
     given.parse::<u16>().map_or_else(|_| given.to_owned(), |port| format!("127.0.0.1:{port}"))
 }
 
+fn parse_mode(text: &str) -> Result<u32> {
+    let mode = u32::from_str_radix(text, 8).ok().filter(|mode| *mode <= 0o777);
+    mode.ok_or_else(|| Error::invalid(format!("--socket-mode takes three octal digits, not {text:?}")))
+}
+
 fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
     let Some(dir) = given.dir.clone().or(file.dir.clone()) else {
         return Err(Error::invalid("a node needs a folder: give --dir, $RESHARD_DIR or `dir` in --config"));
@@ -159,6 +167,7 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         advertise: given.advertise.or(file.advertise),
         host_id: given.host_id.or(file.host_id),
         socket: given.socket.or(file.socket),
+        socket_mode: given.socket_mode.or(file.socket_mode).as_deref().map(parse_mode).transpose()?,
         voter: given.voter.or(file.voter).unwrap_or(false),
         store: given.store.or(file.store).unwrap_or(false),
         relay: !given.no_relay.or(file.no_relay).unwrap_or(false),

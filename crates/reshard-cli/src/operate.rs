@@ -7,14 +7,16 @@ use std::{
 };
 
 use reshard_base::{Error, NodeId, Result};
-use reshard_client::Store;
+use reshard_client::{NodeStatus, Store};
 use reshard_net::Role;
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{client::Client, files, output};
 
-const DRAIN_POLL: Duration = Duration::from_millis(200);
+const POLL: Duration = Duration::from_millis(200);
+/// How many polls in a row must find a store empty. An extent that was on its way shows only with its receipt.
+const EMPTY_POLLS: u32 = 5;
 
 #[derive(clap::Subcommand)]
 pub enum CredentialCommand {
@@ -121,16 +123,18 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
 
     let bar = output::progress("draining", 0, "{pos}/{len} extents");
     let emptied = async {
+        let mut empty_polls = 0;
         loop {
             let status = store.status(client.timeout()).await?;
             let left = status.nodes.iter().find(|node| node.id == id).map_or(0, |node| node.extents);
             let total = bar.length().unwrap_or(0).max(left);
             bar.set_length(total);
             bar.set_position(total - left);
-            if left == 0 {
+            empty_polls = if left == 0 { empty_polls + 1 } else { 0 };
+            if empty_polls == EMPTY_POLLS {
                 return Result::<_>::Ok(());
             }
-            sleep(DRAIN_POLL).await;
+            sleep(POLL).await;
         }
     };
     timeout(client.bulk_timeout(), emptied).await.map_err(|_| {
@@ -144,6 +148,14 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
 pub async fn remove_node(MemberArgs { node, client }: MemberArgs) -> Result<()> {
     let store = client.connect().await?;
     let id = find_node(&store, &node, &client).await?;
+    // The leader takes a node that has said goodbye for gone only after a few seconds of silence.
+    let is_leaving = |node: &NodeStatus| node.id == id && node.alive && !node.ready;
+    let began = Instant::now();
+    while began.elapsed() < client.timeout()
+        && store.status(client.timeout()).await?.nodes.iter().any(is_leaving)
+    {
+        sleep(POLL).await;
+    }
     store.remove_node(id, client.timeout()).await?;
     client.format.print(json!({ "node": id.to_string() }), || format!("Removed node {id}."))
 }

@@ -2,26 +2,15 @@
 
 mod common;
 
-use std::{
-    fs,
-    net::{TcpListener, TcpStream},
-    os::unix::fs::PermissionsExt,
-};
+use std::{fs, net::TcpStream, os::unix::fs::PermissionsExt};
 
 use common::{
-    Cluster, Home, Process, Ran, eventually,
+    Cluster, Home, Process, Ran, eventually, free_addresses,
     tensors::{check_fetch, cut, load, publish, save, small_model},
 };
 use reshard_client::{ErrorKind::*, Selector};
 use rustix::process::Signal;
 use serde_json::Value;
-
-/// Ports below the kernel's own range, which no outgoing connection takes meanwhile.
-fn free_addresses<const N: usize>() -> [String; N] {
-    let mut free = std::iter::repeat_with(|| format!("127.0.0.1:{}", fastrand::u16(5000..10_000)))
-        .filter_map(|address| TcpListener::bind(address).ok());
-    [(); N].map(|()| free.next().unwrap()).map(|listener| listener.local_addr().unwrap().to_string())
-}
 
 #[test]
 fn nodes_take_flags_then_the_environment_then_a_file() {

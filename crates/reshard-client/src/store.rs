@@ -1,8 +1,11 @@
 //! The handle on a cluster, and the calls that only ask the catalog.
 
-use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{ops::Range, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::select_ok};
+use futures::{
+    FutureExt,
+    future::{Either, select, select_ok},
+};
 use reshard_base::{Context, Error, Hash, NodeId, Result, random_u64};
 use reshard_net::{Address, Endpoint, Lane, Traffic, Url};
 use reshard_plan::{Layout, Shard};
@@ -79,8 +82,17 @@ impl Store {
             }
             .boxed()
         });
-        let (greeted, _) =
-            select_ok(voters).await.context(|| format!("no voter of {} answers", endpoint.url()))?;
+        let voter = select_ok(voters).map(|first| {
+            first.map(|(greeted, _)| greeted).context(|| format!("no voter of {} answers", endpoint.url()))
+        });
+        // A reader in a container may have its node's socket and no network at all.
+        let node = async { self.node()?.connect().await.ok() };
+        let greeted = match select(pin!(voter), pin!(node)).await {
+            Either::Left((Ok(greeted), _)) => greeted,
+            Either::Left((Err(error), node)) => node.await.ok_or(error),
+            Either::Right((Some(connection), _)) => Ok(connection),
+            Either::Right((None, voter)) => voter.await?,
+        };
         greeted.map(|connection| connection.recycle())
     }
 

@@ -12,6 +12,8 @@ mod store;
 mod waits;
 
 use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -54,6 +56,8 @@ pub struct NodeConfig {
     pub host_id: Option<String>,
     /// The Unix socket for this host's clients. The default is where they look.
     pub socket: Option<PathBuf>,
+    /// The socket's permissions, for clients that run as other users. The default is `0o600`.
+    pub socket_mode: Option<u32>,
     /// Whether it votes in the catalog.
     pub voter: bool,
     /// Whether it stores extents.
@@ -165,10 +169,15 @@ impl Node {
         endpoint.set_revoked(folder.revoked()?);
         let tcp = endpoint.listen(&Address::Tcp(config.listen.clone())).await?;
         let (socket, unix) = listen_locally(&endpoint, &config, &folder).await?;
+        if let Some(mode) = config.socket_mode {
+            fs::set_permissions(&socket, Permissions::from_mode(mode))
+                .context(|| format!("cannot share {socket:?}"))?;
+        }
         let peer = Peer {
             id: folder.id,
             address: config.advertise.clone().unwrap_or_else(|| advertised(&config, &tcp)),
         };
+        Url::check_address(&peer.address).context(|| format!("cannot advertise {:?}", peer.address))?;
         let host = config.host_id.clone().map_or_else(reshard_net::default_host_id, Ok)?;
         check_name("host", &host)?;
 

@@ -88,7 +88,7 @@ pub struct NodeStatus {
     pub ready: bool,
     /// Whether its extents are being moved away.
     pub draining: bool,
-    /// The extents that committed manifests expect it to hold.
+    /// The extents that versions and open publishes expect it to hold.
     pub extents: u64,
     /// What it last reported.
     pub usage: Usage,

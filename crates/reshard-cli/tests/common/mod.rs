@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test file uses a part")]
 
+pub mod http;
 pub mod tensors;
 
 use std::{
@@ -113,6 +114,13 @@ pub fn eventually(what: &str, mut happened: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "this never happened: {what}");
         thread::sleep(Duration::from_millis(50));
     }
+}
+
+/// Ports below the kernel's own range, which no outgoing connection takes meanwhile.
+pub fn free_addresses<const N: usize>() -> [String; N] {
+    let mut free = std::iter::repeat_with(|| format!("127.0.0.1:{}", fastrand::u16(5000..10_000)))
+        .filter_map(|address| std::net::TcpListener::bind(address).ok());
+    [(); N].map(|()| free.next().unwrap()).map(|listener| listener.local_addr().unwrap().to_string())
 }
 
 pub fn signal(pid: u32, signal: Signal) {

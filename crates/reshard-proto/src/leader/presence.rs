@@ -23,6 +23,8 @@ const HANGUP_GRACE: Duration = Duration::from_secs(8);
 const SILENT_WHILE_AWAITED: Duration = Duration::from_secs(40);
 /// How long a silent rank keeps an idle group open: long enough for a debugger.
 const SILENT_WHILE_IDLE: Duration = Duration::from_secs(3600);
+/// The most of a rank's own reason that goes into the log, and to every other rank.
+const MAX_REASON_CHARS: usize = 2000;
 
 #[derive(Clone, Copy, Debug)]
 struct Rank {
@@ -63,7 +65,9 @@ pub(super) struct Presence {
 
 /// The entry that ends a group because of one rank.
 pub(super) fn end(group: u64, rank: u32, reason: &str) -> Command {
-    let reason = format!("the writer group has ended: rank {rank} {reason}; open a new writer on every rank");
+    let reason = format!(
+        "the writer group has ended: rank {rank} {reason:.MAX_REASON_CHARS$}; open a new writer on every rank"
+    );
     Command::EndGroup { group, reason: Error::conflict(reason) }
 }
 

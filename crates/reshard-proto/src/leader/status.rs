@@ -15,6 +15,11 @@ impl State {
             by_copies[placed.holders.iter().filter(|id| self.nodes.serves(step, **id, extent)).count()] += 1;
             placed.holders.iter().for_each(|id| *by_store.entry(*id).or_default() += 1);
         }
+        // An open publish may yet commit its extents, so a store that has some isn't drained.
+        let open = catalog.groups.keys().filter_map(|group| self.publishes.open_in(catalog, *group));
+        for holder in open.flat_map(|publish| publish.extents.values()).flat_map(|placed| placed.holders) {
+            *by_store.entry(holder).or_default() += 1;
+        }
         let ids: BTreeSet<_> = catalog.stores.keys().chain(self.nodes.heard.keys()).collect();
         let nodes = ids.into_iter().filter_map(|id| {
             let (store, heard) = (catalog.stores.get(id), self.nodes.heard.get(id));
