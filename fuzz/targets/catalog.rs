@@ -1,0 +1,112 @@
+//! A series of catalog requests, decoded and then carried out by the real leader and catalog.
+
+#![no_main]
+
+use std::{collections::VecDeque, time::Duration};
+
+use reshard_base::{Hash, NodeId, decode, encode};
+use reshard_fuzz::{declarations, seed};
+use reshard_plan::Layout;
+use reshard_proto::{
+    Condition, HoldId, Peer, Placed, PublishId, Selector,
+    catalog::{Catalog, Change, Command},
+    leader::{Action, Call, Clock, Event, Leader},
+    message::{CatalogRequest as Request, CatalogResponse, Closing, Heartbeat, Opening, Receipt},
+};
+
+/// A request is rarely followed by more than a few events. This many means that the leader spins.
+const MAX_EVENTS: usize = 100_000;
+
+/// Each request comes after a pause, in tenths of a second.
+fn conversation(group: u64) -> Vec<u8> {
+    let model = || "m".to_owned();
+    let mut requests = Vec::new();
+    for id in 1..=3 {
+        let (peer, host) = (Peer { id: NodeId(id), address: format!("a:{id}") }, id.to_string());
+        let (inventory, cohorts) = (Some(Default::default()), [(Hash::of(&[]), None)].into());
+        let staging = (PublishId { group, sequence: 0 }, 0, Default::default());
+        let (usage, condition) = (Default::default(), Condition { unready: false, stagings: vec![staging] });
+        requests.push(Request::Heartbeat(Heartbeat {
+            peer,
+            host,
+            store: true,
+            inventory,
+            cohorts,
+            revoked: 0,
+            usage,
+            condition,
+        }));
+    }
+    for (rank, declaration) in (0..).zip(declarations()) {
+        let (run, host, token) = ("r".into(), "1".into(), u64::from(rank));
+        requests.push(Request::Open(Opening {
+            model: model(),
+            run,
+            rank,
+            world_size: 2,
+            token,
+            host,
+            declaration,
+        }));
+    }
+    requests.push(Request::Watch { model: model(), after: 0, seen: Some(Default::default()) });
+    let layout = Layout::seal(&declarations()).unwrap();
+    for rank in 0..2 {
+        let placed = Placed { digest: Hash::of(&[]), holders: [NodeId(1), NodeId(2)] };
+        let closing =
+            Closing { options: Default::default(), durability: Default::default(), replica_sums: vec![] };
+        let extents = layout.extents_of(rank).map(|index| (index, placed)).collect();
+        let publish = PublishId { group, sequence: 0 };
+        requests.push(Request::Attend { group, rank, stores: Hash::of(&[]) });
+        requests.push(Request::Receipt(Receipt { publish, rank, extents, closing: Some(closing) }));
+    }
+    let changes = [
+        Change::Pin { model: model(), version: 1, name: "p".into() },
+        Change::Configure { model: model(), retain: Some(1), durability: None },
+        Change::Drain { node: NodeId(1), draining: true },
+        Change::Remove { model: model(), version: Some(1) },
+    ];
+    requests.push(Request::Resolve {
+        model: model(),
+        selector: Selector::Latest,
+        hold: HoldId(1),
+        by_node: true,
+    });
+    requests.extend((0..).zip(changes).map(|(request, change)| Request::Change { request, change }));
+    requests.extend([
+        requests[0].clone(),
+        Request::Timeline { detail: None },
+        Request::Status,
+        Request::Models,
+        Request::Release(HoldId(1)),
+    ]);
+    requests.iter().flat_map(|request| encode(&(1u8, request))).collect()
+}
+
+fn carry_out(action: Action, catalog: &mut Catalog) -> Option<Event> {
+    Some(match action {
+        Action::Reply(..) => return None,
+        Action::Propose(ticket, command) => Event::Applied(ticket, catalog.apply(command)),
+        Action::Barrier(ticket) => Event::Passed(ticket),
+        Action::Seal(ticket, job) => Event::Sealed(ticket, job.run()),
+        Action::Confirm { ticket, .. } | Action::Repair { ticket, .. } => Event::Answered(ticket, Ok(())),
+    })
+}
+
+libfuzzer_sys::fuzz_target!(init: seed([conversation(0), conversation(1)]), |data: &[u8]| {
+    _ = decode::<CatalogResponse>(data, "an answer");
+    _ = decode::<Command>(data, "a log entry");
+    let (mut catalog, mut leader) = (Catalog::default(), Leader::new(1, Duration::ZERO));
+    let (mut clock, mut rest) = (Clock { now: Duration::ZERO, unix_ms: 0 }, data);
+    while let Ok(((pause, request), after)) = postcard::take_from_bytes::<(u8, Request)>(rest) {
+        rest = after;
+        clock.now += Duration::from_millis(100) * pause.into();
+        let mut events = VecDeque::from([Event::Request(Call(rest.len() as u64), request), Event::Tick]);
+        for count in 0.. {
+            assert!(count < MAX_EVENTS, "the leader doesn't come to rest");
+            let Some(event) = events.pop_front() else { break };
+            let actions = leader.handle(clock, &catalog, event);
+            events.extend(actions.into_iter().filter_map(|action| carry_out(action, &mut catalog)));
+        }
+    }
+});
