@@ -1,0 +1,133 @@
+//! Promise 5: what may be deleted, and what may be freed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reshard_base::Result;
+use reshard_proto::{
+    HoldId, PublishId, Time, VersionInfo,
+    catalog::{Catalog, Change, Command, Outcome},
+    limits::HOLD_LEASE,
+    message::CatalogRequest,
+};
+
+use crate::world::{note, now, world};
+
+struct Lease {
+    /// When a leader last heard of it.
+    heard: Time,
+    /// Whether it has ever gone unheard of for a whole lease.
+    lapsed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Record {
+    leases: BTreeMap<HoldId, Lease>,
+    /// What readers were told that they hold.
+    held: BTreeMap<HoldId, PublishId>,
+    /// By model and name.
+    pins: BTreeMap<(String, String), u64>,
+    /// The changes that have been made, so that a retry is passed over.
+    requests: BTreeSet<u64>,
+    freed: BTreeSet<PublishId>,
+}
+
+pub fn leader_hears(request: &CatalogRequest) {
+    let holds = match request {
+        CatalogRequest::Resolve { hold, .. } => std::slice::from_ref(hold),
+        CatalogRequest::Renew(holds) => holds,
+        _ => return,
+    };
+    for hold in holds {
+        let known = world().judge.deletion.borrow().leases.contains_key(hold);
+        let lease = Lease { heard: now(), lapsed: known && has_lapsed(*hold) };
+        world().judge.deletion.borrow_mut().leases.insert(*hold, lease);
+    }
+}
+
+pub(super) fn has_lapsed(hold: HoldId) -> bool {
+    let world = world();
+    let lease = &world.judge.deletion.borrow().leases[&hold];
+    lease.lapsed || now() > lease.heard + HOLD_LEASE
+}
+
+pub fn hold_taken(hold: HoldId, version: &VersionInfo) {
+    let exists = world().log.borrow().catalog.version_of(version.publish).is_some();
+    require!(Deletion, exists || has_lapsed(hold), "version {} went as it was being held", version.number);
+    world().judge.deletion.borrow_mut().held.insert(hold, version.publish);
+}
+
+pub fn hold_dropped(hold: HoldId) {
+    world().judge.deletion.borrow_mut().held.remove(&hold);
+}
+
+pub(super) fn applied(command: &Command, outcome: &Result<Outcome>) {
+    let world = world();
+    let mut record = world.judge.deletion.borrow_mut();
+    match (command, outcome) {
+        (Command::Change { request, change }, Ok(_)) if record.requests.insert(*request) => {
+            match change.clone() {
+                Change::Pin { model, version, name } => _ = record.pins.insert((model, name), version),
+                Change::Unpin { model, name } => _ = record.pins.remove(&(model, name)),
+                Change::Remove { model, version } => super::hide(&model, version),
+                _ => {}
+            }
+        }
+        _ => {}
+    }
+}
+
+pub(super) fn committed(model: &str, version: &VersionInfo, command: &Command) {
+    let world = world();
+    let (mut record, publish) = (world.judge.deletion.borrow_mut(), version.publish);
+    require!(Deletion, !record.freed.contains(&publish), "{publish:?} committed after a store had freed it");
+    if let Command::Commit(commit) = command {
+        record.pins.extend(commit.options.pin.clone().map(|pin| ((model.into(), pin), version.number)));
+    }
+}
+
+pub(super) fn deleted(model: &str, version: &VersionInfo, catalog: &Catalog) {
+    let (world, number) = (world(), version.number);
+    let record = world.judge.deletion.borrow();
+    for (hold, _) in record.held.iter().filter(|(_, publish)| **publish == version.publish) {
+        note("hold lapsed", hold);
+        require!(Deletion, has_lapsed(*hold), "version {number} of {model:?} was deleted under {hold:?}");
+    }
+    let pin = record.pins.iter().find(|((name, _), pinned)| name == model && **pinned == number);
+    require!(Deletion, pin.is_none(), "version {number} was deleted under the pin {pin:?}");
+    let history = world.judge.history.borrow();
+    let mut from_it_on = history.range((model.to_owned(), number)..=(model.to_owned(), u64::MAX));
+    let removed = from_it_on.next().is_some_and(|(_, version)| version.hidden.is_some());
+    let newer = from_it_on.filter(|(_, version)| version.hidden.is_none()).count();
+    let retain = catalog.models[model].settings.retain as usize;
+    require!(Deletion, removed || newer >= retain, "version {number} went with {newer} of {retain} newer");
+}
+
+pub fn freed(publish: PublishId) {
+    let world = world();
+    let is_version = super::versions(&world.log.borrow().catalog).any(|(_, it)| it.info.publish == publish);
+    require!(Deletion, !is_version, "a store freed {publish:?}, which is a version");
+    world.judge.deletion.borrow_mut().freed.insert(publish);
+}
+
+/// Once everyone has left: what is still kept for no reason.
+pub(super) fn leftover(catalog: &Catalog) -> Option<String> {
+    let world = world();
+    let (record, history) = (world.judge.deletion.borrow(), world.judge.history.borrow());
+    let unkept = super::versions(catalog).find(|(name, version)| {
+        let (model, number) = (&catalog.models[*name], version.info.number);
+        let is_shown = |number: &u64| history[&((*name).clone(), *number)].hidden.is_none();
+        let newest = model.versions.keys().copied().rev().filter(is_shown);
+        !newest.take(model.settings.retain as usize).any(|retained| retained == number)
+            && !record.pins.iter().any(|((model, _), pinned)| model == *name && *pinned == number)
+    });
+    let (publishes, layouts): (BTreeSet<_>, BTreeSet<_>) =
+        super::versions(catalog).map(|(_, version)| (version.info.publish, version.info.layout)).unzip();
+    let garbage = world.machines.iter().find_map(|machine| {
+        machine.disk.borrow().copies.keys().copied().find(|id| !publishes.contains(&id.publish))
+    });
+    let layout = catalog.layouts.keys().find(|layout| !layouts.contains(layout));
+    (catalog.holds.keys().next().map(|hold| format!("{hold:?} never ends")))
+        .or(unkept.map(|(model, version)| format!("version {} of {model:?} stays", version.info.number)))
+        .or(garbage.map(|id| format!("{id} is never freed")))
+        .or(layout.map(|layout| format!("layout {layout} stays")))
+}

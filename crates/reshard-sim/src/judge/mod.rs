@@ -1,0 +1,198 @@
+//! The checkers, one module for each promise. They see what clients were told, what is on the disks, and
+//! each committed entry.
+
+/// Breaks a promise unless the condition holds.
+macro_rules! require {
+    ($promise:ident, $condition:expr, $($message:tt)+) => {
+        if !$condition {
+            $crate::judge::broken($crate::Promise::$promise, format!($($message)+));
+        }
+    };
+}
+
+pub mod deletion;
+pub mod order;
+pub mod progress;
+pub mod reading;
+pub mod recovery;
+pub mod refusals;
+pub mod saving;
+
+use std::{cell::RefCell, collections::BTreeMap, fmt};
+
+use reshard_base::Result;
+use reshard_proto::{
+    PublishId, Selector, Time, VersionInfo,
+    catalog::{Catalog, Command, Outcome, Version},
+    message::Resolved,
+};
+
+use crate::{
+    tensor::Content,
+    world::{note, now, sleep_ms, world},
+};
+
+/// What the system promises.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// 1. An acknowledged version is on two hosts, and survives any single crash and a loss of all power.
+    Saving,
+    /// 2. A read gives exactly the bytes that one launch wrote for that version.
+    Reading,
+    /// 3. Uncommitted versions are invisible, and the latest only grows.
+    Order,
+    /// 4. Calls may be delayed or refused, but never answered wrongly.
+    Refusals,
+    /// 5. Nothing that is held, pinned or retained is deleted, and all else is freed.
+    Deletion,
+    /// 6. A node that returns with an old or empty disk catches up first.
+    Recovery,
+    /// Once faults stop, everything commits, is read, and has two copies again.
+    Progress,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// When, on the virtual clock.
+    pub time: Time,
+    /// What was seen.
+    pub evidence: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} is broken at {:?}: {}", self.promise, self.time, self.evidence)
+    }
+}
+
+/// A version that the log has committed.
+#[derive(Clone)]
+struct Committed {
+    info: VersionInfo,
+    time: Time,
+    /// When a user removed it, or it was deleted.
+    hidden: Option<Time>,
+}
+
+#[derive(Default)]
+pub struct Judge {
+    /// By model and number.
+    history: RefCell<BTreeMap<(String, u64), Committed>>,
+    saving: RefCell<saving::Record>,
+    reading: RefCell<reading::Record>,
+    order: RefCell<order::Record>,
+    refusals: RefCell<refusals::Record>,
+    deletion: RefCell<deletion::Record>,
+    progress: RefCell<progress::Record>,
+}
+
+/// Ends the run.
+pub fn broken(promise: Promise, evidence: String) {
+    let world = world();
+    world.violation.borrow_mut().get_or_insert(Violation { promise, time: now(), evidence });
+    world.finished.notify_one();
+}
+
+fn committed(model: &str, number: u64) -> Option<Committed> {
+    world().judge.history.borrow().get(&(model.to_owned(), number)).cloned()
+}
+
+fn versions(catalog: &Catalog) -> impl Iterator<Item = (&String, &Version)> {
+    catalog
+        .models
+        .iter()
+        .flat_map(|(name, model)| model.versions.values().map(move |version| (name, version)))
+}
+
+fn has(catalog: &Catalog, model: &str, number: u64) -> bool {
+    catalog.models.get(model).is_some_and(|model| model.versions.contains_key(&number))
+}
+
+/// Marks one of a model's versions, or all, as no longer there for new readers.
+fn hide(model: &str, only: Option<u64>) {
+    for ((name, number), version) in world().judge.history.borrow_mut().iter_mut() {
+        if name == model && only.is_none_or(|only| only == *number) {
+            version.hidden.get_or_insert(now());
+        }
+    }
+}
+
+/// An entry was committed.
+pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, after: &Catalog) {
+    match command {
+        Command::OpenGroup { group, .. } => note("entry", ("open", &group.run, &group.tokens, outcome)),
+        _ => note("entry", (command, outcome)),
+    }
+    reading::applied(command, outcome);
+    deletion::applied(command, outcome);
+    for (model, version) in versions(after).filter(|(model, new)| !has(before, model, new.info.number)) {
+        note("version committed", (model, version.info.number));
+        saving::committed(version, before.models[model].settings.durability);
+        order::committed(model, version.info.number);
+        refusals::committed(version.info.publish);
+        deletion::committed(model, &version.info, command);
+        let record = Committed { info: version.info.clone(), time: now(), hidden: None };
+        world().judge.history.borrow_mut().insert((model.clone(), version.info.number), record);
+    }
+    for (model, version) in versions(before).filter(|(model, old)| !has(after, model, old.info.number)) {
+        note("version deleted", (model, version.info.number));
+        deletion::deleted(model, &version.info, after);
+        hide(model, Some(version.info.number));
+    }
+}
+
+/// A rank was told its publish's outcome.
+pub fn told(model: &str, publish: PublishId, content: Content, outcome: &Result<u64>) {
+    match outcome {
+        Ok(number) => {
+            saving::acknowledged(model, *number, publish);
+            reading::acknowledged(model, *number, content);
+            order::seen(model, *number);
+        }
+        Err(error) => refusals::publish_failed(publish, error),
+    }
+}
+
+/// A question about a model, made just before it is sent.
+pub struct Question {
+    model: &'static str,
+    asked: Time,
+    /// The highest number that any client had been told by then.
+    floor: u64,
+}
+
+impl Question {
+    pub fn new(model: &'static str) -> Self {
+        Self { model, asked: now(), floor: order::newest_seen(model) }
+    }
+
+    pub fn latest(self, number: u64) {
+        order::latest(&self, number);
+    }
+
+    pub fn versions(self, numbers: &[u64]) {
+        numbers.iter().for_each(|number| order::seen(self.model, *number));
+        refusals::listed(&self, numbers);
+    }
+
+    pub fn resolved(self, selector: &Selector, answer: &Result<Resolved>) {
+        if let Ok(Resolved { version, .. }) = answer {
+            match selector {
+                Selector::Latest | Selector::After(_) => order::latest(&self, version.number),
+                _ => order::seen(self.model, version.number),
+            }
+        }
+        refusals::resolved(&self, selector, answer);
+    }
+}
+
+/// Looks at the disks now and then.
+pub async fn patrol() {
+    loop {
+        sleep_ms(0..2000).await;
+        saving::check_survival();
+    }
+}

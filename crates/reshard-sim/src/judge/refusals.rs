@@ -1,0 +1,75 @@
+//! Promise 4: "no" is an answer too, and has to be true.
+
+use std::collections::BTreeSet;
+
+use reshard_base::{Error, ErrorKind, Result};
+use reshard_proto::{HoldId, PublishId, Selector, VersionInfo, message::Resolved};
+
+use super::{Committed, Question, deletion, saving};
+use crate::world::{note, world};
+
+#[derive(Default)]
+pub(super) struct Record {
+    /// Publishes of which a rank was told that they will never commit.
+    failed: BTreeSet<PublishId>,
+    committed: BTreeSet<PublishId>,
+}
+
+pub(super) fn committed(publish: PublishId) {
+    let world = world();
+    let mut record = world.judge.refusals.borrow_mut();
+    record.committed.insert(publish);
+    require!(Refusals, !record.failed.contains(&publish), "{publish:?} committed after it had failed");
+}
+
+pub(super) fn publish_failed(publish: PublishId, error: &Error) {
+    let world = world();
+    let mut record = world.judge.refusals.borrow_mut();
+    record.failed.insert(publish);
+    require!(Refusals, !record.committed.contains(&publish), "{publish:?} committed, but: {error}");
+}
+
+impl Committed {
+    fn was_there_throughout(&self, question: &Question) -> bool {
+        self.time < question.asked && self.hidden.is_none()
+    }
+
+    fn was_gone_before(&self, question: &Question) -> bool {
+        self.hidden.is_some_and(|hidden| hidden < question.asked)
+    }
+}
+
+pub(super) fn listed(question: &Question, numbers: &[u64]) {
+    let world = world();
+    for ((model, number), version) in world.judge.history.borrow().iter() {
+        let wrong = match numbers.contains(number) {
+            true => version.was_gone_before(question),
+            false => version.was_there_throughout(question),
+        };
+        require!(Refusals, model != question.model || !wrong, "{numbers:?} is wrong about version {number}");
+    }
+}
+
+pub(super) fn resolved(question: &Question, selector: &Selector, answer: &Result<Resolved>) {
+    let version = |number| super::committed(question.model, number);
+    let right = match (selector, answer.as_ref().map(|resolved| resolved.version.number)) {
+        (Selector::Number(asked), Ok(number)) if number != *asked => false,
+        (Selector::After(after), Ok(number)) if number <= *after => false,
+        (_, Ok(number)) => version(number).is_some_and(|version| !version.was_gone_before(question)),
+        (Selector::Number(asked), Err(_)) => {
+            !version(*asked).is_some_and(|version| version.was_there_throughout(question))
+        }
+        (_, Err(error)) => error.kind == ErrorKind::NotFound,
+    };
+    require!(Refusals, right, "{selector:?} of {:?} was answered with {answer:?}", question.model);
+}
+
+/// A held version can only fail to be read if the hold lapsed, or both copies of an extent are gone.
+pub fn read_failed(hold: HoldId, version: &VersionInfo, error: &Error) {
+    note("read refused", (version.number, error));
+    let world = world();
+    let log = world.log.borrow();
+    let mut extents = log.catalog.extents().filter(|(id, _)| id.publish == version.publish);
+    let lost = extents.any(|(id, placed)| saving::good_hosts(id, placed).is_empty());
+    require!(Refusals, lost || deletion::has_lapsed(hold), "reading version {}: {error}", version.number);
+}

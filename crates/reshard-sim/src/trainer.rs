@@ -1,0 +1,78 @@
+//! Launches of a trainer: they fail, open again, and overlap with launches that were given up for dead.
+
+use std::{cell::Cell, rc::Rc};
+
+use tokio::time::timeout;
+
+use crate::{
+    process::Process,
+    tensor::{COLUMNS, Part, ROWS},
+    world::{below, chance, note, random, sleep_ms, some_ms, until, world},
+    writer,
+};
+
+pub struct Launch {
+    pub id: u64,
+    pub model: &'static str,
+    pub run: String,
+    pub world_size: u32,
+    pub steps: u64,
+    by_rows: bool,
+    /// The commits that its ranks were told of.
+    pub acknowledgements: Cell<u64>,
+}
+
+impl Launch {
+    pub fn new(model: &'static str, run: Option<String>) -> Rc<Self> {
+        let id = random(|random| random.u64(..1 << 32));
+        Rc::new(Self {
+            id,
+            model,
+            run: run.unwrap_or_else(|| format!("run{id}")),
+            world_size: 1 + below(4) as u32,
+            steps: 2 + below(10) as u64,
+            by_rows: chance(0.7),
+            acknowledgements: Cell::new(0),
+        })
+    }
+
+    pub fn part(&self, rank: u32) -> Part {
+        let (rank, ranks) = (u64::from(rank), u64::from(self.world_size));
+        let share = |length: u64| length * rank / ranks..length * (rank + 1) / ranks;
+        match self.by_rows {
+            true => Part { rows: share(ROWS), columns: 0..COLUMNS },
+            false => Part { rows: 0..ROWS, columns: share(COLUMNS) },
+        }
+    }
+
+    /// Starts the ranks, and waits for them. They run on if this is dropped.
+    pub async fn run(self: Rc<Self>) {
+        let world = world();
+        note("launch", (self.model, self.id, &self.run, self.world_size));
+        let start = |rank| {
+            let process = Process::new(below(world.machines.len()));
+            let (launch, own) = (self.clone(), process.clone());
+            process.spawn(async move {
+                let ending = writer::run(&own, &launch, rank).await;
+                note(if ending.is_ok() { "rank finished" } else { "rank failed" }, (launch.id, rank, ending));
+                own.kill();
+            });
+            process
+        };
+        let ranks: Vec<_> = (0..self.world_size).map(start).collect();
+        world.ranks.borrow_mut().extend(ranks.clone());
+        until(100, || ranks.iter().all(|rank| rank.has_ended())).await;
+    }
+}
+
+pub async fn keep_launching(model: &'static str) {
+    let mut run = None;
+    while !world().calm.get() {
+        let launch = Launch::new(model, run);
+        let patience = some_ms(if chance(0.25) { 0..2000 } else { 5000..40_000 });
+        let ended = timeout(patience, launch.clone().run()).await.is_ok();
+        // A run's name is only used again by ranks that have all left their old writers.
+        run = (ended && chance(0.5)).then(|| launch.run.clone());
+        sleep_ms(0..500).await;
+    }
+}

@@ -1,0 +1,176 @@
+//! The state of one run. It lives in its thread, so that all chance comes from one generator.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    fmt,
+    ops::Range,
+    rc::Rc,
+    time::Duration,
+};
+
+use fastrand::Rng;
+use reshard_base::{Checksum, NodeId, encode};
+use reshard_proto::Time;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    Report, Violation, judge::Judge, log::Log, network::Network, node::Node, process::Process, store::Disk,
+    tensor::MODELS,
+};
+
+/// The first machines vote.
+pub const VOTERS: usize = 3;
+
+thread_local! {
+    static WORLD: RefCell<Option<Rc<World>>> = const { RefCell::new(None) };
+}
+
+/// What a machine's node does.
+#[derive(Clone, Debug)]
+pub enum Job {
+    Store,
+    /// Reads these columns of a model.
+    Stager(&'static str, Range<u64>),
+}
+
+pub struct Machine {
+    /// Its failure domain.
+    pub host: String,
+    pub job: Job,
+    pub disk: RefCell<Disk>,
+    /// `None` while it is down.
+    pub node: RefCell<Option<Rc<Node>>>,
+}
+
+pub struct World {
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub log: RefCell<Log>,
+    pub judge: Judge,
+    /// Runs what no fault can stop.
+    pub background: Rc<Process>,
+    /// Every rank that was ever launched.
+    pub ranks: RefCell<Vec<Rc<Process>>>,
+    /// Whether the faults are over.
+    pub calm: Cell<bool>,
+    /// Whether the readers should finish.
+    pub closing: Cell<bool>,
+    pub finished: Notify,
+    pub violation: RefCell<Option<Violation>>,
+    random: RefCell<Rng>,
+    began: Instant,
+    counts: RefCell<BTreeMap<&'static str, u64>>,
+    fingerprint: RefCell<Checksum>,
+    trace: bool,
+}
+
+impl World {
+    pub fn create(seed: u64, trace: bool) {
+        let mut random = Rng::with_seed(seed);
+        let stores = random.usize(VOTERS..=6);
+        // Two stores on one host must never hold both copies.
+        let hosts = stores - usize::from(stores > VOTERS && random.bool());
+        let views = [(MODELS[0], 8..40), (MODELS[0], 8..40), (MODELS[0], 8..40), (MODELS[1], 0..64)];
+        let stagers = views.into_iter().map(|(model, columns)| Job::Stager(model, columns));
+        let jobs = std::iter::repeat_n(Job::Store, stores).chain(stagers);
+        let machines = jobs.enumerate().map(|(index, job)| Machine {
+            host: format!("host{}", if index < stores { index % hosts } else { index }),
+            job,
+            disk: RefCell::new(Disk::new(NodeId(random.u64(..)))),
+            node: RefCell::default(),
+        });
+        WORLD.set(Some(Rc::new(Self {
+            machines: machines.collect(),
+            network: Network::new(&mut random),
+            log: RefCell::default(),
+            judge: Judge::default(),
+            background: Process::new(0),
+            ranks: RefCell::default(),
+            calm: Cell::new(false),
+            closing: Cell::new(false),
+            finished: Notify::new(),
+            violation: RefCell::default(),
+            random: RefCell::new(random),
+            began: Instant::now(),
+            counts: RefCell::default(),
+            fingerprint: RefCell::default(),
+            trace,
+        })));
+    }
+
+    pub fn destroy() {
+        WORLD.take();
+    }
+
+    pub fn report(&self) -> Report {
+        Report {
+            violation: self.violation.take(),
+            counts: self.counts.take(),
+            fingerprint: self.fingerprint.borrow().finish(),
+        }
+    }
+
+    /// The machine's node, if it is up.
+    pub fn node(&self, machine: usize) -> Option<Rc<Node>> {
+        self.machines[machine].node.borrow().clone()
+    }
+
+    /// The stores are the first machines.
+    pub fn store_count(&self) -> usize {
+        self.machines.iter().filter(|machine| matches!(machine.job, Job::Store)).count()
+    }
+}
+
+pub fn world() -> Rc<World> {
+    WORLD.with_borrow(|world| world.clone().expect("called inside a run"))
+}
+
+pub fn now() -> Time {
+    world().began.elapsed()
+}
+
+pub fn random<T>(draw: impl FnOnce(&mut Rng) -> T) -> T {
+    draw(&mut world().random.borrow_mut())
+}
+
+pub fn below(count: usize) -> usize {
+    random(|random| random.usize(..count))
+}
+
+pub fn chance(probability: f64) -> bool {
+    random(Rng::f64) < probability
+}
+
+/// A [`chance`] that ends with the faults.
+pub fn mishap(probability: f64) -> bool {
+    !world().calm.get() && chance(probability)
+}
+
+pub fn some_ms(range: Range<u64>) -> Duration {
+    Duration::from_millis(random(|random| random.u64(range)))
+}
+
+pub async fn sleep_ms(range: Range<u64>) {
+    sleep(some_ms(range)).await;
+}
+
+/// Waits until `done`, looking every `period_ms`.
+pub async fn until(period_ms: u64, mut done: impl FnMut() -> bool) {
+    while !done() {
+        sleep(Duration::from_millis(period_ms)).await;
+    }
+}
+
+/// Counts something that happened, and traces it.
+pub fn note(what: &'static str, detail: impl fmt::Debug) {
+    let world = world();
+    *world.counts.borrow_mut().entry(what).or_default() += 1;
+    world.fingerprint.borrow_mut().update(&encode(&(what, now())));
+    if world.trace {
+        println!("{:8.3} {what}: {detail:?}", now().as_secs_f64());
+    }
+}

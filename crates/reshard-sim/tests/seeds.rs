@@ -1,0 +1,94 @@
+//! Runs the simulation. `RESHARD_SIM_SEEDS` says how many seeds, `RESHARD_SIM_FIRST` where they start, and
+//! `RESHARD_SIM_TRACE` prints what happens.
+
+use std::{collections::BTreeMap, env, ops::Range, sync::Mutex, thread};
+
+use reshard_sim::{Report, run};
+
+const DEFAULT_SEEDS: Range<u64> = 0..100;
+
+/// A run that checks nothing passes too, so the default seeds must reach all of these.
+const MUST_HAPPEN: &[&str] = &[
+    "all lose power",
+    "copy repaired",
+    "crash",
+    "damage found",
+    "delta doubled",
+    "delta missed",
+    "disk full",
+    "duplicate",
+    "hold lapsed",
+    "leader starts afresh",
+    "parcel relayed",
+    "partition",
+    "pause",
+    "payload damaged",
+    "proposal committed by the next leader",
+    "proposal lost",
+    "publish freed",
+    "pull cancelled",
+    "pulling ahead",
+    "rank killed",
+    "read refused",
+    "redo",
+    "request to a deposed leader",
+    "rollback",
+    "store lost for good",
+    "version deleted",
+    "version read",
+    "wipe",
+];
+
+fn chosen_seeds() -> Range<u64> {
+    let number = |name| env::var(name).ok().map(|text| text.parse::<u64>().expect("a number"));
+    let first = number("RESHARD_SIM_FIRST").unwrap_or(DEFAULT_SEEDS.start);
+    first..first + number("RESHARD_SIM_SEEDS").unwrap_or(DEFAULT_SEEDS.end)
+}
+
+fn run_all(seeds: Range<u64>) -> BTreeMap<u64, Report> {
+    let (seeds, reports) = (Mutex::new(seeds), Mutex::new(BTreeMap::new()));
+    let next = || seeds.lock().unwrap().next();
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                while let Some(seed) = next() {
+                    let report = run(seed, env::var_os("RESHARD_SIM_TRACE").is_some());
+                    reports.lock().unwrap().insert(seed, report);
+                }
+            });
+        }
+    });
+    reports.into_inner().unwrap()
+}
+
+#[test]
+fn every_promise_is_kept() {
+    let reports = run_all(chosen_seeds());
+    let mut counts = BTreeMap::<_, u64>::new();
+    for (what, count) in reports.values().flat_map(|report| &report.counts) {
+        *counts.entry(*what).or_default() += count;
+    }
+    println!("{} seeds: {counts:#?}", reports.len());
+    let describe = |(seed, report): (&u64, &Report)| {
+        Some(format!("RESHARD_SIM_SEEDS=1 RESHARD_SIM_FIRST={seed}: {}", report.violation.as_ref()?))
+    };
+    let failures: Vec<_> = reports.iter().filter_map(describe).collect();
+    assert!(
+        failures.is_empty(),
+        "{} of {} seeds fail:\n{}",
+        failures.len(),
+        reports.len(),
+        failures.join("\n")
+    );
+    if chosen_seeds() == DEFAULT_SEEDS {
+        let missed: Vec<_> = MUST_HAPPEN.iter().filter(|what| !counts.contains_key(*what)).collect();
+        assert!(missed.is_empty(), "this never happened: {missed:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let reports = run_all(0..3);
+    assert_eq!(reports, run_all(0..3));
+    assert_ne!(reports[&0].fingerprint, reports[&1].fingerprint);
+}
