@@ -1,1 +1,248 @@
+//! The checker passes a good record, and rejects each way of spoiling it.
 
+use std::collections::BTreeSet;
+
+use reshard_base::{Error, checksum};
+use reshard_client::Selector;
+
+use super::{
+    judge,
+    order::{Operation, Place, inversions},
+};
+use crate::{
+    extents::Extent,
+    models::{Model, Stamp, tally},
+    record::{Call, Entry, Event, Found, Origin, Time},
+    report::Rule,
+};
+
+/// It retains one version.
+const MODEL: Model = Model::Value;
+
+fn stamp(launch: u64, step: u32) -> Stamp {
+    Stamp { launch, step }
+}
+
+/// A record in which everything takes 5 ns.
+#[derive(Default)]
+struct Record(Vec<Entry>);
+
+impl Record {
+    /// Two ranks commit version 1 at 100 and version 2 at 200, and each is read.
+    fn good() -> Self {
+        let opened = Self::default().open(10, 1);
+        let first = opened.commit(100, stamp(1, 0), 1).read(120, 1, stamp(1, 0));
+        first.commit(200, stamp(1, 1), 2).read(220, 2, stamp(1, 1))
+    }
+
+    fn event(mut self, from: Time, event: Event) -> Self {
+        self.0.push(Entry { who: format!("client-{}", self.0.len()), from, to: from + 5, event });
+        self
+    }
+
+    fn call(self, at: Time, call: Call) -> Self {
+        self.event(at, Event::Call(MODEL, call))
+    }
+
+    fn open(self, at: Time, launch: u64) -> Self {
+        let open = |rank| Call::Open { launch, run: "run".into(), rank, world_size: 2, result: Ok(()) };
+        self.call(at, open(0)).call(at, open(1))
+    }
+
+    fn begin(self, at: Time, stamp: Stamp, rank: u32) -> Self {
+        self.call(at, Call::Publishing { stamp, rank, version: None, pin: None })
+    }
+
+    fn unanswered(self, at: Time, stamp: Stamp) -> Self {
+        self.begin(at, stamp, 0).begin(at, stamp, 1)
+    }
+
+    fn commit(self, at: Time, stamp: Stamp, version: u64) -> Self {
+        self.unanswered(at, stamp).call(at, Call::Published { stamp, result: Ok(version) })
+    }
+
+    fn read(self, at: Time, version: u64, bytes_of: Stamp) -> Self {
+        let sums = MODEL.whole().iter().map(|region| checksum(&MODEL.bytes(bytes_of, region))).collect();
+        self.call(at, Call::Read { version, regions: MODEL.whole(), result: Ok(sums) })
+    }
+
+    fn latest(self, at: Time, version: u64) -> Self {
+        self.call(at, Call::Latest(Ok(Some(version))))
+    }
+
+    fn found(self, at: Time, selector: Selector, version: u64, stamp: Stamp) -> Self {
+        let origin = Some(Origin { run: "run".into(), stamp: Some(stamp) });
+        self.call(at, Call::Resolve { selector, result: Ok(Found { version, origin }) })
+    }
+
+    fn missing(self, at: Time, selector: Selector) -> Self {
+        self.call(at, Call::Resolve { selector, result: Err(Error::not_found("gone")) })
+    }
+
+    fn held(mut self, version: u64, from: Time, to: Time) -> Self {
+        self.0.push(Entry { who: "holder".into(), from, to, event: Event::Call(MODEL, Call::Held(version)) });
+        self
+    }
+
+    /// Each node has these extents of `stamp`, which has one for each tensor.
+    fn survey(self, at: Time, stamp: Stamp, nodes: &[&[usize]]) -> Self {
+        let extent = |index: &usize| Extent {
+            publish: (7, 7),
+            index: *index as u64,
+            tally: tally(&MODEL.bytes(stamp, &MODEL.whole()[*index])),
+        };
+        nodes.iter().enumerate().fold(self, |record, (node, indices)| {
+            let extents = indices.iter().map(extent).collect();
+            record.event(at, Event::Listing { survey: at.to_string(), node: node.to_string(), extents })
+        })
+    }
+
+    fn broken_with_skew(mut self, skew: Time) -> Vec<Rule> {
+        self.0.sort_by_key(|entry| entry.to);
+        let rules = judge(&self.0, skew).violations.into_iter().map(|violation| violation.rule);
+        BTreeSet::from_iter(rules).into_iter().collect()
+    }
+
+    fn broken(self) -> Vec<Rule> {
+        self.broken_with_skew(0)
+    }
+}
+
+#[test]
+fn a_good_record_passes_and_an_idle_one_does_not() {
+    assert_eq!(Record::good().latest(198, 1).latest(202, 2).broken(), []);
+    assert_eq!(Record::default().open(10, 1).broken(), [Rule::Progress]);
+}
+
+#[test]
+fn bytes_of_another_step_or_launch_are_rejected() {
+    assert_eq!(Record::good().read(300, 2, stamp(1, 0)).broken(), [Rule::Bytes]);
+    assert_eq!(Record::good().read(300, 2, stamp(2, 1)).broken(), [Rule::Bytes]);
+    assert_eq!(Record::good().call(300, Call::Scribbled).broken(), [Rule::Bytes]);
+}
+
+#[test]
+fn a_stale_latest_is_rejected_beyond_the_skew() {
+    assert_eq!(Record::good().latest(300, 1).broken(), [Rule::Order]);
+    assert_eq!(Record::good().call(300, Call::Latest(Ok(None))).broken(), [Rule::Order]);
+    assert_eq!(Record::good().latest(300, 1).broken_with_skew(94), [Rule::Order]);
+    assert_eq!(Record::good().latest(300, 1).broken_with_skew(95), []);
+}
+
+#[test]
+fn one_clients_latest_may_not_fall_whatever_the_skew() {
+    let mut record = Record::good().latest(300, 2).latest(310, 1);
+    record.0.iter_mut().for_each(|entry| entry.who = "one".into());
+    assert_eq!(record.broken_with_skew(1000), [Rule::Order]);
+}
+
+#[test]
+fn a_commit_that_nobody_was_told_of_may_show_but_never_goes_back() {
+    let unanswered = || Record::good().unanswered(300, stamp(1, 2));
+    assert_eq!(unanswered().latest(400, 2).broken(), []);
+    assert_eq!(unanswered().latest(400, 3).read(410, 3, stamp(1, 2)).broken(), []);
+    assert_eq!(unanswered().latest(400, 3).latest(500, 2).broken(), [Rule::Order]);
+}
+
+#[test]
+fn a_version_that_was_not_published_whole_is_rejected() {
+    assert_eq!(Record::good().latest(300, 3).broken(), [Rule::Commits]);
+    let half = || Record::good().begin(300, stamp(1, 2), 0);
+    assert_eq!(half().latest(400, 3).broken(), [Rule::Commits]);
+    assert_eq!(half().found(400, Selector::Latest, 3, stamp(1, 2)).broken(), [Rule::Commits]);
+    let early = Record::good().found(250, Selector::Latest, 3, stamp(1, 2)).commit(300, stamp(1, 2), 3);
+    assert_eq!(early.broken(), [Rule::Order]);
+}
+
+#[test]
+fn a_publish_that_was_refused_or_fenced_may_not_commit() {
+    let refusal = Call::Published { stamp: stamp(1, 1), result: Err(Error::conflict("fenced")) };
+    assert_eq!(Record::good().call(210, refusal).broken(), [Rule::Commits]);
+    assert_eq!(Record::good().open(150, 2).broken(), [Rule::Commits]);
+    assert_eq!(Record::good().open(198, 2).broken(), []);
+}
+
+#[test]
+fn a_number_names_one_publish_and_a_publish_has_one_number() {
+    assert_eq!(Record::good().commit(300, stamp(1, 2), 2).broken(), [Rule::Commits]);
+    assert_eq!(Record::good().found(300, Selector::Latest, 3, stamp(1, 1)).broken(), [Rule::Commits]);
+    assert_eq!(Record::good().found(300, Selector::Number(1), 2, stamp(1, 1)).broken(), [Rule::Commits]);
+}
+
+#[test]
+fn only_a_version_that_nothing_keeps_may_be_missing() {
+    let first = || Selector::Number(1);
+    assert_eq!(Record::good().missing(300, first()).broken(), []);
+    assert_eq!(Record::good().missing(150, first()).broken(), [Rule::Kept]);
+    assert_eq!(Record::good().missing(300, Selector::Latest).broken(), [Rule::Kept]);
+    assert_eq!(Record::good().held(1, 130, 400).missing(300, first()).broken(), [Rule::Kept]);
+    assert_eq!(Record::good().held(1, 130, 290).missing(300, first()).broken(), []);
+    let listed = Call::Versions(Ok(vec![2]));
+    assert_eq!(Record::good().held(1, 130, 400).call(300, listed).broken(), [Rule::Kept]);
+}
+
+#[test]
+fn a_pin_keeps_its_version_until_it_is_removed() {
+    let pinned = || Record::good().call(130, Call::Pinned { name: "p".into(), version: 1 });
+    let by_pin = || Selector::Pin("p".into());
+    assert_eq!(pinned().missing(300, by_pin()).broken(), [Rule::Kept]);
+    assert_eq!(pinned().found(300, by_pin(), 2, stamp(1, 1)).broken(), [Rule::Kept]);
+    assert_eq!(pinned().call(290, Call::Unpinning("p".into())).missing(300, by_pin()).broken(), []);
+}
+
+#[test]
+fn a_deleted_version_may_not_come_back() {
+    let list = |record: Record, at, versions: &[u64]| record.call(at, Call::Versions(Ok(versions.to_vec())));
+    let deleted = list(list(Record::good(), 150, &[1]), 300, &[2]);
+    assert_eq!(list(deleted, 400, &[1, 2]).broken(), [Rule::Kept]);
+}
+
+#[test]
+fn every_extent_must_be_on_two_nodes_unless_one_was_just_harmed() {
+    let (newest, all) = (stamp(1, 1), &[0, 1, 2, 3][..]);
+    assert_eq!(Record::good().survey(300, newest, &[all, &[0, 1], &[2, 3]]).broken(), []);
+    assert_eq!(Record::good().survey(300, newest, &[all, &[0, 1, 2]]).broken(), [Rule::Copies]);
+    assert_eq!(Record::good().survey(300, stamp(1, 0), &[all, all]).broken(), [Rule::Copies]);
+    let harmed = |at| Record::good().event(at, Event::Harm);
+    assert_eq!(harmed(250).survey(300, newest, &[all]).broken(), []);
+    assert_eq!(harmed(250).survey(300, newest, &[&[0, 1, 2]]).broken(), [Rule::Copies]);
+    assert_eq!(harmed(150).survey(300, newest, &[all]).broken(), [Rule::Copies]);
+    assert_eq!(harmed(250).event(270, Event::Repaired).survey(300, newest, &[all]).broken(), [Rule::Copies]);
+}
+
+#[test]
+fn unfair_errors_crashes_stalls_and_leaks_are_violations() {
+    assert_eq!(Record::good().call(300, Call::Latest(Err(Error::timeout("late")))).broken(), []);
+    assert_eq!(Record::good().call(300, Call::Latest(Err(Error::denied("no")))).broken(), [Rule::Errors]);
+    let events = [Event::Leak as fn(String) -> Event, Event::Crash, Event::Stall];
+    let record = events.iter().fold(Record::good(), |record, event| record.event(300, event(String::new())));
+    assert_eq!(record.broken(), [Rule::Freed, Rule::Crash, Rule::Progress]);
+}
+
+/// The definition of linearizability: some order of the calls fits both their times and a register that only grows.
+fn some_order_fits(left: &[Operation], latest: u64) -> bool {
+    left.is_empty()
+        || left.iter().enumerate().any(|(at, Operation { place, from, .. })| {
+            left.iter().all(|other| other.to >= *from)
+                && if place.is_read { place.version == latest } else { place.version > latest }
+                && some_order_fits(&[&left[..at], &left[at + 1..]].concat(), place.version)
+        })
+}
+
+#[test]
+fn the_order_check_agrees_with_an_exhaustive_search() {
+    let mut verdicts = [0; 2];
+    for seed in 0..20_000 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let commits = (1..=3).map(|version| Place { version, is_read: false });
+        let reads = (0..4).map(|_| Place { version: random.u64(..=3), is_read: true });
+        let operations = Vec::from_iter(Vec::from_iter(commits.chain(reads)).into_iter().map(|place| {
+            let from = place.version as Time * 3 + random.i64(0..8);
+            Operation { place, from, to: from + random.i64(0..8) }
+        }));
+        let is_linearizable = inversions(&operations, 0).is_empty();
+        assert_eq!(is_linearizable, some_order_fits(&operations, 0), "seed {seed}: {operations:?}");
+        verdicts[usize::from(is_linearizable)] += 1;
+    }
+    assert!(verdicts.iter().all(|count| *count > 2000), "{verdicts:?}");
+}

@@ -32,6 +32,8 @@ struct Member {
     host: usize,
     part: Part,
     process: Option<Process>,
+    /// That of its last process.
+    seed: u64,
     /// Killed or paused by a fault.
     hit: bool,
 }
@@ -69,11 +71,12 @@ pub struct Crew<'a> {
 
 impl Launcher<'_> {
     fn start(&mut self, member: &mut Member) -> Result<()> {
+        member.seed = self.random.u64(..);
         let job = Job {
             name: member.name.clone(),
             part: member.part.clone(),
             no_node: member.host == BARE_HOST,
-            seed: self.random.u64(..),
+            seed: member.seed,
             clock: self.recorder.clock,
             out: self.out.clone(),
         };
@@ -96,7 +99,7 @@ impl Launcher<'_> {
     }
 
     fn has_succeeded_since(&self, member: &Member, since: Time) -> bool {
-        let bytes = fs::read(progress_file(&self.out, &member.name)).unwrap_or_default();
+        let bytes = fs::read(progress_file(&self.out, member.seed)).unwrap_or_default();
         bytes.try_into().is_ok_and(|bytes| Time::from_le_bytes(bytes) > since)
     }
 
@@ -105,8 +108,7 @@ impl Launcher<'_> {
         let old = std::mem::take(&mut trainer.ranks);
         let same_run = !trainer.run.is_empty() && self.random.bool();
         // A rank that is still opening under the same run name would rightly join the new launch's group.
-        let has_opened = trainer.zombies.is_empty()
-            && old.iter().all(|rank| self.has_succeeded_since(rank, trainer.launched));
+        let has_opened = old.iter().all(|rank| self.has_succeeded_since(rank, trainer.launched));
         trainer.zombies = old.into_iter().filter(|_| has_opened || !same_run).collect();
         if !same_run {
             trainer.run = super::fresh_run(launch);
@@ -119,7 +121,8 @@ impl Launcher<'_> {
             let rank = Rank { model, launch, run: trainer.run.clone(), cut: Cut { piece, ..trainer.cut } };
             let host = Some(self.random.usize(..=STORES)).filter(|host| *host < STORES).unwrap_or(BARE_HOST);
             let name = format!("{}-rank-{piece}", model.name());
-            let mut member = Member { name, host, part: Part::Rank(rank), process: None, hit: false };
+            let mut member =
+                Member { name, host, part: Part::Rank(rank), process: None, seed: 0, hit: false };
             self.start(&mut member)?;
             trainer.ranks.push(member);
         }
@@ -147,7 +150,7 @@ impl<'a> Crew<'a> {
                 _ => "poller".into(),
             };
             let name = format!("{}-{at}-on-host{host}", what.to_lowercase());
-            Member { name, host, part, process: None, hit: false }
+            Member { name, host, part, process: None, seed: 0, hit: false }
         };
         let is_ours = |member: &Member| member.host % share.count == share.index;
         let trainer = |model| Trainer {
@@ -241,5 +244,6 @@ impl<'a> Crew<'a> {
             sleep(TEND_EVERY);
         }
         (self.readers, self.trainers) = Default::default();
+        _ = fs::remove_dir_all(self.launcher.out.join("progress"));
     }
 }

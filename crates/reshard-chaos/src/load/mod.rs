@@ -57,9 +57,9 @@ pub struct Job {
     out: PathBuf,
 }
 
-/// The file in which the client called `name` keeps the time of its last success.
-fn progress_file(out: &Path, name: &str) -> PathBuf {
-    out.join("progress").join(name)
+/// The file in which the process with this seed keeps the time of its last success.
+fn progress_file(out: &Path, seed: u64) -> PathBuf {
+    out.join("progress").join(seed.to_string())
 }
 
 struct Client {
@@ -155,11 +155,7 @@ impl Client {
 pub async fn work(job: Job) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let recorder = Recorder::create(&job.out, &job.name, job.clock)?;
-    let progress = fs::File::options()
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .open(progress_file(&job.out, &job.name))?;
+    let progress = fs::File::create(progress_file(&job.out, job.seed))?;
     let store = tokio::select! {
         store = connect(job.no_node) => store?,
         _ = terminate.recv() => return Ok(()),

@@ -21,7 +21,7 @@ use rustix::{
 
 use super::tool;
 
-const DISK_BYTES: u64 = 512 << 20;
+const DISK_BYTES: u64 = 256 << 20;
 const FILLER: &str = "filler";
 /// `EXT4_IOC_SHUTDOWN`, and its flag for writing neither the journal nor the data.
 const SHUTDOWN: u32 = 0x8004_587d;

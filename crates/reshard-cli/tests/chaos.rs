@@ -1,0 +1,63 @@
+//! A short, seeded share of `reshard chaos`, and its modes for separate machines.
+
+mod common;
+
+use std::{fs, process::Stdio};
+
+use common::{Cluster, Home, Ran};
+use reshard_client::ErrorKind;
+use serde_json::Value;
+
+#[track_caller]
+fn assert_checked(report: &Value, counts: &[&str]) {
+    assert_eq!(report["violation_count"], 0, "{report}");
+    for count in counts {
+        assert!(report["checked"][count].as_u64() > Some(0), "no {count} in {report}");
+    }
+}
+
+/// Without root, the faults that need it are skipped.
+#[test]
+fn a_seeded_run_keeps_every_promise_and_leaves_nothing_behind() {
+    let home = Home::new();
+    let report = home.run(&["chaos", "--seed", "1", "--seconds", "40", "--dir", "disks", "--json"]).json();
+    assert_checked(&report, &["versions", "reads", "ordered_calls", "versions_on_disk"]);
+    assert!(report["fault_count"].as_u64() > Some(0), "{report}");
+    assert_eq!(fs::read_dir(home.path("disks")).unwrap().count(), 0);
+}
+
+#[test]
+fn records_from_several_machines_are_judged_together() {
+    let (home, cluster) = (Home::new(), Cluster::start());
+    let loads = [("0/2", "records/a"), ("1/2", "records/b")].map(|(part, out)| {
+        let mut load = home.command(&["chaos", "--load", "--seconds", "3", "--part", part, "--out", out]);
+        load.env("RESHARD_URL", &cluster.url).stdout(Stdio::null()).spawn().unwrap()
+    });
+    assert_eq!(loads.map(|mut load| load.wait().unwrap().code()), [Some(0); 2]);
+
+    let list = |node: &common::Node, survey: &str| {
+        let mut list = home.command(&["chaos", "--survey", survey, "--out", "records/c", "--list-extents"]);
+        Ran::of(list.arg(&node.dir)).ok()
+    };
+    let check = || home.run(&["chaos", "--check", "records", "--skew-ms", "5", "--json"]);
+    cluster.nodes.iter().for_each(|node| _ = list(node, "all"));
+    assert_checked(&check().json(), &["versions", "reads", "versions_on_disk"]);
+
+    // One node is not two, however often it is listed.
+    (0..2).for_each(|_| _ = list(&cluster.nodes[0], "one"));
+    let ran = check();
+    assert_eq!(ran.code, Some(1), "{ran:?}");
+    assert_eq!(serde_json::from_str::<Value>(&ran.stdout).unwrap()["violations"][0]["rule"], "copies");
+}
+
+#[test]
+fn bad_input_is_refused() {
+    let home = Home::new();
+    let refused = |args: &[&str], words: &[&str]| home.run(args).fails(ErrorKind::InvalidArgument, words);
+    refused(&["chaos", "--check", "."], &["no record"]);
+    fs::write(home.path("a.record"), "{}\n").unwrap();
+    refused(&["chaos", "--check", "."], &["line 1", "a.record"]);
+    refused(&["chaos", "--out", "."], &["not empty"]);
+    refused(&["chaos", "--list-extents", ".", "--out", "out"], &["node.json"]);
+    refused(&["chaos", "--load", "--url", "x", "--out", "out", "--part", "2/2"], &["I/N"]);
+}
