@@ -206,6 +206,15 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
     let publish = PublishId { group: info.version.publish.group - 1, sequence: 0 };
     for (request, limit) in [
         (opening(long(), 1), MAX_NAME_BYTES),
+        (
+            CatalogRequest::Resolve {
+                model: "m".into(),
+                selector: Selector::Pin(long().repeat(2000)),
+                hold: HoldId(1),
+                by_node: false,
+            },
+            MAX_NAME_BYTES,
+        ),
         (opening("m".into(), u32::MAX), MAX_WORLD_SIZE as usize),
         (
             CatalogRequest::Resolve {

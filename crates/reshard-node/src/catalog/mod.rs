@@ -19,6 +19,7 @@ use reshard_proto::{
     NodeStats, Peer, VoterStatus,
     catalog::{Catalog, Change, Command, Outcome},
     leader::Call,
+    limits::MAX_NAME_BYTES,
     message::{CatalogRequest, CatalogResponse},
 };
 use reshard_raft::{Leadership, Machine, Voter, VoterConfig, VoterInfo};
@@ -26,6 +27,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::server::{Lanes, require};
+
+/// The longest request that holds only names and numbers.
+const MAX_SMALL_REQUEST_BYTES: u64 = 4096;
 
 /// The catalog, as Raft's state machine.
 #[derive(Default, Serialize, Deserialize)]
@@ -103,10 +107,12 @@ impl CatalogServer {
             let counted = !is_heartbeat(&request);
             let direct = self.begins_direct_read(&request);
             let call = Call(self.calls.fetch_add(1, Relaxed));
-            let response = match self.authorise(&connection, &request) {
-                Ok(()) => connection.working(self.answer(call, request)).await,
-                Err(error) => Ok(Err(error)),
-            };
+            let size = frame_bytes(&connection) - before;
+            let response =
+                match self.authorise(&connection, &request).and_then(|()| check_size(&request, size)) {
+                    Ok(()) => connection.working(self.answer(call, request)).await,
+                    Err(error) => Ok(Err(error)),
+                };
             let response = response.inspect_err(|_| drop(self.inputs.send(Input::Hangup(call))))?;
             if let (Some(model), Ok(CatalogResponse::Resolved(_))) = (direct, &response) {
                 self.direct.note(connection.peer(), &model);
@@ -177,6 +183,18 @@ impl CatalogServer {
             }
             (response, None) => response,
         }
+    }
+}
+
+/// Some names are checked only when their entry is applied, which is too late to keep a huge one out of the log.
+fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
+    use CatalogRequest::*;
+    match request {
+        Open(_) | Receipt(_) | Heartbeat(_) | Renew(_) | Leave { .. } => Ok(()),
+        _ if bytes <= MAX_SMALL_REQUEST_BYTES => Ok(()),
+        _ => Err(Error::invalid(format!(
+            "a name has at most {MAX_NAME_BYTES} bytes, and this request has {bytes}"
+        ))),
     }
 }
 

@@ -1,0 +1,117 @@
+//! Growing, shrinking and restarting a cluster while the recorded clients of `reshard chaos` use it.
+
+mod common;
+
+use std::{fs, path::Path, process::Stdio};
+
+use common::{
+    Cluster, Process, eventually, free_addresses,
+    tensors::{check_fetch, cut, publish_ranks, small_model},
+};
+use reshard_client::Selector;
+use rustix::process::Signal;
+use serde_json::Value;
+
+const RECORD: &str = "record";
+
+/// Waits until every model of the load has a newer version, so that each step meets live traffic.
+fn wait_for_commits(cluster: &Cluster) {
+    let latest = || -> Vec<_> {
+        let models = cluster.json(&["ls"]);
+        let load = models.as_array().unwrap().iter().filter(|model| model["model"] != "wide");
+        load.map(|model| model["latest"].as_u64()).collect()
+    };
+    eventually("the load has begun", || !latest().is_empty() && latest().iter().all(Option::is_some));
+    let before = latest();
+    eventually("every model commits", || latest().iter().zip(&before).all(|(now, before)| now > before));
+}
+
+/// The gate between two steps, as the operations guide gives it.
+fn wait_for_check(cluster: &Cluster) {
+    eventually("`status --check` passes", || cluster.run(&["status", "--check"]).code == Some(0));
+}
+
+fn add_store(cluster: &Cluster, name: &str, address: &str) -> Process {
+    let mut node =
+        cluster.home.command(&["node", "--store", "--dir", name, "--host-id", name, "--listen", address]);
+    node.args(["--socket", &format!("{name}.sock")]).env("RESHARD_URL", cluster.url_of("node"));
+    Process::start(node.stderr(Stdio::null()))
+}
+
+fn restart_in_turn(cluster: &mut Cluster) -> Vec<Process> {
+    let restart = |index: usize| {
+        let pid = cluster.nodes[index].pid;
+        common::signal(pid, Signal::TERM);
+        eventually("the node stops", || !common::is_running(pid));
+        let process = cluster.restart_node(index);
+        wait_for_check(cluster);
+        wait_for_commits(cluster);
+        process
+    };
+    (0..3).map(restart).collect()
+}
+
+/// Whether the load brought an error on itself. It fences and kills its own trainers, gives bad meta, asks for
+/// deleted versions, and waits for versions that those trainers are not publishing.
+fn is_self_inflicted(call: &str, fields: &Value, error: &Value) -> bool {
+    match (call, error["kind"].as_str().unwrap()) {
+        ("open", "Conflict" | "InvalidArgument" | "Timeout")
+        | ("published", "Conflict" | "InvalidArgument") => true,
+        ("resolve", "NotFound") => !error["message"].as_str().unwrap().contains("lost"),
+        ("resolve", "Timeout") => fields["selector"].get("After").is_some(),
+        _ => false,
+    }
+}
+
+/// The calls that failed. The record check allows failures, since it expects faults, but here there are none.
+fn failures(folder: &Path) -> Vec<String> {
+    let files =
+        fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).filter(|path| path.is_file());
+    let text: String = files.map(|path| fs::read_to_string(path).unwrap() + "\n").collect();
+    let failed = |line: &&str| {
+        let entry: Value = serde_json::from_str(line).unwrap();
+        let (call, fields) = entry["event"]["call"][1].as_object().unwrap().iter().next().unwrap();
+        !is_self_inflicted(call, fields, &fields.get("result").unwrap_or(fields)["Err"])
+    };
+    text.lines().filter(|line| line.contains("\"Err\"")).filter(failed).map(String::from).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn growing_draining_and_restarting_fail_no_commit_and_no_read() {
+    let mut cluster = Cluster::start();
+    let mut load = cluster.home.command(&["chaos", "--load", "--seconds", "3600", "--out", RECORD]);
+    let mut load = Process::start(load.env("RESHARD_URL", &cluster.url));
+    wait_for_commits(&cluster);
+
+    let addresses = free_addresses::<3>();
+    let names = ["new-0", "new-1", "new-2"];
+    let added = [0, 1, 2].map(|at| add_store(&cluster, names[at], &addresses[at]));
+    eventually("they join", || cluster.json(&["status"])["nodes"].as_array().unwrap().len() == 6);
+    wait_for_check(&cluster);
+    // The load's versions have four extents at most, too few to reach six stores.
+    let ranks: Vec<_> = (0..8).map(|rank| cut(&small_model(1), &[(rank, 8)])).collect();
+    publish_ranks(&[cluster.store().await], "wide", &ranks, Default::default()).await.unwrap();
+    eventually("all six stores hold extents", || {
+        let status = cluster.json(&["status"]);
+        status["nodes"].as_array().unwrap().iter().filter(|node| node["extents"] != 0).count() == 6
+    });
+    for (name, mut node) in names.into_iter().zip(added) {
+        cluster.json(&["drain", name]);
+        assert_eq!(node.stop(Signal::TERM).code(), Some(0));
+        cluster.json(&["remove-node", name]);
+        wait_for_check(&cluster);
+    }
+    let _restarted = restart_in_turn(&mut cluster);
+    check_fetch(&cluster.store().await, "wide", Selector::Latest, &cut(&small_model(1), &[])).await;
+
+    for node in &cluster.nodes {
+        cluster.home.run(&["chaos", "--list-extents", node.dir.to_str().unwrap(), "--out", RECORD]).ok();
+    }
+    load.stop(Signal::KILL);
+    let report = cluster.home.run(&["chaos", "--check", RECORD, "--json"]).json();
+    println!("{report}");
+    for evidence in ["versions", "reads", "versions_on_disk"] {
+        assert!(report["checked"][evidence].as_u64().unwrap() > 0, "no {evidence} were checked");
+    }
+    assert_eq!(failures(&cluster.home.path(RECORD)), [""; 0]);
+}
