@@ -1,4 +1,4 @@
-"""An inference replica: tensor parallel over 2 ranks. It starts from random weights and follows the trainer."""
+"""An inference replica: tensor parallel over 2 ranks. It starts from random weights, and follows."""
 
 import task
 import torch

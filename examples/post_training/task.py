@@ -44,7 +44,7 @@ def reward(text: str) -> float:
 
 
 def digest(state: Mapping[str, torch.Tensor]) -> str:
-    """SHA-256 of the whole bf16 weights. torch gathers and casts them, so this checks reshard independently."""
+    """SHA-256 of the whole bf16 weights. torch gathers and casts them, so the check is independent."""
     sha = hashlib.sha256()
     for name, tensor in sorted(state.items()):
         whole = tensor.full_tensor() if isinstance(tensor, DTensor) else tensor

@@ -12,7 +12,7 @@ import reshard.torch
 
 
 class Rollouts:
-    """One replica's samples for this rank's prompt. They come back through the store, numbered like the weights."""
+    """One replica's samples for this rank's prompt. They come through the store, by version."""
 
     def __init__(self, store: reshard.Store, name: str) -> None:
         self._tokens = torch.empty(1, *task.ROLLOUTS[1:], dtype=torch.int64)
@@ -63,10 +63,8 @@ def main() -> None:
             texts = tokenizer.batch_decode(tokens[:, task.PROMPT_TOKENS :])
             rewards = torch.tensor([task.reward(text) for text in texts])
             if dist.get_rank() == 0:
-                same = " and ".join(following)
-                print(
-                    f"version {version}: weights {ours[:12]} equal on {same}; reward {rewards.mean():.3f}; {texts[0]!a}"
-                )
+                checked = f"weights {ours[:12]} equal on {' and '.join(following)}"
+                print(f"version {version}: {checked}; reward {rewards.mean():.3f}; {texts[0]!a}")
             if step < options.steps:
                 learn(model, tokens, rewards)
                 optimizer.step()

@@ -9,7 +9,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from torch.distributed.tensor import Replicate, Shard
-from torch.distributed.tensor._dtensor_spec import DTensorSpec
+from torch.distributed.tensor._dtensor_spec import DTensorSpec, ShardOrder
 from torch.distributed.tensor.placement_types import _StridedShard
 
 from reshard import InvalidArgument
@@ -70,15 +70,14 @@ def cut_of(spec: DTensorSpec) -> Cut | None:
 def _in_order(spec: DTensorSpec, axes: list[list[_Split]]) -> list[list[_Split]]:
     """Puts each axis's splits in the order in which they were made.
 
-    FSDP2 over tensor parallelism writes "the later mesh dimension cut first" as a `_StridedShard`. Taking that
-    literally gives the same boxes only while every cut is even, so the order is decoded wherever there is one.
+    FSDP2 over tensor parallelism writes "the later mesh dimension cut first" as a `_StridedShard`. Taken
+    literally, that gives the same boxes only while every cut is even, so it is decoded wherever it can be.
     """
-    order = spec.shard_order
+    order: ShardOrder | None = spec.shard_order
     if any(split.groups > 1 for splits in axes for split in splits):
-        as_order = getattr(spec, "use_strided_shard_as_shard_order", True)
-        order = as_order and DTensorSpec._maybe_convert_StridedShard_to_shard_order(
-            spec.placements, spec.mesh
-        )
+        if not getattr(spec, "use_strided_shard_as_shard_order", True):
+            return axes
+        order = DTensorSpec._maybe_convert_StridedShard_to_shard_order(spec.placements, spec.mesh)
     if not order:
         return axes
     position = {mesh_dim: index for entry in order for index, mesh_dim in enumerate(entry.mesh_dims)}

@@ -1,7 +1,7 @@
 """A torch.distributed.checkpoint back end. One checkpoint is one version of a model.
 
-Tensors keep their flattened names, so a `Subscriber` or `reshard export` can read a checkpoint too. Everything
-else is stored as byte tensors under `.dcp/`.
+Tensors keep their flattened names, so a `Subscriber` or `reshard export` can read a checkpoint too.
+Everything else is stored as byte tensors under `.dcp/`.
 """
 
 from __future__ import annotations

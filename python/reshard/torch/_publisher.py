@@ -9,7 +9,7 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from reshard import Commit, InvalidArgument, Store
+from reshard import Commit, InvalidArgument, Store, Writer
 from reshard._arguments import refuse
 from reshard._closing import Closing
 
@@ -60,7 +60,7 @@ class Publisher(Closing):
 
         run = team.agree(prepare)[0]
         assert self._binding is not None
-        self._writer = store.writer(
+        self._writer: Writer = store.writer(
             name,
             self._binding.shards,
             rank=team.rank,
@@ -123,8 +123,8 @@ class Publisher(Closing):
         if changed:
             # Opening again by itself could put this rank a step away from the others.
             raise InvalidArgument(
-                f"tensor {min(changed)!r} was added, removed, moved in the order, tied, untied, or given another "
-                "shape, dtype or cut since the Publisher was made; make a new one on every rank"
+                f"tensor {min(changed)!r} was added, removed, moved in the order, tied, untied, or given "
+                "another shape, dtype or cut since the Publisher was made; make a new one on every rank"
             )
         self._writer.rebind(binding.shards)
         return binding

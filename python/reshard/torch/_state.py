@@ -176,12 +176,12 @@ def _state_dict(state: State) -> Mapping[str, object]:
 
 
 def _parts(name: str, value: object) -> Sequence[Part]:
-    parts = value if isinstance(value, list | tuple) else [value]
+    parts: Sequence[Any] = value if isinstance(value, list | tuple) else [value]
     for part in parts:
         if not isinstance(part, Part):
             raise InvalidArgument(
-                f"{name!r} is of type {type(value).__name__}, not a tensor or Part; leave it out of the state dict, "
-                "or save it with reshard.torch.CheckpointWriter"
+                f"{name!r} is of type {type(value).__name__}, not a tensor or Part; leave it out of the "
+                "state dict, or save it with reshard.torch.CheckpointWriter"
             )
         if not isinstance(part.tensor, torch.Tensor) or isinstance(part.tensor, DTensor):
             raise InvalidArgument(

@@ -33,7 +33,7 @@ class Ranks:
         self._pipes: list[Connection] = []
 
     def run(self, function: Callable[..., Any], *arguments: object, dying: int | None = None) -> list[Any]:
-        """Call `function(store, *arguments)` on every rank. The rank `dying` must exit instead of returning."""
+        """Call `function(store, *arguments)` on every rank. The rank `dying` is expected to exit."""
         if not self._pipes:
             self._start()
         for pipe in self._pipes:

@@ -1,0 +1,12 @@
+"""A weight-transfer back end named "reshard" for vLLM 0.36, which finds it through an entry point."""
+
+
+def register() -> None:
+    """vLLM calls this in each of its processes, perhaps more than once."""
+    try:
+        from vllm.distributed.weight_transfer.factory import WeightTransferEngineFactory
+    except ModuleNotFoundError:
+        # An older vLLM has no weight transfer, and must still start with reshard installed.
+        return
+    if "reshard" not in WeightTransferEngineFactory._registry:
+        WeightTransferEngineFactory.register_engine("reshard", "reshard.vllm.engine", "Engine")

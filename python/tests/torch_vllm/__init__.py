@@ -1,0 +1,1 @@
+"""Tests of `reshard.vllm`."""
