@@ -25,7 +25,7 @@ use reshard_base::{Error, Hash, NodeId, Result};
 
 use crate::{
     Durability, ExtentId, HoldId, Located, Peer, PublishId, Time,
-    catalog::{Catalog, Command, NewGroup, Outcome},
+    catalog::{self, Catalog, Command, NewGroup, Outcome},
     limits::check_name,
     message::{CatalogRequest, CatalogResponse},
 };
@@ -101,6 +101,7 @@ enum Pending {
     Reply(Call),
     Hold(Call, HoldId),
     Register(NodeId),
+    RemoveNode(NodeId, Option<Call>),
     Group(opening::Forming),
     Confirm(PublishId, NodeId),
     Commit(PublishId),
@@ -239,7 +240,11 @@ impl State {
             }
             Change { request, change } => {
                 self.nodes.check_change(step, &change)?;
-                step.propose(Pending::Reply(call), Command::Change { request, change });
+                let pending = match change {
+                    catalog::Change::RemoveNode(node) => Pending::RemoveNode(node, Some(call)),
+                    _ => Pending::Reply(call),
+                };
+                step.propose(pending, Command::Change { request, change });
             }
             Timeline { detail } => {
                 step.reply(call, Ok(CatalogResponse::Timeline(self.timeline.report(detail))))
@@ -308,6 +313,15 @@ impl State {
             }
             (Pending::Hold(call, hold), Event::Applied(_, outcome)) => {
                 self.holds.held(step, call, hold, outcome)
+            }
+            (Pending::RemoveNode(node, call), Event::Applied(_, outcome)) => {
+                // Otherwise its last heartbeat would keep it in the status, as a stager that is down.
+                if outcome.is_ok() {
+                    self.nodes.heard.remove(&node);
+                }
+                if let Some(call) = call {
+                    step.reply(call, outcome.map(|_| CatalogResponse::Done));
+                }
             }
             (Pending::Register(node), _) => self.nodes.registered(node),
             (Pending::Group(forming), Event::Sealed(_, sealed)) => forming.sealed(step, sealed),

@@ -81,7 +81,8 @@ impl Repair {
             lost.into_iter().filter(|id| !self.load.contains_key(id) && nodes.is_replaced(step, **id));
         for id in emptied.collect::<Vec<_>>() {
             let request = id.0 ^ step.unix_ms;
-            step.propose(Pending::Nothing, Command::Change { request, change: Change::RemoveNode(*id) });
+            let removal = Command::Change { request, change: Change::RemoveNode(*id) };
+            step.propose(Pending::RemoveNode(*id, None), removal);
         }
     }
 
