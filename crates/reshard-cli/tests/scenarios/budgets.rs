@@ -1,0 +1,140 @@
+//! Memory and disk: when they run out, and that they don't creep up.
+
+use std::fs;
+
+use reshard_client::{Address, Durability, ErrorKind::Full, Selector};
+
+use crate::{
+    common::{
+        Cluster, WAIT, assert_error,
+        tensors::{POISON, assert_filled, cut, destinations, poisoned, shards},
+    },
+    rig::*,
+};
+
+async fn fill_up(flag: &str, durability: Durability) {
+    let (rig, model) = (Rig::launch(&[BOTH, STORE], &[flag, "13MiB"]).await, |seed| sized(seed, 4 * MIB));
+    rig.configure(100, durability).await;
+    for version in 1..=3 {
+        assert_eq!(rig.publish(&model(version)).await, Ok(version));
+    }
+    assert_error(rig.publish(&model(4)).await, Full, &[flag]);
+    assert_eq!(rig.versions().await, [1, 2, 3]);
+    for version in 1..=3 {
+        rig.check(version, &model(version)).await;
+    }
+    rig.store.remove(MODEL, Some(1), WAIT).await.unwrap();
+    until("there is room again", async || rig.publish(&model(4)).await == Ok(4)).await;
+    for version in 2..=4 {
+        rig.check(version, &model(version)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_refuses_and_loses_nothing() {
+    fill_up("--disk", Durability::Disk).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_memory_refuses_and_loses_nothing() {
+    fill_up("--store-memory", Durability::Memory).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_stager_refuses_and_evicts_nothing_that_is_held() {
+    let rig = Rig::launch(&[BOTH, STORE], &["--stage-memory", "6MiB"]).await;
+    let [first, second] = [1, 2].map(|seed| sized(seed, 4 * MIB));
+    let view = shards(&cut(&first, &[]));
+    let reader = rig.client_on(1).await.reader(MODEL, view.clone(), WAIT).await.unwrap();
+    rig.publish(&first).await.unwrap();
+    let staged = reader.stage(Selector::Latest, WAIT).await.unwrap();
+    rig.publish(&second).await.unwrap();
+
+    let mut arrays = poisoned(&view);
+    let refused = reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await;
+    assert_error(refused, Full, &["--stage-memory"]);
+    assert!(arrays[0].iter().all(|byte| *byte == POISON));
+    staged.apply(&mut destinations(&mut arrays)).unwrap();
+    assert_filled(&arrays, &cut(&first, &[]));
+    drop(staged);
+    let fetch = async || reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await == Ok(2);
+    until("there is room again", fetch).await;
+    assert_filled(&arrays, &cut(&second, &[]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_with_little_memory_serves_from_its_disk() {
+    let rig = Rig::launch(&[BOTH, STORE], &["--store-memory", "5MiB"]).await;
+    let model = |seed| sized(seed, 8 * MIB);
+    let mut ranks = Rank::open_two([&rig.store; 2], &model(0)).await;
+    for version in 1..=4 {
+        commit(&mut ranks, &model(version)).await;
+    }
+    for version in 1..=4 {
+        rig.check(version, &model(version)).await;
+    }
+    for host in [0, 1] {
+        let usage = rig.counters(host).await.usage;
+        assert!(usage.store_memory_bytes <= 5 * MIB && usage.disk_bytes >= 32 * MIB, "{usage:?}");
+    }
+}
+
+/// The most that any node has.
+#[derive(Debug, Default)]
+struct Footprint {
+    buffer_bytes: u64,
+    file_bytes: u64,
+    descriptors: usize,
+    log_entries: u64,
+    resident_kib: u64,
+}
+
+async fn footprint(cluster: &Cluster, store: &reshard_client::Store) -> Footprint {
+    let mut most = Footprint::default();
+    for node in &cluster.nodes {
+        let stats = store.node_stats(&Address::Unix(node.socket.clone()), WAIT).await.unwrap();
+        let files = fs::read_dir(node.dir.join("extents")).unwrap().flatten();
+        let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
+        let resident = status.split_once("VmRSS:").and_then(|(_, rest)| rest.split_whitespace().next());
+        most = Footprint {
+            buffer_bytes: most
+                .buffer_bytes
+                .max(stats.usage.store_memory_bytes + stats.usage.stage_memory_bytes),
+            file_bytes: most.file_bytes.max(files.filter_map(|file| Some(file.metadata().ok()?.len())).sum()),
+            descriptors: most
+                .descriptors
+                .max(fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().count()),
+            log_entries: most.log_entries.max(stats.log_entries),
+            resident_kib: most.resident_kib.max(resident.unwrap().parse().unwrap()),
+        };
+    }
+    most
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn memory_disk_descriptors_and_the_log_stay_flat_over_1000_versions() {
+    const BYTES: u64 = 64 << 10;
+    let (cluster, view) = (Cluster::start(), shards(&cut(&sized(0, BYTES), &[])));
+    let store = cluster.store().await;
+    let mut ranks = Rank::open_two([&store; 2], &sized(0, BYTES)).await;
+    let (reader, mut arrays) = (store.reader(MODEL, view.clone(), WAIT).await.unwrap(), poisoned(&view));
+    let mut first_descriptors = None;
+    for version in 1..=1000 {
+        let model = sized(version, BYTES);
+        commit(&mut ranks, &model).await;
+        assert_eq!(reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await, Ok(version));
+        assert_filled(&arrays, &cut(&model, &[]));
+        if version % 250 == 0 {
+            // Four versions, a spare and two stagings. Each version makes three entries.
+            until("what was deleted is freed", async || {
+                let now = footprint(&cluster, &store).await;
+                let descriptors = *first_descriptors.get_or_insert(now.descriptors) + 32;
+                now.buffer_bytes.max(now.file_bytes) <= 8 * BYTES
+                    && now.descriptors <= descriptors
+                    && now.log_entries < 1000
+            })
+            .await;
+            println!("after {version} versions: {:?}", footprint(&cluster, &store).await);
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Failures, one story at a time, on real node processes.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod budgets;
+mod deltas;
+mod readers;
+mod rig;
+mod stored;
+mod stores;
+mod voters;
+mod writers;

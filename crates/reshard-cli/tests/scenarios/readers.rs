@@ -1,0 +1,78 @@
+//! Readers that pause, or lose their node.
+
+use reshard_client::{Durability, Selector, Staged};
+use reshard_proto::limits::{HOLD_LEASE, HOLD_RENEWAL};
+
+use crate::{
+    common::{
+        WAIT,
+        tensors::{Piece, assert_filled, check_fetch, cut, destinations, poisoned, shards},
+    },
+    rig::*,
+};
+
+fn check_copy(staged: &Staged, expected: &[Piece]) {
+    let mut arrays = poisoned(&shards(expected));
+    staged.copy(&shards(expected), &mut destinations(&mut arrays)).unwrap();
+    assert_filled(&arrays, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_pauses_in_mid_apply_while_ten_versions_go_by() {
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &[]).await;
+    rig.configure(1, Durability::Disk).await;
+    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    commit(&mut ranks, &weights(1)).await;
+    let (process, (_reader, staged)) = rig
+        .frozen_after(Some(2), async |store| {
+            let reader = store.reader(MODEL, shards(&cut(&weights(1), &[])), WAIT).await.unwrap();
+            let staged = reader.stage(Selector::Latest, WAIT).await.unwrap();
+            check_copy(&staged, &cut(&weights(1), &[(0, 2)]));
+            (reader, staged)
+        })
+        .await;
+
+    // A neighbour with the same view makes the node want its buffers back.
+    let neighbour = rig.client_on(2).await;
+    for version in 2..=11 {
+        commit(&mut ranks, &weights(version)).await;
+        assert_eq!(
+            check_fetch(&neighbour, MODEL, Selector::Latest, &cut(&weights(version), &[])).await,
+            version
+        );
+    }
+    until("the versions between go", async || rig.versions().await == [1, 11]).await;
+    check_copy(&staged, &cut(&weights(1), &[(1, 2)]));
+    rig.check(1, &weights(1)).await;
+
+    process.shutdown_background();
+    until("the dead reader's version goes", async || rig.versions().await == [11]).await;
+    // While a group is open, stores keep a freed file for its next publish to overwrite.
+    drop(ranks);
+    let is_freed =
+        |version| [0, 1].into_iter().all(|rank| rig.disks_with(&weights(version), rank).is_empty());
+    until("the disks come back", async || (1..=10).all(is_freed)).await;
+    assert!(rig.is_on_two_disks(&weights(11)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_keeps_its_version_when_its_node_dies() {
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &[]).await;
+    rig.configure(1, Durability::Disk).await;
+    rig.publish(&weights(1)).await.unwrap();
+    let (store, view) = (rig.client_on(2).await, shards(&cut(&weights(1), &[])));
+    let reader = store.reader(MODEL, view.clone(), WAIT).await.unwrap();
+    let staged = reader.stage(Selector::Latest, WAIT).await.unwrap();
+    assert_eq!(rig.counters(2).await.staged_bytes, view[0].bytes());
+    rig.kill(2);
+    rig.publish(&weights(2)).await.unwrap();
+
+    // Past the end of the node's own lease.
+    tokio::time::sleep(HOLD_LEASE + HOLD_RENEWAL).await;
+    assert_eq!(rig.versions().await, [1, 2]);
+    rig.check(1, &weights(1)).await;
+    check_copy(&staged, &cut(&weights(1), &[]));
+    check_copy(&reader.stage(Selector::After(1), WAIT).await.unwrap(), &cut(&weights(2), &[]));
+    drop(staged);
+    until("the released version goes", async || rig.versions().await == [2]).await;
+}

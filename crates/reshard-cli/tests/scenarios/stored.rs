@@ -1,0 +1,128 @@
+//! A whole cluster's folders, as an earlier build left them, must keep opening: see `docs/formats.md`.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use reshard_bench::cluster::Cluster;
+use reshard_client::{Durability, PublishOptions, Selector, Url};
+
+use crate::{
+    common::{
+        WAIT, assert_mentions,
+        tensors::{Model, cut, publish_ranks},
+    },
+    rig::*,
+};
+
+const HOSTS: usize = 2;
+
+/// Its bytes don't depend on a random number generator's version.
+fn model(version: u64) -> Model {
+    let mut model = sized(0, 2048);
+    let bytes = &mut model.get_mut("w").unwrap().bytes;
+    (0..).zip(bytes).for_each(|(place, byte): (u64, _)| *byte = (place * version % 251) as u8);
+    model
+}
+
+fn fixture() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scenarios/format-1.tar.gz")
+}
+
+fn tar(cluster: &Cluster, mode: &str) {
+    let mut tar = Command::new("tar");
+    tar.args([mode.as_ref(), fixture().as_os_str()]).args(["--no-same-owner", "data"]);
+    assert!(tar.current_dir(cluster.folder()).status().unwrap().success());
+}
+
+fn empty() -> Cluster {
+    Cluster::new(spec(&[BOTH, STORE], &[])).unwrap()
+}
+
+fn unpacked() -> Cluster {
+    let cluster = empty();
+    tar(&cluster, "-xzf");
+    cluster
+}
+
+/// The ports are new each time.
+fn start(cluster: &Cluster) {
+    let url = Url::from_secret(vec![cluster.address(0).into()], false, b"only for this fixture");
+    cluster.start_all(url).unwrap();
+}
+
+async fn running(cluster: Cluster) -> Rig {
+    start(&cluster);
+    cluster.wait_ready(WAIT).await.unwrap();
+    Rig::on(cluster, HOSTS).await
+}
+
+fn extent_files(cluster: &Cluster, host: usize) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(cluster.data_dir(host).join("extents")).unwrap().map(|file| file.unwrap().path())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stored_cluster_opens_and_carries_on() {
+    let rig = running(unpacked()).await;
+    assert_eq!(rig.versions().await, [1, 3]);
+    let first = rig.store.info(MODEL, Selector::Pin("first".into()), WAIT).await.unwrap().version;
+    assert_eq!((first.number, first.meta.as_deref()), (1, Some("{\"step\":7}")));
+    rig.check(3, &model(3)).await;
+    assert_eq!(rig.publish(&model(4)).await, Ok(4));
+    until("version 3 goes", async || rig.versions().await == [1, 4]).await;
+    rig.check(1, &model(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_extent_files_are_never_served_and_are_repaired() {
+    let cluster = unpacked();
+    for (place, path) in extent_files(&cluster, 1).enumerate() {
+        let mut bytes = fs::read(&path).unwrap();
+        match place % 3 {
+            0 => bytes[HEADER_BYTES + 5] ^= 1,
+            1 => bytes[20] ^= 1,
+            _ => bytes.truncate(HEADER_BYTES + 100),
+        }
+        fs::write(path, bytes).unwrap();
+    }
+    let rig = running(cluster).await;
+    for version in [1, 3] {
+        rig.check(version, &model(version)).await;
+        until("two copies are back", async || rig.is_on_two_disks(&model(version))).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_from_a_later_release_is_refused() {
+    let cluster = unpacked();
+    let path = cluster.data_dir(1).join("node.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"format\":1", "\"format\":99")).unwrap();
+    let files = extent_files(&cluster, 1).count();
+    start(&cluster);
+    assert_mentions(&cluster.wait_ready(WAIT).await.unwrap_err().message, &["node.json", "format 99"]);
+    assert_eq!(extent_files(&cluster, 1).count(), files);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "writes the fixture of a new format"]
+async fn write_fixture() {
+    assert!(!fixture().exists(), "a format's fixture is never rewritten");
+    let cluster = empty();
+    reshard_node::init(&cluster.data_dir(0)).unwrap();
+    let rig = running(cluster).await;
+    rig.configure(1, Durability::Disk).await;
+    let options =
+        PublishOptions { version: None, meta: Some("{\"step\":7}".into()), pin: Some("first".into()) };
+    let pieces = [0, 1].map(|rank| cut(&model(1), &[(rank, 2)]));
+    publish_ranks(std::slice::from_ref(&rig.store), MODEL, &pieces, options).await.unwrap();
+    for version in [2, 3] {
+        rig.publish(&model(version)).await.unwrap();
+    }
+    until("version 2 is freed", async || [0, 1].map(|host| extent_files(&rig, host).count()) == [4, 4]).await;
+    for host in 0..HOSTS {
+        rig.stop(host, WAIT).await.unwrap();
+    }
+    tar(&rig, "-czf");
+}

@@ -1,0 +1,73 @@
+//! Stores that die, are wiped, or keep versions only in memory.
+
+use reshard_client::{Durability, ErrorKind::NotFound, Selector};
+
+use crate::{
+    common::{WAIT, assert_error},
+    rig::*,
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn version_41_commits_on_two_live_nodes_after_a_store_dies_halfway() {
+    let (rig, model, doomed) = (Rig::launch(&[BOTH, STORE, STORE], &[]).await, weights(41), 2);
+    let [mut first, mut second] = Rank::open_two([&rig.client_on(doomed).await, &rig.store], &model).await;
+    let early = first.publish(&model, Some(41)).await;
+    until("half is written", async || rig.disks_with(&model, 0).contains(&doomed)).await;
+    rig.wipe(doomed).unwrap();
+    assert_eq!(rig.latest().await, None);
+
+    let late = second.publish(&model, Some(41)).await;
+    assert_eq!((early.wait(WAIT).await, late.wait(WAIT).await), (Ok(41), Ok(41)));
+    assert_eq!([0, 1].map(|rank| rig.disks_with(&model, rank)), [[0, 1], [0, 1]]);
+    rig.kill(1);
+    rig.check(41, &model).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_node_in_turn_is_wiped_right_after_an_acknowledgement() {
+    let rig = Rig::launch(&[BOTH; 3], &[]).await;
+    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    for (host, version) in (0..3).zip(1..) {
+        let old = rig.counters(host).await.id;
+        assert_eq!(commit(&mut ranks, &weights(version)).await, version);
+        rig.wipe(host).unwrap();
+        assert_eq!(rig.latest().await, Some(version));
+        for earlier in 1..=version {
+            rig.check(earlier, &weights(earlier)).await;
+        }
+
+        rig.start(host).unwrap();
+        until("the new node has taken the old one's place", async || {
+            let status = rig.status().await;
+            let voting = status.voters.iter().filter(|voter| voter.voting && voter.id != old).count();
+            (voting, status.voters.len()) == (3, 3) && status.nodes.iter().all(|node| node.id != old)
+        })
+        .await;
+        assert!((1..=version).all(|earlier| rig.is_on_two_disks(&weights(earlier))));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn memory_durability_survives_a_clean_stop_and_admits_a_loss() {
+    let (rig, stores) = (Rig::launch(&[VOTER, STORE, STORE], &[]).await, [1, 2]);
+    rig.configure(4, Durability::Memory).await;
+    assert_eq!(rig.publish(&weights(1)).await, Ok(1));
+    assert_eq!([0, 1].map(|rank| rig.disks_with(&weights(1), rank).len()), [0, 0]);
+    for host in stores {
+        rig.stop(host, WAIT).await.unwrap();
+    }
+    stores.into_iter().for_each(|host| rig.start(host).unwrap());
+    rig.check(1, &weights(1)).await;
+
+    assert_eq!(rig.publish(&weights(2)).await, Ok(2));
+    stores.into_iter().for_each(|host| rig.kill(host));
+    stores.into_iter().for_each(|host| rig.start(host).unwrap());
+    assert_error(
+        rig.store.get(MODEL, "w", Selector::Latest, None, WAIT).await,
+        NotFound,
+        &["version 2", "lost"],
+    );
+    assert_eq!(rig.latest().await, Some(2));
+    rig.check(1, &weights(1)).await;
+    assert_eq!(rig.publish(&weights(3)).await, Ok(3));
+}

@@ -1,0 +1,58 @@
+//! Voters that die and return.
+
+use crate::{common::WAIT, rig::*};
+
+/// How often the test tries to catch the leader with an entry that it can't commit.
+const ATTEMPTS: u64 = 20;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_dies_between_proposing_and_acknowledging() {
+    let rig = Rig::launch(&[VOTER, VOTER, VOTER, STORE, STORE], &[]).await;
+    rig.configure(100, Default::default()).await;
+    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    for version in 1..=ATTEMPTS {
+        let (model, leader) = (weights(version), rig.leader().await);
+        let followers = || (0..3).filter(|host| *host != leader);
+        let early = ranks[0].publish(&model, None).await;
+        let entries = rig.counters(leader).await.log_entries;
+        followers().for_each(|host| rig.pause(host));
+        let late = ranks[1].publish(&model, None).await;
+        // On a slow machine the leader may notice that it is alone before it proposes.
+        let mut proposed = false;
+        until("the leader proposes or gives up", async || {
+            let counters = rig.counters(leader).await;
+            proposed = counters.log_entries > entries;
+            proposed || !counters.leader
+        })
+        .await;
+        if proposed {
+            rig.kill(leader);
+        }
+        followers().for_each(|host| rig.resume(host));
+        assert_eq!((early.wait(WAIT).await, late.wait(WAIT).await), (Ok(version), Ok(version)));
+        if proposed {
+            assert_eq!(commit(&mut ranks, &weights(0)).await, version + 1);
+            assert_eq!(rig.versions().await, Vec::from_iter(1..=version + 1));
+            return rig.check(version, &model).await;
+        }
+    }
+    panic!("the leader never proposed while it was alone");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_of_three_voters_restart_together() {
+    let rig = Rig::launch(&[BOTH; 3], &[]).await;
+    // Both followers, then the leader and one follower, then all three.
+    for (version, offsets) in (1..).zip([&[1, 2][..], &[0, 1], &[0, 1, 2]]) {
+        assert_eq!(rig.publish(&weights(version)).await, Ok(version));
+        let leader = rig.leader().await;
+        let hosts = || offsets.iter().map(|offset| (leader + offset) % 3);
+        hosts().for_each(|host| rig.kill(host));
+        hosts().for_each(|host| rig.start(host).unwrap());
+        assert_eq!(rig.latest().await, Some(version));
+        rig.check(version, &weights(version)).await;
+        rig.wait_ready(WAIT).await.unwrap();
+    }
+    assert_eq!(rig.publish(&weights(4)).await, Ok(4));
+    assert_eq!(rig.versions().await, [1, 2, 3, 4]);
+}

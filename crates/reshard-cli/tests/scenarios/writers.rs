@@ -1,0 +1,52 @@
+//! Ranks that fail or die.
+
+use reshard_client::{ErrorKind::*, PublishOptions, Sources};
+
+use crate::{
+    common::{WAIT, assert_error},
+    rig::*,
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_ranks_publish_fails_and_the_trainer_carries_on() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    assert_eq!(commit(&mut ranks, &weights(1)).await, 1);
+
+    let orphan = ranks[0].publish(&weights(2), None).await;
+    let (writer, short) = (&mut ranks[1].writer, Sources::contiguous([&[0; 3][..]]));
+    assert_error(writer.publish(&short, PublishOptions::default(), WAIT).await, InvalidArgument, &["\"w\""]);
+    // Its next step must not complete the other rank's last one.
+    let next = vec![0; weights(3)["w"].bytes.len() / 2];
+    let next = writer.publish(&Sources::contiguous([&next[..]]), PublishOptions::default(), WAIT).await;
+    assert_error(next, Conflict, &["open a new writer"]);
+    assert_error(orphan.wait(WAIT).await, Conflict, &["rank 1 failed to publish"]);
+    assert_eq!(rig.latest().await, Some(1));
+
+    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    assert_eq!(commit(&mut ranks, &weights(3)).await, 2);
+    rig.check(1, &weights(1)).await;
+    rig.check(2, &weights(3)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_rank_is_named_and_the_others_extents_are_freed() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let publish_once = async |store, rank| {
+        let mut ranks = [Rank::open(&store, &weights(0), rank, 2).await];
+        assert_eq!(commit(&mut ranks, &weights(1)).await, 1);
+        ranks
+    };
+    let ([mut survivor], (process, _never_closed)) = tokio::join!(
+        publish_once(rig.store.clone(), 0),
+        rig.frozen_after(None, async move |store| publish_once(store, 1).await)
+    );
+    let orphan = survivor.publish(&weights(2), None).await;
+    until("its half is stored", async || rig.disks_with(&weights(2), 0).len() == 2).await;
+    tokio::task::spawn_blocking(|| drop(process)).await.unwrap();
+
+    assert_error(orphan.wait(WAIT).await, Conflict, &["rank 1 has"]);
+    assert_eq!(rig.versions().await, [1]);
+    until("its half is freed", async || rig.disks_with(&weights(2), 0).is_empty()).await;
+    rig.check(1, &weights(1)).await;
+}

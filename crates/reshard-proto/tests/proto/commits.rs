@@ -1,0 +1,139 @@
+//! From receipts to one commit, and reads of what is committed.
+
+use reshard_base::{Error, ErrorKind::*, NodeId, Result};
+use reshard_proto::{
+    Durability, PublishOptions,
+    message::{CatalogRequest, CatalogResponse, Receipt},
+};
+
+use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, placed, register};
+
+const COMMITTED: Option<Result<CatalogResponse>> =
+    Some(Ok(CatalogResponse::Committed { version: 1, durability: Durability::Disk }));
+
+fn close(rank: u32, holders: [u64; 2]) -> CatalogRequest {
+    closing(FIRST, rank, holders, PublishOptions::default())
+}
+
+fn redo(lost: Option<u64>) -> Option<Result<CatalogResponse>> {
+    Some(Ok(CatalogResponse::Redo { lost: lost.map(NodeId), durability: Durability::Disk }))
+}
+
+fn manifest(rig: &Rig) -> Vec<[u64; 2]> {
+    rig.catalog.extents().map(|(_, placed)| placed.holders.map(|holder| holder.0)).collect()
+}
+
+#[test]
+fn an_acknowledgement_follows_all_ranks_all_holders_and_one_entry() {
+    let mut rig = Rig::with_group(2);
+    rig.stalled = true;
+    let first = rig.send(close(0, [1, 2]));
+    assert_eq!(rig.asked_stores(), []);
+    let second = rig.send(close(1, [2, 3]));
+    for store in [1, 2, 3] {
+        assert_eq!(rig.proposals.len(), 0);
+        rig.answer(store, Ok(()));
+    }
+    assert_eq!((rig.proposals.len(), rig.reply(first), rig.reply(second)), (1, None, None));
+    rig.resume();
+    assert_eq!([rig.reply(first), rig.reply(second)], [COMMITTED; 2]);
+    assert_eq!(manifest(&rig), [[1, 2], [2, 3]]);
+}
+
+#[test]
+fn only_the_ranks_on_a_failed_store_store_again() {
+    let mut rig = Rig::with_group(2);
+    let calls = [rig.send(close(0, [1, 2])), rig.send(close(1, [2, 3]))];
+    rig.answer(3, Err(Error::unavailable("it is down")));
+    assert_eq!(calls.map(|call| rig.reply(call)), [None, redo(Some(3))]);
+    let again = rig.send(close(1, [2, 1]));
+    // The first round's answers say nothing of the new copy.
+    [1, 2].into_iter().for_each(|store| rig.answer(store, Ok(())));
+    assert_eq!((rig.catalog.latest(MODEL), rig.asked_stores()), (None, vec![1, 2]));
+    rig.confirm_all();
+    assert_eq!([rig.reply(calls[0]), rig.reply(again)], [COMMITTED; 2]);
+    assert_eq!(manifest(&rig), [[1, 2], [2, 1]]);
+}
+
+#[test]
+fn copies_on_one_host_or_only_in_memory_are_sent_back() {
+    let mut rig = Rig::with_group(1);
+    rig.catalog.apply(register(4, 1)).unwrap();
+    assert_eq!(Some(rig.ask(close(0, [1, 4]))), redo(Some(4)));
+    assert_eq!(Some(rig.ask(close(0, [9, 1]))), redo(Some(9)));
+    let CatalogRequest::Receipt(mut in_memory) = close(0, [1, 2]) else { unreachable!() };
+    in_memory.closing.as_mut().unwrap().durability = Durability::Memory;
+    assert_eq!(Some(rig.ask(CatalogRequest::Receipt(in_memory))), redo(None));
+}
+
+#[test]
+fn a_commit_with_an_unknown_outcome_is_safe_to_retry() {
+    for first_entry_survives in [true, false] {
+        let mut rig = Rig::with_group(1);
+        rig.stalled = true;
+        rig.send(close(0, [1, 2]));
+        rig.confirm_all();
+        rig.change_leader();
+        rig.proposals.retain(|_| first_entry_survives);
+        let retry = rig.send(close(0, [1, 2]));
+        rig.confirm_all();
+        rig.resume();
+        assert_eq!([rig.reply(retry), Some(rig.ask(close(0, [1, 2])))], [COMMITTED; 2]);
+        assert_eq!((rig.catalog.latest(MODEL), manifest(&rig)), (Some(1), vec![[1, 2]]));
+    }
+}
+
+#[test]
+fn a_late_partial_receipt_does_not_undo_the_closing_one() {
+    let mut rig = Rig::with_group(1);
+    rig.send(close(0, [1, 2]));
+    let late = Receipt { publish: FIRST, rank: 0, extents: vec![(0, placed([1, 3]))], closing: None };
+    assert_eq!(rig.ask(CatalogRequest::Receipt(late)), Ok(CatalogResponse::Done));
+    rig.confirm_all();
+    assert_eq!(manifest(&rig), [[1, 2]]);
+}
+
+#[test]
+fn receipts_that_do_not_fit_are_refused() {
+    let mut rig = Rig::with_group(2);
+    let foreign = Receipt { publish: FIRST, rank: 0, extents: vec![(1, placed([1, 2]))], closing: None };
+    assert_refused(rig.ask(CatalogRequest::Receipt(foreign)), InvalidArgument, "doesn't fit");
+    assert_refused(rig.ask(close(2, [1, 2])), InvalidArgument, "rank 2 is outside");
+    let zero = PublishOptions { version: Some(0), ..Default::default() };
+    assert_refused(rig.ask(closing(FIRST, 0, [1, 2], zero)), InvalidArgument, "not 0");
+}
+
+#[test]
+fn ranks_that_disagree_commit_nothing() {
+    let mut rig = Rig::with_group(3);
+    let calls = [(0, Some("1")), (1, None), (2, Some("2"))].map(|(rank, meta)| {
+        let options = PublishOptions { meta: meta.map(String::from), ..Default::default() };
+        rig.send(closing(FIRST, rank, [1, 2], options))
+    });
+    for call in calls {
+        assert_refused(rig.reply(call).unwrap(), InvalidArgument, "rank 0 and rank 2 disagree on `meta`");
+    }
+    assert!(rig.catalog.is_dead(FIRST));
+}
+
+#[test]
+fn nothing_is_read_without_a_quorum() {
+    let (mut rig, model) = (Rig::with_version(), String::from(MODEL));
+    rig.stalled = true;
+    let (selector, hold) = (reshard_proto::Selector::Latest, reshard_proto::HoldId(1));
+    let reads = [
+        CatalogRequest::Latest { model: model.clone() },
+        CatalogRequest::Versions { model: model.clone() },
+        CatalogRequest::Info { model: model.clone(), selector: selector.clone() },
+        CatalogRequest::Resolve { model, selector, hold, by_node: false },
+        CatalogRequest::Models,
+    ];
+    let calls = reads.map(|read| rig.send(read));
+    assert_eq!(calls.map(|call| rig.reply(call).is_some()), [false; 5]);
+    rig.resume();
+    let (numbers, resolved) = (CatalogResponse::Numbers(vec![1]), rig.catalog.describe(MODEL, 1).unwrap());
+    let models = CatalogResponse::Models(vec![rig.catalog.models[MODEL].summary()]);
+    let resolved = CatalogResponse::Resolved(resolved);
+    let expected = [numbers.clone(), numbers, resolved.clone(), resolved, models];
+    assert_eq!(calls.map(|call| rig.reply(call).unwrap().unwrap()), expected);
+}

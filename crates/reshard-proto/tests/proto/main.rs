@@ -1,0 +1,8 @@
+//! Exact tests of the catalog and the leader: set a state, deliver events, compare all that comes out.
+
+mod catalog;
+mod commits;
+mod formats;
+mod groups;
+mod rig;
+mod upkeep;

@@ -1,0 +1,186 @@
+//! A leader whose log, clock and stores the test drives.
+
+use std::{collections::VecDeque, time::Duration};
+
+use reshard_base::{Error, ErrorKind, Hash, NodeId, Result};
+use reshard_plan::{DType, Declaration, Shard};
+use reshard_proto::{
+    Durability, Peer, Placed, PublishId, PublishOptions, Time,
+    catalog::{Catalog, Command},
+    leader::{Action, Call, Clock, Event, Leader, TICK, Ticket},
+    message::{CatalogRequest, CatalogResponse, Closing, Heartbeat, Inventory, Opening, Receipt},
+};
+
+pub const MODEL: &str = "m";
+/// The first publish of the first group.
+pub const FIRST: PublishId = PublishId { group: 1, sequence: 0 };
+
+pub fn peer(store: u64) -> Peer {
+    Peer { id: NodeId(store), address: format!("store{store}:7400") }
+}
+
+pub fn register(store: u64, host: u64) -> Command {
+    Command::RegisterStore { peer: peer(store), host: format!("host{host}") }
+}
+
+/// A catalog with stores 1 to 3, each on its own host.
+pub fn with_stores() -> Catalog {
+    let mut catalog = Catalog::default();
+    (1..=3).for_each(|store| drop(catalog.apply(register(store, store))));
+    catalog
+}
+
+pub fn placed(holders: [u64; 2]) -> Placed {
+    Placed { digest: Hash([7; 16]), holders: holders.map(NodeId) }
+}
+
+/// Each rank has one row, and so one extent.
+pub fn opening(run: &str, rank: u32, world_size: u32, token: u64) -> CatalogRequest {
+    let shard = Shard::part("w", DType::U8, &[world_size.into(), 8], &[rank.into(), 0], &[1, 8]);
+    let declaration = Declaration::new(&[shard], &[], world_size).unwrap();
+    let (model, run, host) = (MODEL.into(), run.into(), "host1".into());
+    CatalogRequest::Open(Opening { model, run, rank, world_size, token, host, declaration })
+}
+
+pub fn closing(publish: PublishId, rank: u32, holders: [u64; 2], options: PublishOptions) -> CatalogRequest {
+    let closing = Some(Closing { options, durability: Durability::Disk, replica_sums: Vec::new() });
+    CatalogRequest::Receipt(Receipt { publish, rank, extents: vec![(rank, placed(holders))], closing })
+}
+
+pub fn heartbeat(store: u64, host: u64, inventory: Option<Inventory>) -> CatalogRequest {
+    CatalogRequest::Heartbeat(Heartbeat {
+        peer: peer(store),
+        host: format!("host{host}"),
+        store: true,
+        inventory,
+        cohorts: Default::default(),
+        revoked: 0,
+        usage: Default::default(),
+        condition: Default::default(),
+    })
+}
+
+#[track_caller]
+pub fn assert_refused<T: std::fmt::Debug>(result: Result<T>, kind: ErrorKind, words: &str) {
+    let error = result.unwrap_err();
+    assert!(error.kind == kind && error.message.contains(words), "{error:?}");
+}
+
+pub struct Rig {
+    pub catalog: Catalog,
+    /// While set, proposals and barriers wait.
+    pub stalled: bool,
+    pub proposals: VecDeque<(Option<Ticket>, Command)>,
+    /// The confirmations and repairs that stores haven't answered, each with its store.
+    pub asked: Vec<(u64, Ticket)>,
+    leader: Leader,
+    now: Time,
+    calls: u64,
+    barriers: Vec<Ticket>,
+    replies: Vec<(Call, Result<CatalogResponse>)>,
+}
+
+impl Rig {
+    pub fn new() -> Self {
+        let (stalled, proposals, asked, now, calls, barriers, replies) = Default::default();
+        let (catalog, leader) = (with_stores(), Leader::new(1, now));
+        Self { catalog, stalled, proposals, asked, leader, now, calls, barriers, replies }
+    }
+
+    /// With group 1 open, of run "a", and ranks whose tokens are their numbers.
+    pub fn with_group(world_size: u32) -> Self {
+        let mut rig = Self::new();
+        (0..world_size).for_each(|rank| _ = rig.send(opening("a", rank, world_size, rank.into())));
+        rig
+    }
+
+    /// With version 1, whose one extent is on stores 1 and 2.
+    pub fn with_version() -> Self {
+        let mut rig = Self::with_group(1);
+        rig.send(closing(FIRST, 0, [1, 2], PublishOptions::default()));
+        rig.confirm_all();
+        rig
+    }
+
+    /// The old leader's proposals stay in the log.
+    pub fn change_leader(&mut self) {
+        self.leader = Leader::new(2, self.now);
+        self.proposals.iter_mut().for_each(|(ticket, _)| *ticket = None);
+        self.asked.clear();
+    }
+
+    pub fn handle(&mut self, event: Event) {
+        for action in self.leader.handle(Clock { now: self.now, unix_ms: 1 }, &self.catalog, event) {
+            match action {
+                Action::Reply(call, response) => self.replies.push((call, response)),
+                Action::Propose(ticket, command) => self.proposals.push_back((Some(ticket), command)),
+                Action::Barrier(ticket) => self.barriers.push(ticket),
+                Action::Seal(ticket, job) => self.handle(Event::Sealed(ticket, job.run())),
+                Action::Confirm { ticket, store, .. } | Action::Repair { ticket, store, .. } => {
+                    self.asked.push((store.id.0, ticket));
+                }
+            }
+        }
+        if !self.stalled {
+            self.resume();
+        }
+    }
+
+    /// Commits all that waits.
+    pub fn resume(&mut self) {
+        self.stalled = false;
+        while let Some((ticket, command)) = self.proposals.pop_front() {
+            let outcome = self.catalog.apply(command);
+            ticket.into_iter().for_each(|ticket| self.handle(Event::Applied(ticket, outcome.clone())));
+        }
+        while let Some(ticket) = self.barriers.pop() {
+            self.handle(Event::Passed(ticket));
+        }
+    }
+
+    pub fn send(&mut self, request: CatalogRequest) -> Call {
+        self.calls += 1;
+        let call = Call(self.calls);
+        self.handle(Event::Request(call, request));
+        call
+    }
+
+    pub fn reply(&mut self, call: Call) -> Option<Result<CatalogResponse>> {
+        let mut replies = self.replies.extract_if(.., |(answered, _)| *answered == call);
+        let first = replies.next();
+        assert!(replies.next().is_none(), "a call is answered once");
+        first.map(|(_, response)| response)
+    }
+
+    #[track_caller]
+    pub fn ask(&mut self, request: CatalogRequest) -> Result<CatalogResponse> {
+        let call = self.send(request);
+        self.reply(call).expect("it is answered at once")
+    }
+
+    pub fn asked_stores(&self) -> Vec<u64> {
+        self.asked.iter().map(|(store, _)| *store).collect()
+    }
+
+    pub fn answer(&mut self, store: u64, result: Result<(), Error>) {
+        let at = self.asked.iter().position(|(asked, _)| *asked == store).expect("the store was asked");
+        let (_, ticket) = self.asked.remove(at);
+        self.handle(Event::Answered(ticket, result));
+    }
+
+    pub fn confirm_all(&mut self) {
+        self.asked_stores().into_iter().for_each(|store| self.answer(store, Ok(())));
+    }
+
+    /// Lets time pass. Each second begins with these requests.
+    pub fn pass(&mut self, seconds: u64, requests: &[CatalogRequest]) {
+        for _ in 0..seconds {
+            requests.iter().for_each(|request| _ = self.send(request.clone()));
+            let end = self.now + Duration::from_secs(1);
+            while self.now < end {
+                self.now += TICK;
+                self.handle(Event::Tick);
+            }
+        }
+    }
+}
