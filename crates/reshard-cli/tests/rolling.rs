@@ -54,10 +54,12 @@ fn restart_in_turn(cluster: &mut Cluster) -> Vec<Process> {
 /// Whether the load brought an error on itself. It fences and kills its own trainers, gives bad meta, asks for
 /// deleted versions, and waits for versions that those trainers are not publishing.
 fn is_self_inflicted(call: &str, fields: &Value, error: &Value) -> bool {
+    let says = |words| error["message"].as_str().unwrap().contains(words);
+    let has_fresh_run = || fields["run"] == format!("run-{:x}", fields["launch"].as_u64().unwrap());
     match (call, error["kind"].as_str().unwrap()) {
-        ("open", "Conflict" | "InvalidArgument" | "Timeout")
-        | ("published", "Conflict" | "InvalidArgument") => true,
-        ("resolve", "NotFound") => !error["message"].as_str().unwrap().contains("lost"),
+        ("open", "Conflict" | "InvalidArgument" | "Timeout") => says("fenced") || !has_fresh_run(),
+        ("published", _) => ["has fenced this one", "meta isn't JSON", "is taken"].into_iter().any(says),
+        ("resolve", "NotFound") => !says("lost"),
         ("resolve", "Timeout") => fields["selector"].get("After").is_some(),
         _ => false,
     }
