@@ -1,6 +1,7 @@
 """What the Python API costs per tensor, and how fast one process moves a large model.
 
-It needs a cluster, such as `reshard up`. Times are medians, in milliseconds.
+It needs a cluster, such as `reshard up`. Times are medians in milliseconds, with this process's CPU time in
+brackets.
 """
 
 import statistics
@@ -14,18 +15,20 @@ import torch
 
 import reshard
 
+ROW = "{:6}{:>8}" + "{:>18}" * 4
 REPEATS = 5
 LARGE_BYTES = 2 << 30
 
 
-def median_ms(call: Callable[[], object]) -> float:
-    times = []
+def timed(call: Callable[[], object]) -> str:
+    wall, cpu = [], []
     for _ in range(REPEATS):
-        began = time.perf_counter()
+        began, used = time.perf_counter(), time.process_time()
         result = call()
-        times.append(time.perf_counter() - began)
+        wall.append(time.perf_counter() - began)
+        cpu.append(time.process_time() - used)
         del result
-    return 1000 * statistics.median(times)
+    return f"{1000 * statistics.median(wall):.1f} ({1000 * statistics.median(cpu):.1f})"
 
 
 def measure(store: reshard.Store, label: str, arrays: list[Any]) -> None:
@@ -35,19 +38,19 @@ def measure(store: reshard.Store, label: str, arrays: list[Any]) -> None:
     def shards() -> list[reshard.Shard]:
         return [reshard.Shard(f"t.{at}", array) for at, array in enumerate(arrays)]
 
-    opening = median_ms(lambda: store.reader(model, shards()))
+    opening = timed(lambda: store.reader(model, shards()))
     with store.writer(model, shards()) as writer:
-        committing = median_ms(lambda: writer.publish().wait())
+        committing = timed(lambda: writer.publish().wait())
     with store.reader(model, shards()) as reader, reader.stage() as staged:
-        applying = median_ms(staged.apply)
+        applying = timed(staged.apply)
     with store.hold(model) as held:
-        reading = median_ms(lambda: held.read(shards()))
+        reading = timed(lambda: held.read(shards()))
     store.remove_model(model)
-    print(f"{label:8}{len(arrays):8}{opening:13.1f}{committing:16.1f}{applying:9.1f}{reading:11.1f}")
+    print(ROW.format(label, len(arrays), opening, committing, applying, reading))
 
 
 def main() -> None:
-    print(f"{'':8}{'tensors':>8}{'open reader':>13}{'publish + wait':>16}{'apply':>9}{'held.read':>11}")
+    print(ROW.format("", "tensors", "open a reader", "publish and wait", "apply", "held.read"))
     # Deltas would make publishing the same bytes again look free.
     with reshard.connect(delta=False) as store:
         for label, zeros in (("NumPy", np.zeros), ("torch", torch.zeros)):

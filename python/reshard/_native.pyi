@@ -5,6 +5,21 @@ from typing import Self, TypeVar, final
 from ._arguments import Selector
 from ._shard import Shard
 
+__all__ = [
+    "VERSION",
+    "Arrays",
+    "Canceller",
+    "Commit",
+    "Held",
+    "Reader",
+    "Staged",
+    "Store",
+    "Version",
+    "Writer",
+    "main",
+    "shut_down",
+]
+
 _T = TypeVar("_T")
 
 VERSION: str

@@ -1,6 +1,6 @@
 //! A list of shards with their arrays, examined once and checked again before every copy.
 
-use pyo3::{exceptions::PyException, intern, prelude::*};
+use pyo3::{exceptions::PyException, ffi, intern, prelude::*};
 use reshard_client::{DType, Destinations, RawArray, Shard, Sources};
 use tokio::sync::{Mutex, MutexGuard};
 
@@ -79,8 +79,22 @@ impl Arrays {
         let check = |(shard, seen): (&Shard, &Seen)| {
             seen.check(py, shard.dtype, writable).map_err(|error| about(py, &shard.name, error))
         };
-        Ok((Locked(&self.pointers), self.shards.iter().zip(&self.seen).map(check).collect::<PyResult<_>>()?))
+        let owners =
+            without_gc(py, || self.shards.iter().zip(&self.seen).map(check).collect::<PyResult<_>>())?;
+        Ok((Locked(&self.pointers), owners))
     }
+}
+
+/// Owners are objects that Python's collector counts, so making many would have it scan the whole heap.
+fn without_gc<T>(_: Python<'_>, work: impl FnOnce() -> T) -> T {
+    // SAFETY: the GIL is held.
+    let was_enabled = unsafe { ffi::PyGC_Disable() } != 0;
+    let result = work();
+    if was_enabled {
+        // SAFETY: the GIL is held.
+        unsafe { ffi::PyGC_Enable() };
+    }
+    result
 }
 
 /// Pointers that are valid while the owners that came with them live.

@@ -7,7 +7,6 @@ use std::{
 
 use pyo3::{exceptions::PySystemExit, prelude::*};
 use reshard_client::Result;
-use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -86,7 +85,7 @@ impl<T: Send + Sync + 'static> Handle<T> {
         F: Future<Output = Result<R>> + Send,
     {
         let work = work(self.get()?);
-        let runtime: &Runtime = self.process.runtime_for(py, bytes)?;
+        let runtime = self.process.runtime_for(py, bytes)?;
         wait(py, self.process, runtime, async {
             self.closed.run_until_cancelled(work).await.ok_or_else(|| self.closed_error())?.map_err(raise)
         })

@@ -23,6 +23,8 @@ pub fn wait<T: Send>(
     runtime: &Runtime,
     work: impl Future<Output = PyResult<T>> + Send,
 ) -> PyResult<T> {
+    // Work that is interrupted may spawn a goodbye as it is dropped.
+    let _context = runtime.enter();
     let cancelled = CANCELLED.with_borrow(Clone::clone);
     let mut work = pin!(cancelled.run_until_cancelled(work));
     loop {
