@@ -80,8 +80,8 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             let layout = working(connection, node.engine.layout(hash, None)).await?;
             reply(connection, DataResponse::Layout(layout.encode().into()), &[]).await
         }
-        Put { store: id, seal, durability, base } => {
-            store(node, Some(id))?.put(connection, seal, durability, base).await
+        Put { store: id, turn, seal, durability, base } => {
+            store(node, Some(id))?.put(connection, turn, seal, durability, base).await
         }
         Confirm { store: id, publish, extents, durability } => {
             store(node, Some(id))?.confirm(publish, &extents, durability)?;

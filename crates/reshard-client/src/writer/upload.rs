@@ -22,6 +22,8 @@ use crate::engine::{PATIENCE, exchange};
 
 /// How many of its extents a rank sends at a time.
 const EXTENTS_IN_FLIGHT: usize = 4;
+/// A version with fewer extents than this commits too soon for an early report to gain anything.
+const MIN_EXTENTS_TO_HURRY: u32 = 16;
 /// How long a store that failed is tried last.
 const SHUN_FOR: Duration = Duration::from_secs(10);
 /// The pause after every store has failed an extent.
@@ -149,6 +151,8 @@ struct Stored {
 /// One extent on its way.
 struct Extent<'a> {
     shared: &'a Shared,
+    /// Its place among its host's extents.
+    turn: u32,
     seal: Seal,
     durability: Durability,
     bytes: &'a [u8],
@@ -166,7 +170,8 @@ impl<'a> Extent<'a> {
             Some((Base { publish: history.publish, digest: *history.digests.get(&index)? }, &snapshot[range]))
         });
         let seal = Seal::of(ExtentId { publish: shared.publish, index }, bytes);
-        Self { shared, seal, durability, bytes, base, delta: OnceLock::new() }
+        let turn = shared.rank.turn + index - shared.rank.layout.extents_of(shared.rank.rank).start;
+        Self { shared, turn, seal, durability, bytes, base, delta: OnceLock::new() }
     }
 
     /// Adds stores to `holders` until there are two.
@@ -226,7 +231,12 @@ impl<'a> Extent<'a> {
             };
             trying.retain(|other| *other != store);
             match result {
-                Ok(()) => holders.push(store),
+                Ok(()) => {
+                    if holders.is_empty() {
+                        self.report_first_copy(store.peer.id);
+                    }
+                    holders.push(store);
+                }
                 Err(error) => {
                     rank.outlook.lock().failed.insert(store.peer.id, Instant::now());
                     failed.insert(store.peer.id, error);
@@ -236,14 +246,26 @@ impl<'a> Extent<'a> {
         Ok(())
     }
 
+    /// Lets readers start on each host's first extent while the second copies are still on their way. That
+    /// is enough to fill their links, and a receipt for every first copy would double the leader's work.
+    fn report_first_copy(&self, holder: NodeId) {
+        let (rank, publish) = (self.shared.rank.clone(), self.shared.publish);
+        if self.turn == 0 && rank.layout.extent_count() >= MIN_EXTENTS_TO_HURRY {
+            let extents =
+                vec![(self.seal.id.index, Placed { digest: self.seal.digest(), holders: [holder; 2] })];
+            tokio::spawn(tokio::time::timeout(PATIENCE, async move {
+                rank.send_receipt(publish, extents, None).await
+            }));
+        }
+    }
+
     fn best_store(&self, allowed: impl Fn(&StoreEntry) -> bool) -> Option<StoreEntry> {
         let (rank, index) = (&self.shared.rank, self.seal.id.index);
         let outlook = rank.outlook.lock();
-        let turn = rank.turn + index - rank.layout.extents_of(rank.rank).start;
         let shunned = |store: &&StoreEntry| {
             outlook.failed.get(&store.peer.id).is_some_and(|when| when.elapsed() < SHUN_FOR)
         };
-        let ranked = outlook.stores.ranked(&rank.host, index, turn).into_iter();
+        let ranked = outlook.stores.ranked(&rank.host, index, self.turn).into_iter();
         ranked.filter(|store| allowed(store)).min_by_key(|store| (!store.alive, shunned(store))).cloned()
     }
 
@@ -280,7 +302,13 @@ impl<'a> Extent<'a> {
     ) -> Result<()> {
         let mut connection = self.shared.rank.engine.endpoint.connect(address, Lane::Data, patience).await?;
         let base = delta.map(|(base, _)| base);
-        let offer = DataRequest::Put { store, seal: self.seal.clone(), durability: self.durability, base };
+        let offer = DataRequest::Put {
+            store,
+            turn: self.turn,
+            seal: self.seal.clone(),
+            durability: self.durability,
+            base,
+        };
         if let DataResponse::Admitted { delta: has_base } = exchange(&mut connection, &offer).await? {
             match delta.filter(|_| has_base) {
                 Some((_, delta)) => connection.send_with(&Body::Delta(delta.len() as u32), delta).await?,

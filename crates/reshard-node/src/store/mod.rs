@@ -3,6 +3,7 @@
 //! It knows nothing of tensors or versions. It takes extents, cuts parcels by the strides that a reader
 //! sends, and frees a publish only when the catalog says that a committed entry has ended it.
 
+mod admission;
 mod cut;
 mod direct;
 mod file;
@@ -27,9 +28,6 @@ use reshard_client::engine::{Budget, Buffer, Pool};
 use reshard_proto::{Durability, ExtentId, NodeStats, PublishId, Seal, message::Inventory};
 use tokio::sync::{Semaphore, watch};
 
-/// How many extents are read from the network at a time. With few, each finishes early, and readers can
-/// start on it.
-const PUTS_ADMITTED: usize = 8;
 /// How many parcels are packed or read from the disk at a time, which bounds their scratch memory.
 const CUTS_AT_ONCE: usize = 32;
 
@@ -108,7 +106,7 @@ pub(crate) struct Store {
     files: Arc<Files>,
     memory: Arc<Budget>,
     pool: Arc<Pool>,
-    admission: Semaphore,
+    admission: admission::Admission,
     cuts: Semaphore,
     deltas: Mutex<cut::Deltas>,
     /// When it last took an extent or cut a parcel. Background work waits for a lull.
@@ -136,7 +134,7 @@ impl Store {
             files,
             pool: Pool::new(memory.clone(), false),
             memory,
-            admission: Semaphore::new(PUTS_ADMITTED),
+            admission: Default::default(),
             cuts: Semaphore::new(CUTS_AT_ONCE),
             deltas: Mutex::default(),
             last_busy: Mutex::new(Instant::now()),

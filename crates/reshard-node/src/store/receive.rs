@@ -34,13 +34,14 @@ impl Store {
     pub async fn put(
         self: &Arc<Self>,
         connection: &mut Connection,
+        turn: u32,
         seal: Seal,
         durability: Durability,
         base: Option<Base>,
     ) -> Served {
         self.note_busy();
         if !working(connection, self.has(seal.id, seal.digest(), durability)).await? {
-            let buffer = self.take_body(connection, &seal, base).await?;
+            let buffer = self.take_body(connection, turn, &seal, base).await?;
             let len = u64::from(seal.len);
             working(connection, self.save(seal, buffer, durability)).await?;
             self.counters.stored.fetch_add(len, Relaxed);
@@ -52,13 +53,14 @@ impl Store {
     async fn take_body(
         self: &Arc<Self>,
         connection: &mut Connection,
+        turn: u32,
         seal: &Seal,
         base: Option<Base>,
     ) -> Result<Buffer, Failure> {
         // The host's own writers don't use the link.
         let remote = !connection.is_local();
         let admitted = async {
-            let permit = if remote { self.admission.acquire().await.ok() } else { None };
+            let permit = if remote { Some(self.admission.enter(turn).await) } else { None };
             Ok((permit, self.buffer_for(seal).await?, self.base_for(seal, base).await))
         };
         let (_permit, mut buffer, base) = working(connection, admitted).await?;

@@ -1,6 +1,6 @@
 //! The leases of holds.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::{Error, Result};
 
@@ -12,8 +12,15 @@ use crate::{
     message::CatalogResponse,
 };
 
+/// While this many holds remain, releases wait for each other, so that a crowd shares a few log entries.
+const CROWD: usize = 8;
+/// For this long.
+const RELEASES_GATHER_FOR: Duration = Duration::from_millis(200);
+
 #[derive(Debug, Default)]
 pub(super) struct Holds {
+    releasing: Vec<(Call, HoldId)>,
+    gathering_since: Time,
     /// When each hold was last renewed. One that this leader hasn't seen yet gets a full lease.
     renewed: BTreeMap<HoldId, Time>,
 }
@@ -34,7 +41,26 @@ impl Holds {
         self.renewed.extend(known.map(|hold| (*hold, step.now)));
     }
 
+    pub fn release(&mut self, step: &mut Step, call: Call, hold: HoldId) {
+        if self.releasing.is_empty() {
+            self.gathering_since = step.now;
+        }
+        self.releasing.push((call, hold));
+        self.propose_releases(step);
+    }
+
+    fn propose_releases(&mut self, step: &mut Step) {
+        if step.catalog.holds.len() < self.releasing.len() + CROWD
+            || step.now >= self.gathering_since + RELEASES_GATHER_FOR
+        {
+            for (call, hold) in std::mem::take(&mut self.releasing) {
+                step.propose(Pending::Reply(call), Command::Release(vec![hold]));
+            }
+        }
+    }
+
     pub fn tick(&mut self, step: &mut Step) {
+        self.propose_releases(step);
         self.renewed.retain(|hold, _| step.catalog.holds.contains_key(hold));
         let mut expired = Vec::new();
         for hold in step.catalog.holds.keys() {

@@ -227,7 +227,7 @@ impl State {
                 self.holds.renew(step, &holds);
                 step.reply(call, Ok(CatalogResponse::Done));
             }
-            Release(hold) => step.propose(Pending::Reply(call), Command::Release(vec![hold])),
+            Release(hold) => self.holds.release(step, call, hold),
             Watch { model, after, seen } => {
                 check_name("model", &model)?;
                 self.watchers.watch(call, model, after, seen);

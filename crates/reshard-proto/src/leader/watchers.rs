@@ -85,7 +85,7 @@ fn announcement(
     let seen = if (seen.term, seen.publish) == (term, cursor.publish) { seen.count as usize } else { 0 };
     let new @ [(_, oldest), ..] = open.arrivals.get(seen..)? else { return None };
     // With everything in, the commit is about to bring the whole manifest.
-    let full = count < total && new.len() >= (2 * seen).clamp(total / 32, total / 4);
+    let full = count < total && new.len() >= (3 * seen).clamp(total / 10, total / 2);
     (full || step.now >= *oldest + ANNOUNCE_WITHIN).then(|| Announcement {
         cursor,
         layout: state.sealed.layout,

@@ -18,7 +18,8 @@ pub enum DataRequest {
 
     /// Offers this store an extent. It answers `Admitted` when it has room, reads a [`Body`] and its bytes,
     /// and answers `Done`, which it does at once if it has the extent. `base` is an extent against which the writer can send a delta.
-    Put { store: NodeId, seal: Seal, durability: Durability, base: Option<Base> },
+    /// `turn` counts the extents of the writer's host, and orders those that wait.
+    Put { store: NodeId, turn: u32, seal: Seal, durability: Durability, base: Option<Base> },
     /// Answered with `Done` if the node is this store and has all these extents, checked since it started.
     Confirm { store: NodeId, publish: PublishId, extents: Vec<(u32, Hash)>, durability: Durability },
     /// Has this store copy an extent from its holders. Answered with `Done`.

@@ -1,18 +1,32 @@
 //! Dealing a demand's parcels to its cohort.
+//!
+//! Relay links are full at perfect balance, so whole parcels are too coarse to deal. They are laid end to
+//! end, and each member owns an equal stretch of that line. A parcel that crosses a boundary has several
+//! owners, who split its askers in proportion.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+/// 2^32 over the golden ratio. Multiples of it spread any run or stride of parcels evenly along the line,
+/// so the extents that are stored first already give every member some work.
+const GOLDEN: u32 = 0x9e37_79b9;
 
-/// Gives each parcel an owner and a second source, as positions in a cohort of `members` hosts.
+/// For each parcel, whom the member at position `asker` asks first and second. If the first is the asker
+/// itself, it owns part of the parcel and pulls it from a store.
 ///
-/// Owners get equal bytes, in every prefix of the parcels too. Each owner's second sources walk the rest of
-/// the cohort, so that a slow owner's load spreads over everyone.
-pub fn deal(lens: impl Iterator<Item = u32>, members: usize) -> Vec<[u32; 2]> {
-    let count = members as u32;
-    let mut loads: BinaryHeap<_> = (0..count).map(|member| Reverse((0u64, member, 0u32))).collect();
-    lens.map_while(|len| {
-        let Reverse((bytes, owner, dealt)) = loads.pop()?;
-        loads.push(Reverse((bytes + u64::from(len), owner, dealt + 1)));
-        Some([owner, (owner + 1 + dealt % (count - 1).max(1)) % count])
-    })
-    .collect()
+/// Each owner's second sources walk the rest of the cohort, so that a slow owner's load spreads.
+pub fn deal(lens: &[u32], members: usize, asker: usize) -> Vec<[u32; 2]> {
+    let (members, asker) = (members as u128, asker as u128);
+    let total: u128 = lens.iter().copied().map(u128::from).sum();
+    let mut line: Vec<usize> = (0..lens.len()).collect();
+    line.sort_unstable_by_key(|parcel| (*parcel as u32).wrapping_mul(GOLDEN));
+    let (mut sources, mut start) = (vec![[0; 2]; lens.len()], 0);
+    for (place, parcel) in (0..).zip(line) {
+        let len = u128::from(lens[parcel]);
+        let owners = start * members / total..(start * members + len * members).div_ceil(total);
+        // The askers stand at equal distances along the parcel.
+        let asked = (2 * members * start + (2 * asker + 1) * len) / (2 * total);
+        let owner = if owners.contains(&asker) { asker } else { asked };
+        let second = (owner + 1 + place % (members - 1).max(1)) % members;
+        sources[parcel] = [owner as u32, second as u32];
+        start += len;
+    }
+    sources
 }

@@ -23,8 +23,13 @@ use pace::Pace;
 
 use crate::{Located, Time};
 
-/// The most pulls in flight from stores, and again from the cohort.
-const WINDOW: usize = 16;
+/// The most pulls in flight from the cohort.
+const RELAY_WINDOW: usize = 20;
+/// The most pulls in flight from stores. A member of a cohort takes only its part of this, so that its first
+/// parcels arrive early and it has something to relay.
+const STORE_WINDOW: usize = 16;
+/// But it takes at least this many.
+const MIN_STORE_WINDOW: usize = 4;
 /// The most pulls in flight from one source. Several connections fill a link that one can't.
 const PULLS_PER_SOURCE: usize = 8;
 /// How long a source that failed or fell behind is passed over.
@@ -181,8 +186,9 @@ impl Scheduler {
             members.iter().map(|member| (member != me).then(|| self.source(Kind::Relay, member))).collect();
         let known: BTreeSet<_> = self.cohort.iter().collect();
         if cohort.iter().any(|member| !known.contains(member)) {
-            self.owners = deal(self.parcels.iter().map(|parcel| parcel.len), cohort.len());
             self.rotation = cohort.iter().position(Option::is_none).unwrap_or(self.rotation);
+            let lens: Vec<_> = self.parcels.iter().map(|parcel| parcel.len).collect();
+            self.owners = deal(&lens, cohort.len(), self.rotation % cohort.len());
             self.cohort = cohort;
             self.reroute_all(now);
         }
@@ -242,12 +248,19 @@ impl Scheduler {
         for kind in [Kind::Store, Kind::Relay] {
             let flying =
                 self.flights.values().filter(|flight| self.sources[flight.source].kind == kind).count();
-            for _ in flying..WINDOW {
+            for _ in flying..self.window(kind) {
                 let Some(source) = self.next_source(kind) else { break };
                 self.launch(now, source);
             }
         }
         std::mem::take(&mut self.orders)
+    }
+
+    fn window(&self, kind: Kind) -> usize {
+        match kind {
+            Kind::Store => (STORE_WINDOW / self.cohort.len().max(1)).max(MIN_STORE_WINDOW),
+            Kind::Relay => RELAY_WINDOW,
+        }
     }
 
     /// The least busy source, then the one with most left to send, so that none is left with a backlog.

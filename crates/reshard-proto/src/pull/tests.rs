@@ -50,36 +50,50 @@ fn run(mut scheduler: Scheduler, took: impl Fn(&str, u64) -> u64) -> (u64, usize
 }
 
 #[test]
-fn owners_get_equal_bytes_and_their_second_sources_differ() {
-    let lens = (0..1000).map(|k| if k % 7 == 0 { 4000 } else { 500 + k });
-    let mut bytes = [0; 32];
-    let mut seconds = BTreeSet::new();
-    for (len, [owner, second]) in lens.clone().zip(deal(lens, 32)) {
-        assert_ne!(owner, second);
-        bytes[owner as usize] += len;
-        seconds.extend((owner == 0).then_some(second));
+fn members_send_equal_bytes_however_few_and_uneven_the_parcels() {
+    for (parcels, members) in [(1000, 32), (513, 512), (70, 64), (20, 200)] {
+        let lens: Vec<u32> = (0..parcels).map(|k| if k % 7 == 0 { 4000 } else { 500 + k }).collect();
+        let total: u64 = lens.iter().copied().map(u64::from).sum();
+        let (mut sent, mut from_stores) = (vec![0; members], 0);
+        for asker in 0..members {
+            for (len, [owner, second]) in lens.iter().zip(deal(&lens, members, asker)) {
+                assert_ne!(owner, second);
+                from_stores += usize::from(owner as usize == asker);
+                sent[owner as usize] += u64::from(*len) * u64::from(owner as usize != asker);
+            }
+        }
+        let busiest = *sent.iter().max().unwrap();
+        assert!(busiest <= total + 4000, "{busiest} of {total} for {parcels} parcels and {members} members");
+        assert!(from_stores < parcels as usize + members);
     }
-    assert!(bytes.iter().max().unwrap() - bytes.iter().min().unwrap() <= 4000);
-    assert!(seconds.len() > 20);
+}
+
+#[test]
+fn an_owners_second_sources_differ() {
+    let sources = deal(&[100; 512], 32, 5);
+    let seconds: BTreeSet<_> =
+        sources.iter().filter(|[owner, _]| *owner == 0).map(|[_, second]| second).collect();
+    assert_eq!(seconds.len(), 16);
 }
 
 #[test]
 fn a_host_pulls_its_share_from_a_store_and_the_rest_from_owners() {
-    assert_eq!(scheduler(3, 3).poll(ms(0)), [pull(0, "s0", 0), pull(1, "h1", 0), pull(2, "h2", 0)]);
+    assert_eq!(scheduler(3, 3).poll(ms(0)), [pull(0, "s0", 0), pull(2, "h1", 0), pull(1, "h2", 0)]);
 }
 
 #[test]
 fn a_failing_route_ends_at_the_stores_then_rests() {
-    let mut scheduler = scheduler(2, 3);
+    let mut scheduler = scheduler(3, 3);
     scheduler.poll(ms(0));
     scheduler.finished(ms(0), 0, Ending::Staged);
-    for (ending, next) in [(Ending::Failed, "h2"), (Ending::Failed, "s1"), (Ending::Lacking, "s0")] {
-        scheduler.finished(ms(1), 1, ending);
-        assert_eq!(scheduler.poll(ms(1)), [pull(1, next, 0)]);
+    scheduler.finished(ms(0), 1, Ending::Staged);
+    for (ending, next) in [(Ending::Failed, "s0"), (Ending::Lacking, "s1")] {
+        scheduler.finished(ms(1), 2, ending);
+        assert_eq!(scheduler.poll(ms(1)), [pull(2, next, 0)]);
     }
-    scheduler.finished(ms(1), 1, Ending::Lacking);
-    assert_eq!(scheduler.poll(ms(1)), [Order::Stuck { parcel: 1, lacking: true }]);
-    assert_eq!(scheduler.poll(ms(101)), [pull(1, "s1", 1)]);
+    scheduler.finished(ms(1), 2, Ending::Lacking);
+    assert_eq!(scheduler.poll(ms(1)), [Order::Stuck { parcel: 2, lacking: true }]);
+    assert_eq!(scheduler.poll(ms(101)), [pull(2, "s0", 1)]);
 }
 
 #[test]
