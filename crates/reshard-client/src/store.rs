@@ -6,7 +6,7 @@ use futures::{
     FutureExt,
     future::{Either, select, select_ok},
 };
-use reshard_base::{Context, Error, Hash, NodeId, Result, random_u64};
+use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result, random_u64};
 use reshard_net::{Address, Endpoint, Lane, Traffic, Url};
 use reshard_plan::{Layout, Shard};
 use reshard_proto::{
@@ -162,12 +162,22 @@ impl Store {
 
     /// Describes a version.
     pub async fn info(&self, model: &str, selector: Selector, timeout: Duration) -> Result<Info> {
+        let request = CatalogRequest::Info { model: model.to_owned(), selector };
         let info = async {
-            let response =
-                self.engine.call(&CatalogRequest::Info { model: model.to_owned(), selector }).await?;
-            let resolved = expect!(response, CatalogResponse::Resolved(resolved) => resolved)?;
-            let layout = self.layout(resolved.version.layout).await?;
-            Ok(Info { version: resolved.version, layout, manifest: resolved.manifest })
+            loop {
+                let resolved = expect!(self.engine.call(&request).await?, CatalogResponse::Resolved(resolved) => resolved)?;
+                match self.layout(resolved.version.layout).await {
+                    // Nothing holds the version, and it has just been deleted.
+                    Err(error) if error.kind == ErrorKind::NotFound => {}
+                    layout => {
+                        return Ok(Info {
+                            version: resolved.version,
+                            layout: layout?,
+                            manifest: resolved.manifest,
+                        });
+                    }
+                }
+            }
         };
         self.engine.within(timeout, || format!("describing model {model:?}"), info).await
     }

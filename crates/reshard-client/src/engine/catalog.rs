@@ -14,6 +14,8 @@ const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
 const MAX_FAILURES: u32 = 15;
 /// After this many failures in a row a voter is given longer: the machine may just be busy.
 const FAILURES_PER_PATIENCE: u32 = 5;
+/// How long the leader may be silent towards a rank that shows it lives.
+const ATTEND_PATIENCE: Duration = Duration::from_secs(10);
 /// The most voters' addresses that are remembered.
 const MAX_CANDIDATES: usize = 32;
 
@@ -47,13 +49,15 @@ impl Engine {
     /// Asks the leader, again and again until it gives an answer that trying again wouldn't change. The
     /// caller sets the deadline.
     pub async fn call(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
+        // The leader takes a rank that hangs up for one that has died, so a rank doesn't do so lightly.
+        let least = if matches!(request, CatalogRequest::Attend { .. }) { ATTEND_PATIENCE } else { PATIENCE };
         let mut failures = 0;
         loop {
             let address = {
                 let leader = self.leader.lock();
                 leader.candidates[leader.guess].clone()
             };
-            let patience = PATIENCE * (1 + failures / FAILURES_PER_PATIENCE);
+            let patience = least.max(PATIENCE * (1 + failures / FAILURES_PER_PATIENCE));
             let (hint, error) = match self.call_once(&address, request, patience).await {
                 Ok(CatalogResponse::Elsewhere(Some(leader))) => (Some(leader), None),
                 Ok(CatalogResponse::Elsewhere(None)) => (

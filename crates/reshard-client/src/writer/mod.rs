@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, Result, random_u64};
+use reshard_base::{Error, ErrorKind, Result, checksum, random_u64};
 use reshard_net::Memory;
 use reshard_plan::{Declaration, Shard, SnapshotPlan, Sources};
 use reshard_proto::{
@@ -247,6 +247,7 @@ async fn join(launch: &Launch, options: &WriterOptions, declaration: Declaration
     };
     let host = node.as_ref().map(|(stats, _)| stats.host.clone()).or_else(|| variable("RESHARD_HOST_ID"));
     let host = host.map_or_else(reshard_net::default_host_id, Ok)?;
+    let spread = u32::from(checksum(model.as_bytes()) as u16);
     let (rank, world_size, token) = (options.rank, options.world_size, random_u64());
     let request = CatalogRequest::Open(Opening {
         model,
@@ -258,7 +259,13 @@ async fn join(launch: &Launch, options: &WriterOptions, declaration: Declaration
         declaration,
     });
     let opened = expect!(store.engine().call(&request).await?, CatalogResponse::Opened(opened) => opened)?;
-    let layout = store.layout(opened.layout).await?;
+    let layout = store.layout(opened.layout).await.map_err(|error| match error.kind {
+        // An open group keeps its layout.
+        ErrorKind::NotFound => Error::conflict(
+            "the writer group ended as it opened: a newer one has fenced this one, or a rank has left",
+        ),
+        _ => error,
+    })?;
     let local = node.map(|(stats, socket)| (stats.id, socket));
-    Ok(Arc::new(Rank::new(store.engine().clone(), rank, host, local, layout, opened)))
+    Ok(Arc::new(Rank::new(store.engine().clone(), rank, host, local, layout, opened, spread)))
 }

@@ -58,6 +58,8 @@ pub(super) struct Rank {
     pub local: Option<(NodeId, Address)>,
     pub layout: Arc<Layout>,
     pub turn: u32,
+    /// Shifts the model round the ring of stores, so that small models don't all land on the first.
+    pub spread: u32,
     pub outlook: Mutex<Outlook>,
     group: u64,
     /// Why this rank gave up. It completes "rank N ...".
@@ -74,6 +76,7 @@ impl Rank {
         local: Option<(NodeId, Address)>,
         layout: Arc<Layout>,
         opened: Opened,
+        spread: u32,
     ) -> Self {
         let Opened { group, turn, stores, durability, .. } = opened;
         let outlook = Mutex::new(Outlook { stores: Arc::new(stores), durability, failed: HashMap::new() });
@@ -84,6 +87,7 @@ impl Rank {
             local,
             layout,
             turn,
+            spread,
             outlook,
             group,
             failure: OnceLock::new(),

@@ -265,7 +265,8 @@ impl<'a> Extent<'a> {
         let shunned = |store: &&StoreEntry| {
             outlook.failed.get(&store.peer.id).is_some_and(|when| when.elapsed() < SHUN_FOR)
         };
-        let ranked = outlook.stores.ranked(&rank.host, index, self.turn).into_iter();
+        let ranked =
+            outlook.stores.ranked(&rank.host, index + rank.spread, self.turn + rank.spread).into_iter();
         ranked.filter(|store| allowed(store)).min_by_key(|store| (!store.alive, shunned(store))).cloned()
     }
 
