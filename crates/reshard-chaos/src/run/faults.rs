@@ -25,6 +25,8 @@ const FIND_LEADER_WITHIN: Duration = Duration::from_millis(300);
 const STOP_WITHIN: Duration = Duration::from_secs(60);
 /// How long a signal gets to stop every thread of a node.
 const FREEZE: Duration = Duration::from_millis(100);
+/// For each file. With many, even a small read meets one.
+const EXTENT_BITS_FLIPPED: [usize; 4] = [0, 1, 500, 500];
 const LOG_BITS_FLIPPED: usize = 8;
 
 /// A fault that is in place.
@@ -136,8 +138,11 @@ impl Run<'_> {
         }
         self.harm(|_| {
             if kind == FlipExtents {
-                extents::files(&disk.dir)?.iter().for_each(|path| flip_bits(path, random.usize(..3), random));
-                return Ok(());
+                for path in extents::files(&disk.dir)? {
+                    flip_bits(&path, random.choice(EXTENT_BITS_FLIPPED).expect("not empty"), random);
+                }
+                // At once, the damaged versions are still the ones that readers want.
+                return if random.bool() { cluster.restart(host) } else { Ok(()) };
             }
             cluster.kill(host);
             match kind {
