@@ -174,7 +174,13 @@ impl Staging {
         let (mut progress, mut manifest, mut rounds) = (self.progress.clone(), resolved.manifest.clone(), 0);
         loop {
             progress.changed().await.map_err(|_| Error::unavailable("staging has stopped"))?;
-            let Progress::Stuck { lacking } = *progress.borrow_and_update() else { continue };
+            let now = progress.borrow_and_update().clone();
+            let lacking = match now {
+                Progress::Pulling => continue,
+                Progress::Stuck { lacking } => lacking,
+                // The caller sees this too. The task has ended, which mustn't be taken for a failure.
+                Progress::Complete => std::future::pending().await,
+            };
             let current = self.engine.resolve(model, Selector::Number(number), hold).await?.manifest;
             rounds = if current == manifest { rounds + u32::from(lacking.is_some()) } else { 0 };
             if let Some(extent) = lacking.filter(|_| rounds >= LOST_AFTER_ROUNDS) {
