@@ -119,7 +119,10 @@ impl Puller {
                 }
                 if self.slots.get(parcel).is_none() {
                     self.waiters.entry(parcel).or_default().push(waiter);
-                    self.scheduler.read_through(self.began.elapsed(), parcel);
+                    // In a chain a relay waits for its own upstream, unless it isn't pulling at all.
+                    if self.wants == 0 {
+                        self.scheduler.read_through(self.began.elapsed(), parcel);
+                    }
                 }
             }
         }
