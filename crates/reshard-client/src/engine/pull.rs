@@ -119,10 +119,7 @@ impl Puller {
                 }
                 if self.slots.get(parcel).is_none() {
                     self.waiters.entry(parcel).or_default().push(waiter);
-                    // In a chain a relay waits for its own upstream, unless it isn't pulling at all.
-                    if self.wants == 0 {
-                        self.scheduler.read_through(self.began.elapsed(), parcel);
-                    }
+                    self.scheduler.read_through(self.began.elapsed(), parcel);
                 }
             }
         }

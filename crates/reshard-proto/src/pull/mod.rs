@@ -188,9 +188,7 @@ impl Scheduler {
         if cohort.iter().any(|member| !known.contains(member)) {
             self.rotation = cohort.iter().position(Option::is_none).unwrap_or(self.rotation);
             let lens: Vec<_> = self.parcels.iter().map(|parcel| parcel.len).collect();
-            // Each member takes everything from the one before it, and the first from the stores.
-            let upstream = [1, 2].map(|steps| (self.rotation % cohort.len()).saturating_sub(steps) as u32);
-            self.owners = vec![upstream; lens.len()];
+            self.owners = deal(&lens, cohort.len(), self.rotation % cohort.len());
             self.cohort = cohort;
             self.reroute_all(now);
         }
@@ -260,7 +258,7 @@ impl Scheduler {
 
     fn window(&self, kind: Kind) -> usize {
         match kind {
-            Kind::Store => STORE_WINDOW.max(MIN_STORE_WINDOW),
+            Kind::Store => (STORE_WINDOW / self.cohort.len().max(1)).max(MIN_STORE_WINDOW),
             Kind::Relay => RELAY_WINDOW,
         }
     }
