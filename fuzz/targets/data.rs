@@ -19,6 +19,7 @@ fn requests() -> [DataRequest; 4] {
             seal: Seal::of(id, b"x"),
             durability: Default::default(),
             base: None,
+            turn: Default::default(),
         },
         DataRequest::Cut { id, name, gather: Plan::new(&LAYOUT, &demand()).gather(0), base: None },
         DataRequest::Register { model: "m".into(), view: demand() },

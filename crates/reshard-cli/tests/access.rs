@@ -140,7 +140,13 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
         DataRequest::ReadExtent { id, digest: extent.digest },
         DataRequest::Repair { store: holder, publish, extent, durability },
     ];
-    let put = [DataRequest::Put { store: holder, seal: Seal::of(id, b"x"), durability, base: None }];
+    let put = [DataRequest::Put {
+        store: holder,
+        seal: Seal::of(id, b"x"),
+        durability,
+        base: None,
+        turn: Default::default(),
+    }];
 
     for (role, door) in
         doors(&cluster).iter().flat_map(|door| ["reader", "stager", "writer"].map(|role| (role, door)))
@@ -239,7 +245,13 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
     let put = |len| {
         let seal =
             Seal { id: ExtentId { publish, index: 0 }, len, sums: vec![0; len.div_ceil(1 << 20) as usize] };
-        DataRequest::Put { store: holder.id, seal, durability: Durability::Disk, base: None }
+        DataRequest::Put {
+            store: holder.id,
+            seal,
+            durability: Durability::Disk,
+            base: None,
+            turn: Default::default(),
+        }
     };
     for request in [
         put(MAX_EXTENT_BYTES as u32 + 1),

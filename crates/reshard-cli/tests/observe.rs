@@ -133,6 +133,9 @@ async fn a_host_that_is_stuck_is_named_before_it_gives_up() {
     };
     assert_eq!(wait_for_sync(&cluster, "m", is("waiting"))["slowest"][0]["host"], "up-0");
     assert_mentions(&cluster.run(&["show", "m"]).ok(), &["still waiting, at 0%"]);
+    eventually("status names the version", || {
+        cluster.run(&["status"]).ok().contains("version 1 of model \"m\" can't be read")
+    });
     staging.abort();
     wait_for_sync(&cluster, "m", is("abandoned"));
 

@@ -4,6 +4,8 @@ use crate::{ClusterStatus, GroupPhase, NodeStatus, SourceKey, StagingReport, Sta
 
 /// A voter this many entries behind has stopped following, whereas a few are always on their way.
 const MAX_LAG_ENTRIES: u64 = 100;
+/// The most unreadable versions that are named as problems.
+const MAX_NAMED_VERSIONS: usize = 16;
 
 impl ClusterStatus {
     /// `healthy`, `degraded` or `unreadable`.
@@ -22,6 +24,10 @@ impl ClusterStatus {
         let mut problems: Vec<_> = short
             .map(|(count, copies)| format!("{count} of {} extents have {copies} within reach", self.extents))
             .collect();
+        let unreadable = self.unreadable.iter().take(MAX_NAMED_VERSIONS);
+        problems.extend(
+            unreadable.map(|(model, number)| format!("version {number} of model {model:?} can't be read")),
+        );
         let mut usable = self.nodes.iter().filter(|node| node.store && node.alive && !node.draining);
         if !usable.next().is_some_and(|first| usable.any(|other| other.host != first.host)) {
             problems.push("nothing can be published until stores are up on two hosts".into());
@@ -73,7 +79,7 @@ impl ClusterStatus {
                     .max_by_key(|source| source.failed)
                     .filter(|worst| worst.failed > 0)?;
                 let host = self.source(worst.key).map_or("a node that has left", |node| &node.host);
-                Some(format!("{} pulls retried, {} of them from {host}", staging.failed_pulls, worst.failed))
+                Some(format!("retried pulls: {} ({} from {host})", staging.failed_pulls, worst.failed))
             }
         }
     }

@@ -31,6 +31,8 @@ pub struct ClusterStatus {
     pub extents_with_one_copy: u64,
     /// Those with none.
     pub extents_with_no_copy: u64,
+    /// The versions that those belong to, as (model, number).
+    pub unreadable: Vec<(String, u64)>,
     /// Copies that repair is making now.
     pub repairs_running: u64,
     /// Held versions.

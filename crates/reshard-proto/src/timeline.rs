@@ -125,3 +125,28 @@ pub struct SyncReport {
     /// The hosts that waited longest, longest first.
     pub slowest: Vec<HostReport>,
 }
+
+#[cfg(test)]
+mod tests {
+    use reshard_base::encode;
+
+    use super::*;
+
+    #[test]
+    fn a_heartbeat_grows_by_little() {
+        let (bytes, wait_ms) = (140_000_000_000, 10_000);
+        let mut staging = StagingReport {
+            wait_ms,
+            needed_bytes: bytes,
+            staged_bytes: bytes,
+            relay_bytes: bytes,
+            ..Default::default()
+        };
+        let size = |stagings| encode(&Condition { unready: false, stagings }).len();
+        assert_eq!(size(vec![]), 2);
+        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging.clone())]), 31);
+        staging.sources =
+            vec![SourceShare { key: SourceKey::of("a:1"), bytes: bytes / 128, failed: 0 }; MAX_SOURCES];
+        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging)]), 1312);
+    }
+}

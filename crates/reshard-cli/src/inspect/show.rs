@@ -97,7 +97,7 @@ fn holders(Info { layout, manifest, .. }: &Info, status: &ClusterStatus) -> Vec<
             }
         }
     }
-    holders.sort_by(|a, b| a.host.cmp(&b.host));
+    holders.sort_by_cached_key(|holder| holder.host.clone().map(|host| (host.len(), host)));
     holders
 }
 

@@ -62,7 +62,7 @@ fn summary(status: &ClusterStatus, health: &str, problems: &[String]) -> String 
 
 fn nodes_table(status: &ClusterStatus) -> String {
     let mut nodes: Vec<_> = status.nodes.iter().collect();
-    nodes.sort_by_key(|node| (!node.store, &node.host));
+    nodes.sort_by_key(|node| (!node.store, node.host.len(), &node.host));
     let rows = nodes.into_iter().map(|node| {
         [
             node.id.to_string(),

@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{State, Step};
-use crate::{ClusterStatus, GroupPhase, GroupStatus, HoldStatus, NodeStatus, catalog::Catalog};
+use crate::{ClusterStatus, GroupPhase, GroupStatus, HoldStatus, NodeStatus, PublishId, catalog::Catalog};
 
 impl State {
     /// Everything but the voters and the clients' addresses, which only the node knows.
     pub(super) fn status(&self, step: &Step) -> ClusterStatus {
         let catalog = step.catalog;
-        let mut by_copies = [0; 3];
+        let (mut by_copies, mut unreadable) = ([0; 3], BTreeSet::new());
         let mut by_store = BTreeMap::<_, u64>::new();
         for (extent, placed) in catalog.extents() {
-            by_copies[placed.holders.iter().filter(|id| self.nodes.serves(step, **id, extent)).count()] += 1;
+            let copies = placed.holders.iter().filter(|id| self.nodes.serves(step, **id, extent)).count();
+            by_copies[copies] += 1;
+            unreadable.extend((copies == 0).then_some(extent.publish));
             placed.holders.iter().for_each(|id| *by_store.entry(*id).or_default() += 1);
         }
         // An open publish may yet commit its extents, so a store that has some isn't drained.
@@ -44,6 +46,7 @@ impl State {
             extents: by_copies.iter().sum(),
             extents_with_one_copy: by_copies[1],
             extents_with_no_copy: by_copies[0],
+            unreadable: versions_of(catalog, &unreadable),
             repairs_running: self.repair.running() as u64,
             holds: holds(catalog),
             groups: self.groups(catalog).collect(),
@@ -67,6 +70,17 @@ impl State {
         });
         self.openings.status().chain(open)
     }
+}
+
+fn versions_of(catalog: &Catalog, publishes: &BTreeSet<PublishId>) -> Vec<(String, u64)> {
+    let versions = catalog
+        .models
+        .iter()
+        .flat_map(|(name, model)| model.versions.values().map(move |version| (name, &version.info)));
+    versions
+        .filter(|(_, info)| publishes.contains(&info.publish))
+        .map(|(name, info)| (name.clone(), info.number))
+        .collect()
 }
 
 fn holds(catalog: &Catalog) -> Vec<HoldStatus> {

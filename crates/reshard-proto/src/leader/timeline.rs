@@ -1,6 +1,9 @@
 //! The last few syncs, for operators. It is lost with the leadership, and nothing else depends on it.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, btree_map::Entry},
+};
 
 use reshard_base::NodeId;
 
@@ -136,14 +139,13 @@ impl Timeline {
 
     /// The publish's record, which is begun if it is a version.
     fn record(&mut self, step: &Step, publish: PublishId) -> Option<&mut Record> {
-        if !self.records.contains_key(&publish) {
+        if let Entry::Vacant(vacant) = self.records.entry(publish) {
             let info = &step.catalog.version_of(publish)?.info;
             let (model, _) = step.catalog.models.iter().find(|(_, model)| {
                 model.versions.get(&info.number).is_some_and(|version| version.info.publish == publish)
             })?;
             let (model, version, time_ms) = (model.clone(), info.number, info.time_ms);
-            let record = Record { model, version, time_ms, publishing: None, hosts: BTreeMap::new() };
-            self.records.insert(publish, record);
+            vacant.insert(Record { model, version, time_ms, publishing: None, hosts: BTreeMap::new() });
         }
         self.records.get_mut(&publish)
     }
