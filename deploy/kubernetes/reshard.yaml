@@ -1,0 +1,127 @@
+# Five voters that also store, a stager on each inference host, and a worker that uses it.
+#
+# NOT RUN on Kubernetes. It needs an image called `reshard` with the wheel installed. Before applying it:
+#
+#   reshard init --dir urls --voters "$(seq -s, -f 'reshard-%g.reshard:7400' 0 4)"
+#   kubectl create secret generic reshard-urls --from-file=urls/{node,stager,reader}.url
+#
+# Then give the first voter the folder that founds the cluster, once:
+#
+#   kubectl cp urls/catalog reshard-0:/data/catalog -c founder && kubectl exec reshard-0 -c founder -- touch /data/founded
+#   kubectl create configmap reshard-founded --from-literal=founded=yes
+apiVersion: v1
+kind: Service
+metadata: { name: reshard }
+spec:
+  clusterIP: None
+  # Voters must find each other before any of them is ready.
+  publishNotReadyAddresses: true
+  selector: { app: reshard-store }
+  ports: [{ name: reshard, port: 7400 }]
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: { name: reshard }
+spec:
+  serviceName: reshard
+  replicas: 5
+  podManagementPolicy: Parallel
+  selector: { matchLabels: { app: reshard-store } }
+  template:
+    metadata: { labels: { app: reshard-store } }
+    spec:
+      terminationGracePeriodSeconds: 120
+      # Otherwise the service called `reshard` would add RESHARD_* variables of its own.
+      enableServiceLinks: false
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector: { matchLabels: { app: reshard-store } }
+      initContainers:
+        # Holds back only the first voter, and only until the cluster has been founded.
+        - name: founder
+          image: reshard
+          command: [sh, -c, 'until [ "$HOSTNAME" != reshard-0 ] || [ -e /data/founded ] || [ -n "$FOUNDED" ]; do sleep 1; done']
+          env:
+            - name: FOUNDED
+              valueFrom: { configMapKeyRef: { name: reshard-founded, key: founded, optional: true } }
+          volumeMounts: [{ name: data, mountPath: /data }]
+      containers:
+        - name: node
+          image: reshard
+          command: [reshard, node, --voter, --store, --dir=/data, --url-file=/urls/node.url, --log-json]
+          args: ["--listen=0.0.0.0:7400", "--advertise=$(POD).reshard:7400", "--http=0.0.0.0:7480"]
+          env:
+            - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: RESHARD_HOST_ID, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+          livenessProbe: { httpGet: { path: /healthz, port: 7480 }, timeoutSeconds: 5, failureThreshold: 12 }
+          readinessProbe: { httpGet: { path: /readyz, port: 7480 }, timeoutSeconds: 5 }
+          volumeMounts:
+            - { name: data, mountPath: /data }
+            - { name: urls, mountPath: /urls, readOnly: true }
+      volumes:
+        - name: urls
+          secret: { secretName: reshard-urls, defaultMode: 0400, items: [{ key: node.url, path: node.url }] }
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 500Gi } } }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: { name: reshard }
+spec:
+  maxUnavailable: 1
+  selector: { matchLabels: { app: reshard-store } }
+---
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: { name: reshard-stager }
+spec:
+  selector: { matchLabels: { app: reshard-stager } }
+  template:
+    metadata: { labels: { app: reshard-stager } }
+    spec:
+      nodeSelector: { pool: inference }
+      enableServiceLinks: false
+      containers:
+        - name: node
+          image: reshard
+          command: [reshard, node, --dir=/data, --url-file=/urls/stager.url, --log-json]
+          args:
+            - --listen=0.0.0.0:7400
+            - --advertise=$(POD_IP):7400
+            - --http=0.0.0.0:7480
+            - --socket=/run/reshard/node.sock
+            - --socket-mode=666
+            - --stage-memory=290GB
+          env:
+            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
+            - { name: RESHARD_HOST_ID, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+          # Staging buffers count against this container, not against the workers that map them.
+          resources: { limits: { memory: 300G } }
+          readinessProbe: { httpGet: { path: /readyz, port: 7480 }, timeoutSeconds: 5 }
+          volumeMounts:
+            - { name: data, mountPath: /data }
+            - { name: socket, mountPath: /run/reshard }
+            - { name: urls, mountPath: /urls, readOnly: true }
+      volumes:
+        - { name: data, emptyDir: {} }
+        - { name: socket, hostPath: { path: /run/reshard, type: DirectoryOrCreate } }
+        - name: urls
+          secret: { secretName: reshard-urls, defaultMode: 0400, items: [{ key: stager.url, path: stager.url }] }
+---
+apiVersion: v1
+kind: Pod
+metadata: { name: worker }
+spec:
+  nodeSelector: { pool: inference }
+  containers:
+    - name: worker
+      image: your-inference-server
+      env:
+        - { name: RESHARD_SOCKET, value: /run/reshard/node.sock }
+        - { name: RESHARD_URL, valueFrom: { secretKeyRef: { name: reshard-urls, key: reader.url } } }
+      volumeMounts: [{ name: socket, mountPath: /run/reshard }]
+  volumes:
+    - { name: socket, hostPath: { path: /run/reshard, type: Directory } }
