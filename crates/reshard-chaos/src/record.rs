@@ -194,6 +194,19 @@ impl Recorder {
         line.push(b'\n');
         (&self.file).write_all(&line).context(|| "cannot write the record")
     }
+
+    /// Searches the logs in `out`, because a task can panic without ending its process.
+    pub fn write_panics(&self, out: &Path) -> Result<()> {
+        for item in fs::read_dir(out.join("logs"))? {
+            let item = item?;
+            let text = String::from_utf8_lossy(&fs::read(item.path())?).into_owned();
+            if let Some(at) = text.find("panicked at") {
+                let lines: Vec<_> = text[at..].lines().take(2).collect();
+                self.write(self.now(), Event::Crash(format!("{:?}: {}", item.file_name(), lines.join(" "))))?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Reads every record in these folders and below.

@@ -215,7 +215,7 @@ pub fn alone(args: &ChaosArgs, seed: u64, out: &Path, program: Vec<OsString>) ->
         sleep(TEND_EVERY);
     }
     crew.dismiss();
-    Ok(())
+    recorder.write_panics(out)
 }
 
 /// The run name of a launch that doesn't reuse the one before.

@@ -11,10 +11,11 @@ use reshard_bench::cluster::command;
 
 use super::tool;
 
-/// Each node reads its offset from a file beside its socket.
-const WRAPPER: &str = r#"export LD_PRELOAD="$0" FAKETIME_TIMESTAMP_FILE="$RESHARD_SOCKET.clock"
+/// Each node reads its offset from a file beside its socket. The library also makes two files, which a node that
+/// is killed would leave behind, so they are unlinked once it has them open.
+const WRAPPER: &str = r#"(sleep 5; rm -f /dev/shm/faketime_shm_$$ /dev/shm/sem.faketime_sem_$$) >/dev/null 2>&1 &
+export LD_PRELOAD="$0" FAKETIME_TIMESTAMP_FILE="$RESHARD_SOCKET.clock"
 export FAKETIME_CACHE_DURATION=1 FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1
-echo $$ >>"$RESHARD_SOCKET.pids"
 exec "$@""#;
 const YEAR_S: i64 = 365 * 24 * 3600;
 
@@ -43,14 +44,6 @@ pub fn set_offset(socket: &Path, seconds: i64) -> Result<()> {
     let (draft, file): (PathBuf, PathBuf) = (socket.with_extension("draft"), socket.with_extension("clock"));
     fs::write(&draft, format!("{seconds:+}\n"))?;
     Ok(fs::rename(draft, file)?)
-}
-
-/// The library leaves two files behind for each process that is killed.
-pub fn clean_up(socket: &Path) {
-    for pid in fs::read_to_string(socket.with_extension("pids")).unwrap_or_default().lines() {
-        _ = fs::remove_file(format!("/dev/shm/faketime_shm_{pid}"));
-        _ = fs::remove_file(format!("/dev/shm/sem.faketime_sem_{pid}"));
-    }
 }
 
 pub fn random_offset(random: &mut fastrand::Rng) -> i64 {

@@ -84,7 +84,7 @@ fn play(args: &ChaosArgs, seed: u64, program: &[OsString], folder: &Path, out: &
     let played = run.rounds(&mut planner, Duration::from_secs(args.seconds));
     disk::copy(&bed.cluster.folder().join("logs"), &out.join("logs"))?;
     played?;
-    record_panics(&out.join("logs"), &recorder)?;
+    recorder.write_panics(out)?;
     let slowest_recovery_s = Some(run.slowest_recovery.as_secs_f64());
     Ok(Report { skipped: bed.skipped.clone(), slowest_recovery_s, ..Default::default() })
 }
@@ -177,22 +177,6 @@ impl Run<'_> {
         };
         self.bed.disks.iter().enumerate().map(list).collect()
     }
-}
-
-/// A task can panic without ending its process.
-fn record_panics(logs: &Path, recorder: &Recorder) -> Result<()> {
-    for item in fs::read_dir(logs)? {
-        let item = item?;
-        let text = String::from_utf8_lossy(&fs::read(item.path())?).into_owned();
-        if let Some(at) = text.find("panicked at") {
-            let lines: Vec<_> = text[at..].lines().take(2).collect();
-            recorder.write(
-                recorder.now(),
-                Event::Crash(format!("{:?}: {}", item.file_name(), lines.join(" "))),
-            )?;
-        }
-    }
-    Ok(())
 }
 
 /// Runs a system tool, and gives what it printed.

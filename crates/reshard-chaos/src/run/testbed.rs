@@ -96,12 +96,6 @@ impl Testbed {
     }
 }
 
-impl Drop for Testbed {
-    fn drop(&mut self) {
-        (0..HOSTS).for_each(|host| clock::clean_up(&self.cluster.socket(host)));
-    }
-}
-
 fn try_file_system(folder: &Path) -> Result<()> {
     let mut disk = Disk::new(folder.join("trial-disk"))?;
     disk.give_file_system()?;
