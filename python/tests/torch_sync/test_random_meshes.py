@@ -5,7 +5,7 @@ import uuid
 from typing import NamedTuple
 
 import torch
-from hypothesis import HealthCheck, given, settings
+from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 from torch.distributed.tensor import DTensor, Replicate, Shard
 from torch.distributed.tensor.placement_types import _StridedShard
@@ -26,6 +26,8 @@ MESHES = [
     ((2, 2, 2), 0),
 ]
 DTYPES = [torch.float64, torch.float32, torch.bfloat16, torch.float16, torch.int64, torch.uint8, torch.bool]
+#: torch 2.11's own `full_tensor()` refuses interleaved groups.
+MAX_GROUPS = 3 if torch.__version__ >= "2.16" else 1
 
 
 class Sharding(NamedTuple):
@@ -43,7 +45,7 @@ def shardings(draw, dimensions: int) -> Sharding:
     chosen = draw(st.sampled_from(MESHES))
     count = len(chosen[0])
     axes = draw(st.lists(st.sampled_from([*range(dimensions), None]), min_size=count, max_size=count))
-    groups = draw(st.integers(1, 3)) if count == 1 else 1
+    groups = draw(st.integers(1, MAX_GROUPS)) if count == 1 else 1
     return Sharding(chosen, axes, draw(st.permutations(range(count))), groups)
 
 
@@ -88,10 +90,17 @@ def sync(store, model: str, case: list[tuple]) -> None:
         assert same_bits(stored[name], whole), name
         for tensor in (source[name], target[name]):
             if tensor.device_mesh.get_coordinate() is not None:
-                assert same_bits(tensor.full_tensor(), stored[name]), (name, tensor.placements)
+                assert same_bits(tensor.full_tensor(), stored[name]), (name, tensor._spec)
 
 
-@settings(max_examples=40, deadline=None, print_blob=True, suppress_health_check=list(HealthCheck))
+# No shrinking: every failure restarts the ranks, and the message names the tensor anyway.
+@settings(
+    phases=[Phase.generate],
+    max_examples=40,
+    deadline=None,
+    print_blob=True,
+    suppress_health_check=list(HealthCheck),
+)
 @given(case=st.lists(tensors(), min_size=6, max_size=8))
 def test_what_is_stored_and_read_equals_full_tensor(ranks, case):
     ranks.run(sync, f"model-{uuid.uuid4().hex}", case)

@@ -1,9 +1,10 @@
-"""One tensor-parallel rank of vLLM's own Llama on the CPU. It is never run, only loaded.
+"""One tensor-parallel rank of a Llama in vLLM, on the CPU. It is never run, only loaded.
 
 Usage: worker.py FOLDER MODEL RANK. FOLDER has the checkpoints 0, 1 and 2, and the store has the last two as
 versions. It prints how many bytes the updates took.
 """
 
+import os
 import sys
 from pathlib import Path
 from unittest import mock
@@ -14,6 +15,7 @@ from vllm.distributed import init_distributed_environment, initialize_model_para
 from vllm.distributed.weight_transfer.factory import WeightTransferEngineFactory
 from vllm.engine.arg_utils import EngineArgs
 from vllm.model_executor.model_loader import get_model
+from vllm.model_executor.models.transformers import TransformersForCausalLM
 
 import reshard.vllm
 
@@ -31,6 +33,21 @@ def configure(checkpoint: Path) -> VllmConfig:
     ).create_engine_config()
 
 
+def load_awkwardly(model: torch.nn.Module, weights, load=TransformersForCausalLM.load_weights) -> set[str]:
+    """Adds what other architectures' loaders do: arithmetic, which can't be planned, and interleaving."""
+    interleaved = set()
+
+    def others():
+        for name, weight in weights:
+            if name.endswith("input_layernorm.weight"):
+                model.get_parameter(name).data.view(-1, 2).copy_(weight.view(2, -1).t())
+                interleaved.add(name)
+            else:
+                yield name, weight + 1 if name == "model.norm.weight" else weight
+
+    return load(model, others()) | interleaved
+
+
 def cold_start(config: VllmConfig) -> torch.nn.Module:
     with set_current_vllm_config(config):
         return get_model(vllm_config=config)
@@ -40,6 +57,9 @@ def cold_start(config: VllmConfig) -> torch.nn.Module:
 def main(folder: Path, name: str, rank: int) -> None:
     for _ in range(2):
         reshard.vllm.register()
+    direct = os.environ["VLLM_RELOAD_MODE"] == "direct"
+    if direct:
+        TransformersForCausalLM.load_weights = load_awkwardly
     config = configure(folder / "0")
     with set_current_vllm_config(config):
         init_distributed_environment(2, rank, f"file://{folder}/{name}", rank, "gloo")
@@ -61,6 +81,7 @@ def main(folder: Path, name: str, rank: int) -> None:
             engine.receive_weights(engine.parse_update_info({"version": version}))
             engine.finish_weight_update()
         assert all(torch.equal(it, expected[key]) for key, it in model.named_parameters())
+    assert not direct or (engine._load._whole and engine._load._copies)
     print(f"received {store.traffic().received - before}")
     engine.shutdown()
 
