@@ -53,6 +53,26 @@ Only the first rule and the last option were built. The rest were rejected on pa
 
 This is an argument and a simulation, not a proof.
 
+## A backup from before a wipe
+
+`reshard chaos` (seed 11, after 597 s) wiped a voter, let a new id replace it, and later restored a backup
+from before the wipe. The leader refused the old id as removed, and the new one was gone with its disk. The group
+ran on with 4 of 5 voters for good. The random simulation had missed this, because it drops a host's backups at a wipe.
+
+| Option | Why not |
+|---|---|
+| The node drops its log and mints a new id | The id is the store's too, so its extents would count as lost. It needs a restart, and a second list of ids in the snapshot. |
+| Don't remember voters that were replaced | The old disk would come back even after an operator had removed its successor. |
+| **A former voter may return if another member is listed at its address** | Chosen. No format changes. |
+
+The leader has just seen that the address answers with the old id, so the listed member is gone. The old id then joins
+as a wiped voter does: as a learner until it is no suspect, then through a joint membership. To Raft it is one
+rolled-back voter. A removal leaves no member at the address, so a removed voter stays out. If the host has since joined
+again with an empty folder, its old disk may take that seat.
+
+A log from before a forced majority is still refused, since it may hold commits that the group has lost. Forcing adds
+2^20 to the term, which tells the two apart.
+
 ## Limits
 
 - A restarted voter needs all 3 of 3, or 4 of 5, to be up. With three voters, a restart while another

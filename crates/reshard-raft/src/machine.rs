@@ -17,7 +17,7 @@ use crate::{
     types::{Entry, Id, LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
 };
 
-/// How many removed voters are remembered, and kept from rejoining.
+/// How many former voters are remembered, and kept from rejoining unless their address still has a seat.
 const MAX_RETIRED: usize = 4096;
 
 /// The replicated state. Its encoding, and its commands', are stored in snapshots and in the log.

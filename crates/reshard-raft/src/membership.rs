@@ -13,6 +13,7 @@ use crate::{
     member::Member,
     peers::Statuses,
     quorum::suffices,
+    store::forced_since,
     types::{Id, Membership, StoredMembership, unavailable},
 };
 
@@ -41,7 +42,13 @@ impl Member {
         }
         let _turn = self.changing_members.lock().await;
         let roster = self.roster().await?;
-        if self.applier.applied.lock().retired.contains(&id) {
+        let replaced =
+            |&(&other, listed): &(&Id, &String)| other != id && self.peers.locate(other, listed) == address;
+        let leaving: BTreeSet<_> = roster.nodes.iter().filter(replaced).map(|(&other, _)| other).collect();
+        // A disk restored from before a wipe may take back the seat of the member that it has overwritten.
+        let has_seat = roster.nodes.contains_key(&id)
+            || !leaving.is_empty() && !forced_since(status.last_log_id, self.status().last_log_id);
+        if !has_seat && self.applier.applied.lock().retired.contains(&id) {
             let id = NodeId(id);
             return Err(Error::conflict(format!(
                 "voter {id} was removed; empty its folder to join as a new one"
@@ -59,9 +66,6 @@ impl Member {
         if roster.voters.contains(&id) || status.suspect {
             return Ok(());
         }
-        let replaced =
-            |&(&other, listed): &(&Id, &String)| other != id && self.peers.locate(other, listed) == address;
-        let leaving = roster.nodes.iter().filter(replaced).map(|(&other, _)| other).collect();
         tracing::info!(id = %NodeId(id), ?address, "promoting a voter");
         self.change_voters(roster, Some(id), leaving).await
     }

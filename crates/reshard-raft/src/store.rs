@@ -135,6 +135,13 @@ impl Contents {
     }
 }
 
+/// Whether a majority was forced between the ends of two logs. The older may then hold commits that the group has
+/// lost, and Raft never takes a commit back.
+pub(crate) fn forced_since(older: Option<LogId>, newer: Option<LogId>) -> bool {
+    let era = |end: LogId| end.leader_id.term / FORCED_TERM_STEP;
+    older.zip(newer).is_some_and(|(older, newer)| era(older) < era(newer))
+}
+
 /// Marks a disk as the founder's.
 pub(crate) fn founder_mark() -> Change {
     Change::Put(FOUNDER_KEY, Vec::new())

@@ -1,5 +1,7 @@
 //! Voters that die and return.
 
+use std::fs;
+
 use crate::{common::WAIT, rig::*};
 
 /// How often the test tries to catch the leader with an entry that it can't commit.
@@ -55,4 +57,42 @@ async fn two_of_three_voters_restart_together() {
     }
     assert_eq!(rig.publish(&weights(4)).await, Ok(4));
     assert_eq!(rig.versions().await, [1, 2, 3, 4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_voter_is_restored_from_a_backup_older_than_its_wipe() {
+    let (rig, host) = (Rig::launch(&[BOTH; 3], &[]).await, 0);
+    let (dir, backup) = (rig.data_dir(host), rig.folder().join("backup"));
+    let seated = async || {
+        rig.wait_ready(WAIT).await.unwrap();
+        let id = rig.counters(host).await.id;
+        until("the node is the only voter and store at its address", async || {
+            let status = rig.status().await;
+            let votes = status.voters.iter().any(|voter| voter.voting && voter.id == id);
+            votes && (status.voters.len(), status.nodes.len()) == (3, 3)
+        })
+        .await;
+        id
+    };
+    let first = seated().await;
+    assert_eq!(rig.publish(&weights(1)).await, Ok(1));
+    rig.kill(host);
+    fs::rename(&dir, &backup).unwrap();
+    rig.start(host).unwrap();
+    assert_ne!(seated().await, first);
+    assert_eq!(rig.publish(&weights(2)).await, Ok(2));
+
+    rig.wipe(host).unwrap();
+    fs::rename(&backup, &dir).unwrap();
+    rig.start(host).unwrap();
+    assert_eq!(seated().await, first);
+    assert!([1, 2].into_iter().all(|version| rig.is_on_two_disks(&weights(version))));
+
+    // The catalog now needs its vote.
+    rig.wait_ready(WAIT).await.unwrap();
+    rig.kill(1);
+    assert_eq!(rig.publish(&weights(3)).await, Ok(3));
+    for version in 1..=3 {
+        rig.check(version, &weights(version)).await;
+    }
 }

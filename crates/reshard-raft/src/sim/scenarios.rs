@@ -286,6 +286,43 @@ fn a_removed_voter_stays_out_until_it_is_wiped() {
 }
 
 #[test]
+fn a_disk_from_before_a_wipe_takes_its_seat_back_unless_the_seat_was_removed() {
+    for place in [0, 1] {
+        each_seed(async |cluster, hosts: [usize; 3]| {
+            let (host, others) = (hosts[place], cluster.others(&[hosts[place]]));
+            let (id, backup) = (cluster.id(host), cluster.backup(host));
+            let replace = async || {
+                cluster.wipe(host);
+                cluster.start(host);
+                cluster.converge().await;
+            };
+            let restore = || {
+                cluster.roll_back(host, backup.clone());
+                cluster.hosts[host].lock().id = id;
+                cluster.start(host);
+            };
+            replace().await;
+            restore();
+            cluster.converge().await;
+            assert_eq!(cluster.voter(host).unwrap().voters().len(), 3);
+            // The others can only elect and commit with its vote.
+            cluster.crash(others[0]);
+            cluster.converge().await;
+            cluster.start(others[0]);
+            cluster.converge().await;
+
+            replace().await;
+            let leader = cluster.voter(cluster.leader().await).unwrap();
+            leader.remove_voter(NodeId(cluster.id(host))).await.unwrap();
+            sleep(ms(10_000)).await;
+            restore();
+            assert_eq!(answers_from(&cluster, &[host]).await, 0);
+            assert_eq!(cluster.voter(cluster.leader().await).unwrap().voters().len(), 2);
+        });
+    }
+}
+
+#[test]
 fn a_removal_that_would_leave_no_quorum_is_refused() {
     each_seed(async |cluster, [leader, alive, dead]| {
         cluster.crash(dead);
