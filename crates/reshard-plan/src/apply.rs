@@ -39,8 +39,8 @@ impl ApplyPlan {
             let (_, group, position) = staged[found.map_err(|_| uncovered(want.shard, want.wanted_box))?];
             alike.entry((group, want.wanted_box)).or_default().push(Member { position, shard: want.shard });
         }
-        let mut segments: Vec<&Segment> = plan.segments.iter().collect();
-        segments.sort_by_key(|segment| segment.take);
+        let mut segments = plan.segments.clone();
+        segments.sort_unstable_by_key(|segment| (segment.take, segment.staged));
         let mut bundles = Vec::with_capacity(alike.len());
         for ((group, wanted_box), mut members) in alike {
             let region = &view.boxes[wanted_box as usize].0;
@@ -98,7 +98,7 @@ struct Batches<'a> {
 
 impl Batches<'_> {
     /// `segments` are sorted by take.
-    fn add_group(&mut self, layout: &Layout, plan: &Plan, number: u32, segments: &[&Segment]) {
+    fn add_group(&mut self, layout: &Layout, plan: &Plan, number: u32, segments: &[Segment]) {
         let group = &plan.selection.groups[number as usize];
         for wanted_box in group.boxes.overlapping(self.region) {
             let common = group.boxes.boxes()[wanted_box].intersect(self.region).expect("they overlap");

@@ -181,21 +181,23 @@ impl fmt::Debug for Plan {
 }
 
 /// The extent, take and packed range of everything wanted, in staging order.
-fn cut_at_extents(layout: &Layout, selection: &Selection) -> Vec<(u32, u32, Range<u64>)> {
-    let mut takes: Vec<_> = selection.takes.iter().zip(0..).collect();
-    takes.sort_by_key(|(take, _)| (take.rank, take.block_offset));
-    let mut cuts = Vec::new();
-    for (take, number) in takes {
+fn cut_at_extents(
+    layout: &Layout,
+    selection: &Selection,
+) -> impl Iterator<Item = (u32, u32, Range<u64>)> + use<> {
+    // Takes are large, so they are visited in the order in which they lie, and only the cuts are sorted.
+    let mut cuts = Vec::with_capacity(selection.takes.len());
+    for (take, number) in selection.takes.iter().zip(0..) {
         let (footprint, snapshot) = (selection.footprint(take), &layout.snapshots[take.rank as usize]);
         let ((first, last), mut start) = (footprint.bounds(), 0);
         for extent in first / snapshot.extent_bytes..=last / snapshot.extent_bytes {
             let end = footprint.bytes_before((extent + 1) * snapshot.extent_bytes);
             if start < end {
-                cuts.push((snapshot.extents.start + extent as u32, number, start..end));
+                cuts.push((snapshot.extents.start + extent as u32, take.block_offset, number, start..end));
             }
             start = end;
         }
     }
-    cuts.sort_by_key(|&(extent, ..)| extent);
-    cuts
+    cuts.sort_unstable_by_key(|&(extent, block_offset, number, _)| (extent, block_offset, number));
+    cuts.into_iter().map(|(extent, _, number, packed)| (extent, number, packed))
 }

@@ -40,6 +40,12 @@ enum Entry<'a> {
     Alias { target: &'a str },
 }
 
+/// Readers start on an extent once it is stored, so a model in few extents is sent and then fetched, where
+/// one in many is both at once.
+const WANTED_EXTENTS: u64 = 32;
+/// Smaller extents aren't worth a sync each.
+const MIN_EXTENT_BYTES: u64 = 2 << 20;
+
 /// Every name, with the first rank that gave it.
 type Entries<'a> = OrderedMap<&'a str, (Entry<'a>, u32)>;
 
@@ -81,6 +87,11 @@ pub(crate) fn seal(ranks: &[Declaration], extent_bytes: u64) -> Result<LayoutRec
     tensors.iter().for_each(|&class| classes[class as usize].members += 1);
     divide(&mut classes)?;
     balance(&mut classes, ranks.len());
+    let model_bytes = classes.iter().flat_map(Class::block_bytes).fold(0, u64::saturating_add);
+    let extent_bytes = match model_bytes > MIN_EXTENT_BYTES {
+        true => extent_bytes.min((model_bytes / WANTED_EXTENTS).max(MIN_EXTENT_BYTES).next_power_of_two()),
+        false => extent_bytes,
+    };
     let classes = classes.iter().map(Class::encode).collect();
     let world_size = ranks.len() as u32;
     Ok(LayoutRecord { world_size, extent_bytes, names: names.encode(), tensors, aliases, classes })
