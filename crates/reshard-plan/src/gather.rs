@@ -53,6 +53,40 @@ impl Piece {
         let reach = self.loops.iter().map(|&(count, stride)| u64::from(count.max(1) - 1) * u64::from(stride));
         reach.fold(u64::from(self.offset) + u64::from(self.run), u64::saturating_add)
     }
+
+    /// Packs what `source` has of it, halving it until each part is all inside or all outside.
+    fn pack(&self, source: &[u8], source_start: usize, to: &mut [u8]) {
+        assert_eq!(to.len() as u64, self.len());
+        let (start, end) = (self.offset as usize, self.end() as usize);
+        let inside = start.max(source_start)..end.min(source_start + source.len());
+        if inside.is_empty() {
+            return;
+        }
+        let from = &source[inside.start - source_start..inside.end - source_start];
+        match self.loops.iter().rposition(|&(count, _)| count > 1) {
+            None => to[inside.start - start..inside.end - start].copy_from_slice(from),
+            Some(_) if inside == (start..end) => {
+                let mut packed_stride = self.run as isize;
+                let axis = |&(count, stride): &(u32, u32)| {
+                    let axis = Axis { count: count as usize, from: stride as isize, to: packed_stride };
+                    packed_stride *= count as isize;
+                    axis
+                };
+                let nest = Nest::new(Element::Bytes(self.run as usize), self.loops.iter().map(axis));
+                // SAFETY: `from` runs from the piece's first byte to its last, and `to` has its packed length.
+                unsafe { nest.copy(from.as_ptr(), to.as_mut_ptr()) };
+            }
+            Some(outermost) => {
+                let ((count, stride), mut first, mut second) =
+                    (self.loops[outermost], self.clone(), self.clone());
+                (first.loops[outermost].0, second.loops[outermost].0) = (count / 2, count - count / 2);
+                second.offset += count / 2 * stride;
+                let (to_first, to_second) = to.split_at_mut(first.len() as usize);
+                first.pack(source, source_start, to_first);
+                second.pack(source, source_start, to_second);
+            }
+        }
+    }
 }
 
 impl Gather {
@@ -108,21 +142,44 @@ impl Gather {
     ///
     /// # Panics
     /// If `source` lacks part of [`Gather::span`], or `out` doesn't have the packed length.
-    pub fn pack(&self, source: &[u8], source_start: usize, mut out: &mut [u8]) {
+    pub fn pack(&self, source: &[u8], source_start: usize, out: &mut [u8]) {
+        let span = self.span();
+        assert!(span.is_empty() || (source_start <= span.start && span.end <= source_start + source.len()));
+        self.pack_window(source, source_start, out);
+    }
+
+    /// Packs those of the parcel's bytes that are in `source`, and leaves the rest of `out` as it is. So an
+    /// extent can pass through a small buffer.
+    ///
+    /// # Panics
+    /// If `out` doesn't have the packed length.
+    pub fn pack_window(&self, source: &[u8], source_start: usize, mut out: &mut [u8]) {
         assert_eq!(out.len() as u64, self.len(), "the output must have the parcel's length");
         for piece in self.pieces.iter().filter(|piece| piece.len() > 0) {
-            let start = (piece.offset as usize).checked_sub(source_start).expect("the source starts in time");
-            let from = &source[start..piece.end() as usize - source_start];
             let to = out.split_off_mut(..piece.len() as usize).expect("the lengths add up");
-            let mut packed_stride = piece.run as isize;
-            let axis = |&(count, stride): &(u32, u32)| {
-                let axis = Axis { count: count as usize, from: stride as isize, to: packed_stride };
-                packed_stride *= count as isize;
-                axis
-            };
-            let nest = Nest::new(Element::Bytes(piece.run as usize), piece.loops.iter().map(axis));
-            // SAFETY: `from` runs from the piece's first byte to its last, and `to` has its packed length.
-            unsafe { nest.copy(from.as_ptr(), to.as_mut_ptr()) };
+            piece.pack(source, source_start, to);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn windows_of_any_size_pack_the_whole_parcel() {
+        let extent: Vec<u8> = (1..=250).collect();
+        let mut gather = Gather::of_range(240..247);
+        gather.push(Piece::new(3, &[3, 5, 4], &[70, 11, 1]));
+        let strided =
+            (0..3).flat_map(|i| (0..5).flat_map(move |j| (0..4).map(move |k| 3 + 70 * i + 11 * j + k)));
+        let expected: Vec<u8> = (240..247).chain(strided).map(|at| extent[at]).collect();
+        for size in 1..=extent.len() {
+            let mut out = vec![0; expected.len()];
+            for (index, window) in extent.chunks(size).enumerate() {
+                gather.pack_window(window, index * size, &mut out);
+            }
+            assert_eq!(out, expected, "windows of {size}");
         }
     }
 }

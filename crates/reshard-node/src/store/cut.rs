@@ -1,12 +1,11 @@
 //! Giving extents out: as parcels, as deltas of parcels, or whole for repair.
 
 use std::{
-    borrow::Cow,
     collections::VecDeque,
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use reshard_base::{Hash, Result};
+use reshard_base::Hash;
 use reshard_net::Connection;
 use reshard_plan::{Gather, delta};
 use reshard_proto::{
@@ -14,7 +13,7 @@ use reshard_proto::{
     message::{Base, DataResponse, ParcelName, delta_limit},
 };
 
-use super::{Copy, Span, Store};
+use super::{Copy, Store, read::Span};
 use crate::data::{Served, reply, send_parcel, working};
 
 /// The most bytes of deltas that are kept for other hosts with the same demand.
@@ -57,19 +56,6 @@ impl Deltas {
     }
 }
 
-/// A parcel's bytes. One contiguous run isn't copied.
-fn pack<'a>(span: &'a Span, gather: &Gather, len: usize) -> Cow<'a, [u8]> {
-    let (bytes, start) = span.bytes();
-    gather.as_range().map_or_else(
-        || {
-            let mut packed = vec![0; len];
-            gather.pack(bytes, start, &mut packed);
-            Cow::Owned(packed)
-        },
-        |range| Cow::Borrowed(&bytes[range.start - start..range.end - start]),
-    )
-}
-
 impl Store {
     /// Sends a parcel, as a delta if this store has the base and the delta is short.
     pub async fn cut(
@@ -90,17 +76,13 @@ impl Store {
                 let read = async {
                     let needs_scratch = gather.as_range().is_none() || copy.memory.lock().is_none();
                     let permit = if needs_scratch { self.cuts.acquire().await.ok() } else { None };
-                    Ok((
-                        permit,
-                        self.read(&copy, gather.span()).await?,
-                        self.base_span(&copy, base, gather).await,
-                    ))
+                    Ok((permit, self.read(&copy, gather).await?, self.base_span(&copy, base, gather).await))
                 };
                 let (_permit, span, base) = working(connection, read).await?;
-                let parcel = pack(&span, gather, len);
+                let parcel = span.pack(gather, len);
                 let (sum, mut bytes) = (name.checksum(&parcel), Vec::new());
                 match base.filter(|(_, old)| {
-                    delta::encode(&pack(old, gather, len), &parcel, delta_limit(len), &mut bytes)
+                    delta::encode(&old.pack(gather, len), &parcel, delta_limit(len), &mut bytes)
                 }) {
                     Some((base, _)) => {
                         let delta =
@@ -124,7 +106,7 @@ impl Store {
         let base = base?;
         let old = self.find(ExtentId { publish: base.publish, index: copy.seal.id.index }, base.digest);
         let old = old.ok().filter(|old| old.seal.len == copy.seal.len)?;
-        Some((base, self.read(&old, gather.span()).await.ok()?))
+        Some((base, self.read(&old, gather).await.ok()?))
     }
 
     /// Sends a whole extent with its seal.
@@ -135,10 +117,7 @@ impl Store {
         digest: Hash,
     ) -> Served {
         let copy = self.find(id, digest)?;
-        let read = async {
-            Result::Ok((self.cuts.acquire().await, self.read(&copy, 0..copy.seal.len as usize).await?))
-        };
-        let (_permit, span) = working(connection, read).await?;
-        reply(connection, DataResponse::Extent(copy.seal.clone()), span.bytes().0).await
+        let bytes = working(connection, self.read_whole(&copy)).await?;
+        reply(connection, DataResponse::Extent(copy.seal.clone()), &bytes).await
     }
 }

@@ -25,7 +25,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Context, Error, ErrorKind, Result, checksum, decode, encode, random_u64};
-use reshard_client::engine::Budget;
+use reshard_client::engine::{Budget, Pool};
 use reshard_net::Memory;
 use reshard_plan::CHUNK_BYTES;
 use reshard_proto::Seal;
@@ -57,6 +57,8 @@ pub(super) struct Files {
     handle: File,
     budget: Arc<Budget>,
     spares: Mutex<Vec<Slot>>,
+    /// Buffers to read through. The allocator would keep one for every thread that has ever read.
+    chunks: Arc<Pool>,
     /// Bytes that were on the disk at the start and don't fit the budget.
     overdraft: Mutex<u64>,
 }
@@ -74,7 +76,8 @@ impl Files {
     pub fn open(dir: &Path, budget: Arc<Budget>) -> Result<(Arc<Self>, Found)> {
         crate::folder::create_dir(dir)?;
         let (handle, spares, overdraft) = (File::open(dir)?, Mutex::default(), Mutex::default());
-        let files = Arc::new(Self { dir: dir.to_owned(), handle, budget, spares, overdraft });
+        let chunks = Pool::new(Budget::new("the buffers for reading", u64::MAX), false);
+        let files = Arc::new(Self { dir: dir.to_owned(), handle, budget, spares, chunks, overdraft });
         let mut extents = Vec::new();
         for entry in fs::read_dir(dir)? {
             let path = entry?.path();
@@ -189,10 +192,24 @@ impl ExtentFile {
         &self.slot.as_ref().expect("present until dropped").path
     }
 
-    /// Reads the chunks that cover `span`, and checks them. Gives the offset of the first with their bytes.
-    /// [`ErrorKind::NotFound`] means that the copy is damaged.
-    pub fn read(&self, seal: &Seal, span: Range<usize>) -> Result<(usize, Vec<u8>)> {
-        self.checked(|| read_chunks(&File::open(self.path())?, seal, span))
+    /// Fills `bytes` with the whole extent, checked. [`ErrorKind::NotFound`] means that the copy is damaged.
+    pub fn read(&self, seal: &Seal, bytes: &mut [u8]) -> Result<()> {
+        self.checked(|| read_chunks(&File::open(self.path())?, seal, 0, bytes))
+    }
+
+    /// Shows `visit` each chunk that `span` touches, checked, with its offset. It fails as [`Self::read`] does.
+    pub fn scan(&self, seal: &Seal, span: Range<usize>, mut visit: impl FnMut(&[u8], usize)) -> Result<()> {
+        let mut buffer = self.files.chunks.take(CHUNK_BYTES)?;
+        self.checked(|| {
+            let file = File::open(self.path())?;
+            for index in span.start / CHUNK_BYTES..span.end.div_ceil(CHUNK_BYTES) {
+                let start = index * CHUNK_BYTES;
+                let chunk = &mut buffer[..CHUNK_BYTES.min(seal.len as usize - start)];
+                read_chunks(&file, seal, index, chunk)?;
+                visit(chunk, start);
+            }
+            Ok(())
+        })
     }
 
     /// Syncs the whole file, which a process that crashed may have left unsynced, and checks it on the disk.
@@ -205,8 +222,9 @@ impl ExtentFile {
             if read_header(self.path())?.as_ref() != Some(seal) {
                 return Err(io::ErrorKind::InvalidData.into());
             }
-            read_chunks(&file, seal, 0..seal.len as usize).map(drop)
-        })
+            Ok(())
+        })?;
+        self.scan(seal, 0..seal.len as usize, |_, _| {})
     }
 
     fn checked<T>(&self, read: impl FnOnce() -> io::Result<T>) -> Result<T> {
@@ -267,13 +285,10 @@ fn read_header(path: &Path) -> io::Result<Option<Seal>> {
     }
 }
 
-fn read_chunks(file: &File, seal: &Seal, span: Range<usize>) -> io::Result<(usize, Vec<u8>)> {
-    let first = span.start / CHUNK_BYTES;
-    let (start, end) = (first * CHUNK_BYTES, span.end.next_multiple_of(CHUNK_BYTES).min(seal.len as usize));
-    let mut bytes = vec![0; end - start];
-    file.read_exact_at(&mut bytes, (HEADER_BYTES + start) as u64)?;
-    match seal.matches(first, &bytes) {
-        true => Ok((start, bytes)),
+fn read_chunks(file: &File, seal: &Seal, first: usize, bytes: &mut [u8]) -> io::Result<()> {
+    file.read_exact_at(bytes, (HEADER_BYTES + first * CHUNK_BYTES) as u64)?;
+    match seal.matches(first, bytes) {
+        true => Ok(()),
         false => Err(io::Error::new(io::ErrorKind::InvalidData, "a chunk's checksum is wrong")),
     }
 }

@@ -7,12 +7,12 @@ mod admission;
 mod cut;
 mod direct;
 mod file;
+mod read;
 mod receive;
 mod upkeep;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     path::Path,
     sync::{
         Arc, OnceLock,
@@ -40,6 +40,7 @@ struct Copy {
     /// Whether this process has written or verified it. Only then does it count towards a commit.
     checked: AtomicBool,
     scrub: Mutex<upkeep::Scrub>,
+    reads: tokio::sync::Mutex<read::Reads>,
 }
 
 impl Copy {
@@ -49,6 +50,7 @@ impl Copy {
             seal,
             checked: memory.is_some().into(),
             scrub: Mutex::new(upkeep::Scrub::new(memory.is_some())),
+            reads: Default::default(),
             memory: Mutex::new(memory),
             file: file.map_or_else(OnceLock::new, OnceLock::from),
         })
@@ -65,23 +67,6 @@ impl Copy {
 
     fn free(&self) {
         self.file.get().inspect(|file| file.free());
-    }
-}
-
-/// Some of an extent's bytes.
-enum Span {
-    Memory(Arc<Buffer>),
-    /// From this offset.
-    Disk(usize, Vec<u8>),
-}
-
-impl Span {
-    /// The bytes, and their offset in the extent.
-    fn bytes(&self) -> (&[u8], usize) {
-        match self {
-            Self::Memory(buffer) => (buffer, 0),
-            Self::Disk(start, bytes) => (bytes, *start),
-        }
     }
 }
 
@@ -108,6 +93,7 @@ pub(crate) struct Store {
     pool: Arc<Pool>,
     admission: admission::Admission,
     cuts: Semaphore,
+    reading: read::Permits,
     deltas: Mutex<cut::Deltas>,
     /// When it last took an extent or cut a parcel. Background work waits for a lull.
     last_busy: Mutex<Instant>,
@@ -136,6 +122,7 @@ impl Store {
             memory,
             admission: Default::default(),
             cuts: Semaphore::new(CUTS_AT_ONCE),
+            reading: Default::default(),
             deltas: Mutex::default(),
             last_busy: Mutex::new(Instant::now()),
             open_groups: watch::Sender::default(),
@@ -249,16 +236,6 @@ impl Store {
         index.generation += 1;
         index.copies.insert(copy.seal.id, copy).inspect(|replaced| replaced.free());
         Ok(())
-    }
-
-    /// The bytes of a span, checked if they come from the disk.
-    async fn read(self: &Arc<Self>, copy: &Arc<Copy>, span: Range<usize>) -> Result<Span> {
-        if let Some(memory) = copy.memory.lock().clone() {
-            return Ok(Span::Memory(memory));
-        }
-        self.on_disk(copy, move |file, seal| file.read(seal, span))
-            .await
-            .map(|(start, bytes)| Span::Disk(start, bytes))
     }
 
     async fn verify(self: &Arc<Self>, copy: &Arc<Copy>) -> Result<()> {

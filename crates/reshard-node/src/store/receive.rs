@@ -17,7 +17,7 @@ use reshard_proto::{
     message::{Base, Body, DataRequest, DataResponse, delta_limit},
 };
 
-use super::{Copy, Span, Store};
+use super::{Copy, Store, read::Whole};
 use crate::data::{Failure, Served, reply, working};
 
 /// How long an extent waits for memory that others are using on their way to the disk.
@@ -70,7 +70,7 @@ impl Store {
             (Body::Delta(len), Some(base)) if len as usize <= delta_limit(buffer.len()) => {
                 let mut delta = vec![0; len as usize];
                 connection.read_payload(&mut delta).await.map_err(Failure::Broken)?;
-                delta::apply(base.bytes().0, &delta, &mut buffer)?;
+                delta::apply(&base, &delta, &mut buffer)?;
                 if !seal.matches(0, &buffer) {
                     return Err(
                         Error::invalid(format!("the delta for {} gave the wrong bytes", seal.id)).into()
@@ -85,10 +85,10 @@ impl Store {
         Ok(check_arrival(seal, buffer)?)
     }
 
-    async fn base_for(self: &Arc<Self>, seal: &Seal, base: Option<Base>) -> Option<Span> {
+    async fn base_for(self: &Arc<Self>, seal: &Seal, base: Option<Base>) -> Option<Whole> {
         let Base { publish, digest } = base?;
         let copy = self.find(ExtentId { publish, index: seal.id.index }, digest).ok()?;
-        self.read(&copy, 0..copy.seal.len as usize).await.ok().filter(|_| copy.seal.len == seal.len)
+        self.read_whole(&copy).await.ok().filter(|_| copy.seal.len == seal.len)
     }
 
     /// Copies an extent from whichever holder gives it.

@@ -93,6 +93,7 @@ impl Store {
     }
 
     fn match_spares(&self, groups: &BTreeSet<u64>) -> Result<()> {
+        self.unload_idle();
         let (mut buffers, mut files) = self.wanted_spares(groups);
         self.pool.keep_spares(|len| buffers.take(len));
         self.files

@@ -1,0 +1,153 @@
+//! Reading extents that only the disk has.
+//!
+//! Checking a parcel takes every chunk that it touches, which for a narrow column is the whole extent. So an
+//! extent that is in demand returns to memory for a while, if the budget has room. Otherwise it passes
+//! through a buffer of one chunk.
+
+use std::{
+    borrow::Cow,
+    ops::Deref,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use reshard_base::Result;
+use reshard_client::engine::Buffer;
+use reshard_net::Memory;
+use reshard_plan::{CHUNK_BYTES, Gather};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::{Copy, Store};
+
+/// How many whole extents may be in memory beyond the budget, for repair or as the bases of deltas.
+const EXTENTS_OVER_BUDGET: usize = 2;
+/// How many parcels are read from the disk at a time, each through a buffer of its own.
+const SCANS_AT_ONCE: usize = 16;
+/// An extent is loaded once reads have touched one in this many of its chunks.
+const LOAD_AT_ONE_IN: usize = 4;
+/// How long reads count towards that, and a loaded extent stays, after the last read.
+const DEMAND_LASTS: Duration = Duration::from_secs(3);
+
+/// Bounds the memory that reading takes beyond the budget.
+pub(super) struct Permits {
+    scans: Arc<Semaphore>,
+    extents: Arc<Semaphore>,
+}
+
+impl Default for Permits {
+    fn default() -> Self {
+        Self {
+            scans: Semaphore::new(SCANS_AT_ONCE).into(),
+            extents: Semaphore::new(EXTENTS_OVER_BUDGET).into(),
+        }
+    }
+}
+
+/// The recent reads of a copy that had left memory.
+#[derive(Default)]
+pub(super) struct Reads {
+    chunks: usize,
+    last: Option<Instant>,
+}
+
+/// What a parcel is sent from.
+pub(super) enum Span {
+    /// The whole extent.
+    Memory(Arc<Buffer>),
+    /// The parcel itself.
+    Packed(Vec<u8>),
+}
+
+impl Span {
+    /// The parcel's bytes. One contiguous run isn't copied.
+    pub fn pack(&self, gather: &Gather, len: usize) -> Cow<'_, [u8]> {
+        match (self, gather.as_range()) {
+            (Self::Packed(parcel), _) => Cow::Borrowed(parcel),
+            (Self::Memory(extent), Some(range)) => Cow::Borrowed(&extent[range]),
+            (Self::Memory(extent), None) => {
+                let mut packed = vec![0; len];
+                gather.pack(extent, 0, &mut packed);
+                Cow::Owned(packed)
+            }
+        }
+    }
+}
+
+/// All of an extent's bytes.
+pub(super) enum Whole {
+    Memory(Arc<Buffer>),
+    OverBudget { bytes: Memory, _permit: OwnedSemaphorePermit },
+}
+
+impl Deref for Whole {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Memory(buffer) => buffer,
+            Self::OverBudget { bytes, .. } => bytes,
+        }
+    }
+}
+
+impl Store {
+    /// Gets a parcel's bytes, checked if they come from the disk.
+    pub(super) async fn read(self: &Arc<Self>, copy: &Arc<Copy>, gather: &Gather) -> Result<Span> {
+        let span = gather.span();
+        if let Some(memory) =
+            self.cached(copy, span.end.div_ceil(CHUNK_BYTES) - span.start / CHUNK_BYTES).await?
+        {
+            return Ok(Span::Memory(memory));
+        }
+        let (gather, permit) = (gather.clone(), self.reading.scans.clone().acquire_owned().await);
+        self.on_disk(copy, move |file, seal| {
+            let _permit = permit;
+            let mut parcel = vec![0; gather.check(seal.len.into())? as usize];
+            file.scan(seal, span, |chunk, start| gather.pack_window(chunk, start, &mut parcel))?;
+            Ok(Span::Packed(parcel))
+        })
+        .await
+    }
+
+    /// Gets a whole extent, checked if it comes from the disk.
+    pub(super) async fn read_whole(self: &Arc<Self>, copy: &Arc<Copy>) -> Result<Whole> {
+        if let Some(memory) = self.cached(copy, copy.seal.sums.len()).await? {
+            return Ok(Whole::Memory(memory));
+        }
+        let permit = self.reading.extents.clone().acquire_owned().await.expect("it is never closed");
+        self.on_disk(copy, move |file, seal| {
+            let mut bytes = Memory::private(seal.len as usize)?;
+            file.read(seal, &mut bytes).map(|()| Whole::OverBudget { bytes, _permit: permit })
+        })
+        .await
+    }
+
+    /// The copy's memory, loaded if this read of `chunks` makes that worthwhile. Loading evicts no extent.
+    async fn cached(self: &Arc<Self>, copy: &Arc<Copy>, chunks: usize) -> Result<Option<Arc<Buffer>>> {
+        // Held while it loads, so that reads which come together wait for one load.
+        let mut reads = copy.reads.lock().await;
+        if let Some(memory) = copy.memory.lock().clone() {
+            reads.last = reads.last.map(|_| Instant::now());
+            return Ok(Some(memory));
+        }
+        *reads = Reads { chunks: reads.chunks + chunks, last: Some(Instant::now()) };
+        let worthwhile = reads.chunks * LOAD_AT_ONE_IN >= copy.seal.sums.len();
+        let Some(Ok(mut buffer)) = worthwhile.then(|| self.pool.take(copy.seal.len as usize)) else {
+            return Ok(None);
+        };
+        let loaded =
+            self.on_disk(copy, move |file, seal| file.read(seal, &mut buffer).map(|()| buffer)).await?;
+        Ok(Some(copy.memory.lock().insert(Arc::new(loaded)).clone()))
+    }
+
+    /// Lets go of the loaded extents that nobody reads any more.
+    pub(super) fn unload_idle(&self) {
+        for copy in self.copies() {
+            let Ok(mut reads) = copy.reads.try_lock() else { continue };
+            if reads.last.is_some_and(|last| last.elapsed() > DEMAND_LASTS) {
+                *reads = Reads::default();
+                copy.uncache();
+            }
+        }
+    }
+}
