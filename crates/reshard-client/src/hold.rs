@@ -9,9 +9,13 @@ use tokio::sync::OnceCell;
 
 use crate::{
     Store,
-    engine::{Lease, Need, Stages},
+    engine::{Lease, Need, Pool},
     local::{Kept, NodeError},
+    store::private_pool,
 };
+
+/// A larger read gives its buffer back at once, and not only when the hold ends.
+const MAX_REUSED_BYTES: u64 = 64 << 20;
 
 /// Whatever keeps a version from being deleted.
 #[allow(dead_code, reason = "the fields do their work when they are dropped")]
@@ -41,6 +45,8 @@ pub struct Held {
     version: VersionInfo,
     layout: Arc<Layout>,
     resolved: OnceCell<Resolved>,
+    /// Reads of one size, such as a checkpoint's batches, reuse each other's buffers.
+    pool: Arc<Pool>,
     _keeper: Keeper,
 }
 
@@ -70,6 +76,7 @@ impl Held {
             version,
             layout,
             resolved,
+            pool: private_pool(),
             _keeper: keeper,
         })
     }
@@ -101,7 +108,9 @@ impl Held {
         let resolve =
             || self.store.engine().resolve(&self.model, Selector::Number(self.version.number), self.id);
         let resolved = self.resolved.get_or_try_init(resolve).await?;
-        let stages: Stages = self.store.own_stages(&self.model);
+        let small = shards.iter().map(Shard::bytes).fold(0, u64::saturating_add) <= MAX_REUSED_BYTES;
+        let stages =
+            self.store.stages_in(&self.model, if small { self.pool.clone() } else { private_pool() });
         let staging = stages.open(self.version.publish, &self.layout, &demand, Need::Reader)?;
         let apply = ApplyPlan::new(&self.layout, staging.plan(), &view)?;
         apply.check(destinations)?;

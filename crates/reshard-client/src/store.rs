@@ -278,9 +278,16 @@ impl Store {
 
     /// Stagings in this process's own memory, pulled straight from the stores.
     pub(crate) fn own_stages(&self, model: &str) -> Stages {
-        let pool = Pool::new(Budget::new("this process's memory", reshard_net::memory_limit()), false);
+        self.stages_in(model, private_pool())
+    }
+
+    pub(crate) fn stages_in(&self, model: &str, pool: Arc<Pool>) -> Stages {
         Stages::new(self.engine.clone(), model, pool, None)
     }
+}
+
+pub(crate) fn private_pool() -> Arc<Pool> {
+    Pool::new(Budget::new("this process's memory", reshard_net::memory_limit()), false)
 }
 
 /// An environment variable that is set and not empty.
