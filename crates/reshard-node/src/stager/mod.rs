@@ -1,6 +1,7 @@
 //! The stager: it pulls its host's demand once into shared memory, for all the host's readers, and relays
 //! it to the cohort. It keeps nothing durable.
 
+mod lag;
 mod readers;
 mod relay;
 mod steps;
@@ -22,6 +23,7 @@ struct Model {
     stages: Stages,
     views: Mutex<views::Views>,
     steps: steps::Steps,
+    lag: Mutex<lag::Lag>,
 }
 
 pub(crate) struct Stager {
@@ -59,7 +61,8 @@ impl Stager {
         let models = self.models().into_iter().filter(|_| self.relay_as.is_some());
         let cohorts = models.flat_map(|(name, model)| {
             let current = model.views.lock().demand().map(|demand| demand.hash());
-            let keyed = move |(demand, cohort)| (Hash::of(&encode(&(&name, demand))), cohort);
+            let lag = model.lag.lock().versions();
+            let keyed = move |(demand, cohort)| (Hash::of(&encode(&(&name, demand, lag))), cohort);
             model.stages.cohorts(current).into_iter().map(keyed)
         });
         cohorts.collect()
@@ -77,7 +80,12 @@ impl Stager {
         Ok(models.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
             let pool = Pool::new(self.budget.clone(), true);
             let stages = Stages::new(self.engine.clone(), name, pool, self.relay_as.clone());
-            let model = Arc::new(Model { stages, views: Mutex::default(), steps: Default::default() });
+            let model = Arc::new(Model {
+                stages,
+                views: Mutex::default(),
+                steps: Default::default(),
+                lag: Mutex::default(),
+            });
             models.insert(name.to_owned(), Arc::downgrade(&model));
             model
         }))

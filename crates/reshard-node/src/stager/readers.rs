@@ -94,6 +94,9 @@ impl Stager {
 
     async fn stage(&self, model: &Model, step: &Step, view: Hash) -> Result<Arc<Staging>> {
         let resolved = &step.lease.resolved;
+        if model.lag.lock().note(resolved.version.number, resolved.newest) {
+            self.views_changed.notify_one();
+        }
         let layout = self.engine.layout(resolved.version.layout, None).await?;
         for _ in 0..MAX_SETTLES {
             let Some(wait) = model.views.lock().unsettled_for() else { break };

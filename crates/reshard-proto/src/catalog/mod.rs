@@ -135,7 +135,8 @@ impl Catalog {
         let model = self.model(model)?;
         let version = model.versions.get(&number).ok_or_else(|| model.no_version(number))?;
         let manifest = self.manifest((0..).zip(version.extents.iter().copied()));
-        Ok(Resolved { version: model.info(version), manifest })
+        let newest = model.resolve(&Selector::Latest).unwrap_or(number);
+        Ok(Resolved { version: model.info(version), manifest, newest })
     }
 
     /// Lists extents with their holders' addresses.

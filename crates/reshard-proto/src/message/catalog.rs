@@ -158,6 +158,8 @@ pub struct Resolved {
     pub version: VersionInfo,
     /// All its extents, in order.
     pub manifest: Manifest,
+    /// The model's newest version.
+    pub newest: u64,
 }
 
 /// How much of an open publish a watcher has been told.
