@@ -29,7 +29,9 @@ Arrays = dict[str, np.ndarray]
 def cluster() -> Iterator[tuple[reshard.Store, Path]]:
     with tempfile.TemporaryDirectory(prefix="reshard-", dir="/var/tmp") as folder:
         os.environ["RESHARD_RUNTIME_DIR"] = f"{folder}/run"
-        with subprocess.Popen([*COMMAND, "up", "--json", "--dir", f"{folder}/up"], stdout=subprocess.PIPE) as up:
+        with subprocess.Popen(
+            [*COMMAND, "up", "--json", "--dir", f"{folder}/up"], stdout=subprocess.PIPE
+        ) as up:
             try:
                 assert up.stdout
                 os.environ["RESHARD_URL"] = json.loads(up.stdout.readline())["url"]
@@ -46,7 +48,8 @@ def seconds(work: Callable[[], object]) -> float:
 
 
 def report(what: str, times: list[float]) -> None:
-    print(f"{what}: median {statistics.median(times) * 1e3:.1f} ms, worst {max(times) * 1e3:.1f} ms of {len(times)}")
+    median, worst = statistics.median(times) * 1e3, max(times) * 1e3
+    print(f"{what}: median {median:.1f} ms, worst {worst:.1f} ms of {len(times)}")
 
 
 def tensors(shapes: list[tuple[int, int]]) -> Arrays:
@@ -63,7 +66,11 @@ def get(store: reshard.Store, _: Path) -> None:
     arrays = tensors([(32, 32), (8192, 8192)])
     with store.writer("m", whole(arrays)) as writer:
         newest = [writer.publish().wait() for _ in range(3)][-1]
-    reads = [("4 KiB", "t.0", np.s_[:], 200), ("256 MiB", "t.1", np.s_[:], 5), ("1 MiB of columns", "t.1", np.s_[:, :32], 5)]
+    reads = [
+        ("4 KiB", "t.0", np.s_[:], 200),
+        ("256 MiB", "t.1", np.s_[:], 5),
+        ("1 MiB of columns", "t.1", np.s_[:, :32], 5),
+    ]
     for place, version in [("memory", newest), ("disk", 1)]:
         for what, name, index, repeats in reads:
             read = partial(store.get, "m", name, version=version, index=index)
@@ -73,7 +80,11 @@ def get(store: reshard.Store, _: Path) -> None:
 
 def files(_: reshard.Store, folder: Path) -> None:
     """Whole commands, with the interpreter's start."""
-    inputs = {"4 KiB": [(32, 32)], "50,000 tensors of 1 KiB": [(16, 16)] * 50_000, "512 MiB": [(2048, 2048)] * 32}
+    inputs = {
+        "4 KiB": [(32, 32)],
+        "50,000 tensors of 1 KiB": [(16, 16)] * 50_000,
+        "512 MiB": [(2048, 2048)] * 32,
+    }
 
     def run(*arguments: str) -> float:
         return seconds(lambda: subprocess.run([*COMMAND, *arguments], check=True, capture_output=True))
@@ -142,9 +153,13 @@ def ragged(_: reshard.Store, folder: Path) -> None:
     workload = {
         "name": "ragged",
         "versions": 3,
-        "tensors": [{"name": f"t.{i}", "shape": [32 + i % 100, 8 + i // 100], "dtype": "u8"} for i in range(20_000)],
+        "tensors": [
+            {"name": f"t.{i}", "shape": [32 + i % 100, 8 + i // 100], "dtype": "u8"} for i in range(20_000)
+        ],
         "writers": {"mesh": [32], "rules": [{"match": "*", "placements": ["S0"]}]},
-        "readers": [{"name": "columns", "mesh": [4, 8], "rules": [{"match": "*", "placements": ["R", "S1"]}]}],
+        "readers": [
+            {"name": "columns", "mesh": [4, 8], "rules": [{"match": "*", "placements": ["R", "S1"]}]}
+        ],
     }
     (folder / "ragged.json").write_text(json.dumps(workload))
     subprocess.run([*COMMAND, "bench", folder / "ragged.json"], check=True)

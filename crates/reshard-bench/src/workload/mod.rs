@@ -44,6 +44,7 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "llama70b",
     "many-groups",
     "moe",
+    "narrow-columns",
     "old-version",
     "one-writer",
     "overlapping",
