@@ -13,15 +13,14 @@ RUNS = [
     ["one-writer", *CAPPED],
     ["tiny-tensors", *CAPPED],
     ["hot-tensors", *CAPPED],
-    ["narrow-columns"],
-    ["narrow-columns", "--node-arg=--store-memory=64MiB"],
+    ["disturbed", *CAPPED],
     ["narrow-columns", "--node-arg=--store-memory=64MiB", "--no-stagers"],
 ]
 
 for arguments in RUNS:
     report = json.loads(subprocess.check_output([sys.argv[1], "bench", "--json", *arguments]))
     last = report["versions"][-1]
-    syncs = " ".join(f"{version['sync_s']:.2f}" for version in report["versions"])
+    syncs = " ".join(f"{version['healthy_sync_s']:.2f}" for version in report["versions"])
     groups = " ".join(f"{name} {took:.2f}" for name, took in last["groups"].items())
     sent, peak = last["store_sent_bytes"] / report["model_bytes"], report["peak_memory_bytes"]["voter"] >> 20
     print(f"{arguments[0]}: sync {syncs}; {groups}; stores sent {sent:.1f}x, took {peak} MiB", flush=True)

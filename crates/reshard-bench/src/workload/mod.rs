@@ -34,6 +34,7 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "columns",
     "disjoint",
     "disjoint-full",
+    "disturbed",
     "halvard",
     "halvard-delta",
     "halvard-faults",
