@@ -1,8 +1,15 @@
 from collections.abc import Iterator
 
 import pytest
+import torch
 
 from .ranks import Ranks
+
+
+@pytest.fixture(scope="package", autouse=True)
+def one_thread() -> None:
+    """On a busy machine torch's threads spin for each other, and small copies take seconds."""
+    torch.set_num_threads(1)
 
 
 @pytest.fixture(scope="package")
