@@ -90,7 +90,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         let cohort = cohort.borrow();
         (*key, (!cohort.members.is_empty()).then_some(cohort.epoch))
     });
-    let stagings = node.stager.waits.news();
+    let (unready, stagings) = (node.is_in_transit(), node.stager.waits.news());
     let heartbeat = Heartbeat {
         peer: node.peer.clone(),
         host: node.host.clone(),
@@ -99,11 +99,15 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         cohorts: epochs.collect(),
         revoked: sent.revoked,
         usage: node.usage(),
-        condition: Condition { unready: node.is_in_transit(), stagings: stagings.clone() },
+        condition: Condition { unready, stagings: stagings.clone() },
     };
     let response = node.engine.call(&CatalogRequest::Heartbeat(heartbeat)).await?;
     let guidance = expect!(response, CatalogResponse::Guidance(guidance) => guidance)?;
 
+    if unready {
+        // So that the leader hears soon when the voter has recovered.
+        sent.changed = Some(Instant::now());
+    }
     *node.pulse.answered.lock() = Some(Instant::now());
     node.stager.waits.told(&stagings);
     sent.inventory = generation.or(sent.inventory).filter(|_| !guidance.send_inventory);

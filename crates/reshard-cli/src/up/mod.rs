@@ -110,7 +110,7 @@ async fn wait_until_ready(folder: &Folder, nodes: &mut [Node]) -> Result<()> {
 fn has_joined(status: &ClusterStatus, node: &Node) -> bool {
     let mut here = status.nodes.iter().filter(|member| member.address == node.address && member.alive);
     let votes = |id| status.voters.iter().any(|voter| voter.id == id && voter.voting);
-    here.any(|member| member.store && (!node.voter || votes(member.id)))
+    here.any(|member| member.store && member.ready && (!node.voter || votes(member.id)))
 }
 
 fn shell(node: &Node) -> String {

@@ -28,7 +28,7 @@ const MAX_CONNECTIONS: usize = 256;
 /// A connection carries one request, and lasts no longer than this.
 const CONNECTION_TIME: Duration = Duration::from_secs(15);
 /// The longest request line with its headers. Browsers send the cookies of every port on the host.
-const MAX_HEAD_BYTES: usize = 32 << 10;
+pub(super) const MAX_HEAD_BYTES: usize = 32 << 10;
 
 pub(crate) struct Server {
     listener: TcpListener,

@@ -57,6 +57,11 @@ fn text(status: StatusCode, line: &str) -> Response {
 
 /// `private` tells whether the connection may carry a token.
 async fn route<B>(node: &Node, request: Request<B>, private: bool) -> Response {
+    // hyper applies the limit only between reads, so a head that arrives at once can be somewhat longer.
+    let head: usize = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
+    if head > listener::MAX_HEAD_BYTES {
+        return text(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, "the headers are too long");
+    }
     let path = request.uri().path();
     match (request.method(), path) {
         (&Method::GET | &Method::HEAD, "/healthz") => return text(StatusCode::OK, "ok"),
