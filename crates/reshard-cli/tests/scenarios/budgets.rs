@@ -7,7 +7,7 @@ use reshard_client::{Address, Durability, ErrorKind::Full, Selector};
 use crate::{
     common::{
         Cluster, WAIT, assert_error,
-        tensors::{POISON, assert_filled, cut, destinations, poisoned, shards},
+        tensors::{POISON, assert_filled, check_fetch, cut, destinations, poisoned, shards},
     },
     rig::*,
 };
@@ -60,6 +60,35 @@ async fn a_full_stager_refuses_and_evicts_nothing_that_is_held() {
     let fetch = async || reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await == Ok(2);
     until("there is room again", fetch).await;
     assert_filled(&arrays, &cut(&second, &[]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn readers_that_have_closed_leave_the_stager_its_room() {
+    let (rig, model) = (Rig::launch(&[BOTH, STORE], &["--stage-memory", "3MiB"]).await, sized(1, 8 * MIB));
+    rig.publish(&model).await.unwrap();
+    let store = rig.client_on(1).await;
+    // It keeps the model's stagings on the node.
+    let _held = store.hold(MODEL, Selector::Latest, WAIT).await.unwrap();
+    for eighth in 0..8 {
+        assert_eq!(check_fetch(&store, MODEL, Selector::Latest, &cut(&model, &[(eighth, 8)])).await, 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stager_with_room_for_one_version_serves_reads_that_follow_cancelled_ones() {
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "6MiB"]).await;
+    let models = [1, 2].map(|seed| sized(seed, 4 * MIB));
+    let view = shards(&cut(&models[0], &[]));
+    let reader = rig.client_on(2).await.reader(MODEL, view.clone(), WAIT).await.unwrap();
+    for model in &models {
+        rig.publish(model).await.unwrap();
+    }
+    for millis in 0..30 {
+        _ = reader.stage(Selector::Number(1), std::time::Duration::from_millis(millis)).await;
+        let mut arrays = poisoned(&view);
+        assert_eq!(reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await, Ok(2));
+        assert_filled(&arrays, &cut(&models[1], &[]));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,6 +5,7 @@ mod common;
 
 mod budgets;
 mod deltas;
+mod edges;
 mod readers;
 mod rig;
 mod stored;

@@ -76,3 +76,27 @@ async fn a_reader_keeps_its_version_when_its_node_dies() {
     drop(staged);
     until("the released version goes", async || rig.versions().await == [2]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_version_stays_held_when_its_holders_node_dies_or_stops() {
+    let (rig, mut holds) = (Rig::launch(&[BOTH, STORE, STAGER, STAGER], &[]).await, Vec::new());
+    for (host, version) in [(2, 1), (3, 2)] {
+        rig.publish(&weights(version)).await.unwrap();
+        holds.push(rig.client_on(host).await.hold(MODEL, Selector::Latest, WAIT).await.unwrap());
+    }
+    rig.store.remove(MODEL, None, WAIT).await.unwrap();
+    rig.kill(2);
+    rig.stop(3, WAIT).await.unwrap();
+
+    // Past the end of the nodes' own leases.
+    tokio::time::sleep(HOLD_LEASE + HOLD_RENEWAL).await;
+    assert!(rig.versions().await.is_empty());
+    for (held, version) in holds.into_iter().zip(1..) {
+        let expected = cut(&weights(version), &[]);
+        let mut arrays = poisoned(&shards(&expected));
+        held.read(&shards(&expected), &mut destinations(&mut arrays), WAIT).await.unwrap();
+        assert_filled(&arrays, &expected);
+    }
+    let is_freed = |version| rig.disks_with(&weights(version), 0).is_empty();
+    until("the released versions go", async || (1..=2).all(is_freed)).await;
+}

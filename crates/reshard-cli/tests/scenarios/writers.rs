@@ -1,6 +1,8 @@
 //! Ranks that fail or die.
 
-use reshard_client::{ErrorKind::*, PublishOptions, Sources};
+use std::time::Duration;
+
+use reshard_client::{ConnectOptions, ErrorKind::*, PublishOptions, Sources, Store};
 
 use crate::{
     common::{WAIT, assert_error},
@@ -49,4 +51,38 @@ async fn a_dead_rank_is_named_and_the_others_extents_are_freed() {
     assert_eq!(rig.versions().await, [1]);
     until("its half is freed", async || rig.disks_with(&weights(2), 0).is_empty()).await;
     rig.check(1, &weights(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fenced_writer_closes_without_a_second_error() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let store = rig.client_on(1).await;
+    let mut fenced = Rank::open(&store, &weights(0), 0, 1).await.writer;
+    assert_eq!(rig.publish(&weights(1)).await, Ok(1));
+    // Returns once the writer's background task has heard of the fence.
+    store.close(WAIT).await;
+
+    let bytes = &weights(2)["w"].bytes;
+    let refused = fenced.publish(&Sources::contiguous([&bytes[..]]), PublishOptions::default(), WAIT).await;
+    assert_error(refused, Conflict, &["fenced"]);
+    assert_eq!(fenced.close(WAIT).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rank_that_is_revoked_in_mid_publish_admits_that_it_may_commit() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let url = rig.url().unwrap().issue(reshard_net::Role::Writer).unwrap();
+    let options = ConnectOptions { url: Some(url.reveal()), no_node: true, ..Default::default() };
+    let store = Store::connect(options, WAIT).await.unwrap();
+    let [mut revoked, mut other] = Rank::open_two([&store, &rig.store], &weights(0)).await;
+    let early = revoked.publish(&weights(1), None).await;
+    until("the leader waits only for the other rank", async || {
+        early.wait(Duration::ZERO).await.unwrap_err().message.contains("waiting for rank 1")
+    })
+    .await;
+    rig.store.revoke(url.credential_id(), WAIT).await.unwrap();
+    assert_error(early.wait(WAIT).await, Denied, &["may have committed"]);
+    // The leader may or may not have given up on the revoked rank by now.
+    let late = other.publish(&weights(1), None).await.wait(WAIT).await;
+    assert_eq!(late.ok(), rig.latest().await);
 }
