@@ -162,7 +162,11 @@ impl Writer {
         let job = self.snapshot(sources, options, timeout).await;
         let (job, commit) =
             job.inspect_err(|error| self.rank.fail(&format!("failed to publish ({error})")))?;
-        jobs.try_send(job).map_err(|_| self.rank.ended())?;
+        if jobs.try_send(job).is_err() {
+            // Nothing was sent, so `close` has no outcome to wait for.
+            self.last = None;
+            return Err(self.rank.ended());
+        }
         self.jobs = Some(jobs);
         Ok(commit)
     }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Error, NodeId, Result};
+use reshard_base::{Error, ErrorKind, NodeId, Result};
 use reshard_net::{Address, Memory};
 use reshard_plan::Layout;
 use reshard_proto::{
@@ -162,7 +162,7 @@ impl Rank {
         }
     }
 
-    /// Stores the extents and waits for the commit. An error means that it never will commit.
+    /// Stores the extents and waits for the commit. Any error but `Denied` means that it never will.
     async fn publish(
         &self,
         upload: &mut Upload,
@@ -195,9 +195,18 @@ impl Rank {
         if closed_before {
             // An earlier receipt may still lead to a commit. Only the log can rule that out.
             self.leave().await?;
-            return self.final_outcome(upload.publish()).await.map_err(|_| failure);
+            let outcome = self.final_outcome(upload.publish()).await;
+            return outcome.map_err(|error| if error.kind == ErrorKind::Denied { error } else { failure });
         }
         Err(failure)
+    }
+}
+
+/// A rank whose credential is revoked can't ask what became of a receipt that it has sent.
+fn admit_doubt(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::Denied => error.context("the publish may have committed, but this rank can't find out"),
+        _ => error,
     }
 }
 
@@ -210,7 +219,7 @@ pub(super) async fn run(rank: Arc<Rank>, mut jobs: mpsc::Receiver<Job>) {
             job = jobs.recv() => job,
             ended = &mut attending => {
                 jobs.close();
-                jobs.try_recv().ok().inspect(|job| _ = job.outcome.send_replace(Some(Err(ended))));
+                jobs.recv().await.inspect(|job| _ = job.outcome.send_replace(Some(Err(ended))));
                 return;
             }
         };
@@ -225,7 +234,7 @@ pub(super) async fn run(rank: Arc<Rank>, mut jobs: mpsc::Receiver<Job>) {
         // The snapshots are let go first, since the next publish reuses one as soon as it hears.
         history = Some(upload.into_history());
         let failed = result.is_err();
-        outcome.send_replace(Some(result));
+        outcome.send_replace(Some(result.map_err(admit_doubt)));
         if ended {
             return;
         } else if failed {
