@@ -73,6 +73,11 @@ impl Stages {
         self.stagings.lock().iter().find(|staging| wanted(staging)).cloned()
     }
 
+    /// Evicts the stagings that `unwanted` accepts, unless something uses them.
+    pub fn evict(&self, unwanted: impl Fn(&Staging) -> bool) {
+        self.stagings.lock().retain(|staging| Arc::strong_count(staging) > 1 || !unwanted(staging));
+    }
+
     /// The ids of the buffers that may be handed to readers again.
     pub fn buffer_ids(&self) -> Vec<u64> {
         let mut ids: Vec<_> = self.stagings.lock().iter().map(|staging| staging.slots.buffer.id()).collect();

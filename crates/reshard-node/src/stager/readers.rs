@@ -1,14 +1,17 @@
 //! The conversations with this host's readers. Each lasts as long as its connection, so the kernel tells
 //! the node when a reader dies, and a paused reader keeps what it has.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{Error, ErrorKind, Hash, Result};
 use reshard_client::engine::{Need, Staging};
 use reshard_net::Connection;
-use reshard_plan::Demand;
+use reshard_plan::{Demand, Layout};
 use reshard_proto::{
-    Selector,
+    PublishId, Selector,
     message::{DataRequest, DataResponse},
 };
 
@@ -20,6 +23,12 @@ const MAX_SETTLES: usize = 20;
 
 /// How long after the last reader has opened the host prepares its buffers.
 const PREPARE_AFTER: Duration = Duration::from_millis(100);
+
+/// How long staging waits for a buffer that is on its way back: from a reader that is applying or has just
+/// released it, or from pulls that were cancelled.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
+/// How often it looks again.
+const ROOM_POLL: Duration = Duration::from_millis(20);
 
 /// A buffer that a reader may be reading. Unless the reader says that it has finished, the buffer is never
 /// written again: a connection can end while a process still has the mapping.
@@ -102,28 +111,44 @@ impl Stager {
             let Some(wait) = model.views.lock().unsettled_for() else { break };
             tokio::time::sleep(wait).await;
         }
-        let staging = {
-            // Locked throughout, so that readers that come together agree on what is staged already.
-            let mut views = model.views.lock();
-            let (view, whole) =
-                views.get(view).zip(views.demand()).ok_or_else(|| Error::unavailable("unknown view"))?;
-            let mut begun = model.stages.all();
-            begun.retain(|staging| staging.publish() == resolved.version.publish);
-            let covering = |view: &Demand| {
-                begun
-                    .iter()
-                    .find(|staging| staging.demand().hash() == whole.hash() || staging.demand().covers(view))
-            };
-            match covering(&view) {
-                Some(staging) => staging.clone(),
-                None => {
-                    // A reader that opened late gets what the others haven't pulled.
-                    let rest = || Demand::union(views.all().filter(|view| covering(view).is_none()));
-                    let demand = if begun.is_empty() { whole.clone() } else { rest() };
-                    model.stages.open(resolved.version.publish, &layout, &demand, Need::Reader)?
+        let began = Instant::now();
+        let staging = loop {
+            match model.staging_for(view, resolved.version.publish, &layout) {
+                Err(error) if error.kind == ErrorKind::Full && began.elapsed() < WAIT_FOR_ROOM => {
+                    tokio::time::sleep(ROOM_POLL).await;
                 }
+                staging => break staging?,
             }
         };
         self.waits.time(&staging, staging.fill(step.lease.id(), resolved)).await.map(|()| staging)
+    }
+}
+
+impl Model {
+    /// A staging that covers the view, begun if need be.
+    fn staging_for(&self, view: Hash, publish: PublishId, layout: &Layout) -> Result<Arc<Staging>> {
+        // Locked throughout, so that readers that come together agree on what is staged already.
+        let mut views = self.views.lock();
+        let (view, whole) =
+            views.get(view).zip(views.demand()).ok_or_else(|| Error::unavailable("unknown view"))?;
+        let of_version =
+            |staging: &Staging| (staging.publish(), staging.layout()) == (publish, layout.hash());
+        let serves = |staging: &Staging, view: &Demand| {
+            of_version(staging) && (staging.demand().hash() == whole.hash() || staging.demand().covers(view))
+        };
+        let covering = |view: &Demand| self.stages.find(|staging| serves(staging, view));
+        if let Some(staging) = covering(&view) {
+            return Ok(staging);
+        }
+        // What readers that have closed left of this version would otherwise stay until the next one.
+        self.stages.evict(|staging| of_version(staging) && !views.all().any(|view| serves(staging, view)));
+        // A reader that opened late gets what the others haven't pulled.
+        let rest = || {
+            let uncovered =
+                views.all().filter(|other| other.hash() == view.hash() || covering(other).is_none());
+            Demand::union(uncovered)
+        };
+        let demand = if self.stages.find(of_version).is_some() { rest() } else { whole.clone() };
+        self.stages.open(publish, layout, &demand, Need::Reader)
     }
 }

@@ -120,7 +120,7 @@ impl Store {
         for (last, cached) in extents.into_values() {
             let publish = last.seal.id.publish;
             // The newest publish may be only half here, so the one before counts too.
-            if publish.sequence + 1 >= newest[&publish.group] {
+            if publish.sequence.saturating_add(1) >= newest[&publish.group] {
                 (cached < PUBLISHES_CACHED).then(|| buffers.add(last.seal.len as usize));
                 last.file.get().inspect(|_| files.add(last.seal.len as usize));
             }
