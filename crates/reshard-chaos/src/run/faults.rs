@@ -1,6 +1,9 @@
 //! Doing and undoing each kind of fault. One fault may undo another early, as a restart undoes a pause.
 
-use std::{thread::sleep, time::Duration};
+use std::{
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use fastrand::Rng;
 use reshard_base::Result;
@@ -74,12 +77,8 @@ impl Run<'_> {
             FlipExtents => cluster.restart(host)?,
             FillDisk => {
                 self.bed.disks[host].unfill()?;
-                // A voter that has just met the full disk may still be on its way out.
-                if host < self.bed.voters && !self.answers(host) {
-                    cluster.kill(host);
-                }
-                self.tend_nodes()?;
                 self.full.remove(&host);
+                self.last_full.insert(host, Instant::now());
                 cluster.start(host)?;
             }
             PowerCutAll => (0..BARE_HOST).try_for_each(|host| cluster.start(host))?,
@@ -114,7 +113,7 @@ impl Run<'_> {
     fn stop(&self, host: usize) -> Result<()> {
         let (cluster, from) = (&self.bed.cluster, self.recorder.now());
         // One that is still starting doesn't handle the signal yet.
-        if !self.answers(host) || self.full.contains(&host) || self.damaged_logs.contains(&host) {
+        if !self.answers(host) || self.was_just_full(host) || self.damaged_logs.contains(&host) {
             cluster.kill(host);
         }
         match self.bed.runtime.block_on(cluster.stop(host, STOP_WITHIN)) {

@@ -8,7 +8,7 @@ mod recovery;
 mod testbed;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ffi::OsString,
     fs,
     path::{Path, PathBuf},
@@ -30,12 +30,17 @@ use crate::{
     report::Report,
 };
 
+/// A voter that has met a full disk may take this long to exit.
+const EXITS_WITHIN: Duration = Duration::from_secs(10);
+
 struct Run<'a> {
     bed: &'a Testbed,
     recorder: &'a Recorder,
     crew: Crew<'a>,
     /// Hosts whose disks are kept full. A voter may stop there.
     full: BTreeSet<usize>,
+    /// When each of the others last was.
+    last_full: BTreeMap<usize, Instant>,
     /// Hosts whose catalog logs were damaged. A voter may stop there, and is then wiped, as its error advises.
     damaged_logs: BTreeSet<usize>,
     surveys: u64,
@@ -77,6 +82,7 @@ fn play(args: &ChaosArgs, seed: u64, program: &[OsString], folder: &Path, out: &
         recorder: &recorder,
         crew: Crew::new(&recorder, out, seed, args::Part { index: 0, count: 1 }, command_on)?,
         full: BTreeSet::new(),
+        last_full: BTreeMap::new(),
         damaged_logs: BTreeSet::new(),
         surveys: 0,
         slowest_recovery: Duration::ZERO,
@@ -98,6 +104,9 @@ impl Run<'_> {
         let began = Instant::now();
         loop {
             let round = planner.next_round(length.saturating_sub(began.elapsed()));
+            if round.recover_first && !self.recover()? {
+                return Ok(());
+            }
             self.play_round(&round)?;
             let is_last = began.elapsed() >= length;
             if (round.then_recover || is_last) && !self.recover()? {
@@ -146,8 +155,11 @@ impl Run<'_> {
                 |host: &usize| error.message.starts_with(&format!("the node on {} ", host_name(*host)));
             let host = (0..BARE_HOST).find(is_named).ok_or_else(|| error.clone())?;
             cluster.kill(host);
-            if self.full.contains(&host) {
-                continue;
+            let blames_disk = error.message.lines().last().is_some_and(|line| line.contains("(os error 28)"));
+            if blames_disk && self.was_just_full(host) {
+                if self.full.contains(&host) {
+                    continue;
+                }
             } else if self.damaged_logs.remove(&host) {
                 self.harm(|run| run.bed.disks[host].wipe())?;
             } else {
@@ -156,6 +168,10 @@ impl Run<'_> {
             return cluster.start(host);
         }
         Ok(())
+    }
+
+    fn was_just_full(&self, host: usize) -> bool {
+        self.full.contains(&host) || self.last_full.get(&host).is_some_and(|at| at.elapsed() < EXITS_WITHIN)
     }
 
     /// Does something that destroys copies, and says so in the record.

@@ -26,6 +26,8 @@ pub struct Fault {
 /// Faults that overlap.
 pub struct Round {
     pub faults: Vec<Fault>,
+    /// Three voters can't lose a log while another of them is still recovering from a restart.
+    pub recover_first: bool,
     /// Otherwise the next round hits a cluster that is still recovering.
     pub then_recover: bool,
 }
@@ -40,6 +42,10 @@ pub struct Planner {
 
 fn destroys(kind: FaultKind) -> bool {
     matches!(kind, Wipe | RollBack | FlipExtents | FlipLog)
+}
+
+fn may_lose_log(kind: FaultKind) -> bool {
+    matches!(kind, Wipe | RollBack | FlipLog)
 }
 
 fn restarts(kind: FaultKind) -> bool {
@@ -73,13 +79,14 @@ impl Planner {
             faults.push(Fault { kind: self.deck.remove(at), starts, ends, seed: self.random.u64(..) });
         }
         let then_recover = self.random.u32(..3) == 0 || faults.iter().any(|fault| destroys(fault.kind));
-        Round { faults, then_recover }
+        let recover_first = self.voters == 3 && faults.iter().any(|fault| may_lose_log(fault.kind));
+        Round { faults, recover_first, then_recover }
     }
 
     /// Two copies survive the loss of one. And with three voters, none can restart while one has no log.
     fn may_overlap(&self, first: FaultKind, second: FaultKind) -> bool {
         let excludes = |one: FaultKind, other: FaultKind| {
-            destroys(one) && (destroys(other) || (self.voters == 3 && one != FlipExtents && restarts(other)))
+            (destroys(one) && destroys(other)) || (self.voters == 3 && may_lose_log(one) && restarts(other))
         };
         !excludes(first, second) && !excludes(second, first)
     }
