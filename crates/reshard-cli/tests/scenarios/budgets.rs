@@ -92,6 +92,28 @@ async fn a_stager_with_room_for_one_version_serves_reads_that_follow_cancelled_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_hold_that_waited_for_its_version_keeps_no_staging_buffer() {
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "6MiB"]).await;
+    let [first, second] = [1, 2].map(|seed| sized(seed, 4 * MIB));
+    let (store, view) = (rig.client_on(2).await, shards(&cut(&first, &[])));
+    let reader = store.reader(MODEL, view.clone(), WAIT).await.unwrap();
+    let mut ranks = Rank::open_two([&rig.store; 2], &first).await;
+    let publish = async {
+        ranks[0].publish(&first, None).await;
+        until("the node pulls ahead", async || rig.counters(2).await.staged_bytes > 0).await;
+        ranks[1].publish(&first, None).await;
+    };
+    let (held, ()) = tokio::join!(store.hold(MODEL, Selector::After(0), WAIT), publish);
+    assert_eq!(commit(&mut ranks, &second).await, 2);
+
+    let mut arrays = poisoned(&view);
+    let fetch = async || reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await == Ok(2);
+    until("there is room", fetch).await;
+    assert_filled(&arrays, &cut(&second, &[]));
+    assert_eq!(held.unwrap().version().number, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_store_with_little_memory_serves_from_its_disk() {
     let rig = Rig::launch(&[BOTH, STORE], &["--store-memory", "5MiB"]).await;
     let model = |seed| sized(seed, 8 * MIB);

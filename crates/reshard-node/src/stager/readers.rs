@@ -75,7 +75,11 @@ impl Stager {
         let mut lent = Lent(None);
         while let Some(request) = connection.next_request().await.map_err(Failure::Broken)? {
             match request {
-                DataRequest::Ping => reply(connection, DataResponse::Done, &[]).await?,
+                DataRequest::Ping => {
+                    // The first comes seconds after the step, when its readers have long begun to stage.
+                    step.stop_pulling_ahead();
+                    reply(connection, DataResponse::Done, &[]).await?;
+                }
                 DataRequest::Release => {
                     lent.0 = None;
                     drop(step);

@@ -20,7 +20,14 @@ const ABANDON_CHECK: Duration = Duration::from_millis(250);
 pub(super) struct Step {
     pub lease: Lease,
     /// Keeps what was being pulled ahead going until the readers stage it.
-    _pulling_ahead: Option<Want>,
+    pulling_ahead: Mutex<Option<Want>>,
+}
+
+impl Step {
+    /// A hold that stages nothing would otherwise keep a buffer for as long as it lasts.
+    pub fn stop_pulling_ahead(&self) {
+        *self.pulling_ahead.lock() = None;
+    }
 }
 
 type Caller = oneshot::Sender<Result<Arc<Step>>>;
@@ -66,7 +73,7 @@ impl Model {
                 if callers.lock().is_empty() && resolved.is_err() {
                     admit();
                 }
-                let step = resolved.map(|(lease, want)| Arc::new(Step { lease, _pulling_ahead: want }));
+                let step = resolved.map(|(lease, want)| Arc::new(Step { lease, pulling_ahead: want.into() }));
                 callers.into_inner().into_iter().for_each(|caller| drop(caller.send(step.clone())));
             }
             let mut steps = self.steps.0.lock();
