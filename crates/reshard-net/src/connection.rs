@@ -229,6 +229,11 @@ impl Connection {
         self.stream.socket.closed().await;
     }
 
+    /// Resolves when what was sent has left this host's queues and the network's. Cancel-safe.
+    pub async fn drained(&mut self) {
+        self.stream.socket.drained().await;
+    }
+
     /// Returns a client's connection to the pool, after a complete exchange.
     pub fn recycle(mut self) {
         if let Side::Client { pool } = &self.side

@@ -45,6 +45,10 @@ const BACKLOG_POLL: Duration = Duration::from_millis(10);
 /// A reader that expects at least the first of these is woken for up to the second at a time.
 const MIN_LOW_WATER_BYTES: usize = 16 << 10;
 const MAX_LOW_WATER_BYTES: usize = 256 << 10;
+/// A receiver may put off acknowledging this much.
+const DRAINED_BYTES: libc::c_int = 20 << 10;
+/// Draining is noticed late by at most its time so far over this, or a tick of the timer.
+const DRAIN_POLLS: u32 = 8;
 /// With these three, a peer whose host has vanished is noticed within a minute.
 const PROBE_AFTER: Duration = Duration::from_secs(30);
 const PROBE_EVERY: Duration = Duration::from_secs(10);
@@ -279,6 +283,14 @@ impl Socket {
             return Err(io::Error::last_os_error());
         }
         Ok((rustix::io::ioctl_fionread(&self.fd)?, unsent))
+    }
+
+    /// Waits until the peer has acknowledged nearly all that was written. The kernel has no event for that.
+    pub async fn drained(&self) {
+        let began = Instant::now();
+        while self.queued_bytes().is_ok_and(|(_, unacknowledged)| unacknowledged > DRAINED_BYTES) {
+            sleep(began.elapsed() / DRAIN_POLLS).await;
+        }
     }
 
     /// Whether the socket is this process's, is open, and has nothing to read.

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use reshard_base::{Hash, Result, encode};
 use reshard_client::engine::{Budget, Engine, Pool, Stages};
 use reshard_proto::{limits::check_name, message::Cohort};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 /// One model on this host. It lives, with its buffers, while a reader is open or a version is held.
 struct Model {
@@ -34,6 +34,7 @@ pub(crate) struct Stager {
     /// Tells the heartbeat that this host's cohorts may have changed.
     pub views_changed: Notify,
     pub relay_sent_bytes: AtomicU64,
+    sends: Semaphore,
     pub waits: crate::waits::Waits,
 }
 
@@ -47,6 +48,7 @@ impl Stager {
             models: Mutex::default(),
             views_changed: Notify::new(),
             relay_sent_bytes: 0.into(),
+            sends: Semaphore::new(relay::SENDS_AT_ONCE),
             waits: crate::waits::Waits::new(),
         }
     }

@@ -12,7 +12,6 @@ mod pace;
 mod tests;
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     time::Duration,
@@ -135,7 +134,11 @@ pub struct Scheduler {
     /// Whether this host wants everything, or only what others ask it for.
     eager: bool,
     missing: usize,
+    /// How many parcels have known holders.
+    located: usize,
     rotation: usize,
+    /// For each kind, where the search for the next source starts.
+    cursors: [SourceId; 2],
     pace: Pace,
     orders: Vec<Order>,
 }
@@ -147,6 +150,7 @@ impl Scheduler {
             parcels.map(|(extent, len)| Parcel { extent, len, ..Default::default() }).collect();
         Self {
             missing: parcels.len(),
+            located: 0,
             parcels,
             holders: BTreeMap::new(),
             sources: Vec::new(),
@@ -157,6 +161,7 @@ impl Scheduler {
             resting: BTreeSet::new(),
             eager: false,
             rotation: rotation as usize,
+            cursors: [rotation as usize; 2],
             pace: Pace::default(),
             orders: Vec::new(),
         }
@@ -189,6 +194,7 @@ impl Scheduler {
             self.rotation = cohort.iter().position(Option::is_none).unwrap_or(self.rotation);
             let lens: Vec<_> = self.parcels.iter().map(|parcel| parcel.len).collect();
             self.owners = deal(&lens, cohort.len(), self.rotation % cohort.len());
+            self.cursors[Kind::Relay as usize] = cohort[(self.rotation + 1) % cohort.len()].unwrap_or(0);
             self.cohort = cohort;
             self.reroute_all(now);
         }
@@ -198,6 +204,7 @@ impl Scheduler {
     pub fn locate(&mut self, now: Time, extent: &Located) {
         let parcels = self.parcels_of(extent.index);
         let holders = extent.holders.each_ref().map(|address| self.source(Kind::Store, address));
+        self.located += if self.holders.contains_key(&extent.index) { 0 } else { parcels.len() };
         if !parcels.is_empty() && self.holders.insert(extent.index, holders) != Some(holders) {
             for parcel in parcels {
                 self.parcels[parcel as usize].lacking = 0;
@@ -259,18 +266,23 @@ impl Scheduler {
     fn window(&self, kind: Kind) -> usize {
         match kind {
             Kind::Store => (STORE_WINDOW / self.cohort.len().max(1)).max(MIN_STORE_WINDOW),
-            Kind::Relay => RELAY_WINDOW,
+            // While only some parcels are located, only their owners have work. Every host would fill its
+            // window from those few, and be stuck in their queues when the rest come.
+            Kind::Relay => (RELAY_WINDOW * self.located)
+                .div_ceil(self.cohort.len().min(self.parcels.len()).max(1))
+                .min(RELAY_WINDOW),
         }
     }
 
-    /// The least busy source, then the one with most left to send, so that none is left with a backlog.
-    fn next_source(&self, kind: Kind) -> Option<SourceId> {
-        let count = self.sources.len();
-        let ready = (0..count).map(|k| (k + self.rotation) % count).filter(|id| {
+    /// The least busy source. Among equals each host takes the next round the ring from its own place, so
+    /// that the hosts stay spread over the sources.
+    fn next_source(&mut self, kind: Kind) -> Option<SourceId> {
+        let (count, cursor) = (self.sources.len(), &mut self.cursors[kind as usize]);
+        let ready = (0..count).map(|k| (k + *cursor) % count).filter(|id| {
             let source = &self.sources[*id];
             source.kind == kind && !source.queue.is_empty() && source.flying < PULLS_PER_SOURCE
         });
-        ready.min_by_key(|id| (self.sources[*id].flying, Reverse(self.sources[*id].queue.len())))
+        ready.min_by_key(|id| self.sources[*id].flying).inspect(|id| *cursor = id + 1)
     }
 
     fn launch(&mut self, now: Time, id: SourceId) {
