@@ -37,8 +37,10 @@ libfuzzer_sys::fuzz_target!(init: seed([header()]), |data: &[u8]| {
     std::fs::write(FOLDER.path().join("0.extent"), [&checksum(&header).to_le_bytes(), &header[..], BODY].concat()).unwrap();
     let Ok((_files, found)) = file::Files::open(FOLDER.path(), Budget::new("the disk", 1 << 30)) else { return };
     for (seal, extent) in found {
-        if let Ok((_, bytes)) = extent.read(&seal, 0..seal.len as usize) {
-            assert!(BODY.starts_with(&bytes));
+        if let Some(bytes) = vec![0; BODY.len() + 1].get_mut(..seal.len as usize)
+            && extent.read(&seal, bytes).is_ok()
+        {
+            assert!(BODY.starts_with(bytes));
         }
     }
 });
