@@ -26,6 +26,9 @@ const HEADER_BYTES: usize = size_of::<u32>();
 /// A frame's buffer starts at this size, and doubles only once the peer has filled it.
 const FIRST_READ_BYTES: usize = 64 << 10;
 
+/// A shorter payload is cheaper to copy than to lend and wait for.
+const MIN_LOAN_BYTES: usize = 128 << 10;
+
 /// Which end this is.
 pub(crate) enum Side {
     Client { pool: Weak<Pool> },
@@ -59,6 +62,8 @@ pub struct Connection {
     trust: Arc<Trust>,
     state: State,
     frame_bytes: Traffic,
+    /// The payload that has been read since this side last wrote.
+    unanswered_bytes: usize,
 }
 
 impl Connection {
@@ -80,6 +85,7 @@ impl Connection {
             trust,
             state: State::Settled,
             frame_bytes: Traffic::default(),
+            unanswered_bytes: 0,
         }
     }
 
@@ -142,6 +148,29 @@ impl Connection {
         self.write(&frame(message)?, payload, None).await
     }
 
+    /// [`Connection::send_with`], but the kernel may send the payload from where it is, without a copy.
+    ///
+    /// It returns once the peer has read the payload, and shown that by writing, recycling or hanging up.
+    /// After an error or a cancel the peer may still get what is written there later. So lend only memory
+    /// that never holds secrets, which rules out the heap, and only bytes that the peer checks.
+    pub async fn lend<T: Serialize + Sync + ?Sized>(&mut self, message: &T, payload: &[u8]) -> Result<()> {
+        if !self.may_be_lent(payload.len()) {
+            return self.send_with(message, payload).await;
+        }
+        let head = frame(message)?;
+        self.begin()?;
+        self.stream.lend(&head, payload).await.map_err(|error| self.failure(error))?;
+        match self.stream.readable().await {
+            Err(error) if !is_hangup(&error) => return Err(self.failure(error)),
+            _ => self.wrote(head.len() + payload.len()),
+        }
+        Ok(())
+    }
+
+    fn may_be_lent(&self, payload_bytes: usize) -> bool {
+        payload_bytes >= MIN_LOAN_BYTES && !self.is_encrypted()
+    }
+
     /// Sends raw bytes that an earlier message announced, or the next part of them.
     pub async fn send_payload(&mut self, payload: &[u8]) -> Result<()> {
         self.write(payload, &[], None).await
@@ -189,9 +218,23 @@ impl Connection {
     pub async fn read_payload(&mut self, into: &mut [u8]) -> Result<()> {
         self.begin()?;
         self.read(into).await?;
-        self.frame_bytes.received += into.len() as u64;
-        self.state = State::Settled;
+        self.took_payload(into.len());
         Ok(())
+    }
+
+    /// [`Connection::read_payload`] for `len` bytes, which `visit` sees piece by piece, while each is in
+    /// the core's cache.
+    pub async fn visit_payload(&mut self, len: usize, visit: impl FnMut(&[u8])) -> Result<()> {
+        self.begin()?;
+        self.stream.visit(len, visit).await.map_err(|error| self.failure(error))?;
+        self.took_payload(len);
+        Ok(())
+    }
+
+    fn took_payload(&mut self, len: usize) {
+        self.frame_bytes.received += len as u64;
+        self.unanswered_bytes += len;
+        self.state = State::Settled;
     }
 
     /// Receives the file descriptor that the peer passed next.
@@ -239,11 +282,18 @@ impl Connection {
         if let Side::Client { pool } = &self.side
             && let Some(pool) = pool.upgrade()
             && self.state == State::Settled
+            && self.end_loan()
         {
             self.stream.shrink();
             self.stream.socket.detach();
             pool.put(self);
         }
+    }
+
+    /// Tells a peer that may be waiting in [`Connection::lend`] that its payload has been read.
+    fn end_loan(&mut self) -> bool {
+        let unanswered = std::mem::take(&mut self.unanswered_bytes);
+        !self.may_be_lent(unanswered) || self.stream.offer(&KEEPALIVE_FRAME.to_le_bytes()).is_ok()
     }
 
     /// Whether an idle connection can take another request.
@@ -280,9 +330,13 @@ impl Connection {
     async fn write(&mut self, head: &[u8], body: &[u8], fd: Option<BorrowedFd<'_>>) -> Result<()> {
         self.begin()?;
         self.stream.write(head, body, fd).await.map_err(|error| self.failure(error))?;
-        self.frame_bytes.sent += (head.len() + body.len()) as u64;
-        self.state = State::Settled;
+        self.wrote(head.len() + body.len());
         Ok(())
+    }
+
+    fn wrote(&mut self, bytes: usize) {
+        self.frame_bytes.sent += bytes as u64;
+        (self.state, self.unanswered_bytes) = (State::Settled, 0);
     }
 
     async fn read(&mut self, into: &mut [u8]) -> Result<()> {

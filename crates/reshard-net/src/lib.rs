@@ -17,6 +17,7 @@ mod memory;
 mod pool;
 mod role;
 mod socket;
+mod splice;
 mod stream;
 #[cfg(test)]
 mod testing;

@@ -5,7 +5,7 @@ use std::{
     io::{self, ErrorKind::WouldBlock, IoSlice, IoSliceMut},
     mem::MaybeUninit,
     net::SocketAddr,
-    os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd},
+    os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd},
     path::Path,
     sync::{
         Arc,
@@ -28,7 +28,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::{Address, host::Owner};
+use crate::{Address, host::Owner, splice::try_splice};
 
 /// Patience is spent in this many slices. However long this process is paused, that costs the peer one.
 const PATIENCE_SLICES: u32 = 4;
@@ -101,6 +101,11 @@ pub(crate) fn open_tcp(address: SocketAddr) -> io::Result<OwnedFd> {
     let fd = net::socket_with(family, SocketType::STREAM, SOCKET_FLAGS, None)?;
     // Clients set it too, or their ephemeral port could keep a restarting node from its own.
     sockopt::set_socket_reuseaddr(&fd, true)?;
+    if address.ip().to_canonical().is_loopback() {
+        // Loopback has no congestion, and BBR's pacing timers would double the cost of a byte. They stay on
+        // if the choice is changed after connecting. If it is refused, only time is lost.
+        let _ = sockopt::set_tcp_congestion(&fd, "reno");
+    }
     Ok(fd)
 }
 
@@ -336,10 +341,27 @@ impl Socket {
             control.push(SendAncillaryMessage::ScmRights(fd.as_slice()));
         }
         let count = net::sendmsg(&self.fd, slices, &mut control, SendFlags::NOSIGNAL)?;
+        Ok(self.count_sent(count))
+    }
+
+    /// Writes what fits of `head`, which leaves together with the next bytes.
+    pub fn try_write_ahead(&self, head: &[u8]) -> io::Result<usize> {
+        Ok(self.count_sent(net::send(&self.fd, head, SendFlags::NOSIGNAL | SendFlags::MORE)?))
+    }
+
+    /// Writes what fits, without copying it where the kernel allows that.
+    pub fn try_lend(&self, bytes: &[u8]) -> io::Result<usize> {
+        match try_splice(self.fd.as_fd(), bytes) {
+            Some(count) => Ok(self.count_sent(count?)),
+            None => self.try_write(&[IoSlice::new(bytes)], None),
+        }
+    }
+
+    fn count_sent(&self, count: usize) -> usize {
         if let Kind::Tcp { meter, .. } = &self.kind {
             meter.sent.fetch_add(count as u64, Relaxed);
         }
-        Ok(count)
+        count
     }
 
     /// The oldest descriptor that reads have brought in.

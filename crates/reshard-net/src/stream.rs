@@ -1,6 +1,7 @@
 //! Bytes in order over a socket, with or without TLS.
 
 use std::{
+    cell::Cell,
     io::{self, BufRead, ErrorKind::WouldBlock, IoSlice, Read, Write},
     os::fd::BorrowedFd,
 };
@@ -16,6 +17,13 @@ const TLS_BATCH_BYTES: usize = 256 << 10;
 
 /// The longest TLS record, with its header and tag.
 const MAX_RECORD_BYTES: usize = 17 << 10;
+
+/// How much of a plain payload is visited at a time. It stays in a core's cache.
+const PIECE_BYTES: usize = 256 << 10;
+
+thread_local! {
+    static PIECE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// Bytes that were read from the socket and not yet used.
 #[derive(Default)]
@@ -49,6 +57,21 @@ impl Inbox {
         let count = self.unread().read(into)?;
         self.start += count;
         Ok(count)
+    }
+
+    fn try_visit(
+        &mut self,
+        socket: &mut Socket,
+        most: usize,
+        visit: impl FnOnce(&[u8]),
+    ) -> io::Result<usize> {
+        let mut piece = PIECE.take();
+        piece.resize(PIECE_BYTES, 0);
+        let count = self
+            .try_read(socket, &mut piece[..most.min(PIECE_BYTES)])
+            .inspect(|&count| visit(&piece[..count]));
+        PIECE.set(piece);
+        count
     }
 
     /// Hands rustls some more ciphertext, in the hope of `wanted` bytes of plaintext.
@@ -127,17 +150,43 @@ impl Stream {
     }
 
     pub async fn read_exact(&mut self, mut into: &mut [u8]) -> io::Result<()> {
+        self.take(into.len(), |socket, tls, inbox, left| match tls {
+            None => inbox.try_read(socket, into).inspect(|&count| _ = into.split_off_mut(..count)),
+            Some(tls) => try_decrypt(socket, tls, inbox, left, |piece| {
+                into.split_off_mut(..piece.len()).expect("no more comes than is left").copy_from_slice(piece);
+            }),
+        })
+        .await
+    }
+
+    /// Shows `visit` the next `len` bytes, in pieces.
+    pub async fn visit(&mut self, len: usize, mut visit: impl FnMut(&[u8])) -> io::Result<()> {
+        self.take(len, |socket, tls, inbox, left| match tls {
+            None => inbox.try_visit(socket, left, &mut visit),
+            Some(tls) => try_decrypt(socket, tls, inbox, left, &mut visit),
+        })
+        .await
+    }
+
+    /// Repeats `attempt`, which is told how many bytes are left, until it has taken them all.
+    async fn take(
+        &mut self,
+        mut left: usize,
+        mut attempt: impl FnMut(
+            &mut Socket,
+            Option<&mut rustls::Connection>,
+            &mut Inbox,
+            usize,
+        ) -> io::Result<usize>,
+    ) -> io::Result<()> {
         let Self { socket, tls, inbox, .. } = self;
         // rustls may already hold most of a record.
         let early = if tls.is_some() { MAX_RECORD_BYTES } else { 0 };
-        while !into.is_empty() {
-            socket.coming = into.len().saturating_sub(early);
-            let attempt = |socket: &mut Socket| match tls {
-                None => inbox.try_read(socket, into),
-                Some(tls) => try_decrypt(socket, tls, inbox, into),
-            };
-            let count = socket.patiently(Interest::READABLE, attempt).await?;
-            into = &mut into[count..];
+        while left > 0 {
+            socket.coming = left.saturating_sub(early);
+            left -= socket
+                .patiently(Interest::READABLE, |socket| attempt(socket, tls.as_deref_mut(), inbox, left))
+                .await?;
         }
         socket.coming = 0;
         Ok(())
@@ -174,6 +223,20 @@ impl Stream {
             while tls.wants_write() {
                 self.socket.patiently(Interest::WRITABLE, |socket| tls.write_tls(socket)).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Writes `head`, and lets the kernel send `body` from where it is. Not for TLS.
+    pub async fn lend(&mut self, head: &[u8], mut body: &[u8]) -> io::Result<()> {
+        let head = [&std::mem::take(&mut self.owed), head].concat();
+        let mut head = &head[..];
+        while !head.is_empty() {
+            head = &head
+                [self.socket.patiently(Interest::WRITABLE, |socket| socket.try_write_ahead(head)).await?..];
+        }
+        while !body.is_empty() {
+            body = &body[self.socket.patiently(Interest::WRITABLE, |socket| socket.try_lend(body)).await?..];
         }
         Ok(())
     }
@@ -217,18 +280,21 @@ fn try_decrypt(
     socket: &mut Socket,
     tls: &mut rustls::Connection,
     inbox: &mut Inbox,
-    into: &mut [u8],
+    most: usize,
+    mut visit: impl FnMut(&[u8]),
 ) -> io::Result<usize> {
     let (mut filled, mut fed) = (0, false);
-    while filled < into.len() {
-        let count = decrypted(tls).read(&mut into[filled..])?;
+    while filled < most {
+        let ready = decrypted(tls);
+        let count = ready.len().min(most - filled);
         if count > 0 {
+            visit(&ready[..count]);
             tls.reader().consume(count);
             filled += count;
         } else if inbox.unread().is_empty() && (fed || filled > 0) {
             break;
         } else {
-            inbox.try_feed(socket, tls, into.len() - filled)?;
+            inbox.try_feed(socket, tls, most - filled)?;
             fed = true;
         }
     }

@@ -44,6 +44,12 @@ pub(crate) async fn send_parcel(
     reply(connection, DataResponse::Parcel { sum, body }, bytes).await.map(|()| bytes.len() as u64)
 }
 
+/// Sends a whole parcel straight from an extent's or a staging's buffer, and returns the bytes sent.
+pub(crate) async fn lend_parcel(connection: &mut Connection, sum: u64, bytes: &[u8]) -> Result<u64, Failure> {
+    let response = Ok::<_, Error>(DataResponse::Parcel { sum, body: Body::Full });
+    connection.lend(&response, bytes).await.map(|()| bytes.len() as u64).map_err(Failure::Broken)
+}
+
 /// Runs `work` while showing the peer that this node lives, and stops if the peer hangs up.
 pub(crate) async fn working<T>(
     connection: &mut Connection,

@@ -156,6 +156,21 @@ impl Nest {
     }
 }
 
+/// Copies to memory that won't be read soon, without first loading its old bytes into the cache.
+///
+/// # Panics
+/// If the lengths differ.
+pub fn copy_past_cache(from: &[u8], to: &mut [u8]) {
+    assert_eq!(from.len(), to.len());
+    #[cfg(target_arch = "x86_64")]
+    if let Some(run) = streamed::Streamed::long(from.len()) {
+        // SAFETY: both slices have the run's length, and one is borrowed exclusively.
+        unsafe { run.copy(Pointers { from: from.as_ptr(), to: to.as_mut_ptr() }) };
+        return run.fence();
+    }
+    to.copy_from_slice(from);
+}
+
 /// Replaces each place by one for each step along `axis`.
 fn unroll(places: &mut Vec<Offsets>, axis: Axis) {
     let count = places.len();

@@ -44,6 +44,7 @@ pub use declaration::Declaration;
 pub use demand::Demand;
 pub use dtype::DType;
 pub use gather::Gather;
+pub use kernel::copy_past_cache;
 pub use layout::{ExtentInfo, Layout, TensorInfo};
 pub use limits::*;
 pub use plan::{Parcel, Plan};

@@ -89,7 +89,8 @@ impl Pool {
     pub fn take(self: &Arc<Self>, len: usize) -> Result<Buffer> {
         let spare = {
             let mut spares = self.spares.lock();
-            spares.iter().position(|spare| spare.memory.len() == len).map(|at| spares.remove(at))
+            // The one that was used last may still be in the cache.
+            spares.iter().rposition(|spare| spare.memory.len() == len).map(|at| spares.remove(at))
         };
         let allocation = spare.map_or_else(|| self.allocate(len), Ok).or_else(|_| {
             let pools: Vec<_> = self.budget.pools.lock().iter().filter_map(Weak::upgrade).collect();

@@ -6,8 +6,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reshard_base::{Context, Error, ErrorKind, Result, random_u64};
-use reshard_plan::{Parcel, delta};
+use reshard_base::{Checksum, Context, Error, ErrorKind, Result, random_u64};
+use reshard_net::Connection;
+use reshard_plan::{Parcel, copy_past_cache, delta};
 use reshard_proto::{
     ExtentId, Located,
     message::{Base, Body, DataRequest, DataResponse, ParcelName, Relay, delta_limit},
@@ -228,21 +229,23 @@ impl Pull {
         let mut connection = self.engine.connect(&self.address, self.patience).await?;
         let response = exchange(&mut connection, &self.request(name, base.map(|(base, _)| base))).await?;
         let (sum, body) = expect!(response, DataResponse::Parcel { sum, body } => (sum, body))?;
+        let mut found = name.begin_checksum();
         let delta = match (body, base) {
-            (Body::Full, _) => connection.read_payload(slot).await.map(|()| None)?,
+            (Body::Full, _) => read_summed(&mut connection, slot, &mut found).await.map(|()| None)?,
             (Body::Delta(len), Some((base, base_bytes))) if len as usize <= delta_limit(slot.len()) => {
                 let mut delta = vec![0; len as usize];
                 connection.read_payload(&mut delta).await?;
                 if delta::apply(base_bytes, &delta, slot).is_err() {
                     return Ok(None);
                 }
+                found.update(slot);
                 self.keep_delta.then_some((base.publish, delta))
             }
             (Body::Delta(_), _) => return Ok(None),
         };
         connection.recycle();
         self.slots.tally.received(&self.address, self.kind, body, slot.len());
-        Ok((name.checksum(slot) == sum).then_some(Filled { digest: name.digest, sum, delta }))
+        Ok((found.finish() == sum).then_some(Filled { digest: name.digest, sum, delta }))
     }
 
     fn request(&self, name: ParcelName, base: Option<Base>) -> DataRequest {
@@ -262,4 +265,14 @@ impl Pull {
             }),
         }
     }
+}
+
+/// Reads a payload into a slot and adds it to `sum`, so that each byte goes to memory once, and only once.
+async fn read_summed(connection: &mut Connection, mut slot: &mut [u8], sum: &mut Checksum) -> Result<()> {
+    let len = slot.len();
+    let keep = |piece: &[u8]| {
+        sum.update(piece);
+        copy_past_cache(piece, slot.split_off_mut(..piece.len()).expect("the pieces add up to the length"));
+    };
+    connection.visit_payload(len, keep).await
 }

@@ -313,7 +313,7 @@ impl<'a> Extent<'a> {
         if let DataResponse::Admitted { delta: has_base } = exchange(&mut connection, &offer).await? {
             match delta.filter(|_| has_base) {
                 Some((_, delta)) => connection.send_with(&Body::Delta(delta.len() as u32), delta).await?,
-                None => connection.send_with(&Body::Full, self.bytes).await?,
+                None => connection.lend(&Body::Full, self.bytes).await?,
             }
             connection.recv::<Result<DataResponse>>().await??;
         }

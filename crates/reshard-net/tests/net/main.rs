@@ -2,6 +2,7 @@
 
 mod credentials;
 mod frames;
+mod lending;
 mod listening;
 mod memory;
 mod refusals;

@@ -17,7 +17,7 @@ use reshard_proto::{
 use tokio::time::timeout;
 
 use super::{Model, Stager};
-use crate::data::{Served, send_parcel, working};
+use crate::data::{Served, lend_parcel, send_parcel, working};
 
 /// How many parcels are on their way out at a time. This host's own requests and acknowledgements wait in
 /// the same queue, so with more of them it would fall behind as a receiver.
@@ -57,8 +57,10 @@ impl Stager {
             }),
         };
         let mut send = pin!(async {
-            let sent =
-                send_parcel(connection, parcel.sum, delta.unwrap_or(parcel.bytes), delta.is_some()).await?;
+            let sent = match delta {
+                Some(delta) => send_parcel(connection, parcel.sum, delta, true).await?,
+                None => lend_parcel(connection, parcel.sum, parcel.bytes).await?,
+            };
             self.relay_sent_bytes.fetch_add(sent, Relaxed);
             if queued {
                 _ = timeout(TURN_LASTS, connection.drained()).await;

@@ -3,9 +3,11 @@
 use std::{
     collections::VecDeque,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
-use reshard_base::Hash;
+use reshard_base::{Hash, Result};
+use reshard_client::engine::{Budget, Buffer, Pool};
 use reshard_net::Connection;
 use reshard_plan::{Gather, delta};
 use reshard_proto::{
@@ -14,12 +16,14 @@ use reshard_proto::{
 };
 
 use super::{Copy, Store, read::Span};
-use crate::data::{Served, reply, send_parcel, working};
+use crate::data::{Served, lend_parcel, reply, send_parcel, working};
 
 /// The most bytes of deltas that are kept for other hosts with the same demand.
 const DELTA_CACHE_BYTES: usize = 16 << 20;
 /// And the most deltas.
 const DELTAS_CACHED: usize = 1024;
+/// How long the buffers for packing outlast the last request.
+const SCRATCH_KEPT_FOR: Duration = Duration::from_secs(2);
 
 struct Delta {
     name: ParcelName,
@@ -56,6 +60,27 @@ impl Deltas {
     }
 }
 
+/// The buffers that parcels are packed into. [`super::CUTS_AT_ONCE`] bounds them, and not a budget.
+pub(super) fn scratch_pool() -> Arc<Pool> {
+    Pool::new(Budget::new("a store's scratch memory", u64::MAX), false)
+}
+
+/// A parcel's bytes.
+enum Packed<'a> {
+    /// One contiguous run isn't copied.
+    Run(&'a [u8]),
+    Scratch(Buffer, usize),
+}
+
+impl Packed<'_> {
+    fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Run(bytes) => bytes,
+            Self::Scratch(buffer, len) => &buffer[..*len],
+        }
+    }
+}
+
 impl Store {
     /// Sends a parcel, as a delta if this store has the base and the delta is short.
     pub async fn cut(
@@ -79,22 +104,49 @@ impl Store {
                     Ok((permit, self.read(&copy, gather).await?, self.base_span(&copy, base, gather).await))
                 };
                 let (_permit, span, base) = working(connection, read).await?;
-                let parcel = span.pack(gather, len);
-                let (sum, mut bytes) = (name.checksum(&parcel), Vec::new());
+                let packed = self.pack(&span, gather, len)?;
+                let parcel = packed.bytes();
+                let (sum, mut bytes) = (name.checksum(parcel), Vec::new());
                 match base.filter(|(_, old)| {
-                    delta::encode(&old.pack(gather, len), &parcel, delta_limit(len), &mut bytes)
+                    self.pack(old, gather, len)
+                        .is_ok_and(|old| delta::encode(old.bytes(), parcel, delta_limit(len), &mut bytes))
                 }) {
                     Some((base, _)) => {
                         let delta =
                             self.deltas.lock().add(Delta { name, base, gather: gather.clone(), sum, bytes });
                         send_parcel(connection, sum, &delta.bytes, true).await?
                     }
-                    None => send_parcel(connection, sum, &parcel, false).await?,
+                    // What was read from the disk is on the heap, which is never lent.
+                    None if matches!(span, Span::Packed(_)) => {
+                        send_parcel(connection, sum, parcel, false).await?
+                    }
+                    None => lend_parcel(connection, sum, parcel).await?,
                 }
             }
         };
         self.counters.sent.fetch_add(sent, Relaxed);
         Ok(())
+    }
+
+    fn pack<'a>(&self, span: &'a Span, gather: &Gather, len: usize) -> Result<Packed<'a>> {
+        let extent = match span {
+            Span::Memory(extent) => extent,
+            Span::Packed(parcel) => return Ok(Packed::Run(parcel)),
+        };
+        if let Some(range) = gather.as_range() {
+            return Ok(Packed::Run(&extent[range]));
+        }
+        // Few sizes, so that buffers are reused.
+        let mut buffer = self.scratch.take(len.next_power_of_two())?;
+        gather.pack(extent, 0, &mut buffer[..len]);
+        Ok(Packed::Scratch(buffer, len))
+    }
+
+    /// Frees the buffers for packing if the store is idle.
+    pub(super) fn trim_scratch(&self) {
+        if self.last_busy.lock().elapsed() > SCRATCH_KEPT_FOR {
+            self.scratch.keep_spares(|_| false);
+        }
     }
 
     async fn base_span(

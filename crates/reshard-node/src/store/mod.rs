@@ -91,6 +91,7 @@ pub(crate) struct Store {
     files: Arc<Files>,
     memory: Arc<Budget>,
     pool: Arc<Pool>,
+    scratch: Arc<Pool>,
     admission: admission::Admission,
     cuts: Semaphore,
     reading: read::Permits,
@@ -120,6 +121,7 @@ impl Store {
             files,
             pool: Pool::new(memory.clone(), false),
             memory,
+            scratch: cut::scratch_pool(),
             admission: Default::default(),
             cuts: Semaphore::new(CUTS_AT_ONCE),
             reading: Default::default(),
@@ -160,6 +162,7 @@ impl Store {
 
     /// Frees the publishes that the catalog has ended, and notes which groups may publish again.
     pub fn follow(&self, dead: Vec<PublishId>, open_groups: BTreeSet<u64>) {
+        self.trim_scratch();
         let mut index = self.index.lock();
         for publish in dead {
             let extents = ExtentId { publish, index: 0 }..=ExtentId { publish, index: u32::MAX };

@@ -5,7 +5,6 @@
 //! through a buffer of one chunk.
 
 use std::{
-    borrow::Cow,
     ops::Deref,
     sync::Arc,
     time::{Duration, Instant},
@@ -56,21 +55,6 @@ pub(super) enum Span {
     Memory(Arc<Buffer>),
     /// The parcel itself.
     Packed(Vec<u8>),
-}
-
-impl Span {
-    /// The parcel's bytes. One contiguous run isn't copied.
-    pub fn pack(&self, gather: &Gather, len: usize) -> Cow<'_, [u8]> {
-        match (self, gather.as_range()) {
-            (Self::Packed(parcel), _) => Cow::Borrowed(parcel),
-            (Self::Memory(extent), Some(range)) => Cow::Borrowed(&extent[range]),
-            (Self::Memory(extent), None) => {
-                let mut packed = vec![0; len];
-                gather.pack(extent, 0, &mut packed);
-                Cow::Owned(packed)
-            }
-        }
-    }
 }
 
 /// All of an extent's bytes.

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{Error, Hash, Result, checksum};
 use reshard_client::{
     engine::{Buffer, Engine, PATIENCE, exchange},
     expect,
@@ -66,7 +66,10 @@ impl Store {
         let (_permit, mut buffer, base) = working(connection, admitted).await?;
         reply(connection, DataResponse::Admitted { delta: base.is_some() }, &[]).await?;
         match (connection.recv().await.map_err(Failure::Broken)?, base) {
-            (Body::Full, _) => connection.read_payload(&mut buffer).await.map_err(Failure::Broken)?,
+            (Body::Full, _) => {
+                let sums = read_chunks(connection, &mut buffer).await.map_err(Failure::Broken)?;
+                Ok(check_arrival(seal, &sums).map(|()| buffer)?)
+            }
             (Body::Delta(len), Some(base)) if len as usize <= delta_limit(buffer.len()) => {
                 let mut delta = vec![0; len as usize];
                 connection.read_payload(&mut delta).await.map_err(Failure::Broken)?;
@@ -76,13 +79,12 @@ impl Store {
                         Error::invalid(format!("the delta for {} gave the wrong bytes", seal.id)).into()
                     );
                 }
-                return Ok(buffer);
+                Ok(buffer)
             }
             (Body::Delta(_), _) => {
-                return Err(Failure::Broken(Error::invalid("a delta came unasked, or is too long")));
+                Err(Failure::Broken(Error::invalid("a delta came unasked, or is too long")))
             }
         }
-        Ok(check_arrival(seal, buffer)?)
     }
 
     async fn base_for(self: &Arc<Self>, seal: &Seal, base: Option<Base>) -> Option<Whole> {
@@ -138,9 +140,9 @@ impl Store {
             return Err(Error::unavailable(format!("{holder} sent another extent than {id}")));
         }
         let mut buffer = self.buffer_for(&seal).await?;
-        connection.read_payload(&mut buffer).await?;
+        let sums = read_chunks(&mut connection, &mut buffer).await?;
         connection.recycle();
-        check_arrival(&seal, buffer).map(|buffer| (seal, buffer))
+        check_arrival(&seal, &sums).map(|()| (seal, buffer))
     }
 
     /// Whether it has the extent already, as durably as asked.
@@ -191,9 +193,19 @@ impl Store {
     }
 }
 
-fn check_arrival(seal: &Seal, buffer: Buffer) -> Result<Buffer> {
-    match seal.matches(0, &buffer) {
-        true => Ok(buffer),
+/// Fills the buffer, and checksums each chunk while it is still in the cache.
+async fn read_chunks(connection: &mut Connection, buffer: &mut [u8]) -> Result<Vec<u64>> {
+    let mut sums = Vec::new();
+    for chunk in buffer.chunks_mut(CHUNK_BYTES) {
+        connection.read_payload(chunk).await?;
+        sums.push(checksum(chunk));
+    }
+    Ok(sums)
+}
+
+fn check_arrival(seal: &Seal, sums: &[u64]) -> Result<()> {
+    match seal.sums == sums {
+        true => Ok(()),
         false => Err(Error::unavailable(format!("{} was damaged on its way", seal.id))),
     }
 }

@@ -34,6 +34,11 @@ impl Streamed {
         (len >= LONG_RUN_BYTES || adjoin && aligned).then_some(Self(len))
     }
 
+    /// One run on its own, if it is long enough.
+    pub fn long(len: usize) -> Option<Self> {
+        (len >= LONG_RUN_BYTES).then_some(Self(len))
+    }
+
     /// Orders the streamed stores before all later ones. It must follow the copies.
     pub fn fence(self) {
         // SAFETY: every x86-64 processor has SSE.

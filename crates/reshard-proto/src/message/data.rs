@@ -125,10 +125,16 @@ pub struct ParcelName {
 impl ParcelName {
     /// Checksums the name with the bytes, so that right bytes in the wrong place fail too.
     pub fn checksum(&self, bytes: &[u8]) -> u64 {
-        let mut sum = Checksum::default();
-        sum.update(&encode(self));
+        let mut sum = self.begin_checksum();
         sum.update(bytes);
         sum.finish()
+    }
+
+    /// [`Self::checksum`] for bytes that come in pieces.
+    pub fn begin_checksum(&self) -> Checksum {
+        let mut sum = Checksum::default();
+        sum.update(&encode(self));
+        sum
     }
 }
 
