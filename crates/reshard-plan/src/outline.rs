@@ -13,11 +13,24 @@ pub(crate) fn outline(mut boxes: Vec<Region>) -> Vec<Region> {
     if boxes.len() == 1 {
         return boxes;
     }
+    if is_cut_at_source(&boxes) {
+        boxes.sort_by_key(|region| region.0.iter().map(|span| span.start).collect::<Vec<_>>());
+        boxes.dedup();
+        return boxes;
+    }
     boxes.sort_by_key(Region::dims);
     let of_rank = |boxes: &[Region]| {
         slabs(boxes.iter().collect(), 0, &mut MAX_STEPS.clone()).unwrap_or_else(|| vec![bounds(boxes)])
     };
     boxes.chunk_by(|a, b| a.dims() == b.dims()).flat_map(of_rank).collect()
+}
+
+/// An experiment: a host's views stay apart, so that stores pack parcels in the order of each reader.
+fn is_cut_at_source(boxes: &[Region]) -> bool {
+    let apart = |a: &Region, b: &Region| a == b || a.dims() == b.dims() && a.intersect(b).is_none();
+    std::env::var_os("RESHARD_CUT_AT_SOURCE").is_some()
+        && boxes.len() <= 64
+        && boxes.iter().all(|a| boxes.iter().all(|b| apart(a, b)))
 }
 
 /// Cuts the union across `axis` wherever its cross-section changes. The result has the axes from `axis` on.
