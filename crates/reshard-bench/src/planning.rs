@@ -179,7 +179,7 @@ fn cohorts(
 fn demand(mesh: &Mesh, ranks: &BTreeSet<u32>) -> Result<Demand> {
     let demands =
         ranks.iter().map(|&rank| Demand::of(&shards(&mesh.parts(rank)))).collect::<Result<Vec<_>>>()?;
-    Ok(Demand::union(&demands))
+    Ok(Demand::of_host(&demands))
 }
 
 /// The most time and memory that the first reader of any group takes to get from its shards to its copies.

@@ -277,11 +277,6 @@ impl Connection {
         self.stream.socket.drained().await;
     }
 
-    /// Leaves the runtime that last waited, so that another can take the connection on.
-    pub fn detach(&mut self) {
-        self.stream.socket.detach();
-    }
-
     /// Returns a client's connection to the pool, after a complete exchange.
     pub fn recycle(mut self) {
         if let Side::Client { pool } = &self.side

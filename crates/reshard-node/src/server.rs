@@ -33,17 +33,6 @@ pub(crate) async fn accept(node: Arc<Node>, listener: Listener, lanes: Lanes) {
         let (node, lanes) = (node.clone(), lanes.clone());
         tokio::spawn(async move {
             let greeted = incoming.greet().await.inspect_err(log).ok()?;
-            // An experiment: a thread for each bulk connection.
-            if greeted.lane() == Lane::Data && std::env::var_os("RESHARD_BULK_THREADS").is_some() {
-                let mut connection = greeted.establish().await.inspect_err(log).ok()?;
-                if connection.is_local() {
-                    return Some(lanes.data.spawn(async move { data::serve(&node, connection).await }));
-                }
-                connection.detach();
-                let own = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
-                std::thread::spawn(move || own.block_on(data::serve(&node, connection)).inspect_err(log));
-                return None;
-            }
             let runtime = match greeted.lane() {
                 Lane::Raft => lanes.raft,
                 Lane::Catalog => lanes.catalog,

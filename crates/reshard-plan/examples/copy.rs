@@ -51,7 +51,7 @@ fn apply(name: &str, threads: usize, count: usize, shape: [u64; 2], writers: u64
         grid_shards(count, shape, pieces, [piece % pieces[0], piece / pieces[0]])
     };
     let demands: Vec<_> = (0..READERS_PER_HOST).map(|thread| Demand::of(&view(thread)).unwrap()).collect();
-    let plan = Plan::new(&layout, &Demand::union(&demands));
+    let plan = Plan::new(&layout, &Demand::of_host(&demands));
     let staged = vec![vec![2; plan.bytes() as usize + PAGE_BYTES]; threads.div_ceil(READERS_PER_HOST)];
     measure(name, threads, view(0).iter().map(Shard::bytes).sum(), |thread| {
         let (staged, mut arrays) = (&staged[thread / READERS_PER_HOST], arrays(&view(thread)));

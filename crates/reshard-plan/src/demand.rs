@@ -14,7 +14,7 @@ use crate::{
     MAX_DIMS, MAX_SHARDS, Shard,
     codec::{self, Interner, OrderedMap},
     names::{self, FrontCoded, Names},
-    outline::outline,
+    outline::{outline, outline_or_columns},
     region::{Region, Span},
     shard,
     sweep::Sweep,
@@ -24,7 +24,8 @@ const WHAT: &str = "a demand";
 /// The most boxes in a received demand, counting once those that tensors have in common.
 const MAX_BOXES: usize = 2 * MAX_SHARDS;
 
-/// A set of tensor elements. Equal sets have equal hashes, however they were cut into boxes.
+/// A set of tensor elements. Equal sets have equal hashes, however they were cut into boxes, except
+/// in [`Demand::of_host`].
 ///
 /// A tensor whose boxes would need more than about 260,000 disjoint pieces is wanted by its bounding box.
 #[derive(Clone)]
@@ -78,8 +79,9 @@ struct Builder {
 }
 
 impl Builder {
+    /// `boxes` are disjoint and sorted.
     fn intern(&mut self, boxes: Vec<Region>) -> u32 {
-        self.outlines.insert_full(outline(boxes)).0 as u32
+        self.outlines.insert_full(boxes).0 as u32
     }
 
     fn push(&mut self, name: &str, number: u32) {
@@ -113,7 +115,7 @@ impl Demand {
             let mut boxes = regions.collect::<Result<Vec<_>>>()?;
             boxes.retain(|region| !region.is_empty());
             if !boxes.is_empty() {
-                let number = builder.intern(boxes);
+                let number = builder.intern(outline(boxes));
                 builder.push(&shards[0].name, number);
             }
         }
@@ -123,6 +125,18 @@ impl Demand {
 
     /// Everything that any of `demands` wants.
     pub fn union<'a>(demands: impl IntoIterator<Item = &'a Demand>) -> Self {
+        Self::join(demands, outline)
+    }
+
+    /// The elements of [`Demand::union`], in the staging order that these views copy from fastest.
+    pub fn of_host<'a>(views: impl IntoIterator<Item = &'a Demand>) -> Self {
+        Self::join(views, outline_or_columns)
+    }
+
+    fn join<'a>(
+        demands: impl IntoIterator<Item = &'a Demand>,
+        arrange: fn(Vec<Region>) -> Vec<Region>,
+    ) -> Self {
         let demands: OrderedMap<Hash, &Demand> = demands.into_iter().map(|one| (one.hash(), one)).collect();
         if demands.len() == 1 {
             return demands[0].clone();
@@ -138,7 +152,7 @@ impl Demand {
             let number = *joined.entry(sources).or_insert_with_key(|sources| {
                 let boxes =
                     sources.iter().flat_map(|&(source, number)| demands[source as usize].boxes(number));
-                builder.intern(boxes.cloned().collect())
+                builder.intern(arrange(boxes.cloned().collect()))
             });
             builder.push(same[0].0, number);
         }
@@ -182,7 +196,8 @@ impl Demand {
         let (mut builder, mut renumbered) =
             (Builder { names, ..Builder::default() }, vec![None; outlines.len()]);
         for number in numbers.into_iter().map(|number| number as usize) {
-            let number = *renumbered[number].get_or_insert_with(|| builder.intern(outlines[number].clone()));
+            let number = *renumbered[number]
+                .get_or_insert_with(|| builder.intern(outline_or_columns(outlines[number].clone())));
             builder.numbers.push(number);
         }
         Ok(builder.finish())

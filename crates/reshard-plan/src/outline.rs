@@ -7,15 +7,36 @@ const MAX_BOXES: usize = 1 << 18;
 /// The most boxes visited to find it. Crossing boxes can make the work grow with the power of their rank.
 const MAX_STEPS: usize = 1 << 24;
 
+/// A reader of rows with at most this many elements loads mostly its neighbours' bytes from memory.
+const MAX_NARROW_ELEMENTS: u64 = 64;
+/// The most boxes of one tensor that are kept apart.
+const MAX_NARROW_BOXES: usize = 64;
+
+/// [`outline`], except that narrow columns stay apart, so that each reader's bytes are staged together.
+/// It leaves an outline, and its own result, as they are. See `journal/where-the-cut-happens.md`.
+pub(crate) fn outline_or_columns(mut boxes: Vec<Region>) -> Vec<Region> {
+    if boxes.len() > MAX_NARROW_BOXES || !are_narrow_columns(&boxes) {
+        return outline(boxes);
+    }
+    boxes.sort_by_cached_key(|region| region.0.iter().map(|span| span.start).collect::<Vec<_>>());
+    boxes.dedup();
+    boxes
+}
+
+fn are_narrow_columns(boxes: &[Region]) -> bool {
+    let is_narrow = |region: &Region| match region.0[..] {
+        [_, .., row] => region.dims() == boxes[0].dims() && row.end - row.start <= MAX_NARROW_ELEMENTS,
+        _ => false,
+    };
+    boxes.iter().all(is_narrow)
+        && boxes.iter().any(|region| region.0.last() != boxes[0].0.last())
+        && boxes.iter().all(|a| boxes.iter().all(|b| a == b || a.intersect(b).is_none()))
+}
+
 /// Disjoint sorted boxes with the same elements as `boxes`, which are not empty. Equal sets of elements
 /// give equal lists. A union too intricate for the limits grows to its bounding box.
 pub(crate) fn outline(mut boxes: Vec<Region>) -> Vec<Region> {
     if boxes.len() == 1 {
-        return boxes;
-    }
-    if is_cut_at_source(&boxes) {
-        boxes.sort_by_key(|region| region.0.iter().map(|span| span.start).collect::<Vec<_>>());
-        boxes.dedup();
         return boxes;
     }
     boxes.sort_by_key(Region::dims);
@@ -23,14 +44,6 @@ pub(crate) fn outline(mut boxes: Vec<Region>) -> Vec<Region> {
         slabs(boxes.iter().collect(), 0, &mut MAX_STEPS.clone()).unwrap_or_else(|| vec![bounds(boxes)])
     };
     boxes.chunk_by(|a, b| a.dims() == b.dims()).flat_map(of_rank).collect()
-}
-
-/// An experiment: a host's views stay apart, so that stores pack parcels in the order of each reader.
-fn is_cut_at_source(boxes: &[Region]) -> bool {
-    let apart = |a: &Region, b: &Region| a == b || a.dims() == b.dims() && a.intersect(b).is_none();
-    std::env::var_os("RESHARD_CUT_AT_SOURCE").is_some()
-        && boxes.len() <= 64
-        && boxes.iter().all(|a| boxes.iter().all(|b| apart(a, b)))
 }
 
 /// Cuts the union across `axis` wherever its cross-section changes. The result has the axes from `axis` on.

@@ -6,7 +6,7 @@ use crate::{
     Demand, Layout,
     codec::OrderedMap,
     layout::Slot,
-    outline::outline,
+    outline::outline_or_columns,
     region::{self, Dims, Region},
     sweep::Sweep,
 };
@@ -176,7 +176,7 @@ fn group(layout: &Layout, demand: &Demand, whole_tensors: bool) -> Vec<Group> {
             if whole_tensors && !boxes.is_empty() {
                 boxes = vec![whole];
             }
-            let entry = groups.entry((class, outline(boxes)));
+            let entry = groups.entry((class, outline_or_columns(boxes)));
             let index = entry.index();
             entry.or_default();
             index

@@ -224,12 +224,17 @@ fn check_whole_path(seed: u64, side: u64, extent_bytes: &[usize]) {
     let all = views.concat();
     assert_eq!(demand.hash(), Demand::of(&all).unwrap().hash());
 
-    let plan = Plan::new(&layout, &demand);
     let needed: BTreeSet<_> = elements(&all).into_iter().map(|(name, at)| (stored_name(name), at)).collect();
     let needed_bytes = needed.iter().map(|(name, _)| layout.tensor(name).unwrap().dtype.size() as u64);
-    assert_eq!(plan.bytes(), needed_bytes.sum::<u64>());
-    let staged = common::stage(&layout, &plan, &snapshots);
-    views.iter().for_each(|view| read(random, &layout, &plan, &staged, view));
+    let (needed_bytes, of_host) = (needed_bytes.sum::<u64>(), Demand::of_host(&demands));
+    assert_eq!(of_host, decode(&encode(&of_host), "a demand").unwrap());
+    assert_eq!(of_host, Demand::of_host(demands.iter().rev()));
+    for demand in [demand, of_host] {
+        let plan = Plan::new(&layout, &demand);
+        assert_eq!(plan.bytes(), needed_bytes);
+        let staged = common::stage(&layout, &plan, &snapshots);
+        views.iter().for_each(|view| read(random, &layout, &plan, &staged, view));
+    }
 }
 
 fn random_boxes(random: &mut Rng, shape: &[u64]) -> Vec<Shard> {

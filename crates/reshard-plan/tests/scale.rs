@@ -24,6 +24,7 @@ fn a_140_gb_model_has_small_metadata() {
     let columns: Vec<_> = (0..8).map(column).collect();
     let whole = Demand::union(&columns);
     assert_eq!(whole, Demand::of(&numbered(2000, &shape, &[0, 0], &shape)).unwrap());
+    assert_eq!(whole, Demand::of_host(&columns));
     let plan = Plan::new(&layout, &whole);
     assert!((0..plan.parcel_count()).all(|index| plan.gather(index).as_range().is_some()));
     let plan = Plan::new(&layout, &columns[3]);
@@ -33,6 +34,19 @@ fn a_140_gb_model_has_small_metadata() {
         assert_eq!(gather.check(layout.extent(parcel.extent).len), Ok(parcel.len));
         assert!(reshard_base::encode(&gather).len() < 100);
     }
+}
+
+#[test]
+fn narrow_columns_are_staged_reader_by_reader() {
+    let shape = [4, 256];
+    let layout = common::seal(&[vec![Shard::whole("w", U8, &shape)]], &[], MAX_EXTENT_BYTES).unwrap();
+    let column = |rank: u64| Demand::of(&[Shard::part("w", U8, &shape, &[0, rank * 32], &[4, 32])]).unwrap();
+    let columns: Vec<_> = (0..8).map(column).collect();
+    let (demand, whole) = (Demand::of_host(&columns), Demand::union(&columns));
+    assert!(demand.covers(&whole) && whole.covers(&demand));
+    let column_of_each_byte: Vec<u8> = (0..4 * 256).map(|at| (at % 256 / 32) as u8).collect();
+    let staged = common::stage(&layout, &Plan::new(&layout, &demand), &[column_of_each_byte]);
+    assert!(staged.len() == 4 * 256 && staged.is_sorted());
 }
 
 #[test]

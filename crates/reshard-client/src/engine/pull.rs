@@ -145,10 +145,7 @@ impl Puller {
                     kind,
                     address,
                 };
-                let handle = match dedicated_thread() {
-                    Some(thread) => self.pulls.spawn_on(pull.run(), thread),
-                    None => self.pulls.spawn(pull.run()),
-                };
+                let handle = self.pulls.spawn(pull.run());
                 self.parcels.insert(handle.id(), parcel);
                 self.cancels.insert(parcel, handle);
             }
@@ -185,16 +182,6 @@ impl Puller {
         }
         self.scheduler.finished(self.began.elapsed(), parcel, ending);
     }
-}
-
-/// An experiment: as many threads as there are pulls in flight, each waiting on its own sockets.
-fn dedicated_thread() -> Option<&'static tokio::runtime::Handle> {
-    static THREADS: std::sync::OnceLock<Vec<tokio::runtime::Runtime>> = std::sync::OnceLock::new();
-    static NEXT: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-    std::env::var_os("RESHARD_BULK_THREADS")?;
-    let start = |_| tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().ok();
-    let threads = THREADS.get_or_init(|| (0..32).filter_map(start).collect());
-    Some(threads.get(NEXT.fetch_add(1, Relaxed).checked_rem(threads.len())?)?.handle())
 }
 
 /// One try at one parcel.

@@ -61,7 +61,7 @@ impl Views {
     /// The host's demand, if it has a reader.
     pub fn demand(&mut self) -> Option<Demand> {
         if self.union.is_none() && !self.views.is_empty() {
-            self.union = Some(Demand::union(self.all()));
+            self.union = Some(Demand::of_host(self.all()));
         }
         self.union.clone()
     }
