@@ -99,6 +99,10 @@ the rest also had to recover fully. 300 seeds, run twice, gave the same history 
 The first fault mix ran into that limit in 206 of 500 seeds and checked little after it. Now only one
 seed in eight may restart one of three voters during a replacement.
 
+The new mix is no weaker. Its checks are the same, every fault of the old one can still occur, and in 200 seeds it
+catches the first four bugs below in 63, 63, 74 and 4 seeds, where the old mix does in 38, 32, 45 and 1. Neither catches
+the last two.
+
 Bugs put in on purpose, from `tests/mutants/`:
 
 | Patch | Random seeds that fail, of 200 | Scenarios that fail |
