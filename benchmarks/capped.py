@@ -1,0 +1,79 @@
+"""The runs behind docs/performance.md: `sudo python3 benchmarks/capped.py RESHARD [CASE ...]`.
+
+Each case runs once and prints one line, with a figure for each version. A case that is a number, such as
+0.1, is halvard-delta with that share of its elements changed.
+"""
+
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).parent.parent
+CAPPED = "--link-mbit 375"
+CASES = {
+    "halvard": f"halvard {CAPPED} --versions 3",
+    "plain": f"halvard {CAPPED} --versions 3 --plain",
+    "delta": f"halvard-delta {CAPPED} --versions 3",
+    "llama70b": f"llama70b {CAPPED} --versions 3",
+    "columns": f"columns {CAPPED} --versions 3",
+    "incast": f"halvard {CAPPED} --versions 3 --stores 4",
+    "hot-shard": f"hot-shard {CAPPED} --versions 3 --no-stagers",
+    "no-delta": f"halvard {CAPPED} --versions 3 --no-delta",
+    "uncapped": "halvard --versions 4",
+    "uncapped-no-delta": "halvard --versions 4 --no-delta",
+    "disjoint": "disjoint --versions 2",
+    "baseline": f"halvard {CAPPED} --versions 2",
+}
+DETAILED = {"halvard", "plain", "baseline"}
+
+
+def bench(reshard: str, case: str) -> subprocess.CompletedProcess[str]:
+    with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
+        if case in CASES:
+            arguments = CASES[case].split()
+        else:
+            workload = json.loads((ROOT / "workloads/halvard-delta.json").read_text())
+            json.dump(workload | {"changed_fraction": float(case), "versions": 2}, file)
+            file.flush()
+            arguments = [file.name, *CAPPED.split()]
+        return subprocess.run([reshard, "bench", "--json", *arguments], capture_output=True, text=True)
+
+
+def summary(report: dict[str, Any], detailed: bool) -> str:
+    versions = report["versions"]
+
+    def each(field: str, unit: float = 1, digits: int = 3) -> str:
+        return "/".join("-" if v[field] is None else f"{v[field] / unit:.{digits}f}" for v in versions)
+
+    parts = [
+        f"sync {each('sync_s')} bound {report['bound_s'] or 0:.2f} commit {each('commit_s', digits=2)}",
+        f"received {each('received_bytes', versions[-1]['needed_bytes'], 4)}",
+        f"sent {each('store_sent_bytes', report['model_bytes'], 2)}",
+        f"stager {report['peak_memory_bytes'].get('stager', 0) / 1e6:.0f}MB",
+        f"wrong {report['wrong_bytes']} failed {report['failed_reads']}",
+    ]
+    if detailed:
+        parts += [
+            f"to-last {each('commit_to_last_s', digits=2)}",
+            f"catalog {each('catalog_messages', digits=0)} kB {each('catalog_bytes', 1e3, 0)}",
+            f"blocked-ms {each('trainer_blocked_s', 1e-3, 0)} pause-ms {each('reader_pause_s', 1e-3, 0)}",
+            "cpu",
+            *(f"{kind} {seconds:.1f}" for kind, seconds in versions[-1].get("cpu_s", {}).items()),
+        ]
+    return " ".join(parts)
+
+
+def measure(reshard: str, cases: list[str]) -> None:
+    for case in cases:
+        began = time.monotonic()
+        run = bench(reshard, case)
+        line = summary(json.loads(run.stdout), case in DETAILED) if run.stdout else run.stderr[:200]
+        print(f"{case} ({time.monotonic() - began:.0f}s, exit {run.returncode}): {line}", flush=True)
+
+
+if __name__ == "__main__":
+    measure(sys.argv[1], sys.argv[2:] or list(CASES))
