@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use reshard_base::{Error, NodeId, Result};
 use reshard_net::{Connection, Role};
-use reshard_proto::message::{Body, DataRequest, DataResponse};
+use reshard_proto::message::{DataRequest, DataResponse};
 
 use crate::{Node, server::require, store::Store};
 
@@ -31,23 +31,6 @@ pub(crate) type Served = Result<(), Failure>;
 /// Answers a request.
 pub(crate) async fn reply(connection: &mut Connection, response: DataResponse, payload: &[u8]) -> Served {
     connection.send_with(&Ok::<_, Error>(response), payload).await.map_err(Failure::Broken)
-}
-
-/// Sends a parcel or a delta for it, and returns the bytes sent.
-pub(crate) async fn send_parcel(
-    connection: &mut Connection,
-    sum: u64,
-    bytes: &[u8],
-    delta: bool,
-) -> Result<u64, Failure> {
-    let body = if delta { Body::Delta(bytes.len() as u32) } else { Body::Full };
-    reply(connection, DataResponse::Parcel { sum, body }, bytes).await.map(|()| bytes.len() as u64)
-}
-
-/// Sends a whole parcel straight from an extent's or a staging's buffer, and returns the bytes sent.
-pub(crate) async fn lend_parcel(connection: &mut Connection, sum: u64, bytes: &[u8]) -> Result<u64, Failure> {
-    let response = Ok::<_, Error>(DataResponse::Parcel { sum, body: Body::Full });
-    connection.lend(&response, bytes).await.map(|()| bytes.len() as u64).map_err(Failure::Broken)
 }
 
 /// Runs `work` while showing the peer that this node lives, and stops if the peer hangs up.

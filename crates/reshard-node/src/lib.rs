@@ -6,6 +6,7 @@ mod data;
 mod folder;
 mod heartbeat;
 mod http;
+mod outlet;
 mod server;
 mod stager;
 mod store;
@@ -230,7 +231,7 @@ impl Node {
             sent_bytes: traffic.sent,
             staged_bytes: self.engine.counters.staged_bytes.load(Relaxed),
             cancelled_pulls: self.engine.counters.cancelled.load(Relaxed),
-            relay_sent_bytes: self.stager.relay_sent_bytes.load(Relaxed),
+            relay_sent_bytes: self.stager.outlet.sent_bytes(),
             usage: self.usage(),
             ..Default::default()
         };

@@ -40,6 +40,7 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "halvard-faults",
     "halvard-full",
     "halvard-small",
+    "hot-shard",
     "hot-tensors",
     "late-readers",
     "llama70b",

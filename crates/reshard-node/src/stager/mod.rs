@@ -9,14 +9,16 @@ mod views;
 
 use std::{
     collections::HashMap,
-    sync::{Arc, Weak, atomic::AtomicU64},
+    sync::{Arc, Weak},
 };
 
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result, encode};
 use reshard_client::engine::{Budget, Engine, Pool, Stages};
 use reshard_proto::{limits::check_name, message::Cohort};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, watch};
+
+use crate::outlet::Outlet;
 
 /// One model on this host. It lives, with its buffers, while a reader is open or a version is held.
 struct Model {
@@ -33,8 +35,7 @@ pub(crate) struct Stager {
     models: Mutex<HashMap<String, Weak<Model>>>,
     /// Tells the heartbeat that this host's cohorts may have changed.
     pub views_changed: Notify,
-    pub relay_sent_bytes: AtomicU64,
-    sends: Semaphore,
+    pub outlet: Outlet,
     pub waits: crate::waits::Waits,
 }
 
@@ -47,8 +48,7 @@ impl Stager {
             relay_as,
             models: Mutex::default(),
             views_changed: Notify::new(),
-            relay_sent_bytes: 0.into(),
-            sends: Semaphore::new(relay::SENDS_AT_ONCE),
+            outlet: Outlet::default(),
             waits: crate::waits::Waits::new(),
         }
     }

@@ -1,10 +1,6 @@
 //! Serving parcels to the rest of the cohort.
 
-use std::{
-    pin::pin,
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::sync::{Arc, Weak};
 
 use reshard_base::{Error, Result};
 use reshard_client::engine::{Need, Staging};
@@ -14,16 +10,12 @@ use reshard_proto::{
     PublishId,
     message::{Relay, delta_limit},
 };
-use tokio::time::timeout;
 
 use super::{Model, Stager};
-use crate::data::{Served, lend_parcel, send_parcel, working};
-
-/// How many parcels are on their way out at a time. This host's own requests and acknowledgements wait in
-/// the same queue, so with more of them it would fall behind as a receiver.
-pub(super) const SENDS_AT_ONCE: usize = 8;
-/// How long a slow or paused asker can keep one of those turns.
-const TURN_LASTS: Duration = Duration::from_secs(1);
+use crate::{
+    data::{Served, working},
+    outlet::Payload,
+};
 
 impl Stager {
     /// Sends a parcel with the checksum that its store gave it, as a delta if the asker has a base.
@@ -40,11 +32,6 @@ impl Stager {
             None => working(connection, self.begin(&model, &request)).await?,
         };
         let parcel = working(connection, staging.relay(request.name, request.extent.clone())).await?;
-        // Loopback has no queue to keep short.
-        let queued = !connection.is_loopback();
-        let turn =
-            working(connection, async { Ok(if queued { self.sends.acquire().await.ok() } else { None }) })
-                .await?;
         let mut encoded = Vec::new();
         let delta = match (request.base, parcel.delta) {
             (None, _) => None,
@@ -56,20 +43,9 @@ impl Stager {
                     .then_some(&encoded[..])
             }),
         };
-        let mut send = pin!(async {
-            let sent = match delta {
-                Some(delta) => send_parcel(connection, parcel.sum, delta, true).await?,
-                None => lend_parcel(connection, parcel.sum, parcel.bytes).await?,
-            };
-            self.relay_sent_bytes.fetch_add(sent, Relaxed);
-            if queued {
-                _ = timeout(TURN_LASTS, connection.drained()).await;
-            }
-            Ok(())
-        });
-        let sent = timeout(TURN_LASTS, &mut send).await;
-        drop(turn);
-        if let Ok(sent) = sent { sent } else { send.await }
+        self.outlet
+            .send(connection, parcel.sum, delta.map_or(Payload::Pooled(parcel.bytes), Payload::Delta))
+            .await
     }
 
     /// Begins to stage a publish that this host's own readers haven't asked for yet.

@@ -1,10 +1,6 @@
 //! Giving extents out: as parcels, as deltas of parcels, or whole for repair.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use reshard_base::{Hash, Result};
 use reshard_client::engine::{Budget, Buffer, Pool};
@@ -16,7 +12,10 @@ use reshard_proto::{
 };
 
 use super::{Copy, Store, read::Span};
-use crate::data::{Served, lend_parcel, reply, send_parcel, working};
+use crate::{
+    data::{Served, reply, working},
+    outlet::Payload,
+};
 
 /// The most bytes of deltas that are kept for other hosts with the same demand.
 const DELTA_CACHE_BYTES: usize = 16 << 20;
@@ -94,38 +93,31 @@ impl Store {
         self.note_busy();
         let copy = self.find(id, name.digest)?;
         let len = gather.check(u64::from(copy.seal.len))? as usize;
-        let cached = base.and_then(|base| self.deltas.lock().find(name, base, gather));
-        let sent = match cached {
-            Some(delta) => send_parcel(connection, delta.sum, &delta.bytes, true).await?,
-            None => {
-                let read = async {
-                    let needs_scratch = gather.as_range().is_none() || copy.memory.lock().is_none();
-                    let permit = if needs_scratch { self.cuts.acquire().await.ok() } else { None };
-                    Ok((permit, self.read(&copy, gather).await?, self.base_span(&copy, base, gather).await))
-                };
-                let (_permit, span, base) = working(connection, read).await?;
-                let packed = self.pack(&span, gather, len)?;
-                let parcel = packed.bytes();
-                let (sum, mut bytes) = (name.checksum(parcel), Vec::new());
-                match base.filter(|(_, old)| {
-                    self.pack(old, gather, len)
-                        .is_ok_and(|old| delta::encode(old.bytes(), parcel, delta_limit(len), &mut bytes))
-                }) {
-                    Some((base, _)) => {
-                        let delta =
-                            self.deltas.lock().add(Delta { name, base, gather: gather.clone(), sum, bytes });
-                        send_parcel(connection, sum, &delta.bytes, true).await?
-                    }
-                    // What was read from the disk is on the heap, which is never lent.
-                    None if matches!(span, Span::Packed(_)) => {
-                        send_parcel(connection, sum, parcel, false).await?
-                    }
-                    None => lend_parcel(connection, sum, parcel).await?,
-                }
-            }
+        if let Some(delta) = base.and_then(|base| self.deltas.lock().find(name, base, gather)) {
+            return self.outlet.send(connection, delta.sum, Payload::Delta(&delta.bytes)).await;
+        }
+        let read = async {
+            let needs_scratch = gather.as_range().is_none() || copy.memory.lock().is_none();
+            let permit = if needs_scratch { self.cuts.acquire().await.ok() } else { None };
+            Ok((permit, self.read(&copy, gather).await?, self.base_span(&copy, base, gather).await))
         };
-        self.counters.sent.fetch_add(sent, Relaxed);
-        Ok(())
+        let (_permit, span, base) = working(connection, read).await?;
+        let packed = self.pack(&span, gather, len)?;
+        let parcel = packed.bytes();
+        let (sum, mut bytes) = (name.checksum(parcel), Vec::new());
+        let pays = |(_, old): &(Base, Span)| {
+            self.pack(old, gather, len)
+                .is_ok_and(|old| delta::encode(old.bytes(), parcel, delta_limit(len), &mut bytes))
+        };
+        let base = base.filter(pays).map(|(base, _)| base);
+        let delta =
+            base.map(|base| self.deltas.lock().add(Delta { name, base, gather: gather.clone(), sum, bytes }));
+        let payload = match (&delta, &span) {
+            (Some(delta), _) => Payload::Delta(&delta.bytes),
+            (None, Span::Packed(_)) => Payload::Heap(parcel),
+            (None, Span::Memory(_)) => Payload::Pooled(parcel),
+        };
+        self.outlet.send(connection, sum, payload).await
     }
 
     fn pack<'a>(&self, span: &'a Span, gather: &Gather, len: usize) -> Result<Packed<'a>> {

@@ -28,6 +28,8 @@ use reshard_client::engine::{Budget, Buffer, Pool};
 use reshard_proto::{Durability, ExtentId, NodeStats, PublishId, Seal, message::Inventory};
 use tokio::sync::{Semaphore, watch};
 
+use crate::outlet::Outlet;
+
 /// How many parcels are packed or read from the disk at a time, which bounds their scratch memory.
 const CUTS_AT_ONCE: usize = 32;
 
@@ -80,7 +82,6 @@ struct Index {
 #[derive(Default)]
 struct Counters {
     stored: AtomicU64,
-    sent: AtomicU64,
     repaired: AtomicU64,
     damaged: AtomicU64,
 }
@@ -100,6 +101,7 @@ pub(crate) struct Store {
     last_busy: Mutex<Instant>,
     open_groups: watch::Sender<BTreeSet<u64>>,
     stopping: AtomicBool,
+    outlet: Outlet,
     counters: Counters,
 }
 
@@ -129,6 +131,7 @@ impl Store {
             last_busy: Mutex::new(Instant::now()),
             open_groups: watch::Sender::default(),
             stopping: false.into(),
+            outlet: Outlet::default(),
             counters: Counters::default(),
         });
         tokio::spawn(store.clone().keep_spares());
@@ -143,7 +146,7 @@ impl Store {
 
     pub fn report(&self, stats: &mut NodeStats) {
         stats.stored_bytes = self.counters.stored.load(Relaxed);
-        stats.store_sent_bytes = self.counters.sent.load(Relaxed);
+        stats.store_sent_bytes = self.outlet.sent_bytes();
         stats.repaired_bytes = self.counters.repaired.load(Relaxed);
         stats.damaged_extents = self.counters.damaged.load(Relaxed);
     }

@@ -1,0 +1,80 @@
+//! Sending parcels a few at a time, which keeps the link's queue short.
+//!
+//! A host's own requests and acknowledgements wait in that queue, so with a long one it falls behind as a
+//! receiver. Askers who wait here get keepalives, where in the queue they would hear nothing and give up.
+
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use reshard_base::Error;
+use reshard_net::Connection;
+use reshard_proto::message::{Body, DataResponse};
+use tokio::{sync::Semaphore, time::timeout};
+
+use crate::data::{Failure, Served, working};
+
+/// How many parcels are on their way out at a time.
+const SENDS_AT_ONCE: usize = 8;
+/// How long a slow or paused asker can keep one of those turns.
+const TURN_LASTS: Duration = Duration::from_secs(1);
+
+/// What is sent for a parcel.
+#[derive(Clone, Copy)]
+pub(crate) enum Payload<'a> {
+    /// A delta against the asker's base.
+    Delta(&'a [u8]),
+    /// The parcel, on the heap.
+    Heap(&'a [u8]),
+    /// The parcel in a pool's buffer, whose pages the kernel may send without copying them.
+    Pooled(&'a [u8]),
+}
+
+pub(crate) struct Outlet {
+    turns: Semaphore,
+    sent_bytes: AtomicU64,
+}
+
+impl Default for Outlet {
+    fn default() -> Self {
+        Self { turns: Semaphore::new(SENDS_AT_ONCE), sent_bytes: AtomicU64::new(0) }
+    }
+}
+
+impl Outlet {
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Relaxed)
+    }
+
+    /// Sends a parcel when its turn comes. `sum` is the whole parcel's checksum.
+    pub async fn send(&self, connection: &mut Connection, sum: u64, payload: Payload<'_>) -> Served {
+        // Loopback has no queue.
+        if connection.is_loopback() {
+            return self.write(connection, sum, payload).await;
+        }
+        let turn = working(connection, async { Ok(self.turns.acquire().await) }).await?;
+        let mut send = pin!(async {
+            self.write(connection, sum, payload).await?;
+            _ = timeout(TURN_LASTS, connection.drained()).await;
+            Ok(())
+        });
+        let sent = timeout(TURN_LASTS, &mut send).await;
+        drop(turn);
+        if let Ok(sent) = sent { sent } else { send.await }
+    }
+
+    async fn write(&self, connection: &mut Connection, sum: u64, payload: Payload<'_>) -> Served {
+        let (body, bytes) = match payload {
+            Payload::Delta(bytes) => (Body::Delta(bytes.len() as u32), bytes),
+            Payload::Heap(bytes) | Payload::Pooled(bytes) => (Body::Full, bytes),
+        };
+        let response = Ok::<_, Error>(DataResponse::Parcel { sum, body });
+        let written = match payload {
+            Payload::Pooled(_) => connection.lend(&response, bytes).await,
+            _ => connection.send_with(&response, bytes).await,
+        };
+        written.map(|()| _ = self.sent_bytes.fetch_add(bytes.len() as u64, Relaxed)).map_err(Failure::Broken)
+    }
+}
