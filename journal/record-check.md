@@ -1,0 +1,49 @@
+# Checking a record of calls
+
+## The problem
+
+The promises are about what clients are told and what is on the disks, so a test that asks the catalog proves little.
+We needed one checker for a local run and for a real cluster, written without the product's code. All figures here
+are from a 32-core machine that other builds kept at a load of 50 to 350.
+
+## Choices
+
+**Clients record checksums, and the checker makes the bytes again.** The alternative was for readers to compare in
+place and record a verdict. That trusts the version's `meta`, and `get` returns none. Every word is a function of its
+place, launch and last change, so sparse steps need no state.
+
+**Versions are found on the disks by content.** Mapping extents to tensors would need the planner, and mapping a
+version to its publish would need the catalog. A sum over words that ignores their order needs neither: the sums of
+a version's extents add up to that of its tensors. Order is checked by reads. The disks are surveyed between faults,
+not only at the end, because repair would hide a version that was acknowledged with one copy.
+
+**Linearizability needs no search.** Numbers are unique and only grow, so only one order is possible, and one sort
+checks it. A run of 10 minutes has about 100,000 calls to order. We did not measure a general checker on that.
+porcupine-rs was meant to be a second opinion in the unit tests, but it added 28 packages to the lock file, so the
+second opinion is an exhaustive search of 20,000 small histories.
+
+**Power cuts are real.** Each store has its own ext4 on a loop device, shut down without writing its journal. Killing
+a process drops nothing, so it can't catch a missing sync. Nodes are frozen first, so that none can act on a file
+system that has already stopped. With the sync taken out, a survey found a pinned version on no node.
+
+**Only wall clocks jump.** Rust's timed waits give the kernel absolute monotonic times, so we expected a faked
+monotonic clock to hang the process rather than test it, and did not try. A pause is a forward jump.
+
+## What it found in the product
+
+| Finding | How |
+|---|---|
+| A writer that was fenced while opening got `NotFound`, not `Conflict`. | Rule `errors`, once, in the first 200 s runs |
+| A voter restored from before its wipe was refused for good, while its dead successor stayed a member. | Rule `progress`, in 3 runs, after 10 to 12 minutes each |
+
+Both are fixed. No run of unmodified code has shown a wrong byte, a lost copy or a stale `latest`.
+
+## What was wrong with the checker
+
+| Mistake | How it showed | Change |
+|---|---|---|
+| One or two flipped bits per file, and a restart seconds later | The mutant that serves unchecked bytes survived | Up to 500 bits, and often a restart at once. It was then caught after 31 s. |
+| Any shared memory counted as a leak | libfaketime maps 8,192 bytes | 16 KiB is allowed |
+| With three voters, a log could be destroyed just after a restart of the others | The catalog stopped for good, as it is documented to | Such a round waits for recovery first |
+| A voter's exit was excused only while its disk was full | One exited 0.2 s later | The exit is excused by its error, for 10 s |
+| Packet noise used netem | The kernel had none | nftables rules |
