@@ -59,6 +59,18 @@ async fn status_is_healthy_right_after_a_commit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn status_is_not_healthy_on_a_killed_voters_last_heartbeat() {
+    let cluster = Cluster::start();
+    let store = cluster.store().await;
+    cluster.wait_until_healthy();
+    let status = store.status(WAIT).await.unwrap();
+    let follower = &status.voters.iter().find(|voter| !voter.leader).unwrap().address;
+    cluster.nodes.iter().find(|node| node.address == *follower).unwrap().kill();
+    let problems = store.status(WAIT).await.unwrap().problems();
+    assert!(problems.iter().any(|problem| problem.contains(follower)), "{problems:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn status_names_holds_late_ranks_and_dead_nodes() {
     let cluster = Cluster::start();
     let store = cluster.store().await;

@@ -227,6 +227,7 @@ impl Node {
             id: self.peer.id,
             host: self.host.clone(),
             address: self.peer.address.clone(),
+            unready: self.is_in_transit(),
             received_bytes: traffic.received,
             sent_bytes: traffic.sent,
             staged_bytes: self.engine.counters.staged_bytes.load(Relaxed),

@@ -158,6 +158,8 @@ pub struct NodeStats {
     pub host: String,
     /// Its advertised address.
     pub address: String,
+    /// Whether it is stopping, or has a voter that doesn't count yet.
+    pub unready: bool,
     /// Whether it leads the catalog.
     pub leader: bool,
     /// All TCP bytes received, framing included.

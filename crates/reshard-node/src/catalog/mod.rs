@@ -11,16 +11,17 @@ use std::{
     },
 };
 
+use futures::future::join_all;
 use lead::Input;
 use reshard_base::{Error, Result};
-use reshard_client::engine::Engine;
-use reshard_net::{Connection, Role};
+use reshard_client::engine::{Engine, PATIENCE};
+use reshard_net::{Address, Connection, Role};
 use reshard_proto::{
-    NodeStats, Peer, VoterStatus,
+    ClusterStatus, NodeStats, Peer, VoterStatus,
     catalog::{Catalog, Change, Command, Outcome},
     leader::Call,
     limits::MAX_NAME_BYTES,
-    message::{CatalogRequest, CatalogResponse},
+    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
 };
 use reshard_raft::{Leadership, Machine, Voter, VoterConfig, VoterInfo};
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,7 @@ impl Machine for Replicated {
 
 pub(crate) struct CatalogServer {
     pub voter: Voter<Replicated>,
+    engine: Arc<Engine>,
     own_credential: u64,
     /// Holds at most one request and one hang-up for each connection.
     inputs: mpsc::UnboundedSender<Input>,
@@ -81,9 +83,10 @@ impl CatalogServer {
         let voter = lanes.raft.spawn(Voter::start(config)).await.expect("starting doesn't panic")?;
         let (inputs, receiver) = mpsc::unbounded_channel();
         let (traffic, own_credential) = (Arc::<Traffic>::default(), engine.endpoint.url().credential_id());
-        lanes.catalog.spawn(lead::run(voter.clone(), engine, traffic.clone(), receiver));
+        lanes.catalog.spawn(lead::run(voter.clone(), engine.clone(), traffic.clone(), receiver));
         Ok(Self {
             voter,
+            engine,
             own_credential,
             inputs,
             calls: AtomicU64::new(0),
@@ -158,6 +161,20 @@ impl CatalogServer {
         }
     }
 
+    /// A heartbeat may be from a process that has since been killed and started again. Whoever waits for a
+    /// healthy status to stop the next voter would then stop the catalog, so the voters are asked now.
+    async fn ask_voters(&self, status: &mut ClusterStatus) {
+        let votes = |id| status.voters.iter().any(|voter| voter.id == id);
+        let voters = status.nodes.iter_mut().filter(|node| node.alive && node.ready && votes(node.id));
+        join_all(voters.map(|node| async move {
+            let stats =
+                self.engine.ask(&Address::Tcp(node.address.clone()), &DataRequest::Stats, PATIENCE).await;
+            node.ready =
+                matches!(stats, Ok(DataResponse::Stats(stats)) if stats.id == node.id && !stats.unready);
+        }))
+        .await;
+    }
+
     async fn answer(&self, call: Call, request: CatalogRequest) -> Result<CatalogResponse> {
         let removed = match request {
             CatalogRequest::Change { change: Change::RemoveNode(id), .. } => Some(id),
@@ -179,6 +196,7 @@ impl CatalogServer {
             (Ok(CatalogResponse::Status(mut status)), None) => {
                 status.voters = self.voter.voters().into_iter().map(voter_status).collect();
                 status.direct_reads = self.direct.list();
+                self.ask_voters(&mut status).await;
                 Ok(CatalogResponse::Status(status))
             }
             (response, None) => response,
