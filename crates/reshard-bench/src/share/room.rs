@@ -15,6 +15,8 @@ use crate::{
 /// What a process takes besides tensor bytes: stacks, buffers, tables and the kernel's share.
 const RANK_BYTES: u64 = 2 << 20;
 const NODE_BYTES: u64 = 16 << 20;
+/// Every process keeps the layout, with all the tensors' names.
+const BYTES_PER_TENSOR: u64 = 100;
 /// A host keeps a version while it collects the next, and may have a spare buffer.
 const VERSIONS_IN_MEMORY: u64 = 3;
 
@@ -56,7 +58,10 @@ fn memory_bytes(job: &Job, host: &Host) -> u64 {
         _ => host.array_bytes * versions,
     };
     // A store serves from disk what its memory can't hold, so its cache is not counted.
-    host.array_bytes + copies + RANK_BYTES * host.ranks.len() as u64 + host.node.map_or(0, |_| NODE_BYTES)
+    let layout = BYTES_PER_TENSOR * job.workload.tensor_count();
+    let processes =
+        (RANK_BYTES + layout) * host.ranks.len() as u64 + host.node.map_or(0, |_| NODE_BYTES + layout);
+    host.array_bytes + copies + processes
 }
 
 /// What the machine has free, or this process's limit if that is less.
