@@ -54,3 +54,5 @@ never caught two releases together.
 - A staging that completed at just the wrong moment was reported as stopped. A Python fork test found it.
 - Placement ignored the model, so small models from hosts with no store all landed on the first two stores.
 - The simulation found races between a retried open and its own group: see [simulation.md](simulation.md).
+- `status --check` trusted a heartbeat up to 3 s old. A test killed a voter, restarted it, was told "healthy" by the dead
+  process's last heartbeat, killed the next voter, and so stopped the catalog. The leader now asks the voters each time.

@@ -77,3 +77,10 @@ The load decided these times, so they don't show whether Python is within 1.15 t
 versions 2 to 4, all writers together used 2.3 to 3.4 s in Python and 3.3 to 4.3 s in Rust. All readers used 10.0 to 11.1 s
 against 5.0 to 6.0 s, or about 10 ms more each. That includes poisoning the arrays, which is outside the sync time and which
 the Python ranks do with NumPy.
+
+Run again alternately when the machine was nearly idle, there was no gap to find:
+
+| Ranks | First run | Second run |
+|---|---|---|
+| Python | 7.89, 6.55, 6.45, 6.52 | 8.43, 6.39, 6.26, 6.34 |
+| Rust | 6.87, 6.34, 6.67, 6.47 | 7.18, 6.54, 6.71, 6.60 |
