@@ -58,7 +58,7 @@ fn memory_bytes(job: &Job, host: &Host) -> u64 {
         _ => host.array_bytes * versions,
     };
     // A store serves from disk what its memory can't hold, so its cache is not counted.
-    let layout = BYTES_PER_TENSOR * job.workload.tensor_count();
+    let layout = BYTES_PER_TENSOR * job.workload.tensor_count;
     let processes =
         (RANK_BYTES + layout) * host.ranks.len() as u64 + host.node.map_or(0, |_| NODE_BYTES + layout);
     host.array_bytes + copies + processes
