@@ -2,9 +2,12 @@
 
 Each case runs once and prints one line, with a figure for each version. A case that is a number, such as
 0.1, is halvard-delta with that share of its elements changed.
+
+`python benchmarks/capped.py --plot` redraws that page's plots from its tables. It needs matplotlib.
 """
 
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -75,5 +78,47 @@ def measure(reshard: str, cases: list[str]) -> None:
         print(f"{case} ({time.monotonic() - began:.0f}s, exit {run.returncode}): {line}", flush=True)
 
 
+def table(heading: str) -> list[tuple[str, list[float]]]:
+    """Each row of the page's table that starts with this heading: its label, and its other cells' numbers."""
+    page = (ROOT / "docs/performance.md").read_text()
+    lines = page[page.index(f"| {heading} |") :].split("\n\n")[0].splitlines()[2:]
+    rows = [line.strip("| ").replace("`", "").split(" | ", 1) for line in lines]
+    return [(label, [float(n) for n in re.findall(r"\d+\.\d+", rest)]) for label, rest in rows]
+
+
+def plot() -> None:
+    import matplotlib.pyplot as plt
+
+    plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False, "savefig.dpi": 110})
+
+    cases = table("Case")[::-1]
+    figure, axes = plt.subplots(figsize=(8, 3.6), layout="constrained")
+    for row, (_, (bound, median, worst, _, target, *_)) in enumerate(cases):
+        marks = [
+            axes.barh(row, median / bound, 0.55, color="#7aa6d6"),
+            *axes.plot(worst / bound, row, "k.", label="worst"),
+            *axes.plot(target, row, "|", color="#c0392b", markersize=20, markeredgewidth=2),
+        ]
+        axes.text(0.02, row, f"{median:.2f} s", va="center")
+    axes.axvline(1, color="grey", linestyle="--")
+    axes.set_yticks(range(len(cases)), [label for label, _ in cases])
+    axes.set_xlabel("Sync time over the link bound, at 375 Mbit/s")
+    figure.legend(marks, ["median", "worst", "target"], loc="outside upper right", ncols=3, frameon=False)
+    figure.savefig(ROOT / "docs/performance-bounds.png")
+
+    shares, syncs = zip(*((float(share.rstrip("%")), row[0]) for share, row in table("Changed")), strict=True)
+    figure, axes = plt.subplots(figsize=(8, 3.6), layout="constrained")
+    axes.plot(shares, syncs, "o-", label="halvard at 375 Mbit/s")
+    axes.axhline(cases[-1][1][0], color="grey", linestyle="--", label="link bound of a full transfer")
+    axes.set(xscale="log", ylim=(0, None), xlabel="Elements changed", ylabel="Sync time, s")
+    axes.set_xticks(shares, [f"{share:g}%" for share in shares])
+    axes.minorticks_off()
+    axes.legend(loc="center left", frameon=False)
+    figure.savefig(ROOT / "docs/performance-deltas.png")
+
+
 if __name__ == "__main__":
-    measure(sys.argv[1], sys.argv[2:] or list(CASES))
+    if sys.argv[1] == "--plot":
+        plot()
+    else:
+        measure(sys.argv[1], sys.argv[2:] or list(CASES))
