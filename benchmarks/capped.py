@@ -32,6 +32,7 @@ CASES = {
     "baseline": f"halvard {CAPPED} --versions 2",
 }
 DETAILED = {"halvard", "plain", "baseline"}
+HOSTS_BOUND_S = 2000 * 256 * 16 * 2 * 8 / 25e6
 
 
 def bench(reshard: str, case: str) -> subprocess.CompletedProcess[str]:
@@ -115,6 +116,16 @@ def plot() -> None:
     axes.minorticks_off()
     axes.legend(loc="center left", frameon=False)
     figure.savefig(ROOT / "docs/performance-deltas.png")
+
+    hosts, syncs = zip(*((int(n), sync) for n, row in table("Reader hosts") for sync in row), strict=True)
+    figure, axes = plt.subplots(figsize=(8, 3.6), layout="constrained")
+    axes.plot(hosts, syncs, "o", label="one version at 25 Mbit/s, all hosts on 32 cores")
+    axes.axhline(HOSTS_BOUND_S, color="grey", linestyle="--", label="link bound")
+    axes.set(xscale="log", ylim=(0, max(syncs) + 1), xlabel="Reader hosts", ylabel="Sync time, s")
+    axes.set_xticks(sorted(set(hosts)), [str(n) for n in sorted(set(hosts))])
+    axes.minorticks_off()
+    axes.legend(loc="upper left", frameon=False)
+    figure.savefig(ROOT / "docs/performance-hosts.png")
 
 
 if __name__ == "__main__":
