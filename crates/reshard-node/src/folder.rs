@@ -6,6 +6,7 @@ use std::{
     io::{ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 use reshard_base::{Context, Error, NodeId, Result, random_u64};
@@ -14,6 +15,9 @@ use serde::{Deserialize, Serialize};
 /// The version of the folder's format, which covers the catalog's commands and state too.
 const FORMAT: u32 = 1;
 const RECORD: &str = "node.json";
+/// A node that has just been killed keeps its lock until its last thread has exited.
+const LOCK_WAIT: Duration = Duration::from_secs(2);
+const LOCK_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Serialize, Deserialize)]
 struct Record {
@@ -37,7 +41,13 @@ impl Folder {
         let what = || format!("the folder {dir:?}");
         create_dir(dir).context(what)?;
         let lock = File::open(dir).context(what)?;
-        lock.try_lock().map_err(|_| Error::conflict(format!("another node is using {}", what())))?;
+        let began = Instant::now();
+        while lock.try_lock().is_err() {
+            if began.elapsed() > LOCK_WAIT {
+                return Err(Error::conflict(format!("another node is using {}", what())));
+            }
+            std::thread::sleep(LOCK_POLL);
+        }
         let mut folder = Self { id: NodeId(random_u64()), dir: dir.to_owned(), lock };
         match dir.join(RECORD).try_exists().context(what)? {
             true => folder.id = folder.read()?.id,

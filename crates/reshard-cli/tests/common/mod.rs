@@ -129,10 +129,9 @@ pub fn signal(pid: u32, signal: Signal) {
 
 /// Whether a process exists and has more left than its exit status.
 pub fn is_running(pid: u32) -> bool {
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    threads
-        .filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok())
-        .any(|stat| !stat.contains(") Z "))
+    // Listing the threads while they exit can skip some, so this reads their count.
+    fs::read_to_string(format!("/proc/{pid}/status"))
+        .is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
 }
 
 /// A process that is killed when dropped.
