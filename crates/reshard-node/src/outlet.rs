@@ -16,8 +16,10 @@ use tokio::{sync::Semaphore, time::timeout};
 
 use crate::data::{Failure, Served, working};
 
-/// How many parcels are on their way out at a time.
-const SENDS_AT_ONCE: usize = 8;
+/// How many parcels a relay has on their way out at a time.
+const RELAY_SENDS: usize = 8;
+/// And a store. It pulls nothing itself, and its acknowledgements may be slow while writers fill its link.
+const STORE_SENDS: usize = 32;
 /// How long a slow or paused asker can keep one of those turns.
 const TURN_LASTS: Duration = Duration::from_secs(1);
 
@@ -37,13 +39,19 @@ pub(crate) struct Outlet {
     sent_bytes: AtomicU64,
 }
 
-impl Default for Outlet {
-    fn default() -> Self {
-        Self { turns: Semaphore::new(SENDS_AT_ONCE), sent_bytes: AtomicU64::new(0) }
-    }
-}
-
 impl Outlet {
+    pub fn of_relay() -> Self {
+        Self::new(RELAY_SENDS)
+    }
+
+    pub fn of_store() -> Self {
+        Self::new(STORE_SENDS)
+    }
+
+    fn new(turns: usize) -> Self {
+        Self { turns: Semaphore::new(turns), sent_bytes: AtomicU64::new(0) }
+    }
+
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes.load(Relaxed)
     }

@@ -48,7 +48,7 @@ impl Stager {
             relay_as,
             models: Mutex::default(),
             views_changed: Notify::new(),
-            outlet: Outlet::default(),
+            outlet: Outlet::of_relay(),
             waits: crate::waits::Waits::new(),
         }
     }

@@ -131,7 +131,7 @@ impl Store {
             last_busy: Mutex::new(Instant::now()),
             open_groups: watch::Sender::default(),
             stopping: false.into(),
-            outlet: Outlet::default(),
+            outlet: Outlet::of_store(),
             counters: Counters::default(),
         });
         tokio::spawn(store.clone().keep_spares());
