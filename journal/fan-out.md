@@ -91,10 +91,17 @@ nothing in the queue, gave up and asked again: 7.06 and 7.49 s, with up to 722 M
 5.98 s, and 537 MB.
 
 **Incast** (`--stores 4`) took 7.82 and 7.98 s. An extent is announced when both its stores have it, and each admitted
-writers in its own order. With one order for all stores it took 7.42 and 7.78 s. But the final runs on an idle
-VM gave a median of 8.15 s and a worst of 8.70, which misses the target of 7.83. They had the bound on a store's sends,
-which came later, and I haven't found out whether that is the cause. The commit alone takes 2.9 s there, since four links
-take in two copies, and the acknowledgements for the parcels that stores send wait behind them.
+writers in its own order. With one order for all stores it took 7.42 and 7.78 s. Then the bound of 8 on a store's sends undid that: a median of 8.15 s on an idle VM. I had given stores
+the relays' number without running this case. Writers fill those four links for 2.9 s, so I suppose that acknowledgements
+come late and turns are held for too long. Run alternately, three times each, versions 2 and 3:
+
+| A store's sends at a time | Sync, s |
+|---|---|
+| 8 | 7.88, 8.98; 8.31, 8.60; 7.88, 8.29 |
+| **32** | **7.32, 7.45; 7.42, 7.64; 7.15, 7.23** |
+
+With 32, one run each gave `hot-shard` 5.93 and 5.92 s, `halvard` 6.65 and 6.70 s, and `llama70b` 3.48 and 3.72 s, while the
+test suite ran beside them.
 
 ## Choices made without a race
 
