@@ -35,7 +35,10 @@ pub(super) struct Node {
     pub host: String,
     pub usage: Usage,
     pub unready: bool,
+    /// Whether it runs as a store now. A store's folder may be started again without `--store`.
+    pub store: bool,
     heard: Time,
+    heard_as_store: Option<Time>,
     inventory: Option<Inventory>,
     inventory_heard: Time,
     cohorts: BTreeSet<Hash>,
@@ -66,7 +69,10 @@ impl Nodes {
         }
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
         (node.heard, node.usage, node.cohorts) = (step.now, beat.usage, cohorts);
-        node.unready = beat.condition.unready;
+        (node.unready, node.store) = (beat.condition.unready, beat.store);
+        if beat.store {
+            node.heard_as_store = Some(step.now);
+        }
         if beat.inventory.is_some() {
             (node.inventory, node.inventory_heard) = (beat.inventory, step.now);
         }
@@ -129,27 +135,34 @@ impl Nodes {
     /// A running store would register again at once.
     pub fn check_change(&self, step: &Step, change: &Change) -> Result<()> {
         match change {
-            Change::RemoveNode(id) if step.catalog.stores.contains_key(id) && self.is_alive(step, *id) => {
+            Change::RemoveNode(id) if self.is_storing(step, *id) => {
                 Err(Error::conflict(format!("store {id} was running a moment ago; stop it, then try again")))
             }
             _ => Ok(()),
         }
     }
 
+    /// How long this leader hasn't heard from the node as a store.
     fn silence(&self, step: &Step, id: NodeId) -> Duration {
-        step.now.saturating_sub(self.heard.get(&id).map_or(self.started, |node| node.heard))
+        let heard = self.heard.get(&id).and_then(|node| node.heard_as_store);
+        step.now.saturating_sub(heard.unwrap_or(self.started))
     }
 
     /// Whether this leader has heard from the node lately.
     pub fn is_alive(&self, step: &Step, id: NodeId) -> bool {
-        self.heard.contains_key(&id) && self.silence(step, id) <= DEAD_AFTER
+        self.heard.get(&id).is_some_and(|node| step.now <= node.heard + DEAD_AFTER)
+    }
+
+    /// Whether the node is alive, and runs as a store.
+    pub fn is_storing(&self, step: &Step, id: NodeId) -> bool {
+        self.is_alive(step, id) && self.heard[&id].store
     }
 
     /// Whether another store has taken this silent one's address, as after a wipe.
     pub fn is_replaced(&self, step: &Step, id: NodeId) -> bool {
         let stores = &step.catalog.stores;
         let successor = |address: &str| {
-            stores.iter().any(|(other, store)| store.address == address && self.is_alive(step, *other))
+            stores.iter().any(|(other, store)| store.address == address && self.is_storing(step, *other))
         };
         self.silence(step, id) > DEAD_AFTER && stores.get(&id).is_some_and(|store| successor(&store.address))
     }
@@ -169,7 +182,7 @@ impl Nodes {
 
     /// Whether this copy can be read now.
     pub fn serves(&self, step: &Step, id: NodeId, extent: ExtentId) -> bool {
-        self.is_alive(step, id) && !self.lacks(id, extent)
+        self.is_storing(step, id) && !self.lacks(id, extent)
     }
 
     /// The stores for writers. A new leader gives them time to report before it calls them dead.

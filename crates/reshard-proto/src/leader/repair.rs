@@ -90,7 +90,7 @@ impl Repair {
         let catalog = step.catalog;
         let busy = |id: &NodeId| self.running.values().filter(|job| job.to == *id).count();
         let usable = catalog.stores.iter().filter(|(id, store)| {
-            !store.draining && nodes.is_alive(step, **id) && !self.resting_stores.contains_key(id)
+            !store.draining && nodes.is_storing(step, **id) && !self.resting_stores.contains_key(id)
         });
         let mut room: BTreeMap<NodeId, usize> =
             usable.map(|(id, _)| (*id, COPIES_PER_STORE - busy(id))).collect();

@@ -31,7 +31,7 @@ impl State {
                 id: *id,
                 address: address.clone(),
                 host: host.clone(),
-                store: store.is_some(),
+                store: store.is_some() && heard.is_none_or(|node| node.store),
                 alive: self.nodes.is_alive(step, *id),
                 ready: heard.is_some_and(|node| !node.unready),
                 draining: store.is_some_and(|store| store.draining),

@@ -85,6 +85,22 @@ fn a_silent_store_is_replaced_only_after_the_new_copy_is_safe() {
 }
 
 #[test]
+fn a_store_that_returns_as_a_mere_stager_is_replaced() {
+    let mut rig = Rig::with_version();
+    let CatalogRequest::Heartbeat(mut stager) = heartbeat(1, 1, None) else { unreachable!() };
+    stager.store = false;
+    let live = [CatalogRequest::Heartbeat(stager), report(2, true), report(3, false)];
+    rig.send(report(1, true));
+    rig.pass(20, &live);
+    let Ok(CatalogResponse::Status(status)) = rig.ask(CatalogRequest::Status) else { panic!("no status") };
+    assert_eq!((status.extents_with_one_copy, status.roles(&status.nodes[0])), (1, "stager".into()));
+    assert_eq!(rig.asked_stores(), []);
+    rig.pass(2, &live);
+    rig.answer(3, Ok(()));
+    assert_holders(&rig, [3, 2]);
+}
+
+#[test]
 fn a_store_that_lost_its_copy_gets_it_back() {
     let mut rig = Rig::with_version();
     rig.pass(5, &[report(1, false), report(2, true), report(3, false)]);
