@@ -29,7 +29,10 @@ use reshard_client::engine::{Budget, Pool};
 use reshard_net::Memory;
 use reshard_plan::CHUNK_BYTES;
 use reshard_proto::Seal;
-use rustix::fs::{Advice, fadvise, fstatvfs};
+use rustix::{
+    fs::{Advice, fadvise, fstatvfs},
+    io::Errno,
+};
 
 use super::direct::write_from_start;
 
@@ -84,7 +87,15 @@ impl Files {
             if path.extension().is_none_or(|suffix| suffix != SUFFIX) {
                 continue;
             }
-            let Some(seal) = read_header(&path).context(|| format!("reading {path:?}"))? else {
+            let header = match read_header(&path) {
+                // The file stays, in case the disk reads it at the next start. Repair makes another copy.
+                Err(error) if is_bad_sector(&error) => {
+                    tracing::warn!(%error, ?path, "an extent file can't be read, and is passed over");
+                    continue;
+                }
+                header => header.context(|| format!("reading {path:?}"))?,
+            };
+            let Some(seal) = header else {
                 fs::remove_file(&path)?;
                 continue;
             };
@@ -230,8 +241,8 @@ impl ExtentFile {
     fn checked<T>(&self, read: impl FnOnce() -> io::Result<T>) -> Result<T> {
         use io::ErrorKind::*;
         read().map_err(|error| {
-            let bad_sector = error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
-            let damaged = bad_sector || matches!(error.kind(), InvalidData | UnexpectedEof | NotFound);
+            let damaged =
+                is_bad_sector(&error) || matches!(error.kind(), InvalidData | UnexpectedEof | NotFound);
             self.damaged.fetch_or(damaged, Relaxed);
             let kind = if damaged { ErrorKind::NotFound } else { ErrorKind::Unavailable };
             Error { kind, message: format!("reading {:?}: {error}", self.path()) }
@@ -255,6 +266,10 @@ impl Drop for ExtentFile {
             _ => {}
         }
     }
+}
+
+fn is_bad_sector(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// Aligned, so that the disk can take it straight from memory.

@@ -9,6 +9,8 @@ mod direct;
 mod file;
 mod read;
 mod receive;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 
 use std::{
@@ -94,6 +96,8 @@ pub(crate) struct Store {
     pool: Arc<Pool>,
     scratch: Arc<Pool>,
     admission: admission::Admission,
+    /// Has a clone for each extent that has memory and isn't saved yet.
+    arrivals: Arc<()>,
     cuts: Semaphore,
     reading: read::Permits,
     deltas: Mutex<cut::Deltas>,
@@ -125,6 +129,7 @@ impl Store {
             memory,
             scratch: cut::scratch_pool(),
             admission: Default::default(),
+            arrivals: Arc::default(),
             cuts: Semaphore::new(CUTS_AT_ONCE),
             reading: Default::default(),
             deltas: Mutex::default(),

@@ -2,10 +2,10 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use reshard_base::{Error, Hash, Result, checksum};
+use reshard_base::{Error, ErrorKind, Hash, Result, checksum};
 use reshard_client::{
     engine::{Buffer, Engine, PATIENCE, exchange},
     expect,
@@ -16,18 +16,28 @@ use reshard_proto::{
     Durability, ExtentId, Located, PublishId, Seal,
     message::{Base, Body, DataRequest, DataResponse, delta_limit},
 };
+use tokio::time::{Instant, sleep};
 
 use super::{Copy, Store, read::Whole};
 use crate::data::{Failure, Served, reply, working};
 
-/// How long an extent waits for memory that others are using on their way to the disk.
+/// How long an extent waits for memory that no arriving extent has. Readers may be about to let go of some.
 const WAIT_FOR_MEMORY: Duration = Duration::from_secs(2);
+/// How long it waits in all, behind extents on a slow link or on their way to a slow disk.
+const WAIT_BEHIND_ARRIVALS: Duration = Duration::from_secs(120);
 /// How often it looks again.
 const MEMORY_POLL: Duration = Duration::from_millis(5);
 /// How long repair gives way to live traffic, for each extent.
 const REPAIR_YIELDS_FOR: Duration = Duration::from_secs(2);
 /// How many of a group's publishes stay in memory: the newest, and the base of its deltas.
 pub(super) const PUBLISHES_CACHED: u64 = 2;
+
+/// The memory of an extent that isn't saved yet.
+pub(super) struct Arrival {
+    buffer: Buffer,
+    /// A clone of [`Store::arrivals`].
+    _counted: Arc<()>,
+}
 
 impl Store {
     /// Takes an extent from a writer, and answers once it is as safe as asked.
@@ -41,9 +51,9 @@ impl Store {
     ) -> Served {
         self.note_busy();
         if !working(connection, self.has(seal.id, seal.digest(), durability)).await? {
-            let buffer = self.take_body(connection, turn, &seal, base).await?;
+            let arrival = self.take_body(connection, turn, &seal, base).await?;
             let len = u64::from(seal.len);
-            working(connection, self.save(seal, buffer, durability)).await?;
+            working(connection, self.save(seal, arrival, durability)).await?;
             self.counters.stored.fetch_add(len, Relaxed);
             self.note_busy();
         }
@@ -56,30 +66,31 @@ impl Store {
         turn: u32,
         seal: &Seal,
         base: Option<Base>,
-    ) -> Result<Buffer, Failure> {
+    ) -> Result<Arrival, Failure> {
         // The host's own writers don't use the link.
         let remote = !connection.is_local();
         let admitted = async {
             let permit = if remote { Some(self.admission.enter(turn).await) } else { None };
             Ok((permit, self.buffer_for(seal).await?, self.base_for(seal, base).await))
         };
-        let (_permit, mut buffer, base) = working(connection, admitted).await?;
+        let (_permit, mut arrival, base) = working(connection, admitted).await?;
+        let buffer = &mut arrival.buffer;
         reply(connection, DataResponse::Admitted { delta: base.is_some() }, &[]).await?;
         match (connection.recv().await.map_err(Failure::Broken)?, base) {
             (Body::Full, _) => {
-                let sums = read_chunks(connection, &mut buffer).await.map_err(Failure::Broken)?;
-                Ok(check_arrival(seal, &sums).map(|()| buffer)?)
+                let sums = read_chunks(connection, buffer).await.map_err(Failure::Broken)?;
+                Ok(check_arrival(seal, &sums).map(|()| arrival)?)
             }
             (Body::Delta(len), Some(base)) if len as usize <= delta_limit(buffer.len()) => {
                 let mut delta = vec![0; len as usize];
                 connection.read_payload(&mut delta).await.map_err(Failure::Broken)?;
-                delta::apply(&base, &delta, &mut buffer)?;
-                if !seal.matches(0, &buffer) {
+                delta::apply(&base, &delta, buffer)?;
+                if !seal.matches(0, buffer) {
                     return Err(
                         Error::invalid(format!("the delta for {} gave the wrong bytes", seal.id)).into()
                     );
                 }
-                Ok(buffer)
+                Ok(arrival)
             }
             (Body::Delta(_), _) => {
                 Err(Failure::Broken(Error::invalid("a delta came unasked, or is too long")))
@@ -112,9 +123,9 @@ impl Store {
         }
         self.lull(REPAIR_YIELDS_FOR).await;
         let [first, second] = &extent.holders;
-        let (seal, buffer) = match self.fetch(engine, first, id, extent.digest).await {
+        let (seal, arrival) = match self.fetch(engine, first, id, extent.digest).await {
             Ok(fetched) => fetched,
-            Err(error) if !error.is_transient() && error.kind != reshard_base::ErrorKind::NotFound => {
+            Err(error) if !error.is_transient() && error.kind != ErrorKind::NotFound => {
                 return Err(error);
             }
             Err(error) => self
@@ -123,7 +134,7 @@ impl Store {
                 .map_err(|_| Error::not_found(error.message))?,
         };
         self.counters.repaired.fetch_add(u64::from(seal.len), Relaxed);
-        self.save(seal, buffer, durability).await
+        self.save(seal, arrival, durability).await
     }
 
     async fn fetch(
@@ -132,17 +143,17 @@ impl Store {
         holder: &str,
         id: ExtentId,
         digest: Hash,
-    ) -> Result<(Seal, Buffer)> {
+    ) -> Result<(Seal, Arrival)> {
         let mut connection = engine.connect(holder, 2 * PATIENCE).await?;
         let response = exchange(&mut connection, &DataRequest::ReadExtent { id, digest }).await?;
         let seal = expect!(response, DataResponse::Extent(seal) => seal)?;
         if seal.digest() != digest {
             return Err(Error::unavailable(format!("{holder} sent another extent than {id}")));
         }
-        let mut buffer = self.buffer_for(&seal).await?;
-        let sums = read_chunks(&mut connection, &mut buffer).await?;
+        let mut arrival = self.buffer_for(&seal).await?;
+        let sums = read_chunks(&mut connection, &mut arrival.buffer).await?;
         connection.recycle();
-        check_arrival(&seal, &sums).map(|()| (seal, buffer))
+        check_arrival(&seal, &sums).map(|()| (seal, arrival))
     }
 
     /// Whether it has the extent already, as durably as asked.
@@ -157,7 +168,7 @@ impl Store {
     }
 
     /// Memory for an extent: that of the same extent two publishes ago, a spare, or the oldest cached one's.
-    async fn buffer_for(&self, seal: &Seal) -> Result<Buffer> {
+    pub(super) async fn buffer_for(&self, seal: &Seal) -> Result<Arrival> {
         let (ExtentId { publish, index }, len) = (seal.id, seal.len as usize);
         if !(1..=MAX_EXTENT_BYTES).contains(&len) || seal.sums.len() != len.div_ceil(CHUNK_BYTES) {
             return Err(Error::invalid(format!(
@@ -169,23 +180,33 @@ impl Store {
             self.index.lock().copies.get(&old).map(|copy| copy.uncache());
         }
         let began = Instant::now();
+        let mut give_up = began + WAIT_FOR_MEMORY;
         loop {
+            if Arc::strong_count(&self.arrivals) > 1 {
+                give_up = (Instant::now() + WAIT_FOR_MEMORY).min(began + WAIT_BEHIND_ARRIVALS);
+            }
             match self.pool.take(len) {
-                Ok(buffer) => return Ok(buffer),
+                Ok(buffer) => return Ok(Arrival { buffer, _counted: self.arrivals.clone() }),
                 Err(_) if self.index.lock().copies.values().any(|copy| copy.uncache()) => {}
-                Err(error) if began.elapsed() > WAIT_FOR_MEMORY => return Err(error),
-                Err(_) => tokio::time::sleep(MEMORY_POLL).await,
+                Err(error) if Instant::now() > give_up => return Err(error),
+                Err(_) => sleep(MEMORY_POLL).await,
             }
         }
     }
 
-    async fn save(self: &Arc<Self>, seal: Seal, buffer: Buffer, durability: Durability) -> Result<()> {
+    pub(super) async fn save(
+        self: &Arc<Self>,
+        seal: Seal,
+        arrival: Arrival,
+        durability: Durability,
+    ) -> Result<()> {
         if durability == Durability::Memory {
-            self.insert(Copy::new(seal, Some(Arc::new(buffer)), None))?;
+            self.insert(Copy::new(seal, Some(Arc::new(arrival.buffer)), None))?;
             // If the store began to stop meanwhile, this copy may not be saved with the rest.
             return self.check_running();
         }
         self.blocking(move |store| {
+            let Arrival { buffer, _counted } = arrival;
             let file = store.files.write(&seal, &buffer)?;
             store.insert(Copy::new(seal, Some(Arc::new(buffer)), Some(file)))
         })
