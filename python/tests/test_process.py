@@ -213,6 +213,33 @@ def test_a_forked_child_does_not_keep_its_dead_parents_rank_alive(store, model):
         finish(process)
 
 
+def test_a_forked_child_does_not_keep_its_dead_parents_hold(cluster, store, model):
+    script = """
+        staged = store.reader(model, shards).stage()
+        if os.fork() == 0:
+            sys.stdin.readline()
+            os._exit(0)
+        print()
+        time.sleep(600)
+    """
+
+    def is_held():
+        return any(hold["model"] == model for hold in cluster.status()["holds"])
+
+    store.writer(model, [Shard("w", np.ones(8))]).publish().wait()
+    process = start(script, model)
+    try:
+        process.stdout.readline()
+        assert is_held()
+        os.kill(process.pid, signal.SIGKILL)
+        deadline = time.monotonic() + 60
+        while is_held():
+            assert time.monotonic() < deadline
+            time.sleep(0.1)
+    finally:
+        finish(process)
+
+
 @pytest.mark.parametrize("before_exit", ["", "del store, writer, held"])
 def test_an_exit_finishes_a_publish_and_releases_holds(cluster, store, model, before_exit):
     script = f"""

@@ -11,20 +11,6 @@ use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
 
 use crate::Url;
 
-/// The process that made something. A forked child must leave its parent's sockets and mappings alone.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Owner(u32);
-
-impl Owner {
-    pub fn current() -> Self {
-        Self(std::process::id())
-    }
-
-    pub fn is_current(self) -> bool {
-        self == Self::current()
-    }
-}
-
 /// This user's private folder for sockets: `$RESHARD_RUNTIME_DIR`, else `/tmp/reshard-UID`. It is created.
 ///
 /// `$XDG_RUNTIME_DIR` and `$TMPDIR` are passed over, because a service and a batch job see different ones.

@@ -10,6 +10,7 @@ mod address;
 mod connection;
 mod credential;
 mod endpoint;
+mod fork;
 mod handshake;
 mod host;
 mod listener;

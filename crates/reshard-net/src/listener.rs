@@ -1,10 +1,7 @@
 use std::{
     fmt, fs, io,
     net::SocketAddr,
-    os::{
-        fd::OwnedFd,
-        unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt},
-    },
+    os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -24,6 +21,7 @@ use crate::{
     Address, Connection, Lane,
     connection::Side,
     endpoint::Shared,
+    fork::SocketFd,
     handshake::{self, Hello},
     socket::{SOCKET_FLAGS, Socket, open_tcp, open_unix, unix_address},
     stream::Stream,
@@ -45,7 +43,7 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 pub struct Listener {
     /// Declared first, so that the file goes while the socket still keeps others from replacing it.
     _file: Option<SocketFile>,
-    fd: AsyncFd<OwnedFd>,
+    fd: AsyncFd<SocketFd>,
     address: Address,
     slots: Arc<Semaphore>,
     shared: Arc<Shared>,
@@ -65,7 +63,7 @@ impl Listener {
             }
         };
         net::listen(&fd, BACKLOG).map_err(bind_error)?;
-        // SAFETY: an `OwnedFd` stays open and the same for as long as it is owned.
+        // SAFETY: a `SocketFd` stays open and the same for as long as it is owned.
         let fd =
             unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }.map_err(io::Error::from)?;
         let slots = Arc::new(Semaphore::new(connections.min(Semaphore::MAX_PERMITS)));
@@ -80,9 +78,17 @@ impl Listener {
     /// The next connection. It outlasts aborted connections and a shortage of files. Cancel-safe.
     pub async fn accept(&self) -> Result<Incoming> {
         loop {
-            let accept = |fd: &OwnedFd| Ok(net::acceptfrom_with(fd, SOCKET_FLAGS)?);
+            let mut from = None;
+            let accept = |listening: &SocketFd| {
+                SocketFd::open(|| {
+                    net::acceptfrom_with(listening, SOCKET_FLAGS).map(|(fd, peer)| {
+                        from = peer;
+                        fd
+                    })
+                })
+            };
             match self.fd.async_io(Interest::READABLE, accept).await {
-                Ok((fd, from)) => match self.take_in(fd, from) {
+                Ok(fd) => match self.take_in(fd, from) {
                     Ok(incoming) => return Ok(incoming),
                     Err(error) => tracing::warn!(address = %self.address, %error, "dropped a new connection"),
                 },
@@ -101,7 +107,7 @@ impl Listener {
         }
     }
 
-    fn take_in(&self, fd: OwnedFd, from: Option<SocketAddrAny>) -> Result<Incoming> {
+    fn take_in(&self, fd: SocketFd, from: Option<SocketAddrAny>) -> Result<Incoming> {
         let (socket, peer) = match (&self.address, from) {
             (Address::Unix(_), _) => (Socket::unix(fd, SERVER_PATIENCE)?, self.address.clone()),
             (Address::Tcp(_), from) => {
@@ -183,7 +189,7 @@ fn bind_error(errno: Errno) -> Error {
     }
 }
 
-async fn bind_tcp(name: &str) -> Result<OwnedFd> {
+async fn bind_tcp(name: &str) -> Result<SocketFd> {
     let mut outcome = Err(Error::invalid("the name resolves to no address"));
     for address in tokio::net::lookup_host(name).await.map_err(|error| Error::invalid(error.to_string()))? {
         let fd = open_tcp(address)?;
@@ -195,7 +201,7 @@ async fn bind_tcp(name: &str) -> Result<OwnedFd> {
     outcome
 }
 
-fn bind_unix(path: &Path) -> Result<(OwnedFd, SocketFile)> {
+fn bind_unix(path: &Path) -> Result<(SocketFd, SocketFile)> {
     let address = unix_address(path)?;
     if let Ok(existing) = fs::symlink_metadata(path) {
         if !existing.file_type().is_socket() {

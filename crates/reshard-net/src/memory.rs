@@ -16,7 +16,7 @@ use rustix::{
     param::page_size,
 };
 
-use crate::{host::Owner, memory_limit};
+use crate::{fork::Owner, memory_limit};
 
 /// The size of a huge page, and so the unit of [`Memory::populate_page`].
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;

@@ -28,7 +28,11 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::{Address, host::Owner, splice::try_splice};
+use crate::{
+    Address,
+    fork::{Owner, SocketFd},
+    splice::try_splice,
+};
 
 /// Patience is spent in this many slices. However long this process is paused, that costs the peer one.
 const PATIENCE_SLICES: u32 = 4;
@@ -86,7 +90,7 @@ enum Kind {
 pub(crate) struct Socket {
     /// Made at the first wait, by the runtime that waits. Declared before `fd`, which must outlive it.
     registration: Option<AsyncFd<RawFd>>,
-    fd: OwnedFd,
+    fd: SocketFd,
     kind: Kind,
     owner: Owner,
     pub patience: Duration,
@@ -96,9 +100,9 @@ pub(crate) struct Socket {
 }
 
 /// A socket that is not yet bound or connected.
-pub(crate) fn open_tcp(address: SocketAddr) -> io::Result<OwnedFd> {
+pub(crate) fn open_tcp(address: SocketAddr) -> io::Result<SocketFd> {
     let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
-    let fd = net::socket_with(family, SocketType::STREAM, SOCKET_FLAGS, None)?;
+    let fd = SocketFd::open(|| net::socket_with(family, SocketType::STREAM, SOCKET_FLAGS, None))?;
     // Clients set it too, or their ephemeral port could keep a restarting node from its own.
     sockopt::set_socket_reuseaddr(&fd, true)?;
     if address.ip().to_canonical().is_loopback() {
@@ -110,8 +114,8 @@ pub(crate) fn open_tcp(address: SocketAddr) -> io::Result<OwnedFd> {
 }
 
 /// A socket that is not yet bound or connected.
-pub(crate) fn open_unix() -> io::Result<OwnedFd> {
-    Ok(net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SOCKET_FLAGS, None)?)
+pub(crate) fn open_unix() -> io::Result<SocketFd> {
+    SocketFd::open(|| net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SOCKET_FLAGS, None))
 }
 
 pub(crate) fn unix_address(path: &Path) -> Result<SocketAddrUnix> {
@@ -129,20 +133,24 @@ fn silent(patience: Duration) -> io::Error {
 }
 
 impl Socket {
-    pub fn tcp(fd: OwnedFd, peer: SocketAddr, meter: &Arc<Meter>, patience: Duration) -> io::Result<Self> {
+    fn new(fd: SocketFd, kind: Kind, patience: Duration) -> Self {
+        Self { registration: None, fd, kind, owner: Owner::current(), patience, coming: 0, low_water: 1 }
+    }
+
+    pub fn tcp(fd: SocketFd, peer: SocketAddr, meter: &Arc<Meter>, patience: Duration) -> io::Result<Self> {
         sockopt::set_tcp_nodelay(&fd, true)?;
         sockopt::set_socket_keepalive(&fd, true)?;
         sockopt::set_tcp_keepidle(&fd, PROBE_AFTER)?;
         sockopt::set_tcp_keepintvl(&fd, PROBE_EVERY)?;
         sockopt::set_tcp_keepcnt(&fd, PROBE_COUNT)?;
         let kind = Kind::Tcp { loopback: peer.ip().to_canonical().is_loopback(), meter: meter.clone() };
-        Ok(Self { registration: None, fd, kind, owner: Owner::current(), patience, coming: 0, low_water: 1 })
+        Ok(Self::new(fd, kind, patience))
     }
 
-    pub fn unix(fd: OwnedFd, patience: Duration) -> io::Result<Self> {
+    pub fn unix(fd: SocketFd, patience: Duration) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&fd, UNIX_BUFFER_BYTES)?;
         let kind = Kind::Unix { fds: VecDeque::new() };
-        Ok(Self { registration: None, fd, kind, owner: Owner::current(), patience, coming: 0, low_water: 1 })
+        Ok(Self::new(fd, kind, patience))
     }
 
     pub async fn connect(address: &Address, meter: &Arc<Meter>, patience: Duration) -> Result<Self> {
@@ -399,7 +407,7 @@ impl io::Write for Socket {
 impl Drop for Socket {
     fn drop(&mut self) {
         if self.owner.is_current() {
-            // A forked child's copy of the descriptor would otherwise hide the close from the peer.
+            // A child that is being forked still has a copy, which would hide the close from the peer.
             let _ = net::shutdown(&self.fd, net::Shutdown::Write);
         } else {
             // The epoll instance is shared with the parent, which is still waiting on this socket.

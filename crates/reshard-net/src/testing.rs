@@ -1,19 +1,24 @@
 //! Connected streams for unit tests.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, os::fd::OwnedFd, sync::Arc, time::Duration};
 
 use rustix::net::{AddressFamily, SocketType, socketpair};
 
 use crate::{
+    fork::SocketFd,
     socket::{SOCKET_FLAGS, Socket},
     stream::Stream,
 };
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
+fn listed(fd: OwnedFd) -> SocketFd {
+    SocketFd::open(|| io::Result::Ok(fd)).unwrap()
+}
+
 pub fn unix_pair() -> (Stream, Stream) {
     let (left, right) = socketpair(AddressFamily::UNIX, SocketType::STREAM, SOCKET_FLAGS, None).unwrap();
-    let stream = |fd| Stream::new(Socket::unix(fd, PATIENCE).unwrap());
+    let stream = |fd| Stream::new(Socket::unix(listed(fd), PATIENCE).unwrap());
     (stream(left), stream(right))
 }
 
@@ -24,7 +29,7 @@ pub fn remote_pair() -> (Stream, Stream) {
     let stream = |tcp: std::net::TcpStream| {
         tcp.set_nonblocking(true).unwrap();
         let label = "192.0.2.1:1".parse().unwrap();
-        Stream::new(Socket::tcp(tcp.into(), label, &Arc::default(), PATIENCE).unwrap())
+        Stream::new(Socket::tcp(listed(tcp.into()), label, &Arc::default(), PATIENCE).unwrap())
     };
     (stream(left), stream(listener.accept().unwrap().0))
 }

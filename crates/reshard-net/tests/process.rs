@@ -16,6 +16,7 @@ async fn connections_survive_forks_and_a_shortage_of_files() {
     let endpoint = Endpoint::new(&Url::create(vec![], false)).unwrap();
     let listener = endpoint.listen(&Address::Tcp("127.0.0.1:0".into())).await.unwrap();
     a_child_neither_keeps_nor_breaks_what_its_parent_has(&endpoint, &listener).await;
+    a_child_does_not_hide_its_parents_death(&endpoint, &listener).await;
     accepting_resumes_when_files_are_closed(&listener).await;
 }
 
@@ -49,6 +50,34 @@ async fn a_child_neither_keeps_nor_breaks_what_its_parent_has(endpoint: &Endpoin
     drop(done);
     let (_, status) = waitpid(Pid::from_raw(child), WaitOptions::empty()).unwrap().unwrap();
     assert_eq!(status.exit_status(), Some(0), "the child had the memory mapped");
+}
+
+async fn a_child_does_not_hide_its_parents_death(endpoint: &Endpoint, listener: &Listener) {
+    let (mut test_done, done) = std::io::pipe().unwrap();
+    let (url, address) = (endpoint.url().clone(), listener.address());
+    // SAFETY: the only other thread is the test harness's, which is waiting and holds no lock.
+    let parent = unsafe { libc::fork() };
+    if parent == 0 {
+        drop(done);
+        let connect_fork_and_die = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            let endpoint = Endpoint::new(&url).unwrap();
+            let _connection = runtime.block_on(endpoint.connect(&address, Lane::Data, LONG)).unwrap();
+            // SAFETY: the child only waits, and both end without running any destructor or exit handler.
+            unsafe {
+                if libc::fork() == 0 {
+                    let _ = test_done.read(&mut [0]);
+                }
+                libc::_exit(0)
+            }
+        };
+        // This thread is inside the test's runtime.
+        let _ = std::thread::spawn(connect_fork_and_die).join();
+        std::process::abort();
+    }
+    let mut server = listener.accept().await.unwrap().greet().await.unwrap().establish().await.unwrap();
+    waitpid(Pid::from_raw(parent), WaitOptions::empty()).unwrap();
+    timeout(LONG, server.closed()).await.expect("the child keeps the connection open");
 }
 
 async fn accepting_resumes_when_files_are_closed(listener: &Listener) {
