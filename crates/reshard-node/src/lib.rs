@@ -19,7 +19,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use catalog::CatalogServer;
+use catalog::{CatalogServer, Replicated};
 use folder::Folder;
 use futures::future::OptionFuture;
 use heartbeat::Pulse;
@@ -87,7 +87,7 @@ pub fn init(dir: &Path) -> Result<()> {
 /// Makes the stopped voter in `dir` the only one, after a majority is lost for good.
 pub fn force_majority(dir: &Path) -> Result<()> {
     let folder = Folder::open(dir)?;
-    reshard_raft::force_majority(&folder.catalog(), folder.id)
+    reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id)
 }
 
 /// Runs a node until SIGTERM or SIGINT.

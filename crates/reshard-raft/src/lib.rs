@@ -13,6 +13,7 @@
 mod disk;
 mod election;
 mod file;
+mod force;
 mod machine;
 mod member;
 mod membership;

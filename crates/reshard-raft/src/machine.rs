@@ -29,6 +29,9 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
 
     /// Runs on every voter, so it may depend on nothing but the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
+
+    /// Runs once, when a majority is forced. Commands after this state may be lost, and yet have been answered.
+    fn note_lost_commands(&mut self) {}
 }
 
 /// A [`Machine`] seen as bytes, which keeps its type out of the rest of this crate.
@@ -65,6 +68,47 @@ pub(crate) struct Applied {
     pub retired: VecDeque<Id>,
 }
 
+impl Applied {
+    /// Loads a snapshot's state, and returns the rest of it.
+    pub fn restore(state: &dyn State, snapshot: Option<&Snapshot>) -> Result<Self> {
+        let Some(Snapshot { meta, snapshot }) = snapshot else { return Ok(Self::default()) };
+        let (retired, saved): (_, &[u8]) = decode(snapshot, "a Raft snapshot")?;
+        state.load(saved)?;
+        Ok(Self {
+            last: meta.last_log_id,
+            leader_since: 0,
+            membership: meta.last_membership.clone(),
+            retired,
+        })
+    }
+
+    /// Follows [`apply_commands`].
+    pub fn note(&mut self, Entry { log_id, payload }: Entry) {
+        if let EntryPayload::Membership(next) = payload {
+            self.retired.extend(self.membership.voter_ids().filter(|id| next.get_node(id).is_none()));
+            self.retired.drain(..self.retired.len().saturating_sub(MAX_RETIRED));
+            self.membership = StoredMembership::new(Some(log_id), next);
+        }
+        if self.last.replace(log_id).is_none_or(|last| last.leader_id != log_id.leader_id) {
+            self.leader_since = log_id.index;
+        }
+    }
+
+    /// `saved` is the state after the same entries.
+    pub fn snapshot(&self, saved: Vec<u8>) -> Snapshot {
+        let meta = SnapshotMeta { last_log_id: self.last, last_membership: self.membership.clone() };
+        Snapshot { meta, snapshot: encode(&(&self.retired, Bytes::from(saved))).into() }
+    }
+}
+
+/// Applies an entry's commands, and returns their outcomes.
+pub(crate) fn apply_commands(state: &dyn State, entry: &Entry) -> Result<Vec<Bytes>> {
+    match &entry.payload {
+        EntryPayload::Normal(batch) => batch.0.iter().map(|command| state.apply(command)).collect(),
+        _ => Ok(Vec::new()),
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Applier {
     pub applied: Arc<Mutex<Applied>>,
@@ -75,35 +119,8 @@ pub(crate) struct Applier {
 impl Applier {
     /// Starts from the store's snapshot.
     pub fn new(state: Arc<dyn State>, store: Store) -> Result<Self> {
-        let snapshot = store.contents().snapshot.clone();
-        let applier = Self { applied: Arc::default(), state, store };
-        snapshot.map_or(Ok(()), |snapshot| applier.restore(&snapshot))?;
-        Ok(applier)
-    }
-
-    fn restore(&self, Snapshot { meta, snapshot }: &Snapshot) -> Result<()> {
-        let (retired, state): (_, &[u8]) = decode(snapshot, "a Raft snapshot")?;
-        self.state.load(state)?;
-        let membership = meta.last_membership.clone();
-        *self.applied.lock() = Applied { last: meta.last_log_id, leader_since: 0, membership, retired };
-        Ok(())
-    }
-
-    fn apply_entry(&self, Entry { log_id, payload }: Entry) -> Result<Vec<Bytes>> {
-        let outcomes = match &payload {
-            EntryPayload::Normal(batch) => batch.0.iter().map(|command| self.state.apply(command)).collect(),
-            _ => Ok(Vec::new()),
-        }?;
-        let applied = &mut *self.applied.lock();
-        if let EntryPayload::Membership(next) = payload {
-            applied.retired.extend(applied.membership.voter_ids().filter(|id| next.get_node(id).is_none()));
-            applied.retired.drain(..applied.retired.len().saturating_sub(MAX_RETIRED));
-            applied.membership = StoredMembership::new(Some(log_id), next);
-        }
-        if applied.last.replace(log_id).is_none_or(|last| last.leader_id != log_id.leader_id) {
-            applied.leader_since = log_id.index;
-        }
-        Ok(outcomes)
+        let applied = Applied::restore(&*state, store.contents().snapshot.as_ref())?;
+        Ok(Self { applied: Arc::new(Mutex::new(applied)), state, store })
     }
 }
 
@@ -121,7 +138,8 @@ impl RaftStateMachine<Types> for Applier {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let outcomes = self.apply_entry(entry).map_err(io::Error::other)?;
+            let outcomes = apply_commands(&*self.state, &entry).map_err(io::Error::other)?;
+            self.applied.lock().note(entry);
             if let Some(responder) = responder {
                 responder.send(outcomes);
             }
@@ -131,16 +149,13 @@ impl RaftStateMachine<Types> for Applier {
 
     // openraft applies nothing during this call, so the state and `applied` agree.
     async fn get_snapshot_builder(&mut self) -> UnsavedSnapshot {
-        let state = Bytes::from(self.state.save());
-        let applied = self.applied.lock();
-        let meta = SnapshotMeta { last_log_id: applied.last, last_membership: applied.membership.clone() };
-        let snapshot = Snapshot { meta, snapshot: encode(&(&applied.retired, state)).into() };
-        UnsavedSnapshot { snapshot, store: self.store.clone() }
+        let saved = self.state.save();
+        UnsavedSnapshot { snapshot: self.applied.lock().snapshot(saved), store: self.store.clone() }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
         let snapshot = Snapshot { meta: meta.clone(), snapshot };
-        self.restore(&snapshot).map_err(io::Error::other)?;
+        *self.applied.lock() = Applied::restore(&*self.state, Some(&snapshot)).map_err(io::Error::other)?;
         self.store.save_snapshot(snapshot).await
     }
 

@@ -10,10 +10,10 @@ use openraft::{ChangeMembers, EntryPayload, raft::Precondition};
 use reshard_base::{Error, NodeId, Result};
 
 use crate::{
+    force::forced_since,
     member::Member,
     peers::Statuses,
     quorum::suffices,
-    store::forced_since,
     types::{Id, Membership, StoredMembership, unavailable},
 };
 

@@ -22,7 +22,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 use crate::{
     disk::{Change, Disk, Done, Records},
     file::damaged,
-    types::{Entry, Id, LeaderId, LogId, Membership, Snapshot, SnapshotMeta, StoredMembership, Types, Vote},
+    types::{Entry, Id, LogId, Snapshot, SnapshotMeta, StoredMembership, Types, Vote},
 };
 
 const FOUNDER_KEY: u64 = 0;
@@ -36,8 +36,6 @@ const FIRST_ENTRY_KEY: u64 = 16;
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// The entries of one message, unless the first alone is larger.
 const MAX_APPEND_BYTES: usize = 4 << 20;
-/// Puts a forced membership ahead of any term that the lost voters may have reached.
-const FORCED_TERM_STEP: u64 = 1 << 20;
 
 /// What a voter's disk holds, or will once the queued writes are done.
 #[derive(Default)]
@@ -86,7 +84,7 @@ impl Contents {
         self.entries.last_key_value().map(|(_, (entry, _))| entry.log_id).or(self.purged)
     }
 
-    pub fn snapshot_end(&self) -> Option<LogId> {
+    fn snapshot_end(&self) -> Option<LogId> {
         self.snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id)
     }
 
@@ -95,11 +93,16 @@ impl Contents {
         self.log_end().max(self.snapshot_end())
     }
 
+    /// The entries that follow the snapshot.
+    pub fn past_snapshot(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        let covered = self.snapshot_end();
+        let entries = self.entries.range(covered.next_index()..).map(|(_, (entry, _))| entry);
+        entries.filter(move |entry| Some(entry.log_id) > covered)
+    }
+
     /// The membership in effect, which need not be committed.
     pub fn membership(&self) -> StoredMembership {
-        let covered = self.snapshot_end();
-        let newer = self.entries.range(covered.next_index()..).rev().map(|(_, (entry, _))| entry);
-        let logged = newer.take_while(|entry| Some(entry.log_id) > covered).find_map(|entry| {
+        let logged = self.past_snapshot().rev().find_map(|entry| {
             let EntryPayload::Membership(membership) = &entry.payload else { return None };
             Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
         });
@@ -116,35 +119,24 @@ impl Contents {
         let from = self.entries.range((indexes.start_bound().cloned(), Bound::Unbounded));
         from.take_while(move |(index, _)| indexes.contains(index)).map(|(_, entry)| entry)
     }
-
-    /// The changes that make `id` the only voter and keep its whole log.
-    pub fn force_majority(&self, id: Id) -> Result<Vec<Change>> {
-        let Some(address) = self.membership().get_node(&id).cloned() else {
-            return Err(Error::invalid(format!("its log doesn't list {} as a member", NodeId(id))));
-        };
-        let term = self.vote.map_or(0, |vote| vote.leader_id.term) + FORCED_TERM_STEP;
-        let alone = Membership::from(BTreeMap::from([(id, address)]));
-        let log_id = LogId::new(LeaderId { term, node_id: id }, self.last_log_id().next_index());
-        let entry = Entry { log_id, payload: EntryPayload::Membership(alone) };
-        let mut changes = vec![Change::Put(VOTE_KEY, encode(&Vote::new_committed(term, id)))];
-        if let Some(end) = self.snapshot_end().filter(|&end| Some(end) > self.log_end()) {
-            changes.extend(purge_changes(end));
-        }
-        changes.push(Change::Put(FIRST_ENTRY_KEY + log_id.index, encode(&entry)));
-        Ok(changes)
-    }
-}
-
-/// Whether a majority was forced between the ends of two logs. The older may then hold commits that the group has
-/// lost, and Raft never takes a commit back.
-pub(crate) fn forced_since(older: Option<LogId>, newer: Option<LogId>) -> bool {
-    let era = |end: LogId| end.leader_id.term / FORCED_TERM_STEP;
-    older.zip(newer).is_some_and(|(older, newer)| era(older) < era(newer))
 }
 
 /// Marks a disk as the founder's.
 pub(crate) fn founder_mark() -> Change {
     Change::Put(FOUNDER_KEY, Vec::new())
+}
+
+/// Replaces the vote, the snapshot and all of the log up to `end`, where the snapshot ends.
+pub(crate) fn restart_changes(vote: &Vote, snapshot: &Snapshot, end: LogId) -> Vec<Change> {
+    [vote_change(vote), snapshot_change(snapshot)].into_iter().chain(purge_changes(end)).collect()
+}
+
+fn vote_change(vote: &Vote) -> Change {
+    Change::Put(VOTE_KEY, encode(vote))
+}
+
+fn snapshot_change(snapshot: &Snapshot) -> Change {
+    Change::Put(SNAPSHOT_KEY, encode(&(&snapshot.meta, &snapshot.snapshot)))
 }
 
 fn purge_changes(upto: LogId) -> Vec<Change> {
@@ -205,14 +197,14 @@ impl Store {
 
     /// Keeps `snapshot`, unless a newer one arrived while it was being built.
     pub async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
-        let record = encode(&(&snapshot.meta, &snapshot.snapshot));
+        let change = snapshot_change(&snapshot);
         let synced = {
             // The lock keeps two snapshots in the same order on disk as in memory.
             let mut contents = self.contents();
             let mut changes = Vec::new();
             if snapshot.meta.last_log_id >= contents.snapshot_end() {
                 contents.snapshot = Some(snapshot);
-                changes.push(Change::Put(SNAPSHOT_KEY, record));
+                changes.push(change);
             }
             self.write_synced(changes)
         };
@@ -280,7 +272,7 @@ impl RaftLogStorage<Types> for Store {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.contents().vote = Some(*vote);
-        self.write_synced(vec![Change::Put(VOTE_KEY, encode(vote))]).await
+        self.write_synced(vec![vote_change(vote)]).await
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

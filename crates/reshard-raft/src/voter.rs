@@ -76,12 +76,12 @@ pub fn found(dir: &Path) -> Result<()> {
 
 /// Makes the stopped voter `id` the only one, with its whole log. Commands that only the lost voters
 /// had are gone, and those voters must come back with empty folders.
-pub fn force_majority(dir: &Path, id: NodeId) -> Result<()> {
+pub fn force_majority<M: Machine>(dir: &Path, id: NodeId) -> Result<()> {
     if !dir.join(DATABASE).try_exists().context(|| format!("cannot read {dir:?}"))? {
         return Err(Error::not_found(format!("{dir:?} has no Raft log")));
     }
     let (mut files, records) = Files::open(dir)?;
-    let changes = Contents::load(records, id.0).and_then(|contents| contents.force_majority(id.0));
+    let changes = Contents::load(records, id.0).and_then(|contents| contents.force_majority::<M>(id.0));
     files.commit(changes.context(|| format!("cannot force a majority in {dir:?}"))?)
 }
 

@@ -237,12 +237,12 @@ async fn a_forced_majority_keeps_the_log_and_grows_again() {
     cluster.propose("a").await;
     cluster.expect_everywhere(&["a"]).await;
     let Host { dir, id, .. } = &cluster.hosts[1];
-    assert_eq!(force_majority(dir, *id).unwrap_err().kind, ErrorKind::Conflict);
+    assert_eq!(force_majority::<Sums>(dir, *id).unwrap_err().kind, ErrorKind::Conflict);
     for host in 0..3 {
         cluster.stop(host).await;
     }
-    assert_eq!(force_majority(dir, NodeId(7)).unwrap_err().kind, ErrorKind::InvalidArgument);
-    force_majority(dir, *id).unwrap();
+    assert_eq!(force_majority::<Sums>(dir, NodeId(7)).unwrap_err().kind, ErrorKind::InvalidArgument);
+    force_majority::<Sums>(dir, *id).unwrap();
     cluster.start(1).await;
     assert_eq!(cluster.propose("b").await, 2);
     for host in [0, 2] {
@@ -262,7 +262,7 @@ async fn folders_are_checked() {
     assert_eq!(found(&cluster.hosts[0].dir).unwrap_err().kind, ErrorKind::Conflict);
     let stranger = start(VoterConfig { id: NodeId(7), ..cluster.config(0) }).await;
     assert!(stranger.message.contains("belongs to voter"), "{stranger}");
-    let nowhere = force_majority(&cluster.root.path().join("none"), NodeId(7));
+    let nowhere = force_majority::<Sums>(&cluster.root.path().join("none"), NodeId(7));
     assert_eq!(nowhere.unwrap_err().kind, ErrorKind::NotFound);
 }
 

@@ -1,8 +1,13 @@
 //! Voters that die and return.
 
-use std::fs;
+use std::{fs, process::Command};
 
-use crate::{common::WAIT, rig::*};
+use reshard_client::{ErrorKind::Conflict, Sources};
+
+use crate::{
+    common::{WAIT, assert_error},
+    rig::*,
+};
 
 /// How often the test tries to catch the leader with an entry that it can't commit.
 const ATTEMPTS: u64 = 20;
@@ -39,6 +44,30 @@ async fn the_leader_dies_between_proposing_and_acknowledging() {
         }
     }
     panic!("the leader never proposed while it was alone");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_group_that_a_forced_majority_has_lost_never_publishes_into_a_new_one() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &[]).await;
+    let (dir, behind) = (rig.data_dir(0), rig.folder().join("behind"));
+    assert_eq!(rig.publish(&weights(1)).await, Ok(1));
+    rig.kill(0);
+    assert!(Command::new("cp").arg("-a").args([&dir, &behind]).status().unwrap().success());
+    rig.start(0).unwrap();
+    let mut lost = Rank::open(&rig.store, &weights(0), 0, 1).await.writer;
+
+    rig.wipe(0).unwrap();
+    fs::rename(&behind, &dir).unwrap();
+    reshard_node::force_majority(&dir).unwrap();
+    rig.start(0).unwrap();
+    let mut ranks = [Rank::open(&rig.store, &weights(0), 0, 1).await];
+    let stale = weights(2);
+    let sources = Sources::contiguous([&stale["w"].bytes[..]]);
+    let outcome = async { lost.publish(&sources, Default::default(), WAIT).await?.wait(WAIT).await };
+    assert_error(outcome.await, Conflict, &["open a new writer"]);
+    assert_eq!(commit(&mut ranks, &weights(3)).await, 2);
+    rig.check(1, &weights(1)).await;
+    rig.check(2, &weights(3)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

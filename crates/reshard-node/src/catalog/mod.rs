@@ -43,6 +43,10 @@ impl Machine for Replicated {
     fn apply(&mut self, command: Command) -> Result<Outcome> {
         self.0.apply(command)
     }
+
+    fn note_lost_commands(&mut self) {
+        self.0.skip_lost_groups();
+    }
 }
 
 pub(crate) struct CatalogServer {

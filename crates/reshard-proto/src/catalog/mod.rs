@@ -1,5 +1,5 @@
-//! The replicated state: writer groups, layouts, versions, holds and stores. [`Catalog::apply`] is the
-//! only thing that changes it, and runs in the same order on every voter.
+//! The replicated state: writer groups, layouts, versions, holds and stores. [`Catalog::apply`]
+//! changes it, in the same order on every voter.
 //!
 //! These types are a stored format: Raft keeps commands in its log and the catalog in its snapshots.
 
@@ -24,6 +24,8 @@ use crate::{
 const ENDED_GROUPS_KEPT: usize = 256;
 /// How many changes are remembered, so that a retry isn't applied again.
 const CHANGES_KEPT: usize = 1024;
+/// More groups than lost voters can have opened without the survivor.
+const LOST_GROUP_IDS: u64 = 1 << 32;
 
 /// A registered store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +105,12 @@ impl Catalog {
             Command::Change { request, change } => return self.change_once(request, change),
         }
         Ok(Outcome::Done)
+    }
+
+    /// Ends the groups that only lost voters knew, by passing over their ids. If an id were given out again,
+    /// the lost group's ranks, which may still run, would publish into the new group.
+    pub fn skip_lost_groups(&mut self) {
+        self.last_group += LOST_GROUP_IDS;
     }
 
     /// The model with this name.

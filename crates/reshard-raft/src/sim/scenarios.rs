@@ -6,7 +6,7 @@ use futures::{FutureExt, future::join_all};
 use reshard_base::{ErrorKind, NodeId};
 use tokio::time::{sleep, timeout};
 
-use super::{cluster::Cluster, ms, setting, simulate};
+use super::{cluster::Cluster, history::List, ms, setting, simulate};
 use crate::{
     message::Request,
     store::{Contents, founder_mark},
@@ -251,7 +251,7 @@ fn a_lost_majority_waits_for_the_operator() {
         assert_eq!(answers_from(&cluster, &[survivor, b, c]).await, 0);
         cluster.crash(survivor);
         let contents = Contents::load(cluster.backup(survivor), cluster.id(survivor)).unwrap();
-        cluster.edit_disk(survivor, contents.force_majority(cluster.id(survivor)).unwrap());
+        cluster.edit_disk(survivor, contents.force_majority::<List>(cluster.id(survivor)).unwrap());
         cluster.start(survivor);
         cluster.converge().await;
         // A lost voter that turns up after all stays out.
