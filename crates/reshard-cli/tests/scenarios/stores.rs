@@ -48,6 +48,20 @@ async fn each_node_in_turn_is_wiped_right_after_an_acknowledgement() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn status_is_not_healthy_until_a_wiped_stores_copies_are_back() {
+    let (rig, model) = (Rig::launch(&[VOTER, STORE, STORE], &[]).await, weights(1));
+    assert_eq!(rig.publish(&model).await, Ok(1));
+    // An operator takes the next disk away as soon as the status is healthy.
+    for host in [1, 2] {
+        rig.wipe(host).unwrap();
+        rig.start(host).unwrap();
+        until("the cluster is healthy", async || rig.status().await.problems().is_empty()).await;
+        assert!(rig.is_on_two_disks(&model));
+    }
+    rig.check(1, &model).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn memory_durability_survives_a_clean_stop_and_admits_a_loss() {
     let (rig, stores) = (Rig::launch(&[VOTER, STORE, STORE], &[]).await, [1, 2]);
     rig.configure(4, Durability::Memory).await;

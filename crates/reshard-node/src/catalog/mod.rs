@@ -165,12 +165,13 @@ impl CatalogServer {
         }
     }
 
-    /// A heartbeat may be from a process that has since been killed and started again. Whoever waits for a
-    /// healthy status to stop the next voter would then stop the catalog, so the voters are asked now.
-    async fn ask_voters(&self, status: &mut ClusterStatus) {
+    /// A heartbeat may be from a process that has since been killed, or wiped and started again. Whoever waits
+    /// for a healthy status to take the next node away would then stop the catalog or destroy a last copy. So
+    /// the voters and stores are asked now.
+    async fn ask_members(&self, status: &mut ClusterStatus) {
         let votes = |id| status.voters.iter().any(|voter| voter.id == id);
-        let voters = status.nodes.iter_mut().filter(|node| node.alive && node.ready && votes(node.id));
-        join_all(voters.map(|node| async move {
+        let members = status.nodes.iter_mut().filter(|node| node.store || votes(node.id));
+        join_all(members.filter(|node| node.alive && node.ready).map(|node| async move {
             let stats =
                 self.engine.ask(&Address::Tcp(node.address.clone()), &DataRequest::Stats, PATIENCE).await;
             node.ready =
@@ -200,7 +201,7 @@ impl CatalogServer {
             (Ok(CatalogResponse::Status(mut status)), None) => {
                 status.voters = self.voter.voters().into_iter().map(voter_status).collect();
                 status.direct_reads = self.direct.list();
-                self.ask_voters(&mut status).await;
+                self.ask_members(&mut status).await;
                 Ok(CatalogResponse::Status(status))
             }
             (response, None) => response,
