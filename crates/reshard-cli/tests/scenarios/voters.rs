@@ -1,8 +1,11 @@
 //! Voters that die and return.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::Duration};
 
-use reshard_client::{ErrorKind::Conflict, Sources};
+use reshard_client::{
+    ErrorKind::{Conflict, Timeout},
+    Sources,
+};
 
 use crate::{
     common::{WAIT, assert_error},
@@ -86,6 +89,34 @@ async fn two_of_three_voters_restart_together() {
     }
     assert_eq!(rig.publish(&weights(4)).await, Ok(4));
     assert_eq!(rig.versions().await, [1, 2, 3, 4]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_voter_is_not_ready_until_it_has_recovered() {
+    let (rig, [stayed, restarted, absent]) = (Rig::launch(&[BOTH; 3], &[]).await, [0, 1, 2]);
+    let is_ready = async |host| !rig.counters(host).await.unready;
+    for host in [stayed, restarted, absent] {
+        until("the founding voter is ready", async || is_ready(host).await).await;
+    }
+    rig.kill(restarted);
+    assert_eq!(rig.publish(&weights(1)).await, Ok(1));
+
+    // It must hear from both of the others to know what it has missed.
+    rig.kill(absent);
+    rig.start(restarted).unwrap();
+    for _ in 0..10 {
+        assert_eq!((is_ready(stayed).await, is_ready(restarted).await), (true, false));
+        assert_error(rig.store.latest(MODEL, Duration::from_millis(200)).await, Timeout, &[]);
+    }
+
+    // Ready means that a rolling restart may take the next voter down at once.
+    rig.start(absent).unwrap();
+    for host in [restarted, absent] {
+        until("the restarted voter is ready", async || is_ready(host).await).await;
+    }
+    rig.kill(stayed);
+    assert_eq!(rig.publish(&weights(2)).await, Ok(2));
+    rig.check(1, &weights(1)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
