@@ -29,8 +29,9 @@ fn a_seeded_run_keeps_every_promise_and_leaves_nothing_behind() {
 #[test]
 fn records_from_several_machines_are_judged_together() {
     let (home, cluster) = (Home::new(), Cluster::start());
-    let loads = [("0/2", "records/a"), ("1/2", "records/b")].map(|(part, out)| {
-        let mut load = home.command(&["chaos", "--load", "--seconds", "3", "--part", part, "--out", out]);
+    // The part that ends first has trainers that the other's readers wait for.
+    let loads = [("0/2", "3", "records/a"), ("1/2", "6", "records/b")].map(|(part, seconds, out)| {
+        let mut load = home.command(&["chaos", "--load", "--seconds", seconds, "--part", part, "--out", out]);
         load.env("RESHARD_URL", &cluster.url).stdout(Stdio::null()).spawn().unwrap()
     });
     assert_eq!(loads.map(|mut load| load.wait().unwrap().code()), [Some(0); 2]);

@@ -1,5 +1,6 @@
 //! The recorded clients. Each is a process of its own, so that it can be killed and paused.
 
+mod alone;
 mod cast;
 mod crew;
 mod rank;
@@ -7,23 +8,20 @@ mod reader;
 mod visitors;
 
 use std::{
-    ffi::OsString,
     fs,
     path::{Path, PathBuf},
-    thread::sleep,
     time::{Duration, Instant},
 };
 
+pub use alone::alone;
 pub use cast::{BARE_HOST, HOSTS, STORES};
 pub use crew::{Crew, TEND_EVERY};
 use reshard_base::{Result, checksum};
-use reshard_bench::cluster;
 use reshard_client::{ConnectOptions, Selector, Store, VersionInfo};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    ChaosArgs,
     models::{Cut, Model, Region},
     record::{Call, Clock, Event, Found, Origin, Recorder, SECOND, Time},
 };
@@ -156,8 +154,9 @@ pub async fn work(job: Job) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let recorder = Recorder::create(&job.out, &job.name, job.clock)?;
     let progress = fs::File::create(progress_file(&job.out, job.seed))?;
+    let options = ConnectOptions { no_node: job.no_node, ..Default::default() };
     let store = tokio::select! {
-        store = connect(job.no_node) => store?,
+        store = connect(options, Duration::MAX) => store?,
         _ = terminate.recv() => return Ok(()),
     };
     let client =
@@ -170,10 +169,14 @@ pub async fn work(job: Job) -> Result<()> {
     Ok(())
 }
 
-async fn connect(no_node: bool) -> Result<Store> {
+/// Waits for a cluster that is down.
+async fn connect(options: ConnectOptions, patience: Duration) -> Result<Store> {
+    let began = Instant::now();
     loop {
-        match Store::connect(ConnectOptions { no_node, ..Default::default() }, TIMEOUT).await {
-            Err(error) if error.is_transient() => tokio::time::sleep(TEND_EVERY).await,
+        match Store::connect(options.clone(), TIMEOUT).await {
+            Err(error) if error.is_transient() && began.elapsed() < patience => {
+                tokio::time::sleep(TEND_EVERY).await
+            }
             store => return store,
         }
     }
@@ -185,37 +188,6 @@ pub async fn configure(store: Store) -> Result<()> {
         store.configure(spec.name, Some(spec.retain), Some(spec.durability), RECOVER_WITHIN).await?;
     }
     Ok(())
-}
-
-/// Runs `reshard chaos --load`.
-pub fn alone(args: &ChaosArgs, seed: u64, out: &Path, program: Vec<OsString>) -> Result<()> {
-    let url = args.url.clone().unwrap_or_default();
-    let options = ConnectOptions { url: Some(url.clone()), no_node: true, ..Default::default() };
-    crate::runtime()?.block_on(async { configure(Store::connect(options, RECOVER_WITHIN).await?).await })?;
-    let command_on = |_host| {
-        let mut command = cluster::command(&program)?;
-        command.env("RESHARD_URL", &url);
-        Ok(command)
-    };
-    let recorder = Recorder::create(out, "load", Clock::set_now())?;
-    let mut crew = Crew::new(&recorder, out, seed, args.part, Box::new(command_on))?;
-    let began = Instant::now();
-    while began.elapsed().as_secs() < args.seconds {
-        crew.tend()?;
-        sleep(TEND_EVERY);
-    }
-    let (began, since) = (Instant::now(), recorder.now());
-    crew.calm = true;
-    while let Some(idle) = crew.idle_since(since) {
-        if began.elapsed() > RECOVER_WITHIN {
-            recorder.write(since, Event::Stall(idle))?;
-            break;
-        }
-        crew.tend()?;
-        sleep(TEND_EVERY);
-    }
-    crew.dismiss();
-    recorder.write_panics(out)
 }
 
 /// The run name of a launch that doesn't reuse the one before.
