@@ -59,6 +59,8 @@ pub enum Event {
     Fault {
         kind: FaultKind,
         on: String,
+        #[serde(default)]
+        on_leader: bool,
     },
     /// One node's stored copies were damaged or destroyed.
     Harm,
@@ -122,7 +124,9 @@ pub enum Call {
         version: u64,
     },
     Unpinning(String),
+    Unpinned(String),
     Removing(u64),
+    Removed(u64),
 }
 
 /// The version that a call resolved to. `get` doesn't tell its origin.

@@ -27,7 +27,7 @@ pub enum Rule {
     Commits,
     /// Commits and `latest` are linearizable.
     Order,
-    /// A version stays while it is retained, pinned or held.
+    /// A version stays while it is retained, pinned or held, and what is deleted stays deleted.
     Kept,
     /// Memory and disk come back.
     Freed,
@@ -66,6 +66,8 @@ pub struct Report {
     pub seed: Option<u64>,
     pub seconds: f64,
     pub fault_count: u64,
+    /// Those that were aimed at the leader, and found it.
+    pub leader_fault_count: u64,
     pub faults: BTreeMap<FaultKind, u64>,
     /// The kinds that this machine can't do, and why.
     pub skipped: BTreeMap<FaultKind, String>,
@@ -100,7 +102,12 @@ impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.seed.iter().try_for_each(|seed| writeln!(out, "seed      {seed}"))?;
         let kinds: String = self.faults.iter().map(|(kind, count)| format!(", {count} {kind}")).collect();
-        writeln!(out, "faults    {} in {:.0} s{kinds}", self.fault_count, self.seconds)?;
+        match (self.fault_count, self.leader_fault_count, self.seconds) {
+            (0, _, seconds) => writeln!(out, "faults    none recorded in {seconds:.0} s")?,
+            (all, aimed, seconds) => {
+                writeln!(out, "faults    {all} in {seconds:.0} s ({aimed} aimed at the leader){kinds}")?
+            }
+        }
         self.skipped.iter().try_for_each(|(kind, why)| writeln!(out, "skipped   {kind}: {why}"))?;
         self.slowest_recovery_s.iter().try_for_each(|time| writeln!(out, "recovery  {time:.1} s at most"))?;
         let Checked { launches, versions, reads, read_bytes, ordered_calls, failed_calls, versions_on_disk } =

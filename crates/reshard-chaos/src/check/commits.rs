@@ -72,6 +72,8 @@ fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -
         Some(format!("which asked for {:?} and became {:?}", publish.wanted, publish.numbers))
     } else if before.is_some_and(|before| before.numbers.last().is_none_or(|it| *it >= number)) {
         Some("and the step before it is no earlier version".into())
+    } else if publish.wanted.is_none() && before.is_some_and(|it| !it.numbers.contains(&(number - 1))) {
+        Some("and a number was skipped that nobody asked to skip".into())
     } else if history.launches.iter().any(is_fenced_by)
         || previous.is_some_and(|previous| history.fences(previous.launch, stamp.launch))
     {

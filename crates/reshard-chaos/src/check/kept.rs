@@ -1,9 +1,6 @@
 //! A version exists for as long as it is retained, pinned or held.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
 use reshard_base::{Error, ErrorKind};
 use reshard_client::{Durability, Selector};
@@ -21,6 +18,9 @@ pub struct Claim {
     pub during: Range<Time>,
     pub why: &'static str,
 }
+
+/// The only kind of claim that outlasts a removal.
+const HELD: &str = "held";
 
 pub struct Keeping<'a> {
     pub history: &'a History<'a>,
@@ -57,7 +57,7 @@ impl<'a> Keeping<'a> {
         claims.extend(holds.into_iter().map(|((version, from), to)| Claim {
             version,
             during: from..to,
-            why: "held",
+            why: HELD,
         }));
         claims.extend(retention(history, &removals));
         claims.sort_by_key(|claim| claim.during.start);
@@ -82,7 +82,7 @@ impl<'a> Keeping<'a> {
     /// Removing a held version hides it from others, though its holder still reads it.
     fn visible_during(&self, entry: &Entry) -> impl Iterator<Item = &Claim> {
         self.throughout(entry.from, entry.to).filter(|claim| {
-            claim.why != "held"
+            claim.why != HELD
                 || self.removals.get(&claim.version).is_none_or(|at| self.history.before(entry.to, *at))
         })
     }
@@ -159,29 +159,5 @@ pub fn check(judge: &mut Judge, keeping: &Keeping) {
             _ => None,
         };
         flaw.into_iter().for_each(|flaw| judge.blame(Rule::Kept, keeping.history.model, entry, flaw));
-    }
-    check_deletions_last(judge, keeping.history);
-}
-
-/// A version that a list has passed over is deleted for good.
-fn check_deletions_last(judge: &mut Judge, history: &History) {
-    let (mut listed_before, mut gone) = (BTreeSet::new(), BTreeMap::new());
-    for (entry, call) in &history.calls {
-        let Call::Versions(Ok(listed)) = call else { continue };
-        let is_back = |version: &&u64| gone.get(*version).is_some_and(|at| history.before(*at, entry.from));
-        if let Some(version) = listed.iter().find(is_back) {
-            judge.blame(
-                Rule::Kept,
-                history.model,
-                entry,
-                format_args!("the deleted version {version} is listed again"),
-            );
-        }
-        let passed_over =
-            |version: &u64| listed.last().is_some_and(|last| version < last) && !listed.contains(version);
-        for version in listed_before.extract_if(.., passed_over) {
-            gone.entry(version).or_insert(entry.to);
-        }
-        listed_before.extend(listed.iter().copied());
     }
 }

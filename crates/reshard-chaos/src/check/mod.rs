@@ -2,6 +2,7 @@
 
 mod commits;
 mod contents;
+mod deleted;
 mod history;
 mod kept;
 mod order;
@@ -46,7 +47,10 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
     judge.report.seconds = judge.seconds(entries.last().map_or(start, |entry| entry.to));
     for entry in entries {
         match &entry.event {
-            Event::Fault { kind, .. } => *judge.report.faults.entry(*kind).or_default() += 1,
+            Event::Fault { kind, on_leader, .. } => {
+                *judge.report.faults.entry(*kind).or_default() += 1;
+                judge.report.leader_fault_count += u64::from(*on_leader);
+            }
             Event::Crash(what) => judge.violation(Rule::Crash, entry.to, what.clone()),
             Event::Stall(what) => judge.violation(Rule::Progress, entry.from, what.clone()),
             Event::Leak(what) => judge.violation(Rule::Freed, entry.from, what.clone()),
@@ -62,6 +66,7 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
         order::check(&mut judge, &history);
         let keeping = Keeping::new(&history);
         kept::check(&mut judge, &keeping);
+        deleted::check(&mut judge, &history);
         contents::check_reads(&mut judge, &history);
         contents::check_copies(&mut judge, &keeping, &surveys);
     }

@@ -84,10 +84,15 @@ pub fn check(judge: &mut Judge, history: &History) {
     check_each_client(judge, history);
 }
 
-/// One client's calls follow each other, whatever the clocks say.
+/// One client's calls follow each other, and each list is in order, whatever the clocks say.
 fn check_each_client(judge: &mut Judge, history: &History) {
     let mut highest = HashMap::<&str, u64>::new();
     for (entry, call) in &history.calls {
+        if let Call::Versions(Ok(listed)) = call
+            && !listed.is_sorted_by(|a, b| a < b)
+        {
+            judge.blame(Rule::Order, history.model, entry, format_args!("{listed:?} is out of order"));
+        }
         let Some(version) = latest_in(call) else { continue };
         let seen = highest.entry(&entry.who).or_default();
         if version < *seen {

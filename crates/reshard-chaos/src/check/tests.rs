@@ -193,8 +193,31 @@ fn a_pin_keeps_its_version_until_it_is_removed() {
 #[test]
 fn a_deleted_version_may_not_come_back() {
     let list = |record: Record, at, versions: &[u64]| record.call(at, Call::Versions(Ok(versions.to_vec())));
-    let deleted = list(list(Record::good(), 150, &[1]), 300, &[2]);
-    assert_eq!(list(deleted, 400, &[1, 2]).broken(), [Rule::Kept]);
+    let first = |record: Record, at| record.found(at, Selector::Number(1), 1, stamp(1, 0));
+    for proof in [Call::Versions(Ok(vec![2])), Call::Removed(1)] {
+        let deleted = || Record::good().call(300, proof.clone());
+        assert_eq!(first(list(deleted(), 302, &[1, 2]), 302).broken(), []);
+        assert_eq!(list(deleted(), 400, &[1, 2]).broken(), [Rule::Kept]);
+        assert_eq!(first(deleted(), 400).broken(), [Rule::Kept]);
+    }
+}
+
+#[test]
+fn a_removed_pin_may_not_come_back() {
+    let unpinned = || Record::good().call(300, Call::Unpinned("p".into()));
+    let by_pin = |at| unpinned().found(at, Selector::Pin("p".into()), 1, stamp(1, 0));
+    assert_eq!(by_pin(302).broken(), []);
+    assert_eq!(by_pin(400).broken(), [Rule::Kept]);
+    assert_eq!(unpinned().call(400, Call::Unpinned("p".into())).broken(), [Rule::Kept]);
+}
+
+#[test]
+fn numbers_are_listed_in_order_and_skipped_only_on_request() {
+    assert_eq!(Record::good().call(300, Call::Versions(Ok(vec![2, 1, 2]))).broken(), [Rule::Order]);
+    let skipped = || Record::good().commit(300, stamp(1, 2), 5);
+    assert_eq!(skipped().broken(), [Rule::Commits]);
+    let request = Call::Publishing { stamp: stamp(1, 2), rank: 0, version: Some(5), pin: None };
+    assert_eq!(skipped().call(300, request).broken(), []);
 }
 
 #[test]

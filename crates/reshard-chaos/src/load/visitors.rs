@@ -99,8 +99,7 @@ impl Client {
             let mut pins: Vec<_> = versions.iter().flat_map(|version| version.pins.clone()).collect();
             self.random.shuffle(&mut pins);
             for name in pins.split_off(PINS_KEPT.min(pins.len())) {
-                self.record(model, self.now(), Call::Unpinning(name.clone()))?;
-                _ = self.store.unpin(model.name(), &name, TIMEOUT).await;
+                self.unpin(model, name).await?;
             }
             let selector = pins.pop().map_or(Selector::Latest, Selector::Pin);
             if let Some(held) = self.hold(model, selector).await? {
@@ -114,9 +113,30 @@ impl Client {
                     self.record(model, from, Call::Pinned { name, version })?;
                 }
             } else if let Some(victim) = self.random.choice(older).filter(|_| self.one_in(6)) {
-                self.record(model, self.now(), Call::Removing(victim.number))?;
-                _ = self.store.remove(model.name(), Some(victim.number), TIMEOUT).await;
+                self.remove(model, victim.number).await?;
             }
         }
+    }
+
+    /// Unpins, and then asks for the pin, which must be gone.
+    async fn unpin(&self, model: Model, name: String) -> Result<()> {
+        let from = self.now();
+        self.record(model, from, Call::Unpinning(name.clone()))?;
+        if self.store.unpin(model.name(), &name, TIMEOUT).await.is_ok() {
+            self.record(model, from, Call::Unpinned(name.clone()))?;
+            self.hold(model, Selector::Pin(name)).await?;
+        }
+        Ok(())
+    }
+
+    /// Removes a version, and then asks for it. It must be gone even if others hold it.
+    async fn remove(&self, model: Model, version: u64) -> Result<()> {
+        let from = self.now();
+        self.record(model, from, Call::Removing(version))?;
+        if self.store.remove(model.name(), Some(version), TIMEOUT).await.is_ok() {
+            self.record(model, from, Call::Removed(version))?;
+            self.hold(model, Selector::Number(version)).await?;
+        }
+        Ok(())
     }
 }

@@ -24,7 +24,7 @@ use crate::{
     },
 };
 
-const FIND_LEADER_WITHIN: Duration = Duration::from_millis(300);
+const ANSWER_WITHIN: Duration = Duration::from_millis(300);
 const STOP_WITHIN: Duration = Duration::from_secs(60);
 /// How long a signal gets to stop every thread of a node.
 const FREEZE: Duration = Duration::from_millis(100);
@@ -37,13 +37,14 @@ pub struct Active {
     kind: FaultKind,
     host: usize,
     on: String,
+    on_leader: bool,
     since: Time,
 }
 
 impl Run<'_> {
     pub(super) fn inflict(&mut self, fault: &Fault) -> Result<Active> {
         let (kind, mut random) = (fault.kind, Rng::with_seed(fault.seed));
-        let host = self.pick_host(kind, &mut random);
+        let (host, on_leader) = self.pick_host(kind, &mut random);
         let (cluster, since, mut on) = (&self.bed.cluster, self.recorder.now(), host_name(host));
         match kind {
             Kill => cluster.kill(host),
@@ -65,10 +66,10 @@ impl Run<'_> {
                 on = self.crew.hit(writer, random.usize(..), kill);
             }
         }
-        Ok(Active { kind, host, on, since })
+        Ok(Active { kind, host, on, on_leader, since })
     }
 
-    pub(super) fn undo(&mut self, Active { kind, host, on, since }: Active) -> Result<()> {
+    pub(super) fn undo(&mut self, Active { kind, host, on, on_leader, since }: Active) -> Result<()> {
         let cluster = &self.bed.cluster;
         match kind {
             Kill | Stop | Wipe | RollBack | FlipLog | PowerCut => cluster.start(host)?,
@@ -87,27 +88,25 @@ impl Run<'_> {
             ClockJump => clock::set_offset(&cluster.socket(host), 0)?,
             KillWriter | PauseWriter | KillReader | PauseReader => self.crew.release(&on),
         }
-        self.recorder.write(since, Event::Fault { kind, on })
+        self.recorder.write(since, Event::Fault { kind, on, on_leader })
     }
 
-    /// A third of the faults go to the leader.
-    fn pick_host(&self, kind: FaultKind, random: &mut Rng) -> usize {
+    /// A third of the faults that hit one node go to the leader. Also gives whether this one does.
+    fn pick_host(&self, kind: FaultKind, random: &mut Rng) -> (usize, bool) {
         let host = random.usize(match kind {
             FlipLog => ..self.bed.voters,
             Wipe | RollBack | FlipExtents | FillDisk | PowerCut => ..STORES,
             Partition | OneWay | Noise => ..HOSTS,
             _ => ..BARE_HOST,
         });
-        let leader = || {
-            let status =
-                self.bed.admin(|store| async move { store.status(FIND_LEADER_WITHIN).await }).ok()?;
-            self.bed.host_at(&status.voters.iter().find(|voter| voter.leader)?.address)
-        };
-        (random.u32(..3) == 0).then(leader).flatten().unwrap_or(host)
+        let hits_one_node =
+            !matches!(kind, PowerCutAll | KillWriter | PauseWriter | KillReader | PauseReader);
+        let leader = (random.u32(..3) == 0 && hits_one_node).then(|| self.bed.find_leader()).flatten();
+        (leader.unwrap_or(host), leader.is_some())
     }
 
     fn answers(&self, host: usize) -> bool {
-        self.bed.runtime.block_on(self.bed.cluster.stats(host, FIND_LEADER_WITHIN)).is_ok()
+        self.bed.runtime.block_on(self.bed.cluster.stats(host, ANSWER_WITHIN)).is_ok()
     }
 
     fn stop(&self, host: usize) -> Result<()> {

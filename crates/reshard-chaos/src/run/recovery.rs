@@ -115,8 +115,10 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Removes every model, and waits until the nodes have given back all that they took.
+    /// Waits until retention has deleted what the clients held. Then removes every model, and waits until the
+    /// nodes have given back all that they took.
     pub(super) fn delete_everything(&mut self) -> Result<()> {
+        self.wait_for(Event::Leak, |run| run.bed.admin(check_retention))?;
         let freed = |run: &mut Self| {
             run.bed.admin(remove_models)?;
             (0..BARE_HOST).try_for_each(|host| {
@@ -166,6 +168,18 @@ async fn describe_versions(store: Store) -> Result<Vec<Info>> {
         }
     }
     Ok(infos)
+}
+
+/// With no client left, a model has only its retained and its pinned versions.
+async fn check_retention(store: Store) -> Result<()> {
+    for model in store.models(ASK_WITHIN).await? {
+        let mut older = model.versions.iter().rev().skip(model.settings.retain as usize);
+        if let Some(version) = older.find(|version| version.pins.is_empty()) {
+            let (name, number) = (&model.name, version.number);
+            return Err(Error::full(format!("nothing keeps version {number} of {name}, but it is listed")));
+        }
+    }
+    Ok(())
 }
 
 async fn remove_models(store: Store) -> Result<()> {

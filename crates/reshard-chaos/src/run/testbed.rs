@@ -2,9 +2,13 @@
 
 use std::{collections::BTreeMap, ffi::OsString, path::Path, process::Command, time::Duration};
 
+use futures::{FutureExt, future::select_all};
 use reshard_base::Result;
 use reshard_bench::cluster::{Cluster, ClusterSpec, Fabric, HostSpec, Network, Roles};
-use tokio::runtime::Runtime;
+use tokio::{
+    runtime::Runtime,
+    time::{sleep, timeout},
+};
 
 use super::{
     clock,
@@ -12,11 +16,13 @@ use super::{
     tool,
 };
 use crate::{
-    load::{self, BARE_HOST, HOSTS, STORES},
+    load::{self, BARE_HOST, HOSTS, STORES, TEND_EVERY},
     record::FaultKind::{self, *},
 };
 
 const READY_WITHIN: Duration = Duration::from_secs(90);
+/// Long enough for an election. Without a quorum there is no leader to find.
+const FIND_LEADER_WITHIN: Duration = Duration::from_secs(3);
 /// Drops 3% of packets, doubles 5%, and overwrites a byte in 2% of the long ones. TCP's checksum is made to fit.
 const NOISE: &str = "add chain ip noise out { type filter hook output priority 0; }
 add rule ip noise out numgen random mod 100 < 3 drop
@@ -89,6 +95,19 @@ impl Testbed {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         self.runtime.block_on(self.cluster.admin(call))
+    }
+
+    /// The first voter to say that it leads. Each is asked by itself over its socket, so none that is paused, dead
+    /// or cut off holds up the answer.
+    pub fn find_leader(&self) -> Option<usize> {
+        let leads = async |host| {
+            while !self.cluster.stats(host, FIND_LEADER_WITHIN).await.is_ok_and(|stats| stats.leader) {
+                sleep(TEND_EVERY).await;
+            }
+            host
+        };
+        let first = select_all((0..self.voters).map(|host| leads(host).boxed_local()));
+        self.runtime.block_on(async { timeout(FIND_LEADER_WITHIN, first).await.ok().map(|(host, ..)| host) })
     }
 
     pub fn host_at(&self, address: &str) -> Option<usize> {
