@@ -272,9 +272,10 @@ impl Connection {
         self.stream.socket.closed().await;
     }
 
-    /// Resolves when what was sent has left this host's queues and the network's. Cancel-safe.
-    pub async fn drained(&mut self) {
-        self.stream.socket.drained().await;
+    /// Resolves when what was sent has left this host's queues and the network's. It looks less often if
+    /// that is `expected` to take long. Cancel-safe.
+    pub async fn drained(&mut self, expected: Duration) {
+        self.stream.socket.drained(expected).await;
     }
 
     /// Returns a client's connection to the pool, after a complete exchange.

@@ -51,7 +51,7 @@ const MIN_LOW_WATER_BYTES: usize = 16 << 10;
 const MAX_LOW_WATER_BYTES: usize = 256 << 10;
 /// A receiver may put off acknowledging this much.
 const DRAINED_BYTES: libc::c_int = 20 << 10;
-/// Draining is noticed late by at most its time so far over this, or a tick of the timer.
+/// Draining is noticed late by at most its time, so far or expected, over this, or a tick of the timer.
 const DRAIN_POLLS: u32 = 8;
 /// With these three, a peer whose host has vanished is noticed within a minute.
 const PROBE_AFTER: Duration = Duration::from_secs(30);
@@ -299,10 +299,10 @@ impl Socket {
     }
 
     /// Waits until the peer has acknowledged nearly all that was written. The kernel has no event for that.
-    pub async fn drained(&self) {
+    pub async fn drained(&self, expected: Duration) {
         let began = Instant::now();
         while self.queued_bytes().is_ok_and(|(_, unacknowledged)| unacknowledged > DRAINED_BYTES) {
-            sleep(began.elapsed() / DRAIN_POLLS).await;
+            sleep(began.elapsed().max(expected) / DRAIN_POLLS).await;
         }
     }
 

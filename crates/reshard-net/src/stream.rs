@@ -23,6 +23,8 @@ const PIECE_BYTES: usize = 256 << 10;
 
 thread_local! {
     static PIECE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+    /// The large read buffer that a connection gave up last. A new one would be zeroed and faulted in.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
 /// Bytes that were read from the socket and not yet used.
@@ -42,7 +44,8 @@ impl Inbox {
     fn try_fill(&mut self, socket: &mut Socket, room: usize) -> io::Result<()> {
         if self.start == self.end {
             if self.bytes.len() < room {
-                self.bytes = vec![0; room];
+                self.bytes = if room > SMALL_BUFFER_BYTES { SPARE.take() } else { Vec::new() };
+                self.bytes.resize(room, 0);
             }
             (self.start, self.end) = (0, socket.try_read(&mut self.bytes)?);
         }
@@ -270,7 +273,7 @@ impl Stream {
     /// Frees a large read buffer, so that thousands of idle connections cost little.
     pub fn shrink(&mut self) {
         if self.inbox.unread().is_empty() && self.inbox.bytes.len() > SMALL_BUFFER_BYTES {
-            self.inbox = Inbox::default();
+            SPARE.set(std::mem::take(&mut self.inbox).bytes);
         }
     }
 }

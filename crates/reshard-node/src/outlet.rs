@@ -6,9 +6,10 @@
 use std::{
     pin::pin,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use reshard_base::Error;
 use reshard_net::Connection;
 use reshard_proto::message::{Body, DataResponse};
@@ -22,6 +23,9 @@ const RELAY_SENDS: usize = 8;
 const STORE_SENDS: usize = 32;
 /// How long a slow or paused asker can keep one of those turns.
 const TURN_LASTS: Duration = Duration::from_secs(1);
+
+/// The most that one slow asker makes the outlet expect of the next.
+const MAX_EXPECTED_DRAIN: Duration = Duration::from_millis(160);
 
 /// What is sent for a parcel.
 #[derive(Clone, Copy)]
@@ -37,6 +41,8 @@ pub(crate) enum Payload<'a> {
 pub(crate) struct Outlet {
     turns: Semaphore,
     sent_bytes: AtomicU64,
+    /// How long the last parcel took to drain.
+    drain_time: Mutex<Duration>,
 }
 
 impl Outlet {
@@ -49,7 +55,7 @@ impl Outlet {
     }
 
     fn new(turns: usize) -> Self {
-        Self { turns: Semaphore::new(turns), sent_bytes: AtomicU64::new(0) }
+        Self { turns: Semaphore::new(turns), sent_bytes: AtomicU64::new(0), drain_time: Mutex::default() }
     }
 
     pub fn sent_bytes(&self) -> u64 {
@@ -65,7 +71,9 @@ impl Outlet {
         let turn = working(connection, async { Ok(self.turns.acquire().await) }).await?;
         let mut send = pin!(async {
             self.write(connection, sum, payload).await?;
-            _ = timeout(TURN_LASTS, connection.drained()).await;
+            let (began, expected) = (Instant::now(), *self.drain_time.lock());
+            _ = timeout(TURN_LASTS, connection.drained(expected.min(MAX_EXPECTED_DRAIN))).await;
+            *self.drain_time.lock() = began.elapsed();
             Ok(())
         });
         let sent = timeout(TURN_LASTS, &mut send).await;
