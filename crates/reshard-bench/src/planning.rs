@@ -9,6 +9,7 @@ use std::{
 use rayon::prelude::*;
 use reshard_base::{Hash, Result};
 use reshard_plan::{ApplyPlan, Declaration, Demand, Layout, Plan, Shard, View};
+use reshard_proto::leader::cohort_parts;
 use serde::Serialize;
 
 use crate::{
@@ -88,13 +89,17 @@ impl Report {
         let total = |cohorts: &[Cohort], each: fn(&Cohort) -> u64| {
             cohorts.iter().map(|cohort| cohort.members * each(cohort)).sum()
         };
+        let (hosts, stores) = (reader_hosts().count(), topology.select(Host::is_store).len());
+        let parts = |cohort: &Cohort| cohort_parts(cohort.members as usize, hosts, stores) as u64;
         let store_sent_bytes = if relays {
-            pullers.iter().map(|cohort| cohort.bytes).sum()
+            pullers.iter().map(|cohort| cohort.bytes * parts(cohort)).sum()
         } else {
             total(pullers, |cohort| cohort.bytes)
         };
-        let relayed =
-            pullers.iter().filter(|_| relays).map(|cohort| cohort.bytes - cohort.bytes / cohort.members);
+        let relayed = pullers
+            .iter()
+            .filter(|_| relays)
+            .map(|cohort| cohort.bytes - cohort.bytes * parts(cohort) / cohort.members);
         let (plan_reader_s, plan_reader_bytes) = cost_of_one_reader(&workload, &layout)?;
         Ok(Self {
             tensors: workload.tensor_count,

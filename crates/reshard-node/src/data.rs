@@ -69,6 +69,10 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             let layout = working(connection, node.engine.layout(hash, None)).await?;
             reply(connection, DataResponse::Layout(layout.encode().into()), &[]).await
         }
+        Answer(hash) => {
+            let answer = working(connection, node.engine.answer(hash)).await?;
+            reply(connection, DataResponse::Answer(answer), &[]).await
+        }
         Put { store: id, turn, seal, durability, base } => {
             store(node, Some(id))?.put(connection, turn, seal, durability, base).await
         }

@@ -115,6 +115,8 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         cohorts.get(&key).inspect(|cohort| drop(cohort.send_replace(list)));
         sent.changed = Some(Instant::now());
     }
+    let lists = cohorts.values().map(|cohort| cohort.borrow().members.clone());
+    node.engine.set_couriers(lists.max_by_key(Vec::len).unwrap_or_default());
     if let Some(store) = &node.store {
         store.follow(guidance.free, guidance.open_groups);
     }

@@ -17,8 +17,8 @@ const RANK_BYTES: u64 = 2 << 20;
 const NODE_BYTES: u64 = 16 << 20;
 /// Every process keeps the layout, with all the tensors' names.
 const BYTES_PER_TENSOR: u64 = 100;
-/// A host keeps a version while it collects the next, and may have a spare buffer.
-const VERSIONS_IN_MEMORY: u64 = 3;
+/// A host keeps a version while it collects the next.
+const VERSIONS_IN_MEMORY: u64 = 2;
 
 pub fn check(job: &Job) -> Result<()> {
     let (mut memory, mut disk) = (0, 0);

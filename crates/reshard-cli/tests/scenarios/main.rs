@@ -4,6 +4,7 @@
 mod common;
 
 mod budgets;
+mod couriers;
 mod deltas;
 mod edges;
 mod readers;

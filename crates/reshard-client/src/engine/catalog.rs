@@ -58,7 +58,8 @@ impl Engine {
                 leader.candidates[leader.guess].clone()
             };
             let patience = least.max(PATIENCE * (1 + failures / FAILURES_PER_PATIENCE));
-            let (hint, error) = match self.call_once(&address, request, patience).await {
+            let voter = Address::Tcp(address.clone());
+            let (hint, error) = match self.round_trip(&voter, Lane::Catalog, request, patience).await {
                 Ok(CatalogResponse::Elsewhere(Some(leader))) => (Some(leader), None),
                 Ok(CatalogResponse::Elsewhere(None)) => (
                     None,
@@ -73,18 +74,5 @@ impl Engine {
             tokio::time::sleep((PAUSE_PER_FAILURE * failures).mul_f64(jitter)).await;
             failures = (failures + 1).min(MAX_FAILURES);
         }
-    }
-
-    async fn call_once(
-        &self,
-        address: &str,
-        request: &CatalogRequest,
-        patience: Duration,
-    ) -> Result<CatalogResponse> {
-        let mut connection =
-            self.endpoint.connect(&Address::Tcp(address.to_owned()), Lane::Catalog, patience).await?;
-        let response = connection.call(request).await?;
-        connection.recycle();
-        response
     }
 }

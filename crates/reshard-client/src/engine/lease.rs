@@ -95,6 +95,6 @@ impl Engine {
     pub(crate) async fn resolve(&self, model: &str, selector: Selector, hold: HoldId) -> Result<Resolved> {
         let request =
             CatalogRequest::Resolve { model: model.to_owned(), selector, hold, by_node: self.own.is_some() };
-        expect!(self.call(&request).await?, CatalogResponse::Resolved(resolved) => resolved)
+        expect!(self.call_alike(&request).await?, CatalogResponse::Resolved(resolved) => resolved)
     }
 }

@@ -1,39 +1,44 @@
 //! The parts that a client and a node share: calling the catalog, holding versions and staging parcels. A
 //! client with no node on its host runs the same code as a node does.
 
+mod answers;
 mod catalog;
 mod lease;
 mod pool;
 mod pull;
+mod recent;
 mod stages;
 mod staging;
 mod tally;
 
 use std::{
-    collections::VecDeque,
     path::PathBuf,
     sync::{Arc, atomic::AtomicU64},
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 pub use lease::Lease;
 pub(crate) use lease::Renewal;
 use parking_lot::Mutex;
 pub use pool::{Budget, Buffer, Pool};
+pub use recent::Recent;
 use reshard_base::{Error, Hash, Result};
 use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::Layout;
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+use serde::{Serialize, de::DeserializeOwned};
 pub use stages::{Membership, Need, Stages};
 pub use staging::{Relayed, Staging, Want};
 pub use tally::Tally;
-use tokio::sync::OnceCell;
 use tokio_util::task::TaskTracker;
 
 /// How long a peer may be silent before another is tried. A live one sends keepalives meanwhile.
 pub const PATIENCE: Duration = Duration::from_millis(1500);
 /// How many layouts a process keeps.
 const LAYOUTS_KEPT: usize = 16;
+/// How many of the leader's answers a courier keeps.
+const ANSWERS_KEPT: usize = 8;
 /// How long a failure that was retried is still worth mentioning in a timeout's message.
 const TROUBLE_LASTS: Duration = Duration::from_secs(15);
 
@@ -57,8 +62,6 @@ pub struct PullCounters {
     pub cancelled: AtomicU64,
 }
 
-type LayoutCell = Arc<OnceCell<Arc<Layout>>>;
-
 /// One process's way to a cluster.
 pub struct Engine {
     /// Its credential and connections.
@@ -71,7 +74,9 @@ pub struct Engine {
     own: Option<(String, PathBuf)>,
     leader: Mutex<catalog::LeaderSearch>,
     leases: Mutex<lease::Leases>,
-    layouts: Mutex<VecDeque<(Hash, LayoutCell)>>,
+    layouts: Recent<Arc<Layout>, LAYOUTS_KEPT>,
+    answers: Recent<Bytes, ANSWERS_KEPT>,
+    couriers: Mutex<Vec<String>>,
     trouble: Mutex<Option<(Instant, Error)>>,
     /// Goodbyes that a clean exit waits for: releases of holds, and ranks leaving their groups.
     pub(crate) farewells: TaskTracker,
@@ -89,7 +94,9 @@ impl Engine {
             counters: PullCounters::default(),
             own,
             leases: Mutex::default(),
-            layouts: Mutex::default(),
+            layouts: Recent::default(),
+            answers: Recent::default(),
+            couriers: Mutex::default(),
             trouble: Mutex::default(),
             farewells: TaskTracker::new(),
             runtime: tokio::runtime::Handle::current(),
@@ -112,23 +119,25 @@ impl Engine {
         request: &DataRequest,
         patience: Duration,
     ) -> Result<DataResponse> {
-        let mut connection = self.endpoint.connect(address, Lane::Data, patience).await?;
-        let response: Result<DataResponse> = connection.call(request).await?;
+        self.round_trip(address, Lane::Data, request, patience).await
+    }
+
+    async fn round_trip<T: DeserializeOwned>(
+        &self,
+        address: &Address,
+        lane: Lane,
+        request: &(impl Serialize + Sync),
+        patience: Duration,
+    ) -> Result<T> {
+        let mut connection = self.endpoint.connect(address, lane, patience).await?;
+        let response = connection.call(request).await?;
         connection.recycle();
         response
     }
 
     /// The layout with this hash, fetched once: from the host's node if one is given, else from the catalog.
     pub async fn layout(&self, hash: Hash, node: Option<&Address>) -> Result<Arc<Layout>> {
-        let cell = {
-            let mut layouts = self.layouts.lock();
-            let known =
-                layouts.iter().position(|(known, _)| *known == hash).and_then(|at| layouts.remove(at));
-            layouts.push_front(known.unwrap_or((hash, Arc::default())));
-            layouts.truncate(LAYOUTS_KEPT);
-            layouts[0].1.clone()
-        };
-        let fetch = || async {
+        let fetch = async {
             let nearby = match node {
                 Some(node) => self.ask(node, &DataRequest::Layout(hash), PATIENCE).await.ok(),
                 None => None,
@@ -136,7 +145,7 @@ impl Engine {
             let bytes = match nearby {
                 Some(DataResponse::Layout(bytes)) => bytes,
                 _ => {
-                    expect!(self.call(&CatalogRequest::Layout(hash)).await?, CatalogResponse::Layout(bytes) => bytes)?
+                    expect!(self.call_alike(&CatalogRequest::Layout(hash)).await?, CatalogResponse::Layout(bytes) => bytes)?
                 }
             };
             if Hash::of(&bytes) != hash {
@@ -144,7 +153,7 @@ impl Engine {
             }
             Layout::decode(&bytes).map(Arc::new)
         };
-        cell.get_or_try_init(fetch).await.cloned()
+        self.layouts.get_or_fetch(hash, fetch).await
     }
 
     /// Remembers a failure that is being retried, to explain a timeout that may follow.

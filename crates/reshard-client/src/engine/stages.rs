@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, Hash, Result};
+use reshard_base::{Error, ErrorKind, Hash, Result, encode};
 use reshard_plan::{Demand, Layout, Plan};
 use reshard_proto::{
     PublishId, Selector,
@@ -16,11 +16,14 @@ use reshard_proto::{
 use tokio::sync::{mpsc, watch};
 
 use super::{
-    Engine, Lease, Pool, Staging, Want,
+    Engine, Lease, Pool, Recent, Staging, Want,
     pull::Puller,
     staging::{Progress, Slots},
 };
 use crate::expect;
+
+/// How many plans a model keeps. It has several while readers come and go.
+const PLANS_KEPT: usize = 4;
 
 /// A host's place in a cohort.
 #[derive(Clone)]
@@ -46,6 +49,7 @@ pub struct Stages {
     /// This host's address, if it relays.
     relay_as: Option<String>,
     stagings: Mutex<Vec<Arc<Staging>>>,
+    plans: Recent<Arc<Plan>, PLANS_KEPT>,
     /// By demand.
     cohorts: Mutex<BTreeMap<Hash, watch::Sender<Cohort>>>,
 }
@@ -59,6 +63,7 @@ impl Stages {
             pool,
             relay_as,
             stagings: Mutex::default(),
+            plans: Recent::default(),
             cohorts: Mutex::default(),
         }
     }
@@ -75,7 +80,7 @@ impl Stages {
 
     /// Evicts the stagings that `unwanted` accepts, unless something uses them.
     pub fn evict(&self, unwanted: impl Fn(&Staging) -> bool) {
-        self.stagings.lock().retain(|staging| Arc::strong_count(staging) > 1 || !unwanted(staging));
+        evict(&mut self.stagings.lock(), unwanted);
     }
 
     /// The ids of the buffers that may be handed to readers again.
@@ -113,18 +118,16 @@ impl Stages {
         if need == Need::Speculative && stagings.iter().any(|staging| staging.publish() > publish) {
             return Err(Error::unavailable("this host has moved on to a newer version"));
         }
-        let plan = stagings.iter().find(same_plan).map(|staging| staging.plan().clone());
-        let plan = plan.unwrap_or_else(|| Arc::new(Plan::new(layout, demand)));
+        let plan = self.plan(layout, demand);
         let bases =
             stagings.iter().filter(same_plan).filter(|staging| self.engine.delta && staging.is_complete());
         let mut base = bases.max_by_key(|staging| staging.publish()).cloned();
-        // Ours is the only reference to a staging that no reader, relay or base uses.
-        let evict = |stagings: &mut Vec<Arc<Staging>>| {
-            stagings.retain(|staging| Arc::strong_count(staging) > 1 || staging.publish() == publish);
+        let mut take_buffer = || {
+            evict(&mut stagings, |staging| staging.publish() != publish);
             self.pool.take(plan.bytes() as usize)
         };
-        let buffer = match evict(&mut stagings) {
-            Err(_) if need == Need::Reader && base.take().is_some() => evict(&mut stagings),
+        let buffer = match take_buffer() {
+            Err(_) if need == Need::Reader && base.take().is_some() => take_buffer(),
             buffer => buffer,
         }?;
         let mut room = self.buffers().saturating_sub(stagings.len() + 1);
@@ -144,6 +147,13 @@ impl Stages {
         let staging = self.start(slots, base.map(|base| base.slots.clone()), demand.clone());
         stagings.push(staging.clone());
         Ok(staging)
+    }
+
+    fn plan(&self, layout: &Layout, demand: &Demand) -> Arc<Plan> {
+        let key = Hash::of(&encode(&(layout.hash(), demand.hash())));
+        let plan = self.plans.get(key).unwrap_or_else(|| Arc::new(Plan::new(layout, demand)));
+        self.plans.insert(key, plan.clone());
+        plan
     }
 
     fn start(&self, slots: Arc<Slots>, base: Option<Arc<Slots>>, demand: Demand) -> Arc<Staging> {
@@ -187,7 +197,7 @@ impl Stages {
         let (mut seen, mut want) = (demand().map(|_| Cursor::default()), None);
         loop {
             let watch = CatalogRequest::Watch { model: self.model.clone(), after, seen };
-            let CatalogResponse::Announced(announcement) = self.engine.call(&watch).await? else {
+            let CatalogResponse::Announced(announcement) = self.engine.call_alike(&watch).await? else {
                 return Ok(want);
             };
             if seen
@@ -203,6 +213,7 @@ impl Stages {
 
     async fn pull_ahead(&self, announcement: &Announcement, demand: Option<Demand>) -> Option<Want> {
         let publish = announcement.cursor.publish;
+        // A demand that has changed since the first batch gets no second buffer before a reader asks for it.
         let staging = match self.find(|staging| staging.publish() == publish) {
             Some(staging) => staging,
             None => {
@@ -219,7 +230,7 @@ impl Stages {
         let response = self.engine.call(&CatalogRequest::Upcoming { model: self.model.clone() }).await?;
         let layout = expect!(response, CatalogResponse::Upcoming(layout) => layout)?;
         let layout = self.engine.layout(layout, None).await?;
-        let Some(len) = demand().map(|demand| Plan::new(&layout, &demand).bytes() as usize) else {
+        let Some(len) = demand().map(|demand| self.plan(&layout, &demand).bytes() as usize) else {
             return Ok(());
         };
         let stagings = self.stagings.lock();
@@ -235,4 +246,9 @@ impl Stages {
     fn buffers(&self) -> usize {
         1 + usize::from(self.engine.delta)
     }
+}
+
+/// The list has the only reference to a staging that no reader, relay or base uses.
+fn evict(stagings: &mut Vec<Arc<Staging>>, unwanted: impl Fn(&Staging) -> bool) {
+    stagings.retain(|staging| Arc::strong_count(staging) > 1 || !unwanted(staging));
 }

@@ -1,5 +1,6 @@
 //! A voter's side of the catalog: it checks each request's credential, and passes it to the leader's task.
 
+mod answers;
 mod direct;
 mod lead;
 
@@ -13,7 +14,7 @@ use std::{
 
 use futures::future::join_all;
 use lead::Input;
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Result, decode};
 use reshard_client::engine::{Engine, PATIENCE};
 use reshard_net::{Address, Connection, Role};
 use reshard_proto::{
@@ -58,6 +59,7 @@ pub(crate) struct CatalogServer {
     calls: AtomicU64,
     traffic: Arc<Traffic>,
     direct: direct::Direct,
+    answers: answers::Answers,
 }
 
 /// Messages to and from the catalog, heartbeats aside.
@@ -96,6 +98,7 @@ impl CatalogServer {
             calls: AtomicU64::new(0),
             traffic,
             direct: Default::default(),
+            answers: Default::default(),
         })
     }
 
@@ -111,6 +114,10 @@ impl CatalogServer {
         loop {
             let before = frame_bytes(&connection);
             let Some(request) = connection.next_request().await? else { return Ok(()) };
+            let (request, by_hash) = match request {
+                CatalogRequest::ByHash(request) => (decode(&request, "a request")?, true),
+                request => (request, false),
+            };
             let counted = !is_heartbeat(&request);
             let direct = self.begins_direct_read(&request);
             let call = Call(self.calls.fetch_add(1, Relaxed));
@@ -124,6 +131,8 @@ impl CatalogServer {
             if let (Some(model), Ok(CatalogResponse::Resolved(_))) = (direct, &response) {
                 self.direct.note(connection.peer(), &model);
             }
+            let response =
+                response.map(|response| if by_hash { self.answers.hashed(response) } else { response });
             connection.send(&response).await?;
             if counted {
                 self.traffic.count(frame_bytes(&connection) - before);
@@ -146,6 +155,7 @@ impl CatalogServer {
                 Role::Reader
             }
             Latest { .. } | Versions { .. } | Info { .. } | Models | Status | Timeline { .. } => Role::Reader,
+            ByHash(_) | Answer(_) => Role::Reader,
             Open(_) | Attend { .. } | Leave { .. } | Receipt(_) | Awaited { .. } => Role::Writer,
             Change { change: Pin { .. } | Unpin { .. }, .. } => Role::Writer,
             Change { .. } => Role::Admin,
@@ -182,6 +192,7 @@ impl CatalogServer {
 
     async fn answer(&self, call: Call, request: CatalogRequest) -> Result<CatalogResponse> {
         let removed = match request {
+            CatalogRequest::Answer(hash) => return self.answers.get(hash),
             CatalogRequest::Change { change: Change::RemoveNode(id), .. } => Some(id),
             _ => None,
         };

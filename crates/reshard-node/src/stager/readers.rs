@@ -76,7 +76,7 @@ impl Stager {
         while let Some(request) = connection.next_request().await.map_err(Failure::Broken)? {
             match request {
                 DataRequest::Ping => {
-                    // The first comes seconds after the step, when its readers have long begun to stage.
+                    // A holder only pings once it has all that it wants of the node.
                     step.stop_pulling_ahead();
                     reply(connection, DataResponse::Done, &[]).await?;
                 }

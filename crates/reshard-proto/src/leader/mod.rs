@@ -7,6 +7,7 @@
 //! The caller feeds [`Leader::handle`] every [`Event`] with the applied catalog, and carries out the
 //! [`Action`]s. If a proposal or a barrier fails, it drops the `Leader` and all its open calls.
 
+mod cohorts;
 mod holds;
 mod nodes;
 mod opening;
@@ -20,6 +21,7 @@ mod watchers;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
+pub use cohorts::cohort_parts;
 pub use opening::SealJob;
 use reshard_base::{Error, Hash, NodeId, Result};
 
@@ -255,6 +257,9 @@ impl State {
                 self.timeline.note_heartbeat(step, &heartbeat);
                 let guidance = self.nodes.heartbeat(step, heartbeat)?;
                 step.reply(call, Ok(CatalogResponse::Guidance(guidance)));
+            }
+            ByHash(_) | Answer(_) => {
+                return Err(Error::invalid("this request can't be answered by its hash"));
             }
             // A layout is named by its hash, so any copy is right. Only its absence needs a quorum.
             Layout(hash) if step.catalog.layouts.contains_key(&hash) => {

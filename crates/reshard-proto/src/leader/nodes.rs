@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, Hash, NodeId, Result, checksum, encode};
+use reshard_base::{Error, Hash, NodeId, Result};
 
-use super::{Pending, Step};
+use super::{Pending, Step, cohorts::Cohorts};
 use crate::{
     ExtentId, Peer, PublishId, Time, Usage,
     catalog::{Change, Command},
@@ -51,13 +51,12 @@ pub(super) struct Nodes {
     started: Time,
     /// When the last few commits were applied.
     committed: BTreeMap<PublishId, Time>,
-    /// Built when asked for, and dropped when a member comes or goes.
-    cohorts: BTreeMap<Hash, Cohort>,
+    cohorts: Cohorts,
 }
 
 impl Nodes {
     pub fn new(now: Time) -> Self {
-        Self { heard: BTreeMap::new(), started: now, committed: BTreeMap::new(), cohorts: BTreeMap::new() }
+        Self { heard: BTreeMap::new(), started: now, committed: BTreeMap::new(), cohorts: Cohorts::default() }
     }
 
     pub fn heartbeat(&mut self, step: &mut Step, beat: Heartbeat) -> Result<Guidance> {
@@ -65,7 +64,7 @@ impl Nodes {
         let node = self.heard.entry(beat.peer.id).or_default();
         let cohorts: BTreeSet<Hash> = beat.cohorts.keys().copied().collect();
         if node.cohorts != cohorts || node.address != beat.peer.address {
-            self.cohorts.retain(|key, _| !node.cohorts.contains(key) && !cohorts.contains(key));
+            node.cohorts.union(&cohorts).for_each(|key| self.cohorts.forget(key));
         }
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
         (node.heard, node.usage, node.cohorts) = (step.now, beat.usage, cohorts);
@@ -84,7 +83,7 @@ impl Nodes {
         if beat.store && !current && !std::mem::replace(&mut node.registering, true) {
             step.propose(
                 Pending::Register(beat.peer.id),
-                Command::RegisterStore { peer: beat.peer, host: beat.host },
+                Command::RegisterStore { peer: beat.peer.clone(), host: beat.host },
             );
         }
         let publishes = node.inventory.iter().flat_map(Inventory::keys);
@@ -93,20 +92,22 @@ impl Nodes {
             send_inventory: beat.store && outdated,
             free: publishes.clone().copied().filter(|publish| catalog.is_dead(*publish)).collect(),
             open_groups: publishes.map(|publish| publish.group).filter(is_open).collect(),
-            cohorts: self.changed_cohorts(step.now, beat.cohorts),
+            cohorts: self.changed_cohorts(step, beat.peer.id, beat.cohorts),
             revoked: (catalog.revoked.len() > beat.revoked).then(|| catalog.revoked.clone()),
         })
     }
 
-    fn changed_cohorts(&mut self, now: Time, known: BTreeMap<Hash, Option<u64>>) -> BTreeMap<Hash, Cohort> {
-        let settled = now > self.started + COHORTS_SETTLE;
+    fn changed_cohorts(
+        &mut self,
+        step: &Step,
+        id: NodeId,
+        known: BTreeMap<Hash, Option<u64>>,
+    ) -> BTreeMap<Hash, Cohort> {
+        let settled = step.now > self.started + COHORTS_SETTLE;
         let mut changed = BTreeMap::new();
         for (key, epoch) in known.into_iter().filter(|(_, epoch)| settled || epoch.is_none()) {
-            let cohort = self.cohorts.entry(key).or_insert_with(|| {
-                let members = self.heard.values().filter(|node| node.cohorts.contains(&key));
-                let members = members.map(|node| node.address.clone()).collect::<BTreeSet<_>>();
-                Cohort { epoch: checksum(&encode(&members)), members: members.into_iter().collect() }
-            });
+            let hosts = self.heard.values().map(|node| (node.address.as_str(), &node.cohorts));
+            let cohort = self.cohorts.list(key, &self.heard[&id].address, hosts, step.catalog.stores.len());
             if epoch != Some(cohort.epoch) {
                 changed.insert(key, cohort.clone());
             }
@@ -126,7 +127,7 @@ impl Nodes {
         self.committed.retain(|_, when| step.now <= *when + INVENTORY_TRAILS);
         for node in self.heard.values_mut().filter(|node| step.now > node.heard + DEAD_AFTER) {
             for key in std::mem::take(&mut node.cohorts) {
-                self.cohorts.remove(&key);
+                self.cohorts.forget(&key);
             }
         }
         self.heard.retain(|_, node| step.now <= node.heard + FORGET_AFTER);

@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::{Call, Step, publishing::Publishes};
+use super::{
+    Call, Step,
+    publishing::{OpenPublish, Publishes},
+};
 use crate::{
-    PublishId, Selector,
+    PublishId, Selector, Time,
     message::{Announcement, CatalogResponse, Cursor},
 };
 
@@ -21,13 +24,16 @@ struct Watcher {
 pub(super) struct Watchers {
     term: u64,
     by_model: BTreeMap<String, BTreeMap<Call, Watcher>>,
+    /// For each open publish, how many of its extents are in a batch. All hosts get the same batches, so that
+    /// they can fetch them from each other.
+    batched: BTreeMap<PublishId, usize>,
     /// Hosts that wait for a model's layout, to prepare their buffers.
     preparing: BTreeMap<Call, String>,
 }
 
 impl Watchers {
     pub fn new(term: u64) -> Self {
-        Self { term, by_model: BTreeMap::new(), preparing: BTreeMap::new() }
+        Self { term, by_model: BTreeMap::new(), batched: BTreeMap::new(), preparing: BTreeMap::new() }
     }
 
     pub fn watch(&mut self, call: Call, model: String, after: u64, seen: Option<Cursor>) {
@@ -51,44 +57,52 @@ impl Watchers {
             group.map(|group| step.reply(*call, Ok(CatalogResponse::Upcoming(group.sealed.layout)))).is_none()
         });
         self.by_model.retain(|_, watchers| !watchers.is_empty());
+        self.batched.retain(|publish, _| matches!(catalog.outcome(*publish), Ok(None)));
         for (name, watchers) in &mut self.by_model {
-            let Some(model) = step.catalog.models.get(name) else { continue };
+            let Some(model) = catalog.models.get(name) else { continue };
             // Followers wait on if the newest version has been removed.
             let latest = model.resolve(&Selector::Latest).unwrap_or(0);
+            for (call, _) in watchers.extract_if(.., |_, watcher| latest > watcher.after) {
+                step.reply(call, Ok(CatalogResponse::Done));
+            }
+            let Some((group, open)) = model.group.and_then(|id| Some((id, publishes.open_in(catalog, id)?)))
+            else {
+                continue;
+            };
+            let (publish, sealed) = (
+                PublishId { group, sequence: catalog.groups[&group].committed },
+                &catalog.groups[&group].sealed,
+            );
+            let batched = self.batched.entry(publish).or_default();
+            if has_batch(step.now, open, *batched, sealed.extent_count() as usize) {
+                *batched = open.arrivals.len();
+            }
+            let cursor = Cursor { term: self.term, publish, count: *batched as u32 };
             watchers.retain(|call, watcher| {
-                let news = match latest > watcher.after {
-                    true => Some(CatalogResponse::Done),
-                    false => model.group.zip(watcher.seen).and_then(|(group, seen)| {
-                        announcement(step, publishes, self.term, group, seen).map(CatalogResponse::Announced)
-                    }),
-                };
-                news.map(|news| step.reply(*call, Ok(news))).is_none()
+                let Some(told) = watcher.told_of(cursor).filter(|told| told < batched) else { return true };
+                let new =
+                    open.arrivals[told..*batched].iter().map(|(index, _)| (*index, open.extents[index]));
+                let news = Announcement { cursor, layout: sealed.layout, manifest: catalog.manifest(new) };
+                step.reply(*call, Ok(CatalogResponse::Announced(news)));
+                false
             });
         }
     }
 }
 
-/// The group's new extents, if they make a batch. Batches start small, so that links fill early, and then
-/// grow, so that a publish costs each host only a few messages.
-fn announcement(
-    step: &Step,
-    publishes: &Publishes,
-    term: u64,
-    group: u64,
-    seen: Cursor,
-) -> Option<Announcement> {
-    let open = publishes.open_in(step.catalog, group)?;
-    let state = &step.catalog.groups[&group];
-    let (total, count) = (state.sealed.extent_count() as usize, open.arrivals.len());
-    let cursor =
-        Cursor { term, publish: PublishId { group, sequence: state.committed }, count: count as u32 };
-    let seen = if (seen.term, seen.publish) == (term, cursor.publish) { seen.count as usize } else { 0 };
-    let new @ [(_, oldest), ..] = open.arrivals.get(seen..)? else { return None };
+impl Watcher {
+    /// How many extents it has been told of, counted as `cursor` counts them. `None` if it doesn't pull ahead.
+    fn told_of(&self, cursor: Cursor) -> Option<usize> {
+        let seen = self.seen?;
+        Some(if (seen.term, seen.publish) == (cursor.term, cursor.publish) { seen.count as usize } else { 0 })
+    }
+}
+
+/// Whether the extents after the first `batched` make a batch. Batches start small, so that links fill early,
+/// and then grow, so that a publish costs each host only a few messages.
+fn has_batch(now: Time, open: &OpenPublish, batched: usize, total: usize) -> bool {
+    let new @ [(_, oldest), ..] = &open.arrivals[batched..] else { return false };
     // With everything in, the commit is about to bring the whole manifest.
-    let full = count < total && new.len() >= (3 * seen).clamp(total / 10, total / 2);
-    (full || step.now >= *oldest + ANNOUNCE_WITHIN).then(|| Announcement {
-        cursor,
-        layout: state.sealed.layout,
-        manifest: step.catalog.manifest(new.iter().map(|(index, _)| (*index, open.extents[index]))),
-    })
+    let full = open.arrivals.len() < total && new.len() >= (3 * batched).clamp(total / 10, total / 2);
+    full || now >= *oldest + ANNOUNCE_WITHIN
 }

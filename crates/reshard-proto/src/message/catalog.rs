@@ -58,6 +58,10 @@ pub enum CatalogRequest {
     /// Answered with `Timeline`: the last syncs, newest first. `detail`, or else the newest that any host has
     /// read, lists many hosts, and the others only their slowest.
     Timeline { detail: Option<PublishId> },
+    /// Another request, encoded. If its answer is long, `Hashed` comes in its place.
+    ByHash(Bytes),
+    /// Answered with `Answer`: the encoded answer for which this voter lately gave this hash.
+    Answer(Hash),
 }
 
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.
@@ -91,6 +95,8 @@ pub enum CatalogResponse {
     Settings(Settings),
     Guidance(Guidance),
     Timeline(Vec<SyncReport>),
+    Hashed(Hash),
+    Answer(Bytes),
 }
 
 /// One rank's wish to join a group.
@@ -223,7 +229,7 @@ pub struct Guidance {
     pub revoked: Option<BTreeSet<u64>>,
 }
 
-/// The hosts with one demand on one model.
+/// The hosts with one demand on one model, or one part of them if they are many.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cohort {
     /// Changes with the list.

@@ -15,6 +15,8 @@ pub enum DataRequest {
     Stats,
     /// Answered with `Layout`.
     Layout(Hash),
+    /// Answered with `Answer`: the leader's encoded answer with this hash.
+    Answer(Hash),
 
     /// Offers this store an extent. It answers `Admitted` when it has room, reads a [`Body`] and its bytes,
     /// and answers `Done`, which it does at once if it has the extent. `base` is an extent against which the writer can send a delta.
@@ -53,6 +55,7 @@ pub enum DataResponse {
     Done,
     Stats(NodeStats),
     Layout(Bytes),
+    Answer(Bytes),
     /// `delta` tells whether the store has the base.
     Admitted {
         delta: bool,

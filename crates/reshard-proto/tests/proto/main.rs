@@ -1,5 +1,6 @@
 //! Exact tests of the catalog and the leader: set a state, deliver events, compare all that comes out.
 
+mod announcements;
 mod catalog;
 mod commits;
 mod formats;

@@ -1,0 +1,75 @@
+//! The leader's long answers, carried by other hosts.
+
+use futures::future::join_all;
+use reshard_base::{Error, encode};
+use reshard_client::{
+    Selector,
+    engine::{Engine, Lease},
+};
+use reshard_net::{Address, Endpoint};
+use reshard_proto::message::{CatalogResponse, DataRequest, DataResponse, Resolved};
+
+use crate::{
+    common::{WAIT, free_addresses},
+    rig::*,
+};
+
+const RANKS: u32 = 64;
+
+async fn open_ranks(rig: &Rig) -> Vec<Rank> {
+    let like = weights(0);
+    join_all((0..RANKS).map(|rank| Rank::open(&rig.store, &like, rank, RANKS))).await
+}
+
+/// Holds the newest version from a new host, whose cohort is three times `courier`, or nobody.
+async fn hold_latest(rig: &Rig, courier: Option<&str>) -> Lease {
+    let engine = Engine::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
+    engine.set_couriers(courier.into_iter().flat_map(|courier| vec![courier.to_owned(); 3]).collect());
+    tokio::time::timeout(WAIT, Lease::take(&engine, MODEL, Selector::Latest)).await.unwrap().unwrap()
+}
+
+/// A courier that gives this answer, whatever it is asked for.
+async fn stale_courier(rig: &Rig, answer: Resolved) -> String {
+    let [address] = free_addresses();
+    let endpoint = Endpoint::new(rig.url().unwrap()).unwrap();
+    let listener = endpoint.listen(&Address::Tcp(address.clone())).await.unwrap();
+    tokio::spawn(async move {
+        let mut connection = listener.accept().await?.greet().await?.establish().await?;
+        connection.next_request::<DataRequest>().await?;
+        let bytes = encode(&CatalogResponse::Resolved(answer)).into();
+        connection.send(&Ok::<_, Error>(DataResponse::Answer(bytes))).await
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_sends_a_manifest_once_for_many_hosts() {
+    const HOSTS: u64 = 20;
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &[]).await;
+    let mut ranks = open_ranks(&rig).await;
+    commit(&mut ranks, &weights(1)).await;
+    let (direct, courier) = (hold_latest(&rig, None).await, rig.address(2));
+    let before = rig.counters(0).await.catalog_bytes;
+    let leases = join_all((0..HOSTS).map(|_| hold_latest(&rig, Some(courier)))).await;
+    let sent = rig.counters(0).await.catalog_bytes - before;
+    assert!(leases.iter().all(|lease| lease.resolved == direct.resolved));
+    let whole = encode(&direct.resolved).len() as u64;
+    assert!(sent < HOSTS * whole / 4, "{sent} bytes for {HOSTS} answers of {whole}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_paused_or_dead_courier_changes_no_answer() {
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &[]).await;
+    let mut ranks = open_ranks(&rig).await;
+    commit(&mut ranks, &weights(1)).await;
+    let stale = stale_courier(&rig, hold_latest(&rig, None).await.resolved).await;
+    commit(&mut ranks, &weights(2)).await;
+    let right = hold_latest(&rig, None).await.resolved;
+    assert_eq!(right.version.number, 2);
+
+    assert_eq!(hold_latest(&rig, Some(&stale)).await.resolved, right);
+    rig.pause(2);
+    assert_eq!(hold_latest(&rig, Some(rig.address(2))).await.resolved, right);
+    rig.kill(2);
+    assert_eq!(hold_latest(&rig, Some(rig.address(2))).await.resolved, right);
+}

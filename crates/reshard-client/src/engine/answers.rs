@@ -1,0 +1,78 @@
+//! Answers of the leader that many hosts get alike: layouts, manifests and announcements.
+//!
+//! The leader's link would carry each of them once for every host. So a host with a cohort is only told the
+//! answer's hash. One member, the courier, fetches the bytes from the leader, and the rest fetch them from it.
+//! The hash came from the leader, so the answer is the leader's, whoever carried it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reshard_base::{Error, ErrorKind, Hash, Result, decode, encode};
+use reshard_net::Address;
+use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+use tokio::time::timeout;
+
+use super::Engine;
+use crate::expect;
+
+/// With fewer hosts than this, a courier costs more round trips than it saves the leader.
+const MIN_COURIERS: usize = 3;
+/// How long a courier may take before the host asks the leader itself.
+const COURIER_TIME: Duration = Duration::from_secs(1);
+
+impl Engine {
+    /// Gives the members of this host's cohort, itself among them.
+    pub fn set_couriers(&self, members: Vec<String>) {
+        *self.couriers.lock() = members;
+    }
+
+    /// [`Self::call`], for a request that other hosts make too and that may be made twice.
+    pub(super) async fn call_alike(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
+        if self.couriers.lock().len() < MIN_COURIERS {
+            return self.call(request).await;
+        }
+        let hash = match self.call(&CatalogRequest::ByHash(encode(request).into())).await? {
+            CatalogResponse::Hashed(hash) => hash,
+            response => return Ok(response),
+        };
+        let bytes = match self.ask_courier(hash).await {
+            Some(bytes) => Ok(bytes),
+            None => self.answer(hash).await,
+        };
+        match bytes {
+            Ok(bytes) => decode(&bytes, "the leader's answer"),
+            // The leader that had it has gone, or has forgotten it.
+            Err(error) if error.kind == ErrorKind::NotFound => self.call(request).await,
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Gives nothing if the courier fails, or is this host.
+    async fn ask_courier(&self, hash: Hash) -> Option<Bytes> {
+        let courier = {
+            let couriers = self.couriers.lock();
+            couriers.get(usize::from(hash.0[0]).checked_rem(couriers.len())?)?.clone()
+        };
+        if self.own.as_ref().is_some_and(|(own, _)| *own == courier) {
+            return None;
+        }
+        let (courier, request) = (Address::Tcp(courier), DataRequest::Answer(hash));
+        match timeout(COURIER_TIME, self.ask(&courier, &request, COURIER_TIME)).await {
+            Ok(Ok(DataResponse::Answer(bytes))) if Hash::of(&bytes) == hash => Some(bytes),
+            _ => None,
+        }
+    }
+
+    /// The encoded answer with this hash, fetched once from the leader. A courier never asks another, so they
+    /// can't wait for each other.
+    pub async fn answer(&self, hash: Hash) -> Result<Bytes> {
+        let fetch = async {
+            let response = self.call(&CatalogRequest::Answer(hash)).await?;
+            let bytes = expect!(response, CatalogResponse::Answer(bytes) => bytes)?;
+            (Hash::of(&bytes) == hash)
+                .then_some(bytes)
+                .ok_or_else(|| Error::unavailable(format!("the leader's answer {hash} arrived damaged")))
+        };
+        self.answers.get_or_fetch(hash, fetch).await
+    }
+}
