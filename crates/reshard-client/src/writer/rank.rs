@@ -1,0 +1,153 @@
+//! A rank's place in its group, and what it says to the catalog.
+
+use std::{
+    collections::HashMap,
+    fmt::Display,
+    sync::{Arc, OnceLock},
+    time::Instant,
+};
+
+use parking_lot::Mutex;
+use reshard_base::{Error, ErrorKind, NodeId, Result, checksum, random_u64};
+use reshard_net::Address;
+use reshard_plan::{Declaration, Layout};
+use reshard_proto::{
+    Durability, Placed, PublishId,
+    message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
+    placement::Stores,
+};
+
+use super::WriterOptions;
+use crate::{Store, engine::Engine, expect, store::variable};
+
+/// What a rank knows of the stores.
+pub(super) struct Outlook {
+    pub stores: Arc<Stores>,
+    pub durability: Durability,
+    /// When each store last failed this rank.
+    pub failed: HashMap<NodeId, Instant>,
+}
+
+/// One rank of a sealed group.
+pub(super) struct Rank {
+    pub engine: Arc<Engine>,
+    pub rank: u32,
+    pub host: String,
+    /// The host's node, and its socket.
+    pub local: Option<(NodeId, Address)>,
+    pub layout: Arc<Layout>,
+    pub turn: u32,
+    /// Shifts the model round the ring of stores, so that small models don't all land on the first.
+    pub spread: u32,
+    pub outlook: Mutex<Outlook>,
+    pub group: u64,
+    /// Why this rank gave up. It completes "rank N ...".
+    failure: OnceLock<String>,
+    /// Why the group ended, as the catalog tells it.
+    ended: OnceLock<Error>,
+}
+
+impl Rank {
+    /// Returns once all ranks have joined.
+    pub async fn join(
+        store: &Store,
+        model: &str,
+        options: &WriterOptions,
+        declaration: Declaration,
+    ) -> Result<Self> {
+        let node = match store.node() {
+            Some(node) => node.identify().await.map(|stats| (stats, node.address.clone())),
+            None => None,
+        };
+        let host = node.as_ref().map(|(stats, _)| stats.host.clone()).or_else(|| variable("RESHARD_HOST_ID"));
+        let host = host.map_or_else(reshard_net::default_host_id, Ok)?;
+        let request = CatalogRequest::Open(Opening {
+            model: model.to_owned(),
+            run: options.run.clone(),
+            rank: options.rank,
+            world_size: options.world_size,
+            token: random_u64(),
+            host: host.clone(),
+            declaration,
+        });
+        let Opened { group, layout, turn, stores, durability } =
+            expect!(store.engine().call(&request).await?, CatalogResponse::Opened(opened) => opened)?;
+        let layout = store.layout(layout).await.map_err(|error| match error.kind {
+            // An open group keeps its layout.
+            ErrorKind::NotFound => Error::conflict(
+                "the writer group ended as it opened: a newer one has fenced this one, or a rank has left",
+            ),
+            _ => error,
+        })?;
+        Ok(Self {
+            engine: store.engine().clone(),
+            rank: options.rank,
+            host,
+            local: node.map(|(stats, socket)| (stats.id, socket)),
+            layout,
+            turn,
+            spread: u32::from(checksum(model.as_bytes()) as u16),
+            outlook: Mutex::new(Outlook { stores: Arc::new(stores), durability, failed: HashMap::new() }),
+            group,
+            failure: OnceLock::new(),
+            ended: OnceLock::new(),
+        })
+    }
+
+    /// Keeps the first reason why this rank can't publish, for the other ranks and for later calls.
+    pub fn fail(&self, reason: impl Display) {
+        _ = self.failure.set(format!("failed to publish ({reason})"));
+    }
+
+    /// The error for a publish after the group's end.
+    pub fn ended(&self) -> Error {
+        self.ended.get().cloned().unwrap_or_else(|| {
+            let reason = self.failure.get().map_or("had a publish cancelled", String::as_str);
+            Error::conflict(format!(
+                "the writer group has ended: this rank {reason}; open a new writer on every rank"
+            ))
+        })
+    }
+
+    /// Returns when the group has ended.
+    pub async fn attend(&self) -> Error {
+        loop {
+            let stores = self.outlook.lock().stores.epoch();
+            let response = self
+                .engine
+                .call(&CatalogRequest::Attend { group: self.group, rank: self.rank, stores })
+                .await;
+            match response.and_then(
+                |it| expect!(it, CatalogResponse::Attended { stores, durability } => (stores, durability)),
+            ) {
+                Ok((stores, durability)) => {
+                    let mut outlook = self.outlook.lock();
+                    outlook.durability = durability;
+                    if let Some(stores) = stores {
+                        outlook.stores = Arc::new(stores);
+                    }
+                }
+                Err(error) => return self.ended.get_or_init(|| error).clone(),
+            }
+        }
+    }
+
+    pub async fn leave(&self) -> Result<()> {
+        let reason = self.failure.get().map_or("has closed its writer", String::as_str).to_owned();
+        self.engine
+            .call(&CatalogRequest::Leave { group: self.group, rank: self.rank, reason })
+            .await
+            .map(drop)
+    }
+
+    pub async fn send_receipt(
+        &self,
+        publish: PublishId,
+        extents: Vec<(u32, Placed)>,
+        closing: Option<Closing>,
+    ) -> Result<CatalogResponse> {
+        self.engine
+            .call(&CatalogRequest::Receipt(Receipt { publish, rank: self.rank, extents, closing }))
+            .await
+    }
+}
