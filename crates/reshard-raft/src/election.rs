@@ -89,7 +89,7 @@ impl Member {
     /// Campaigns whenever there is no working leader and a pre-vote says that it would win.
     pub async fn run_elections(&self, raft: &Raft, mut random: fastrand::Rng) -> Result<()> {
         loop {
-            let alone = self.store.contents().membership().voter_ids().eq([self.peers.id]);
+            let alone = self.storage.contents().membership().voter_ids().eq([self.peers.id]);
             if !alone {
                 sleep(self.silence.spread().mul_f32(random.f32())).await;
             }

@@ -25,7 +25,7 @@ use crate::disk::{Change, Disk, Done, Records};
 
 pub(crate) const DATABASE: &str = "log.redb";
 pub(crate) const WATERMARK: &str = "log.mark";
-/// Covers the tables, and the encodings of all records in `store` and `machine`.
+/// Covers the tables, and the encodings of all records in `storage` and `machine`.
 const FORMAT: u64 = 1;
 const CACHE_BYTES: usize = 4 << 20;
 
@@ -190,7 +190,7 @@ pub(crate) fn damaged(cause: impl std::fmt::Display) -> Error {
     Error::invalid(format!("it is damaged ({cause}); empty the node's folder to rejoin as a new voter"))
 }
 
-/// [`Files`] behind their writer thread. `Store` bounds the queue.
+/// [`Files`] behind their writer thread. `Storage` bounds the queue.
 pub(crate) struct FileDisk {
     writes: Mutex<Option<mpsc::Sender<Write>>>,
     closed: CancellationToken,

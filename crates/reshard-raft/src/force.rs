@@ -9,7 +9,7 @@ use reshard_base::{Error, NodeId, Result};
 use crate::{
     disk::Change,
     machine::{Applied, Machine, State, apply_commands},
-    store::{Contents, restart_changes},
+    storage::{Contents, restart_changes},
     types::{Entry, Id, LeaderId, LogId, Membership, Vote},
 };
 

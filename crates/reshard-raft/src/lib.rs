@@ -26,9 +26,7 @@ mod recovery;
 mod silence;
 #[cfg(test)]
 mod sim;
-mod store;
-#[cfg(test)]
-mod store_tests;
+mod storage;
 mod tcp;
 mod types;
 mod upkeep;

@@ -13,7 +13,7 @@ use reshard_base::{Result, decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    store::Store,
+    storage::Storage,
     types::{Entry, Id, LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
 };
 
@@ -113,14 +113,14 @@ pub(crate) fn apply_commands(state: &dyn State, entry: &Entry) -> Result<Vec<Byt
 pub(crate) struct Applier {
     pub applied: Arc<Mutex<Applied>>,
     state: Arc<dyn State>,
-    store: Store,
+    storage: Storage,
 }
 
 impl Applier {
-    /// Starts from the store's snapshot.
-    pub fn new(state: Arc<dyn State>, store: Store) -> Result<Self> {
-        let applied = Applied::restore(&*state, store.contents().snapshot.as_ref())?;
-        Ok(Self { applied: Arc::new(Mutex::new(applied)), state, store })
+    /// Starts from the storage's snapshot.
+    pub fn new(state: Arc<dyn State>, storage: Storage) -> Result<Self> {
+        let applied = Applied::restore(&*state, storage.contents().snapshot.as_ref())?;
+        Ok(Self { applied: Arc::new(Mutex::new(applied)), state, storage })
     }
 }
 
@@ -150,30 +150,30 @@ impl RaftStateMachine<Types> for Applier {
     // openraft applies nothing during this call, so the state and `applied` agree.
     async fn get_snapshot_builder(&mut self) -> UnsavedSnapshot {
         let saved = self.state.save();
-        UnsavedSnapshot { snapshot: self.applied.lock().snapshot(saved), store: self.store.clone() }
+        UnsavedSnapshot { snapshot: self.applied.lock().snapshot(saved), storage: self.storage.clone() }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
         let snapshot = Snapshot { meta: meta.clone(), snapshot };
         *self.applied.lock() = Applied::restore(&*self.state, Some(&snapshot)).map_err(io::Error::other)?;
-        self.store.save_snapshot(snapshot).await
+        self.storage.save_snapshot(snapshot).await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        Ok(self.store.contents().snapshot.clone())
+        Ok(self.storage.contents().snapshot.clone())
     }
 }
 
 pub(crate) struct UnsavedSnapshot {
     snapshot: Snapshot,
-    store: Store,
+    storage: Storage,
 }
 
 impl RaftSnapshotBuilder<Types> for UnsavedSnapshot {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        self.store.save_snapshot(self.snapshot.clone()).await?;
+        self.storage.save_snapshot(self.snapshot.clone()).await?;
         Ok(self.snapshot.clone())
     }
 }

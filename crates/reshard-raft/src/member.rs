@@ -33,7 +33,7 @@ use crate::{
     proposals::{MAX_QUEUED_PROPOSALS, Proposal},
     recovery::Entrance,
     silence::Silence,
-    store::Store,
+    storage::Storage,
     types::{Raft, Snapshot, Types, unavailable},
     upkeep::Compaction,
 };
@@ -49,7 +49,7 @@ const HANDOVER_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Member {
     pub peers: Peers,
-    pub store: Store,
+    pub storage: Storage,
     pub applier: Applier,
     /// True from the start until this voter is known to hold every entry that it ever acknowledged.
     pub suspect: AtomicBool,
@@ -74,7 +74,7 @@ impl Member {
     /// `seed` spreads this voter's elections apart from the others'.
     pub fn spawn(
         peers: Peers,
-        store: Store,
+        storage: Storage,
         applier: Applier,
         compaction: Compaction,
         seed: u64,
@@ -82,7 +82,7 @@ impl Member {
         let (proposals, queue) = mpsc::channel(MAX_QUEUED_PROPOSALS);
         let member = Arc::new(Self {
             peers,
-            store,
+            storage,
             applier,
             suspect: AtomicBool::new(true),
             silence: Silence::default(),
@@ -105,8 +105,8 @@ impl Member {
         tokio::select! {
             biased;
             () = self.stop.cancelled() => {}
-            error = self.store.failed() => tracing::error!("this voter has failed: {error}"),
-            Err(error) = self.run(queue, compaction, seed).boxed() => self.store.fail(error.context("Raft has stopped")),
+            error = self.storage.failed() => tracing::error!("this voter has failed: {error}"),
+            Err(error) = self.run(queue, compaction, seed).boxed() => self.storage.fail(error.context("Raft has stopped")),
         }
         self.stop.cancel();
         self.set_leadership(Leadership::Following { leader: None });
@@ -115,7 +115,7 @@ impl Member {
         {
             tracing::warn!(%error, "Raft did not stop cleanly");
         }
-        self.store.close().await;
+        self.storage.close().await;
     }
 
     async fn run(
@@ -127,7 +127,7 @@ impl Member {
         let entrance = self.enter().await?;
         let network = Network(Arc::downgrade(self));
         let raft =
-            Raft::new(self.peers.id, config(compaction), network, self.store.clone(), self.applier.clone());
+            Raft::new(self.peers.id, config(compaction), network, self.storage.clone(), self.applier.clone());
         let raft = raft.await.map_err(unavailable)?;
         let raft = self.raft.get_or_init(|| raft);
         if let Entrance::Found(voters) = entrance {
@@ -164,7 +164,7 @@ impl Member {
     pub fn status(&self) -> Status {
         // Read first, so that a voter is never called trusted along with an older log.
         let suspect = self.suspect.load(SeqCst);
-        let contents = self.store.contents();
+        let contents = self.storage.contents();
         Status {
             id: self.peers.id,
             address: self.peers.address.clone(),

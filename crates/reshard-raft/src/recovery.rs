@@ -62,7 +62,7 @@ fn heard_enough(own: &Status, answers: &Statuses) -> bool {
 impl Member {
     /// Waits until it is safe to run Raft.
     pub async fn enter(&self) -> Result<Entrance> {
-        let (own, founder) = (self.status(), self.store.contents().founder);
+        let (own, founder) = (self.status(), self.storage.contents().founder);
         let (mut answers, mut complaints) = (Statuses::new(), Complaints::new());
         loop {
             let membership = newest_membership(&own, &answers).clone();
@@ -112,7 +112,7 @@ impl Member {
         let highest = answers.values().filter_map(|status| status.vote).map(|vote| vote.leader_id).max();
         match highest.filter(|&highest| Some(highest) > own.vote.map(|vote| vote.leader_id)) {
             Some(LeaderId { term, node_id }) => {
-                self.store.clone().save_vote(&Vote::new(term, node_id)).await.map_err(unavailable)
+                self.storage.clone().save_vote(&Vote::new(term, node_id)).await.map_err(unavailable)
             }
             None => Ok(()),
         }
@@ -125,7 +125,8 @@ impl Member {
         let (mut goal, mut answers, mut complaints) = (None, Statuses::new(), Complaints::new());
         loop {
             let own = self.status();
-            if own.suspect && goal.is_some() && own.last_log_id >= goal && self.store.synced().await.is_ok() {
+            if own.suspect && goal.is_some() && own.last_log_id >= goal && self.storage.synced().await.is_ok()
+            {
                 self.suspect.store(false, SeqCst);
             }
             let listed = own.membership.voter_ids().any(|id| id == own.id)

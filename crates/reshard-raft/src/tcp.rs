@@ -30,7 +30,7 @@ impl Transport for Tcp {
 
 pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result<()> {
     connection.set_patience(PATIENCE);
-    if !matches!(connection.peer_role(), Role::Node | Role::Admin) {
+    if !connection.peer_role().covers(Role::Node) {
         let refusal = Error::denied(format!("a {} credential can't act as a voter", connection.peer_role()));
         send(&mut connection, &encode(&Err::<(), _>(&refusal))).await?;
         return Err(refusal);

@@ -97,7 +97,7 @@ impl Member {
     async fn compact(&self, raft: &Raft, metrics: &Metrics, limit: Compaction) -> Result<()> {
         let covered = metrics.snapshot.next_index();
         let (snapshot_due, tail_too_large) = {
-            let contents = self.store.contents();
+            let contents = self.storage.contents();
             let bytes = contents.measure(covered..metrics.last_applied.next_index()).1;
             let snapshot_bytes = contents.snapshot.as_ref().map_or(0, |last| last.snapshot.len());
             (bytes >= limit.bytes.max(snapshot_bytes), contents.measure(..covered).1 > limit.tail().bytes)

@@ -17,7 +17,7 @@ use crate::{
     machine::{Applier, Machine},
     member::Member,
     peers::Peers,
-    store::{Contents, Store, founder_mark},
+    storage::{Contents, Storage, founder_mark},
     tcp::{self, Tcp},
     types::unavailable,
     upkeep::Compaction,
@@ -107,15 +107,20 @@ impl<M: Machine> Voter<M> {
             tokio::task::spawn_blocking(move || Files::open(&opened)).await.map_err(unavailable)??;
         let seeds = endpoint.url().addresses().to_vec();
         let peers = Peers::new(id.0, address, seeds, Arc::new(Tcp(endpoint)));
-        Store::new(Arc::new(FileDisk::start(files)?), records, id.0)
-            .and_then(|store| Self::assemble(peers, store, Compaction::DEFAULT, random_u64()))
+        Storage::new(Arc::new(FileDisk::start(files)?), records, id.0)
+            .and_then(|storage| Self::assemble(peers, storage, Compaction::DEFAULT, random_u64()))
             .context(|| format!("cannot use the Raft log in {dir:?}"))
     }
 
-    pub(crate) fn assemble(peers: Peers, store: Store, compaction: Compaction, seed: u64) -> Result<Self> {
+    pub(crate) fn assemble(
+        peers: Peers,
+        storage: Storage,
+        compaction: Compaction,
+        seed: u64,
+    ) -> Result<Self> {
         let state = Arc::new(RwLock::new(M::default()));
-        let applier = Applier::new(state.clone(), store.clone())?;
-        let member = Member::spawn(peers, store, applier, compaction, seed);
+        let applier = Applier::new(state.clone(), storage.clone())?;
+        let member = Member::spawn(peers, storage, applier, compaction, seed);
         Ok(Self { _stop: Arc::new(member.stop.clone().drop_guard()), member, state })
     }
 
@@ -154,7 +159,7 @@ impl<M: Machine> Voter<M> {
 
     /// The members, by this voter's log.
     pub fn voters(&self) -> Vec<VoterInfo> {
-        let membership = self.member.store.contents().membership();
+        let membership = self.member.storage.contents().membership();
         let metrics = self.member.raft().ok().map(|raft| raft.metrics().borrow_watched().clone());
         let metrics = metrics.as_ref();
         let leader =
@@ -185,12 +190,12 @@ impl<M: Machine> Voter<M> {
 
     /// How many entries the log holds.
     pub fn log_entries(&self) -> u64 {
-        self.member.store.contents().measure(..).0
+        self.member.storage.contents().measure(..).0
     }
 
     /// Resolves if the log can't be written or applied. The voter has then stopped.
     pub async fn failed(&self) -> Error {
-        self.member.store.failed().await
+        self.member.storage.failed().await
     }
 
     /// Hands the leadership over, stops, and lets go of the folder.

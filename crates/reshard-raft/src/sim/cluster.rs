@@ -22,7 +22,7 @@ use crate::{
     Leadership, Voter,
     disk::{Change, Records},
     peers::Peers,
-    store::{Store, founder_mark},
+    storage::{Storage, founder_mark},
     types::Id,
     upkeep::Compaction,
 };
@@ -103,11 +103,11 @@ impl Cluster {
         host.platter.failing.store(false, Relaxed);
         let crashed = CancellationToken::new();
         let disk = Arc::new(SimDisk::start(host.platter.clone(), crashed.clone()));
-        let store = Store::new(disk, host.platter.records.lock().clone(), host.id).unwrap();
+        let storage = Storage::new(disk, host.platter.records.lock().clone(), host.id).unwrap();
         let transport =
             Arc::new(SimTransport { net: self.net.clone(), host: index, crashed: crashed.clone() });
         let peers = Peers::new(host.id, host.address.clone(), seeds, transport);
-        let voter = Voter::assemble(peers, store, COMPACTION, self.random.lock().u64(..)).unwrap();
+        let voter = Voter::assemble(peers, storage, COMPACTION, self.random.lock().u64(..)).unwrap();
         let process = Process { host: index, member: voter.member.clone(), crashed };
         self.net.lock().listening.insert(host.address.clone(), process);
         host.voter = Some(voter);

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::{cluster::Cluster, history::List, ms, setting, simulate};
 use crate::{
     message::Request,
-    store::{Contents, founder_mark},
+    storage::{Contents, founder_mark},
 };
 
 const DEFAULT_SEEDS: u64 = 8;

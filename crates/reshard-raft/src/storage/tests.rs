@@ -1,4 +1,4 @@
-//! The store on real files: openraft's suite, the stored format, and damage.
+//! The storage on real files: openraft's suite, the stored format, and damage.
 
 use std::{fs, path::Path, sync::Arc};
 
@@ -17,7 +17,7 @@ use crate::{
     disk::{Change, Records},
     file::{DATABASE, FileDisk, Files, HEADER, WATERMARK},
     machine::Applier,
-    store::Store,
+    storage::Storage,
     types::{Batch, Entry, Id, LeaderId, LogId, Membership, Types, Vote},
 };
 
@@ -35,11 +35,11 @@ impl Machine for Text {
     }
 }
 
-fn open(dir: &Path) -> Result<(Store, Applier, Arc<RwLock<Text>>)> {
+fn open(dir: &Path) -> Result<(Storage, Applier, Arc<RwLock<Text>>)> {
     let (files, records) = Files::open(dir)?;
-    let store = Store::new(Arc::new(FileDisk::start(files)?), records, OWNER)?;
+    let storage = Storage::new(Arc::new(FileDisk::start(files)?), records, OWNER)?;
     let state = Arc::new(RwLock::new(Text::default()));
-    Ok((store.clone(), Applier::new(state.clone(), store)?, state))
+    Ok((storage.clone(), Applier::new(state.clone(), storage)?, state))
 }
 
 fn records(dir: &Path) -> Result<Records> {
@@ -56,11 +56,11 @@ fn copy_folder(from: &Path) -> TempDir {
 
 struct OnFiles;
 
-impl StoreBuilder<Types, Store, Applier, TempDir> for OnFiles {
-    async fn build(&self) -> Result<(TempDir, Store, Applier), StorageError<Types>> {
+impl StoreBuilder<Types, Storage, Applier, TempDir> for OnFiles {
+    async fn build(&self) -> Result<(TempDir, Storage, Applier), StorageError<Types>> {
         let dir = TempDir::new().unwrap();
-        let (store, applier, _) = open(dir.path()).unwrap();
-        Ok((dir, store, applier))
+        let (storage, applier, _) = open(dir.path()).unwrap();
+        Ok((dir, storage, applier))
     }
 }
 
@@ -72,7 +72,7 @@ async fn openrafts_suite_passes() {
 /// Writes a record of every kind, and an entry of every kind.
 async fn write_sample(dir: &Path) {
     crate::found(dir).unwrap();
-    let (mut store, mut applier, _) = open(dir).unwrap();
+    let (mut storage, mut applier, _) = open(dir).unwrap();
     let members = |ids: &[Id]| {
         let nodes = ids.iter().map(|&id| (id, format!("host{id}:7400")));
         EntryPayload::Membership(Membership::from(std::collections::BTreeMap::from_iter(nodes)))
@@ -83,15 +83,15 @@ async fn write_sample(dir: &Path) {
     let entry =
         |(index, payload)| Entry { log_id: LogId::new(LeaderId { term: 3, node_id: OWNER }, index), payload };
     let entries: Vec<_> = (0..).zip(payloads).map(entry).collect();
-    store.save_vote(&Vote::new_committed(3, OWNER)).await.unwrap();
-    store.blocking_append(entries.clone()).await.unwrap();
+    storage.save_vote(&Vote::new_committed(3, OWNER)).await.unwrap();
+    storage.blocking_append(entries.clone()).await.unwrap();
     applier
         .apply(futures::stream::iter(entries[..3].iter().map(|entry| Ok((entry.clone(), None)))))
         .await
         .unwrap();
     applier.get_snapshot_builder().await.build_snapshot().await.unwrap();
-    store.purge(entries[1].log_id).await.unwrap();
-    store.close().await;
+    storage.purge(entries[1].log_id).await.unwrap();
+    storage.close().await;
 }
 
 /// A change of format needs a new number and a new fixture, which this test writes if there is none.
@@ -110,11 +110,11 @@ async fn format_1_is_still_read_and_written() {
     write_sample(new.path()).await;
     assert_eq!(records(old.path()).unwrap(), records(new.path()).unwrap());
 
-    let (mut store, applier, state) = open(old.path()).unwrap();
+    let (mut storage, applier, state) = open(old.path()).unwrap();
     assert_eq!(state.read().0, "snap");
     assert_eq!(applier.applied.lock().retired, [8]);
-    assert_eq!(store.read_vote().await.unwrap(), Some(Vote::new_committed(3, OWNER)));
-    let contents = store.contents();
+    assert_eq!(storage.read_vote().await.unwrap(), Some(Vote::new_committed(3, OWNER)));
+    let contents = storage.contents();
     assert!(contents.founder);
     assert_eq!(contents.measure(..).0, 4);
     assert_eq!(Vec::from_iter(contents.membership().voter_ids()), [7, 9]);

@@ -1,6 +1,9 @@
 //! The vote, the log and the snapshot. Compaction keeps them small enough to be read from memory,
 //! and every change goes to the disk in order.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::BTreeMap,
     fmt::Debug,
@@ -147,25 +150,25 @@ fn purge_changes(upto: LogId) -> Vec<Change> {
 }
 
 #[derive(Clone)]
-pub(crate) struct Store {
+pub(crate) struct Storage {
     contents: Arc<Mutex<Contents>>,
     disk: Arc<dyn Disk>,
     queue_room: Arc<Semaphore>,
     failure: watch::Sender<Option<Error>>,
 }
 
-impl Store {
+impl Storage {
     pub fn new(disk: Arc<dyn Disk>, records: Records, id: Id) -> Result<Self> {
-        let store = Self {
+        let storage = Self {
             contents: Arc::new(Mutex::new(Contents::load(records, id)?)),
             disk,
             queue_room: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             failure: watch::Sender::new(None),
         };
-        if store.contents().owner.is_none() {
-            store.write(vec![Change::Put(OWNER_KEY, encode(&id))], Box::new(drop));
+        if storage.contents().owner.is_none() {
+            storage.write(vec![Change::Put(OWNER_KEY, encode(&id))], Box::new(drop));
         }
-        Ok(store)
+        Ok(storage)
     }
 
     pub fn contents(&self) -> MutexGuard<'_, Contents> {
@@ -219,7 +222,7 @@ impl Store {
     pub async fn failed(&self) -> Error {
         let mut failure = self.failure.subscribe();
         let seen = failure.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
-        seen.expect("the store keeps the sender")
+        seen.expect("the storage keeps the sender")
     }
 
     pub async fn close(&self) {
@@ -231,7 +234,7 @@ fn keep_first(failure: &watch::Sender<Option<Error>>, error: Error) {
     failure.send_modify(|first| _ = first.get_or_insert(error));
 }
 
-impl RaftLogReader<Types> for Store {
+impl RaftLogReader<Types> for Storage {
     async fn try_get_log_entries<R>(&mut self, indexes: R) -> io::Result<Vec<Entry>>
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
@@ -258,7 +261,7 @@ impl RaftLogReader<Types> for Store {
 
 // Truncating and purging don't wait for the disk: nothing is acknowledged on their strength alone,
 // and whatever is acknowledged later is written after them.
-impl RaftLogStorage<Types> for Store {
+impl RaftLogStorage<Types> for Storage {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
