@@ -75,12 +75,6 @@ impl Region {
         unsafe { libc::madvise(self.start.as_ptr().add(range.start).cast(), range.len(), advice) == 0 }
     }
 
-    fn steps(&self) -> impl Iterator<Item = Range<usize>> {
-        (0..self.len)
-            .step_by(POPULATE_STEP_BYTES)
-            .map(|start| start..self.len.min(start + POPULATE_STEP_BYTES))
-    }
-
     fn bytes(&self) -> &[u8] {
         // SAFETY: the bytes are mapped and readable for as long as the region lives.
         unsafe { slice::from_raw_parts(self.start.as_ptr(), self.len) }
@@ -158,7 +152,9 @@ impl Memory {
 
     /// Takes every page fault now. It changes no byte, so other threads may be writing meanwhile.
     pub fn populate(&self) {
-        self.region.steps().for_each(|step| self.populate_range(step));
+        for start in (0..self.len()).step_by(POPULATE_STEP_BYTES) {
+            self.populate_range(start..self.len().min(start + POPULATE_STEP_BYTES));
+        }
     }
 
     /// [`Memory::populate`] for the huge page with this index.
@@ -230,13 +226,6 @@ impl Mapping {
         }
         let map = || Region::map(fs::fstat(&fd)?.st_size as usize, ProtFlags::READ, Some(fd.as_fd()));
         map().map(Self).context(|| "cannot map shared memory")
-    }
-
-    /// Takes every page fault now, where the kernel can.
-    pub fn populate(&self) {
-        for step in self.0.steps() {
-            self.0.advise(step, libc::MADV_POPULATE_READ);
-        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Which stores get an extent.
 
-use reshard_base::{Hash, NodeId, encode};
+use reshard_base::{Hash, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::Peer;
@@ -27,11 +27,6 @@ impl Stores {
         Hash::of(&encode(self))
     }
 
-    /// The store with this id.
-    pub fn get(&self, id: NodeId) -> Option<&StoreEntry> {
-        self.0.iter().find(|store| store.peer.id == id)
-    }
-
     /// All stores, best first, for an extent written on `host`. `turn` counts that host's extents.
     ///
     /// The host's own store leads. Each host then walks the ring from its own place, one step further
@@ -54,6 +49,8 @@ impl Stores {
 
 #[cfg(test)]
 mod tests {
+    use reshard_base::NodeId;
+
     use super::*;
 
     fn stores(count: u64) -> Stores {

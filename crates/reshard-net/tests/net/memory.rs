@@ -29,7 +29,6 @@ fn memory_of_any_length_starts_as_zeros_and_keeps_its_bytes() {
             assert!(*memory == bytes);
             drop(memory);
             if let Some(mapping) = mapping {
-                mapping.populate();
                 assert!(*mapping == bytes);
             }
         }

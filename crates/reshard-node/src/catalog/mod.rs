@@ -1,7 +1,7 @@
 //! A voter's side of the catalog: it checks each request's credential, and passes it to the leader's task.
 
 mod answers;
-mod direct;
+mod direct_reads;
 mod lead;
 
 use std::{
@@ -58,7 +58,7 @@ pub(crate) struct CatalogServer {
     inputs: mpsc::UnboundedSender<Input>,
     calls: AtomicU64,
     traffic: Arc<Traffic>,
-    direct: direct::Direct,
+    direct: direct_reads::Direct,
     answers: answers::Answers,
 }
 

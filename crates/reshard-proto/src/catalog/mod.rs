@@ -123,9 +123,14 @@ impl Catalog {
         self.models.get(model).map(|model| model.latest).filter(|latest| *latest > 0)
     }
 
-    /// The version that a publish became, if it still exists.
+    /// The model and number of the version that a publish became, if it still exists.
+    pub fn name_of(&self, publish: PublishId) -> Option<&(String, u64)> {
+        self.published.get(&publish)
+    }
+
+    /// That version.
     pub fn version_of(&self, publish: PublishId) -> Option<&Version> {
-        let (model, number) = self.published.get(&publish)?;
+        let (model, number) = self.name_of(publish)?;
         self.models.get(model)?.versions.get(number)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{State, Step};
-use crate::{ClusterStatus, GroupPhase, GroupStatus, HoldStatus, NodeStatus, PublishId, catalog::Catalog};
+use crate::{ClusterStatus, GroupPhase, GroupStatus, HoldStatus, NodeStatus, catalog::Catalog};
 
 impl State {
     /// Everything but the voters and the clients' addresses, which only the node knows.
@@ -14,7 +14,9 @@ impl State {
         for (extent, placed) in catalog.extents() {
             let copies = placed.holders.iter().filter(|id| self.nodes.serves(step, **id, extent)).count();
             by_copies[copies] += 1;
-            unreadable.extend((copies == 0).then_some(extent.publish));
+            if copies == 0 {
+                unreadable.extend(catalog.name_of(extent.publish));
+            }
             placed.holders.iter().for_each(|id| *by_store.entry(*id).or_default() += 1);
         }
         // An open publish may yet commit its extents, so a store that has some isn't drained.
@@ -46,7 +48,7 @@ impl State {
             extents: by_copies.iter().sum(),
             extents_with_one_copy: by_copies[1],
             extents_with_no_copy: by_copies[0],
-            unreadable: versions_of(catalog, &unreadable),
+            unreadable: unreadable.into_iter().cloned().collect(),
             repairs_running: self.repair.running() as u64,
             holds: holds(catalog),
             groups: self.groups(catalog).collect(),
@@ -70,17 +72,6 @@ impl State {
         });
         self.openings.status().chain(open)
     }
-}
-
-fn versions_of(catalog: &Catalog, publishes: &BTreeSet<PublishId>) -> Vec<(String, u64)> {
-    let versions = catalog
-        .models
-        .iter()
-        .flat_map(|(name, model)| model.versions.values().map(move |version| (name, &version.info)));
-    versions
-        .filter(|(_, info)| publishes.contains(&info.publish))
-        .map(|(name, info)| (name.clone(), info.number))
-        .collect()
 }
 
 fn holds(catalog: &Catalog) -> Vec<HoldStatus> {

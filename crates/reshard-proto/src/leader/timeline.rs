@@ -140,11 +140,8 @@ impl Timeline {
     /// The publish's record, which is begun if it is a version.
     fn record(&mut self, step: &Step, publish: PublishId) -> Option<&mut Record> {
         if let Entry::Vacant(vacant) = self.records.entry(publish) {
-            let info = &step.catalog.version_of(publish)?.info;
-            let (model, _) = step.catalog.models.iter().find(|(_, model)| {
-                model.versions.get(&info.number).is_some_and(|version| version.info.publish == publish)
-            })?;
-            let (model, version, time_ms) = (model.clone(), info.number, info.time_ms);
+            let (model, version) = step.catalog.name_of(publish)?.clone();
+            let time_ms = step.catalog.version_of(publish)?.info.time_ms;
             vacant.insert(Record { model, version, time_ms, publishing: None, hosts: BTreeMap::new() });
         }
         self.records.get_mut(&publish)
