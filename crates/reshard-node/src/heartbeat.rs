@@ -62,7 +62,7 @@ pub(crate) async fn run(node: Arc<Node>) {
     loop {
         match timeout(STALE_AFTER, beat(&node, &mut sent)).await {
             Ok(Ok(())) => {}
-            Ok(Err(error)) => tracing::warn!(%error, "the leader refused a heartbeat"),
+            Ok(Err(error)) => tracing::warn!(%error, "a heartbeat failed"),
             Err(_) => tracing::warn!("the catalog has no leader that this node can reach"),
         }
         sleep(QUICK_HEARTBEAT).await;
@@ -122,8 +122,9 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     }
     if let Some(revoked) = guidance.revoked {
         node.engine.endpoint.set_revoked(revoked.clone());
+        // Counted only once it is saved, so that the leader sends it again after a failed write.
+        node.folder.set_revoked(revoked.clone())?;
         sent.revoked = revoked.len();
-        node.folder.set_revoked(revoked)?;
     }
     Ok(())
 }

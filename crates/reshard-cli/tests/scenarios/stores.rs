@@ -1,6 +1,9 @@
 //! Stores that die, are wiped, or keep versions only in memory.
 
+use std::fs;
+
 use reshard_client::{Durability, ErrorKind::NotFound, Selector};
+use reshard_net::{Address, Endpoint, Lane, Role};
 
 use crate::{
     common::{WAIT, assert_error},
@@ -59,6 +62,21 @@ async fn status_is_not_healthy_until_a_wiped_stores_copies_are_back() {
         assert!(rig.is_on_two_disks(&model));
     }
     rig.check(1, &model).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_is_saved_once_the_disk_takes_writes_again() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let url = rig.url().unwrap().issue(Role::Reader).unwrap();
+    let (record, in_the_way) = (rig.data_dir(1).join("node.json"), rig.data_dir(1).join("node.json.new"));
+    fs::create_dir(&in_the_way).unwrap();
+    rig.store.revoke(url.credential_id(), WAIT).await.unwrap();
+    let (endpoint, node) = (Endpoint::new(&url).unwrap(), Address::Tcp(rig.address(1).into()));
+    until("the node refuses it", async || endpoint.connect(&node, Lane::Data, WAIT).await.is_err()).await;
+
+    fs::remove_dir(&in_the_way).unwrap();
+    let id = url.credential_id().to_string();
+    until("the node has saved it", async || fs::read_to_string(&record).unwrap().contains(&id)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
