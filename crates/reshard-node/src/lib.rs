@@ -10,7 +10,6 @@ mod outlet;
 mod server;
 mod stager;
 mod store;
-mod waits;
 
 use std::{
     fs::{self, Permissions},

@@ -6,6 +6,7 @@ mod readers;
 mod relay;
 mod steps;
 mod views;
+mod waits;
 
 use std::{
     collections::HashMap,
@@ -36,7 +37,7 @@ pub(crate) struct Stager {
     /// Tells the heartbeat that this host's cohorts may have changed.
     pub views_changed: Notify,
     pub outlet: Outlet,
-    pub waits: crate::waits::Waits,
+    pub waits: waits::Waits,
 }
 
 impl Stager {
@@ -49,7 +50,7 @@ impl Stager {
             models: Mutex::default(),
             views_changed: Notify::new(),
             outlet: Outlet::of_relay(),
-            waits: crate::waits::Waits::new(),
+            waits: waits::Waits::new(),
         }
     }
 
