@@ -8,7 +8,7 @@ use super::{fault::FaultReport, round::Record};
 use crate::{
     clock::seconds,
     job::Job,
-    share::step::Kind,
+    share::step::{Kind, Used},
     text::{Bytes, time},
     topology::Host,
 };
@@ -53,6 +53,7 @@ pub struct VersionReport {
     pub wrong_bytes: u64,
     pub failed_reads: u64,
     pub cpu_s: BTreeMap<Kind, f64>,
+    pub leader_cpu_s: Option<f64>,
     pub faults: Vec<FaultReport>,
 }
 
@@ -73,7 +74,7 @@ impl Report {
         self.failed_reads += version.failed_reads;
         self.verified_bytes += record.checks.iter().map(|(_, check)| check.verified_bytes).sum::<u64>();
         self.clock_error_s = self.clock_error_s.max(record.clock_error_s);
-        for (kind, usage) in &record.usage[1] {
+        for Used { kind, usage, .. } in &record.usage[1] {
             let peak = self.peak_memory_bytes.entry(*kind).or_default();
             *peak = usage.peak_bytes.max(*peak);
         }
@@ -114,10 +115,13 @@ impl Record {
         self.due.iter().filter_map(|due| of_group(due.group)).collect()
     }
 
-    fn cpu_seconds(&self) -> BTreeMap<Kind, f64> {
+    /// For each kind of process on the `wanted` hosts.
+    fn cpu_seconds(&self, wanted: impl Fn(usize) -> bool) -> BTreeMap<Kind, f64> {
         let mut totals_ns = BTreeMap::<_, [u64; 2]>::new();
         for (when, usage) in self.usage.iter().enumerate() {
-            usage.iter().for_each(|(kind, usage)| totals_ns.entry(*kind).or_default()[when] += usage.cpu_ns);
+            for used in usage.iter().filter(|used| wanted(used.host)) {
+                totals_ns.entry(used.kind).or_default()[when] += used.usage.cpu_ns;
+            }
         }
         totals_ns.into_iter().map(|(kind, [before, after])| (kind, seconds(before, after))).collect()
     }
@@ -134,6 +138,7 @@ impl VersionReport {
         let (everyone, readers) = (topology.select(|_| true), topology.select(|host| host.group().is_some()));
         let blocked =
             record.publishes.iter().map(|(_, publish)| seconds(publish.called_ns, publish.returned_ns));
+        let leads = |host: usize| record.counters[1].get(&host).is_some_and(|counters| counters.leader);
         let received_by_ranks = record.checks.iter().map(|(_, check)| check.received_bytes).sum::<u64>();
         Self {
             version: record.version,
@@ -162,7 +167,8 @@ impl VersionReport {
             catalog_bytes: record.growth(&everyone, |counters| counters.catalog_bytes),
             wrong_bytes: record.checks.iter().map(|(_, check)| check.wrong_bytes).sum(),
             failed_reads: record.failures.len() as u64,
-            cpu_s: record.cpu_seconds(),
+            cpu_s: record.cpu_seconds(|_| true),
+            leader_cpu_s: record.cpu_seconds(leads).get(&Kind::Voter).copied(),
             faults: record.faults.clone(),
         }
     }

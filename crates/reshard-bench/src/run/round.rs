@@ -8,11 +8,10 @@ use tokio::{sync::SetOnce, time::sleep};
 use super::{crew::Crew, fault::FaultReport};
 use crate::{
     clock::now_ns,
-    cluster::Usage,
     rank::protocol::{Checked, Order, Published, Read, Reply},
     share::{
         all,
-        step::{Counters, Kind, Step},
+        step::{Counters, Step, Used},
     },
     topology::Team,
 };
@@ -53,7 +52,7 @@ pub struct Record {
     /// Before and after the whole round.
     pub counters: [BTreeMap<usize, Counters>; 2],
     /// Before and after the timed part.
-    pub usage: [Vec<(Kind, Usage)>; 2],
+    pub usage: [Vec<Used>; 2],
     pub clock_error_s: f64,
 }
 
@@ -120,7 +119,7 @@ impl<'a> Round<'a> {
     }
 
     /// The timed part: the publish and every read that is due.
-    async fn transfer(&self) -> Result<(Vec<(usize, Reply)>, Vec<(Kind, Usage)>)> {
+    async fn transfer(&self) -> Result<(Vec<(usize, Reply)>, Vec<Used>)> {
         let publish = async {
             let replies = self.crew.hear(Team::Writers).await?;
             let _ = self.committed.set(());

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rank_process::RankProcess;
 use reshard_base::{Error, Result};
 use rustix::process::Signal;
-use step::{Counters, Kind, Outcome, Step};
+use step::{Counters, Kind, Outcome, Step, Used};
 use tokio::{sync::Mutex as AsyncMutex, time::sleep};
 
 use crate::{
@@ -153,7 +153,7 @@ impl<'a> Share<'a> {
         Usage { cpu_ns: before.cpu_ns + now.cpu_ns, peak_bytes: before.peak_bytes.max(now.peak_bytes) }
     }
 
-    async fn measure(&self) -> Vec<(Kind, Usage)> {
+    async fn measure(&self) -> Vec<Used> {
         let mut usage = Vec::new();
         for (&place, tally) in &self.tallies {
             let kind = match &self.job.topology.hosts[place] {
@@ -161,11 +161,12 @@ impl<'a> Share<'a> {
                 host if host.is_store() => Kind::Store,
                 _ => Kind::Stager,
             };
-            usage.push((kind, self.node_usage(place, &tally.lock())));
+            usage.push(Used { kind, host: place, usage: self.node_usage(place, &tally.lock()) });
         }
         for (&team, ranks) in &self.teams {
             let kind = if team == Team::Writers { Kind::Writer } else { Kind::Reader };
-            usage.extend(ranks.lock().await.iter().map(|rank| (kind, rank.process.usage())));
+            let used = |rank: &RankProcess| Used { kind, host: rank.host, usage: rank.process.usage() };
+            usage.extend(ranks.lock().await.iter().map(used));
         }
         usage
     }

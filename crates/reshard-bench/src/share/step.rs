@@ -40,7 +40,7 @@ pub struct Outcome {
     pub replies: Vec<(usize, Reply)>,
     pub counters: BTreeMap<usize, Counters>,
     /// One entry for each process.
-    pub usage: Vec<(Kind, Usage)>,
+    pub usage: Vec<Used>,
 }
 
 impl Outcome {
@@ -61,6 +61,14 @@ pub enum Kind {
     Voter,
     Stager,
     Reader,
+}
+
+/// What one process has used so far.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Used {
+    pub kind: Kind,
+    pub host: usize,
+    pub usage: Usage,
 }
 
 /// A host's counters since the run began, across restarts of its node.
