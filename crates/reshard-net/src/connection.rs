@@ -254,6 +254,11 @@ impl Connection {
     ///
     /// A peer that is paused doesn't count as gone. Cancel-safe as far as the connection goes.
     pub async fn working<F: Future>(&mut self, work: F) -> Result<F::Output> {
+        self.working_at(KEEPALIVE, work).await
+    }
+
+    /// [`Connection::working`], with another period for the keepalives.
+    pub async fn working_at<F: Future>(&mut self, period: Duration, work: F) -> Result<F::Output> {
         let mut work = pin!(work);
         loop {
             self.check_usable()?;
@@ -261,7 +266,7 @@ impl Connection {
                 biased;
                 output = &mut work => return Ok(output),
                 () = self.stream.socket.closed() => return Err(self.failure("the connection was closed")),
-                () = tokio::time::sleep(KEEPALIVE) => {}
+                () = tokio::time::sleep(period) => {}
             }
             self.stream.offer(&KEEPALIVE_FRAME.to_le_bytes()).map_err(|error| self.failure(error))?;
         }

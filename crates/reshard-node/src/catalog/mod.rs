@@ -10,13 +10,14 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use futures::future::join_all;
 use lead::Input;
 use reshard_base::{Error, Result, decode};
 use reshard_client::engine::{Engine, PATIENCE};
-use reshard_net::{Address, Connection, Role};
+use reshard_net::{Address, Connection, KEEPALIVE, Role};
 use reshard_proto::{
     ClusterStatus, NodeStats, Peer, VoterStatus,
     catalog::{Catalog, Change, Command, Outcome},
@@ -32,6 +33,10 @@ use crate::server::{Lanes, require};
 
 /// The longest request that holds only names and numbers.
 const MAX_SMALL_REQUEST_BYTES: u64 = 4096;
+
+/// Every rank always has an `Attend` open, and is patient with it. At the usual period, their keepalives would be
+/// most of the leader's packets.
+const ATTEND_KEEPALIVE: Duration = Duration::from_secs(2);
 
 /// The catalog, as Raft's state machine.
 #[derive(Default, Serialize, Deserialize)]
@@ -124,7 +129,7 @@ impl CatalogServer {
             let size = frame_bytes(&connection) - before;
             let response =
                 match self.authorise(&connection, &request).and_then(|()| check_size(&request, size)) {
-                    Ok(()) => connection.working(self.answer(call, request)).await,
+                    Ok(()) => connection.working_at(keepalive(&request), self.answer(call, request)).await,
                     Err(error) => Ok(Err(error)),
                 };
             let response = response.inspect_err(|_| drop(self.inputs.send(Input::Hangup(call))))?;
@@ -234,6 +239,11 @@ fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
 
 fn voter_status(VoterInfo { id, address, voting, leader, behind }: VoterInfo) -> VoterStatus {
     VoterStatus { id, address, voting, leader, behind }
+}
+
+/// How often a caller that waits is shown that this voter lives.
+fn keepalive(request: &CatalogRequest) -> Duration {
+    if matches!(request, CatalogRequest::Attend { .. }) { ATTEND_KEEPALIVE } else { KEEPALIVE }
 }
 
 /// Whether the request is sent by the clock, and not because of a version.
