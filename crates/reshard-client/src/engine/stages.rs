@@ -224,22 +224,31 @@ impl Stages {
         Some(staging.want(&announcement.manifest))
     }
 
-    /// Waits until the model has a layout, then readies the buffers that `demand` will need, so that the
-    /// first two versions don't wait for fresh pages.
+    /// Waits until the model has a layout, then readies the buffer that `demand` will need, so that the first
+    /// version doesn't wait for fresh pages.
     pub async fn prepare(&self, demand: impl Fn() -> Option<Demand>) -> Result<()> {
         let response = self.engine.call(&CatalogRequest::Upcoming { model: self.model.clone() }).await?;
         let layout = expect!(response, CatalogResponse::Upcoming(layout) => layout)?;
         let layout = self.engine.layout(layout, None).await?;
-        let Some(len) = demand().map(|demand| self.plan(&layout, &demand).bytes() as usize) else {
-            return Ok(());
-        };
-        let stagings = self.stagings.lock();
-        let mut ready = stagings.iter().filter(|staging| staging.plan().bytes() as usize == len).count();
-        self.pool.keep_spares(|spare| spare == len);
-        ready += self.pool.spare_ids().len();
-        let touches: Vec<_> = (ready..self.buffers()).map_while(|_| self.pool.prepare(len).ok()).collect();
-        self.engine.runtime.spawn_blocking(|| touches.into_iter().for_each(|touch| touch()));
+        if let Some(demand) = demand() {
+            self.ready_buffers(&self.plan(&layout, &demand), 1);
+        }
         Ok(())
+    }
+
+    /// Readies the buffer of the version after `staging`. Any sooner, its pages would compete with this one's.
+    pub fn prepare_next(&self, staging: &Staging) {
+        self.ready_buffers(staging.plan(), self.buffers());
+    }
+
+    fn ready_buffers(&self, plan: &Plan, count: usize) {
+        let (stagings, len) = (self.stagings.lock(), plan.bytes() as usize);
+        self.pool.keep_spares(|spare| spare == len);
+        let in_use = stagings.iter().filter(|staging| staging.plan().bytes() == plan.bytes()).count();
+        for touch in (in_use + self.pool.spare_ids().len()..count).map_while(|_| self.pool.prepare(len).ok())
+        {
+            self.engine.runtime.spawn_blocking(touch);
+        }
     }
 
     /// One for the version that is pulled, and one for the base of its deltas.

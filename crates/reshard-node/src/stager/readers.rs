@@ -21,7 +21,7 @@ use crate::data::{Failure, Served, reply, working};
 /// How many times staging waits for more readers to open.
 const MAX_SETTLES: usize = 20;
 
-/// How long after the last reader has opened the host prepares its buffers.
+/// How long after the last reader has opened the host prepares its first buffer.
 const PREPARE_AFTER: Duration = Duration::from_millis(100);
 
 /// How long staging waits for a buffer that is on its way back: from a reader that is applying or has just
@@ -81,7 +81,10 @@ impl Stager {
                     reply(connection, DataResponse::Done, &[]).await?;
                 }
                 DataRequest::Release => {
-                    lent.0 = None;
+                    let whole = model.views.lock().demand().map(|demand| demand.hash());
+                    if let Some(staging) = lent.0.take().filter(|it| Some(it.demand().hash()) == whole) {
+                        model.stages.prepare_next(&staging);
+                    }
                     drop(step);
                     return reply(connection, DataResponse::Done, &[]).await;
                 }
