@@ -1,6 +1,7 @@
-//! Measures the copy kernel: `cargo run --release -p reshard-plan --example copy [THREADS]`.
+//! Measures the copy kernel: `cargo run --release -p reshard-plan --example copy [THREADS [TENSORS]]`.
 //!
-//! Each thread is one reader or writer. Eight readers share a staging buffer, as on a host.
+//! Each thread is one reader or writer. Eight readers share a staging buffer, as on a host. With `TENSORS` it
+//! measures only a view of that many full-size tensors: 8.7 MB each, from a buffer eight times as large.
 
 mod common;
 
@@ -75,7 +76,11 @@ fn snapshot(name: &str, threads: usize, dtype: DType) {
 }
 
 fn main() {
-    let threads = std::env::args().nth(1).map_or(1, |text| text.parse().expect("a number of threads"));
+    let argument = |at| std::env::args().nth(at).map(|text| text.parse().expect("arguments are numbers"));
+    let threads = argument(1).unwrap_or(1);
+    if let Some(tensors) = argument(2) {
+        return apply("halvard-full, 1068 B runs", threads, tensors, [8192, 4272], 256, [1, 8]);
+    }
     measure("memcpy, 100 MiB", threads, 100 << 20, |_| {
         let (from, mut to) = (vec![1u8; 100 << 20], vec![2; 100 << 20]);
         move || std::hint::black_box(&mut to).copy_from_slice(&from)

@@ -33,6 +33,15 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
+/// The megabytes of heap that `work` needs at its peak, and that its result keeps.
+fn heap_mb<T>(work: impl FnOnce() -> T) -> String {
+    let before = USED.load(Relaxed);
+    PEAK.store(before, Relaxed);
+    let _result = work();
+    let [peak, kept] = [&PEAK, &USED].map(|bytes| (bytes.load(Relaxed) - before) as f64 / 1e6);
+    format!("{peak:.2}, {kept:.2}")
+}
+
 fn measure(name: &str, world_size: u64, writer: impl Fn(u64) -> Vec<Shard>, reader: &[Shard]) {
     let (ranks, first) = (declare(world_size, &writer), writer(0));
     let layout = Layout::seal(&ranks).unwrap();
@@ -40,21 +49,18 @@ fn measure(name: &str, world_size: u64, writer: impl Fn(u64) -> Vec<Shard>, read
         let plan = Plan::new(&layout, &Demand::of(reader).unwrap());
         ApplyPlan::new(&layout, &plan, &View::bind(&layout, reader).unwrap()).unwrap()
     };
-    let before = USED.load(Relaxed);
-    PEAK.store(before, Relaxed);
-    let planning = best_of(5, plan_reader);
-    let peak = PEAK.load(Relaxed) - before;
     println!(
-        "| {name} | {} | {:.1} | {:.1} | {} | {:.2} | {:.2} | {} | {:.2} | {:.2} |",
+        "| {name} | {} | {:.1} | {:.1} | {} | {:.2} | {} | {:.2} | {} | {:.2} | {} |",
         ranks[0].encoded_len(),
         best_of(3, || Declaration::new(&first, &[], world_size as u32)) * 1e3,
         best_of(3, || Layout::seal(&ranks)) * 1e3,
         layout.encode().len(),
         best_of(5, || Layout::decode(&layout.encode())) * 1e3,
+        heap_mb(|| Layout::decode(&layout.encode())),
         best_of(5, || SnapshotPlan::new(&layout, 0, &first)) * 1e3,
         reshard_base::encode(&Demand::of(reader).unwrap()).len(),
-        planning * 1e3,
-        peak as f64 / 1e6
+        best_of(5, plan_reader) * 1e3,
+        heap_mb(plan_reader),
     );
 }
 
@@ -75,7 +81,8 @@ fn distinct(pieces: [u64; 2], at: [u64; 2]) -> Vec<Shard> {
 
 fn main() {
     println!(
-        "| Model | Declaration B | Declare ms | Seal ms | Layout B | Decode ms | Writer's plan ms | Demand B | Reader's plan ms | Its peak MB |"
+        "| Model | Declaration B | Declare ms | Seal ms | Layout B | Decode ms | Peak, kept MB | \
+         Writer's plan ms | Demand B | Reader's plan ms | Peak, kept MB |"
     );
     let halvard = |pieces, at| grid_shards(2000, [8192, 4272], pieces, at);
     measure("halvard-full, columns", 256, |rank| halvard([256, 1], [rank, 0]), &halvard([1, 8], [0, 3]));
