@@ -1,7 +1,8 @@
 //! The reader's copy: from a staging buffer to its arrays.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc, thread};
 
+use parking_lot::Mutex;
 use reshard_base::{Error, Result};
 
 use crate::{
@@ -11,8 +12,15 @@ use crate::{
     plan::Segment,
     region::{self, Region, Span},
     selection::Take,
-    transfer::{Batch, Bundle, Cut, Direction, Forms, Member, Place, Transfer},
+    transfer::{self, Batch, Bundle, Cut, Direction, Forms, Member, Place, Transfer},
 };
+
+/// A view gets a thread for each this many bytes, which take far longer to copy than a thread takes to start.
+const BYTES_PER_THREAD: u64 = 128 << 20;
+/// Several readers usually share a host, and a few threads each use up its memory's bandwidth.
+const MAX_THREADS: usize = 4;
+/// Threads take turns at slices of large batches, so that they end together even if one is slowed.
+const SLICES_PER_THREAD: u64 = 4;
 
 /// How a staging buffer's bytes reach one view's arrays.
 #[derive(Debug)]
@@ -20,6 +28,8 @@ pub struct ApplyPlan {
     forms: Arc<Forms>,
     bundles: Vec<Bundle>,
     staged_bytes: u64,
+    /// The size of the view, in its stored dtypes.
+    view_bytes: u64,
 }
 
 impl ApplyPlan {
@@ -54,7 +64,9 @@ impl ApplyPlan {
             let batches = batches.found.into_iter().map(|(cut, places)| Batch { cut, places }).collect();
             bundles.push(Bundle { stored_dtype, members, batches });
         }
-        Ok(Self { forms: view.forms.clone(), bundles, staged_bytes: plan.bytes() })
+        let sizes = transfer::batches(&bundles).map(|(bundle, batch)| batch.bytes(bundle));
+        let view_bytes = sizes.fold(0, u64::saturating_add);
+        Ok(Self { forms: view.forms.clone(), bundles, staged_bytes: plan.bytes(), view_bytes })
     }
 
     /// Checks that [`ApplyPlan::run`] would accept these destinations.
@@ -63,18 +75,54 @@ impl ApplyPlan {
     }
 
     /// Fills the destinations from the start of `staged`, casting where asked. On an error it writes nothing.
+    ///
+    /// A view of 256 MiB or more is copied by up to four threads, of which the caller's is one.
     pub fn run(&self, staged: &[u8], destinations: &mut Destinations<'_>) -> Result<()> {
+        let threads = match (self.view_bytes / BYTES_PER_THREAD) as usize {
+            ..=1 => 1,
+            wanted => thread::available_parallelism().map_or(1, usize::from).min(wanted).min(MAX_THREADS),
+        };
+        self.run_on(threads, staged, destinations)
+    }
+
+    /// [`ApplyPlan::run`] on so many threads, whatever the view's size.
+    pub fn run_on(&self, threads: usize, staged: &[u8], destinations: &mut Destinations<'_>) -> Result<()> {
         if (staged.len() as u64) < self.staged_bytes {
             let (len, needed) = (staged.len(), self.staged_bytes);
             return Err(Error::invalid(format!("the staging buffer has {len} of {needed} bytes")));
         }
-        let mut transfer = Transfer::new(&self.forms, &destinations.0, Direction::Unpack)?;
-        for bundle in &self.bundles {
-            // SAFETY: each box lies in a shard's region and in a segment, and segments end by `staged_bytes`.
-            // Unpacking only reads `staged`, and the destinations are borrowed exclusively.
-            unsafe { transfer.run(bundle, staged.as_ptr().cast_mut()) };
-        }
+        let arrays = &destinations.0;
+        self.forms.check(arrays)?;
+        let slices = Mutex::new(self.slices(threads));
+        let work = || {
+            let mut transfer = Transfer::new(&self.forms, arrays, Direction::Unpack);
+            for (bundle, batch) in std::iter::from_fn(|| slices.lock().next()) {
+                // SAFETY: each box lies in a shard's region and in a segment, and segments end by
+                // `staged_bytes`. Unpacking only reads `staged`, the destinations are borrowed exclusively,
+                // and no two slices write the same element.
+                unsafe { transfer.run(bundle, &batch, staged.as_ptr().cast_mut()) };
+            }
+        };
+        thread::scope(|scope| {
+            // Where a thread can't be started, the others do its share.
+            (1..threads).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, work)));
+            work();
+        });
         Ok(())
+    }
+
+    /// All batches, with those that are a large share of the view cut up for several threads.
+    fn slices(&self, threads: usize) -> impl Iterator<Item = (&Bundle, Cow<'_, Batch>)> {
+        let wanted = if threads > 1 { threads as u64 * SLICES_PER_THREAD } else { 1 };
+        let slice_bytes = self.view_bytes.div_ceil(wanted).max(1);
+        transfer::batches(&self.bundles).flat_map(move |(bundle, batch)| {
+            let count = batch.bytes(bundle).div_ceil(slice_bytes);
+            let slice = move |index| match count {
+                1 => Some(Cow::Borrowed(batch)),
+                _ => batch.slice(bundle, index, count).map(Cow::Owned),
+            };
+            (0..count).filter_map(slice).map(move |slice| (bundle, slice))
+        })
     }
 }
 

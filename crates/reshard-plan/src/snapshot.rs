@@ -8,7 +8,7 @@ use crate::{
     layout::Slot,
     region::{self, Dims},
     shard,
-    transfer::{Batch, Bundle, Direction, Forms, Member, Transfer},
+    transfer::{self, Batch, Bundle, Direction, Forms, Member, Transfer},
 };
 
 /// Replicas are packed for their checksums through a buffer that stays in the cache.
@@ -84,32 +84,34 @@ impl SnapshotPlan {
             let len = snapshot.len();
             return Err(Error::invalid(format!("a snapshot of {} bytes doesn't fit in {len}", self.bytes)));
         }
-        let mut transfer = Transfer::new(&self.forms, &sources.0, Direction::Pack)?;
-        for bundle in &self.bundles {
+        self.forms.check(&sources.0)?;
+        let mut transfer = Transfer::new(&self.forms, &sources.0, Direction::Pack);
+        for (bundle, batch) in transfer::batches(&self.bundles) {
             // SAFETY: each box is a whole array, and part of one of this rank's blocks, which end by `bytes`.
-            unsafe { transfer.run(bundle, snapshot.as_mut_ptr()) };
+            unsafe { transfer.run(bundle, batch, snapshot.as_mut_ptr()) };
         }
         Ok(())
     }
 
     /// A checksum of each box that another rank holds too, for [`Layout::check_replicas`].
     pub fn replica_sums(&self, sources: &Sources<'_>) -> Result<Vec<u32>> {
-        let mut transfer = Transfer::new(&self.forms, &sources.0, Direction::Pack)?;
+        self.forms.check(&sources.0)?;
+        let mut transfer = Transfer::new(&self.forms, &sources.0, Direction::Pack);
         let mut buffer = vec![0; SUM_BUFFER_BYTES as usize];
         let sum = |&(shard, stored_dtype): &(u32, DType)| {
             // The extra axis gives a scalar one to be split along.
             let mut size = self.forms.get(shard).size.clone();
             size.insert(0, 1);
             let (elements, step) = (size.iter().product(), SUM_BUFFER_BYTES / stored_dtype.bytes());
-            let mut bundle =
+            let bundle =
                 Bundle { stored_dtype, members: vec![Member { position: 0, shard }], batches: vec![] };
             let mut sum = Checksum::default();
             for start in (0..elements).step_by(step as usize) {
                 region::split_range(&size, start..(start + step).min(elements), |origin, size| {
-                    bundle.batches = vec![Batch::dense(1, &origin[1..], &size[1..], stored_dtype, 0)];
+                    let batch = Batch::dense(1, &origin[1..], &size[1..], stored_dtype, 0);
                     // SAFETY: the box is part of the array, and has no more elements than the buffer holds.
-                    unsafe { transfer.run(&bundle, buffer.as_mut_ptr()) };
-                    sum.update(&buffer[..bundle.batches[0].cut.position_stride as usize]);
+                    unsafe { transfer.run(&bundle, &batch, buffer.as_mut_ptr()) };
+                    sum.update(&buffer[..batch.cut.position_stride as usize]);
                 });
             }
             sum.finish() as u32

@@ -61,6 +61,11 @@ pub(crate) struct Bundle {
     pub batches: Vec<Batch>,
 }
 
+/// Every batch, with its bundle.
+pub(crate) fn batches(bundles: &[Bundle]) -> impl Iterator<Item = (&Bundle, &Batch)> {
+    bundles.iter().flat_map(|bundle| bundle.batches.iter().map(move |batch| (bundle, batch)))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Member {
     /// Its index on the packed side's member axis.
@@ -69,14 +74,14 @@ pub(crate) struct Member {
 }
 
 /// Boxes of one size, at several places in each of several arrays.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Batch {
     pub cut: Cut,
     pub places: Vec<Place>,
 }
 
 /// What the boxes of a batch have in common.
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Cut {
     /// A range of the bundle's members.
     pub members: Range<usize>,
@@ -86,12 +91,19 @@ pub(crate) struct Cut {
     pub strides: Dims,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Place {
     /// Where the box of the cut's first member starts in the packed buffer.
     pub packed: u64,
     /// Where the box starts in each array.
     pub origin: Dims,
+}
+
+impl Cut {
+    /// The bytes from one member's box to a later member's, on the packed side.
+    fn distance(&self, from: Member, to: Member) -> u64 {
+        u64::from(to.position - from.position) * self.position_stride
+    }
 }
 
 impl Batch {
@@ -105,44 +117,80 @@ impl Batch {
         };
         Self { cut, places: vec![Place { packed, origin: Dims::from_slice(origin) }] }
     }
+
+    /// Its size on the packed side.
+    pub fn bytes(&self, bundle: &Bundle) -> u64 {
+        self.loops().fold(bundle.stored_dtype.bytes(), u64::saturating_mul)
+    }
+
+    /// The lengths of the copy's loops, outermost first: members, places, and the box's axes.
+    fn loops(&self) -> impl Iterator<Item = u64> {
+        [self.cut.members.len() as u64, self.places.len() as u64]
+            .into_iter()
+            .chain(self.cut.size.iter().copied())
+    }
+
+    /// One of `count` disjoint parts that make up the batch, unless it is empty. They are cut along the
+    /// outermost loop that is long enough, which keeps the runs whole.
+    pub fn slice(&self, bundle: &Bundle, index: u64, count: u64) -> Option<Self> {
+        let (level, len) = self.loops().enumerate().min_by_key(|&(_, len)| count.saturating_sub(len))?;
+        let (start, end) = (len * index / count, len * (index + 1) / count);
+        if start == end {
+            return None;
+        }
+        let (mut cut, range) = (self.cut.clone(), start as usize..end as usize);
+        let mut places = if level == 1 { &self.places[range.clone()] } else { &self.places }.to_vec();
+        if level == 0 {
+            let (members, first) = (&bundle.members[cut.members.clone()], cut.members.start);
+            let skipped = cut.distance(members[0], members[range.start]);
+            cut.members = first + range.start..first + range.end;
+            places.iter_mut().for_each(|place| place.packed += skipped);
+        } else if let Some(axis) = level.checked_sub(2) {
+            cut.size[axis] = end - start;
+            for place in &mut places {
+                place.origin[axis] += start;
+                place.packed += start * cut.strides[axis];
+            }
+        }
+        Some(Self { cut, places })
+    }
 }
 
-/// Runs bundles against one set of arrays and one packed buffer.
+/// Runs batches against one set of arrays and one packed buffer.
 pub(crate) struct Transfer<'a> {
     forms: &'a Forms,
     arrays: &'a Arrays,
     direction: Direction,
-    // Kept between bundles, since a model may have very many small ones.
+    // Kept between batches, since a model may have very many small ones.
     starts: Vec<Pointers>,
     offsets: Vec<Offsets>,
 }
 
 impl<'a> Transfer<'a> {
-    pub fn new(forms: &'a Forms, arrays: &'a Arrays, direction: Direction) -> Result<Self> {
-        forms.check(arrays)?;
-        Ok(Self { forms, arrays, direction, starts: Vec::new(), offsets: Vec::new() })
+    pub fn new(forms: &'a Forms, arrays: &'a Arrays, direction: Direction) -> Self {
+        Self { forms, arrays, direction, starts: Vec::new(), offsets: Vec::new() }
     }
 
+    /// Copies one of a bundle's batches, or a slice of one.
+    ///
     /// # Safety
-    /// The bundle's boxes must lie within its members' forms, and within the buffer at `packed`. The side
-    /// that the direction writes must be writable, and not in use by anything else.
-    pub unsafe fn run(&mut self, bundle: &Bundle, packed: *mut u8) {
+    /// The arrays must have passed [`Forms::check`]. The batch's boxes must lie within its members' forms, and
+    /// within the buffer at `packed`. On the side that the direction writes they must be writable, and not in
+    /// use by anything else.
+    pub unsafe fn run(&mut self, bundle: &Bundle, batch: &Batch, packed: *mut u8) {
         let arrays = self.arrays;
-        for batch in &bundle.batches {
-            let members = &bundle.members[batch.cut.members.clone()];
-            for alike in members.chunk_by(|a, b| arrays.get(a.shard).1 == arrays.get(b.shard).1) {
-                self.starts.clear();
-                for member in alike {
-                    let skipped =
-                        u64::from(member.position - members[0].position) * batch.cut.position_stride;
-                    let (from, to) =
-                        self.orient(arrays.get(member.shard).0, packed.wrapping_add(skipped as usize));
-                    self.starts.push(Pointers { from, to });
-                }
-                let nest = self.prepare(batch, bundle.stored_dtype, alike[0].shard);
-                // SAFETY: `new` checked the arrays against the forms, and the caller vouches for the rest.
-                unsafe { nest.copy_many(&self.starts, &mut self.offsets) };
+        let members = &bundle.members[batch.cut.members.clone()];
+        for alike in members.chunk_by(|a, b| arrays.get(a.shard).1 == arrays.get(b.shard).1) {
+            self.starts.clear();
+            for member in alike {
+                let skipped = batch.cut.distance(members[0], *member);
+                let (from, to) =
+                    self.orient(arrays.get(member.shard).0, packed.wrapping_add(skipped as usize));
+                self.starts.push(Pointers { from, to });
             }
+            let nest = self.prepare(batch, bundle.stored_dtype, alike[0].shard);
+            // SAFETY: the loops reach exactly the boxes that the caller vouches for.
+            unsafe { nest.copy_many(&self.starts, &mut self.offsets) };
         }
     }
 

@@ -197,7 +197,7 @@ fn read(random: &mut Rng, layout: &Layout, plan: &Plan, staged: &[u8], view: &[S
         false => unsafe { Destinations::strided(view, arrays.iter_mut().map(Array::raw).collect()).unwrap() },
     };
     let apply = ApplyPlan::new(layout, plan, &View::bind(layout, view).unwrap()).unwrap();
-    apply.run(staged, &mut destinations).unwrap();
+    apply.run_on(random.usize(1..=4), staged, &mut destinations).unwrap();
     for ((array, expected), shard) in arrays.iter().zip(expected).zip(view) {
         assert!(array.buffer == expected.buffer, "wrong bytes for {shard:?}, strides {:?}", array.strides);
     }

@@ -152,3 +152,12 @@ fn a_tensor_may_come_in_very_many_boxes() {
         (0..count as u64).step_by(2).map(|row| Shard::part("w", U8, &shape, &[row, 0], &[1, 3])).collect();
     assert!(common::round_trip(&shards, &arrays, &view).unwrap().iter().eq(data.chunks(3).step_by(2)));
 }
+
+#[test]
+fn a_view_that_gets_several_threads_is_copied_whole() {
+    let (rows, row_bytes) = (4099, 65_537);
+    let mut array = vec![0; rows * row_bytes];
+    fastrand::Rng::with_seed(1).fill(&mut array);
+    let shards = [Shard::whole("w", U8, &[rows as u64, row_bytes as u64])];
+    assert!(common::round_trip(&shards, &[&array], &shards).unwrap()[0] == array);
+}
