@@ -2,14 +2,20 @@
 
 mod common;
 
-use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    net::TcpListener,
+    os::unix::fs::PermissionsExt,
+    thread,
+    time::{Duration, Instant},
+};
 
 use common::{
-    Cluster, Home, WAIT, eventually, is_running,
+    Cluster, Home, WAIT, eventually, is_running, signal,
     tensors::{check_fetch, cut, publish, small_model},
 };
 use reshard_client::{ErrorKind::*, Selector};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -77,6 +83,50 @@ async fn a_nodes_command_starts_it_again_even_after_a_wipe() {
     for node in &cluster.nodes {
         assert!(!fs::read_to_string(&node.log).unwrap().contains(secret));
     }
+}
+
+/// Asks `up` to stop, and keeps its nodes from stopping until `enough`, as a slow disk would.
+fn stop_slowly(cluster: &Cluster, mut enough: impl FnMut() -> bool) {
+    let tell_nodes = |what| {
+        for node in cluster.nodes.iter().filter(|node| is_running(node.pid)) {
+            let _ = kill_process(Pid::from_raw(node.pid as i32).unwrap(), what);
+        }
+    };
+    tell_nodes(Signal::STOP);
+    signal(cluster.up.0.id(), Signal::TERM);
+    // `up` wakes them.
+    while !enough() {
+        tell_nodes(Signal::STOP);
+        thread::sleep(Duration::from_micros(200));
+    }
+    tell_nodes(Signal::CONT);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_are_slow_to_stop_still_save_what_they_have_in_memory() {
+    let mut cluster = Cluster::start();
+    cluster.json(&["configure", "m", "--durability", "memory"]);
+    publish(&cluster.store().await, "m", &small_model(1)).await.unwrap();
+    let began = Instant::now();
+    stop_slowly(&cluster, || began.elapsed() > Duration::from_secs(12));
+    eventually("`up` ends", || cluster.up.0.try_wait().unwrap().is_some());
+
+    let again = Cluster::start_in(&cluster.home, &[]);
+    check_fetch(&again.store().await, "m", Selector::Number(1), &cut(&small_model(1), &[])).await;
+}
+
+#[test]
+fn another_signal_kills_nodes_that_are_slow_to_stop() {
+    let cluster = Cluster::start();
+    let (up, began) = (cluster.up.0.id(), Instant::now());
+    stop_slowly(&cluster, || {
+        assert!(began.elapsed() < WAIT, "`up` goes on waiting");
+        if began.elapsed() > Duration::from_secs(1) {
+            signal(up, Signal::INT);
+        }
+        !is_running(up)
+    });
+    eventually("the nodes end", || !cluster.nodes.iter().any(|node| is_running(node.pid)));
 }
 
 #[test]

@@ -25,6 +25,9 @@ const START_TIME: Duration = Duration::from_secs(120);
 /// The longest that one question to a starting cluster may hide a node's death.
 const PROBE_TIME: Duration = Duration::from_millis(500);
 const PROBE_PAUSE: Duration = Duration::from_millis(20);
+/// A stopping store writes to its disk the versions that it has only in memory, which can take minutes.
+const STOP_TIME: Duration = Duration::from_secs(600);
+const STOP_NOTICE_AFTER: Duration = Duration::from_secs(3);
 const WATCH_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
@@ -57,9 +60,27 @@ pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
             () = stop => Ok(()),
             failure = serve(&folder, &mut nodes, args.format) => failure,
         };
-        join_all(nodes.iter_mut().map(Node::stop)).await;
+        stop_all(&mut nodes).await?;
         outcome
     })
+}
+
+/// Kills the nodes that haven't stopped by another signal, or by [`STOP_TIME`].
+async fn stop_all(nodes: &mut [Node]) -> Result<()> {
+    let again = client::stop_signal()?;
+    let patience = async {
+        sleep(STOP_NOTICE_AFTER).await;
+        output::complain("The nodes are still saving what they have only in memory. Ctrl-C kills them.");
+        sleep(STOP_TIME - STOP_NOTICE_AFTER).await;
+    };
+    tokio::select! {
+        _ = join_all(nodes.iter_mut().map(Node::stop)) => return Ok(()),
+        () = again => {}
+        () = patience => {}
+    }
+    join_all(nodes.iter_mut().map(Node::kill)).await;
+    output::complain("The nodes were killed. Versions with memory durability may be lost.");
+    Ok(())
 }
 
 /// Returns only if the cluster fails to start.

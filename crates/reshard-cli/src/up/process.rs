@@ -7,7 +7,6 @@ use std::{
     os::unix::fs::OpenOptionsExt,
     path::PathBuf,
     process::Stdio,
-    time::Duration,
 };
 
 use reshard_base::{Context, Error, Result};
@@ -23,8 +22,6 @@ use crate::{
     node::http_address,
 };
 
-/// How long a node gets to stop cleanly before it is killed.
-const STOP_TIME: Duration = Duration::from_secs(10);
 const LOG_TAIL_BYTES: u64 = 4096;
 
 /// A running node. It serialises as `up --json` prints it.
@@ -86,15 +83,19 @@ impl Node {
         Some(String::from_utf8_lossy(&tail).lines().last()?.strip_prefix("error: ")?.to_owned())
     }
 
+    /// Asks the node to stop, and waits until it has.
     pub async fn stop(&mut self) {
         // There is no id once the process is reaped, so no other process can get these signals.
         if let Some(pid) = self.child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
             let _ = kill_process(pid, Signal::TERM);
             let _ = kill_process(pid, Signal::CONT);
         }
-        if tokio::time::timeout(STOP_TIME, self.child.wait()).await.is_err() {
-            let _ = self.child.kill().await;
-        }
+        let _ = self.child.wait().await;
+    }
+
+    /// Kills the node, unless it has ended.
+    pub async fn kill(&mut self) {
+        let _ = self.child.kill().await;
     }
 }
 
