@@ -113,6 +113,26 @@ fn folders_indexes_and_snapshots_are_all_the_same_model() {
 }
 
 #[test]
+fn a_folder_never_keeps_an_old_whole_file_beside_new_shards() {
+    let cluster = Cluster::start();
+    let (folder, old, new) = (cluster.home.path("folder"), small_model(1), small_model(2));
+    save(&old, &folder.join("model.safetensors"), None);
+    save(&new, &cluster.home.path("in.safetensors"), None);
+    cluster.json(&["import", "m", "in.safetensors"]);
+
+    let sharded = ["export", "m", "folder", "--shard-size", "1KiB"];
+    cluster.run(&sharded).fails(InvalidArgument, &["folder/model.safetensors"]);
+    assert_eq!(names_in(&folder), ["model.safetensors"]);
+    assert_eq!(load(&folder.join("model.safetensors")).0, old);
+
+    // Once the folder's index names the file, it is part of the checkpoint that gets replaced.
+    cluster.json(&["export", "m", "folder"]);
+    cluster.json(&sharded);
+    assert!(!folder.join("model.safetensors").exists());
+    assert_eq!(load_folder(&folder), new);
+}
+
+#[test]
 fn large_tensors_go_in_by_several_ranks_and_out_in_pieces() {
     let cluster = Cluster::start();
     let model = random_model(

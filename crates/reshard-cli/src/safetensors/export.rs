@@ -39,6 +39,8 @@ use crate::{
 const BATCH_BYTES: u64 = 16 << 20;
 const BATCHES_IN_FLIGHT: usize = 6;
 
+/// A folder's file if it has only one. Hugging Face's loaders prefer it to an index.
+const WHOLE_FILE: &str = "model.safetensors";
 const DEFAULT_SHARD_SIZE: ByteSize = ByteSize::gb(5);
 
 #[derive(clap::Args)]
@@ -151,7 +153,7 @@ impl Export {
         fs::create_dir_all(folder).map_err(|error| path_error("create", folder, error))?;
         reshard_net::raise_file_limit();
         let names: Vec<String> = match headers.len() {
-            1 => vec![format!("model{FILE_SUFFIX}")],
+            1 => vec![WHOLE_FILE.into()],
             count => {
                 (1..=count).map(|number| format!("model-{number:05}-of-{count:05}{FILE_SUFFIX}")).collect()
             }
@@ -159,6 +161,12 @@ impl Export {
         let mut paths: Vec<PathBuf> = names.iter().map(|name| folder.join(name)).collect();
         let index_path = folder.join(format!("model{INDEX_SUFFIX}"));
         let replaced = read_index(&index_path).unwrap_or_default();
+        let whole = folder.join(WHOLE_FILE);
+        if whole.exists() && !paths.iter().chain(replaced.values()).any(|path| *path == whole) {
+            return Err(Error::invalid(format!(
+                "loaders would take {whole:?} in place of the exported files; remove it, or choose another folder"
+            )));
+        }
 
         let mut drafts = self.write(paths.iter().map(PathBuf::as_path).zip(headers)).await?;
         drafts.push(Draft::with_bytes(&index_path, ORDINARY, index(&names, headers).as_bytes())?);
