@@ -1,17 +1,14 @@
-//! What the commands that talk to a cluster share: their flags, their runtime and their signals.
+//! What the commands that talk to a cluster share: their flags, and how they connect.
 
 use std::{path::PathBuf, time::Duration};
 
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Error, Result};
 use reshard_client::{ConnectOptions, Selector, Store};
-use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{INTERRUPTED, files, output::Format};
+use crate::{files, output::Format};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(15);
 const DEFAULT_BULK_TIMEOUT: Duration = Duration::from_secs(1800);
-/// How long unfinished tasks get to drop what they own, such as half-written files.
-const SHUTDOWN_TIME: Duration = Duration::from_secs(10);
 
 /// The flags of every client command.
 #[derive(clap::Args)]
@@ -40,18 +37,15 @@ impl Client {
         self.timeout.unwrap_or(DEFAULT_BULK_TIMEOUT)
     }
 
-    fn options(&self) -> Result<ConnectOptions> {
+    pub async fn connect(&self) -> Result<Store> {
         let from_file = self.url_file.as_deref().map(files::read_url).transpose()?.map(|url| url.reveal());
         // A command publishes or reads once, so it has no use for a second snapshot to compare with.
-        Ok(ConnectOptions {
+        let options = ConnectOptions {
             url: self.url.clone().or(from_file),
             no_delta: true,
             ..ConnectOptions::default()
-        })
-    }
-
-    pub async fn connect(&self) -> Result<Store> {
-        Store::connect(self.options()?, self.timeout()).await
+        };
+        Store::connect(options, self.timeout()).await
     }
 }
 
@@ -66,38 +60,17 @@ pub fn parse_selector(text: &str) -> Result<Selector> {
     Ok(text.parse().map_or_else(|_| Selector::Pin(text.to_owned()), Selector::Number))
 }
 
-/// Runs a future on a runtime of its own. The future itself stays on the calling thread.
-pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Runtime::new().context(|| "cannot start threads")?;
-    let outcome = runtime.block_on(future);
-    runtime.shutdown_timeout(SHUTDOWN_TIME);
-    outcome
+/// A version that may be left out, given by position or, as `export` takes it, by a flag.
+#[derive(clap::Args)]
+pub struct VersionArg {
+    #[arg(value_parser = parse_selector)]
+    version: Option<Selector>,
+    #[arg(long = "version", hide = true, conflicts_with = "version", value_parser = parse_selector)]
+    version_flag: Option<Selector>,
 }
 
-/// Runs a command until it ends or a signal ends it, and returns its exit code.
-pub fn run(command: impl Future<Output = Result<()>>) -> Result<u8> {
-    block_on(async {
-        let stop = stop_signal()?;
-        tokio::select! {
-            outcome = command => outcome.map(|()| 0),
-            () = stop => Ok(INTERRUPTED),
-        }
-    })
-}
-
-/// Catches SIGINT and SIGTERM from now on. The future resolves at the first.
-pub fn stop_signal() -> Result<impl Future<Output = ()>> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
-}
-
-/// Runs a future on another thread, until it ends or the result is dropped.
-pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> impl Future<Output = T> {
-    let task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(future));
-    async { task.await.expect("a task ends early only by a panic") }
+impl VersionArg {
+    pub fn selector(self) -> Option<Selector> {
+        self.version.or(self.version_flag)
+    }
 }

@@ -1,4 +1,4 @@
-//! `reshard init`, and the offline repair of a lost majority.
+//! `reshard init`: a new cluster, and its credentials.
 
 use std::path::{Path, PathBuf};
 
@@ -40,7 +40,7 @@ pub fn init(args: InitArgs) -> Result<()> {
         .iter()
         .map(|&(role, _)| (role.to_string(), json!(url_file(&args.dir, role).to_string_lossy())))
         .collect();
-    let cluster = format!("{:016x}", admin.cluster_id());
+    let cluster = output::id(admin.cluster_id());
     let json = json!({ "cluster": cluster, "voters": admin.addresses(), "url_files": paths });
     args.format.print(json, || {
         let rows = ROLES.map(|(role, use_)| [url_file(&args.dir, role).display().to_string(), use_.into()]);
@@ -88,23 +88,4 @@ fn check_voters(voters: &[String]) -> Result<()> {
         }
     }
     Ok(())
-}
-
-#[derive(clap::Args)]
-pub struct ForceMajorityArgs {
-    /// The folder of the surviving voter, which must be stopped
-    #[arg(long)]
-    dir: PathBuf,
-    #[command(flatten)]
-    format: Format,
-}
-
-pub fn force_majority(args: ForceMajorityArgs) -> Result<()> {
-    if !args.dir.is_dir() {
-        return Err(Error::invalid(format!("{:?} is not a voter's folder", args.dir)));
-    }
-    reshard_node::force_majority(&args.dir)?;
-    args.format.print(json!({ "dir": args.dir.to_string_lossy() }), || {
-        "This voter is now the only one. Start it, then start the other voters with empty folders.".into()
-    })
 }

@@ -1,13 +1,15 @@
 //! The `reshard` command, as a library so that the Python wheel can offer it too.
 
 mod client;
+mod credential;
 mod files;
 mod init;
 mod inspect;
 mod manage;
+mod members;
 mod node;
-mod operate;
 mod output;
+mod runtime;
 mod safetensors;
 mod up;
 
@@ -16,7 +18,8 @@ use std::ffi::OsString;
 use clap::Parser;
 use reshard_base::{ErrorKind, Result};
 
-const WRONG_READS: u8 = 1;
+/// `bench` saw a wrong or failed read, or `chaos` a broken promise.
+const CHECK_FAILED: u8 = 1;
 const USAGE: u8 = 2;
 const INTERRUPTED: u8 = 130;
 
@@ -60,13 +63,13 @@ enum Command {
     ChaosWorker(reshard_chaos::WorkerArgs),
     /// Issue or revoke a credential, or print a status token
     #[command(subcommand)]
-    Credential(operate::CredentialCommand),
+    Credential(credential::CredentialCommand),
     /// Move every copy off a store
-    Drain(operate::DrainArgs),
+    Drain(members::DrainArgs),
     /// Take a node out of the cluster
-    RemoveNode(operate::MemberArgs),
+    RemoveNode(members::MemberArgs),
     /// Make a stopped voter the only one, after most voters are lost for good
-    ForceMajority(init::ForceMajorityArgs),
+    ForceMajority(members::ForceMajorityArgs),
 }
 
 /// Runs the command and returns its exit code.
@@ -98,28 +101,28 @@ fn run(command: Command, program: Vec<OsString>) -> Result<u8> {
         Command::Up(args) => up::up(args, &program).map(|()| 0),
         Command::Init(args) => init::init(args).map(|()| 0),
         Command::Node(args) => node::node(*args).map(|()| 0),
-        Command::ForceMajority(args) => init::force_majority(args).map(|()| 0),
+        Command::ForceMajority(args) => members::force_majority(args).map(|()| 0),
         Command::Plan(args) => reshard_bench::plan(args).map(|()| 0),
         Command::Bench(args) => {
-            reshard_bench::bench(*args, program).map(|right| if right { 0 } else { WRONG_READS })
+            reshard_bench::bench(*args, program).map(|right| if right { 0 } else { CHECK_FAILED })
         }
         Command::BenchWorker(args) => reshard_bench::worker(args).map(|()| 0),
         Command::Chaos(args) => {
-            reshard_chaos::chaos(*args, program).map(|kept| if kept { 0 } else { WRONG_READS })
+            reshard_chaos::chaos(*args, program).map(|kept| if kept { 0 } else { CHECK_FAILED })
         }
         Command::ChaosWorker(args) => reshard_chaos::worker(args).map(|()| 0),
-        Command::Ls(args) => client::run(inspect::ls(args)),
-        Command::Show(args) => client::run(inspect::show(args)),
-        Command::Status(args) => client::run(inspect::status(args)),
-        Command::Rm(args) => client::run(manage::rm(args)),
-        Command::Pin(args) => client::run(manage::pin(args)),
-        Command::Unpin(args) => client::run(manage::unpin(args)),
-        Command::Configure(args) => client::run(manage::configure(args)),
-        Command::Import(args) => client::run(safetensors::import(args)),
-        Command::Export(args) => client::run(safetensors::export(args)),
-        Command::Credential(command) => client::run(operate::credential(command)),
-        Command::Drain(args) => client::run(operate::drain(args)),
-        Command::RemoveNode(args) => client::run(operate::remove_node(args)),
+        Command::Ls(args) => runtime::run(inspect::ls(args)),
+        Command::Show(args) => runtime::run(inspect::show(args)),
+        Command::Status(args) => runtime::run(inspect::status(args)),
+        Command::Rm(args) => runtime::run(manage::rm(args)),
+        Command::Pin(args) => runtime::run(manage::pin(args)),
+        Command::Unpin(args) => runtime::run(manage::unpin(args)),
+        Command::Configure(args) => runtime::run(manage::configure(args)),
+        Command::Import(args) => runtime::run(safetensors::import(args)),
+        Command::Export(args) => runtime::run(safetensors::export(args)),
+        Command::Credential(command) => runtime::run(credential::credential(command)),
+        Command::Drain(args) => runtime::run(members::drain(args)),
+        Command::RemoveNode(args) => runtime::run(members::remove_node(args)),
     }
 }
 

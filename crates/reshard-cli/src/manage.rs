@@ -6,27 +6,24 @@ use reshard_proto::Durability;
 use serde_json::json;
 
 use crate::{
-    client::{Client, parse_selector},
+    client::{Client, VersionArg, parse_selector},
     inspect::find_model,
 };
 
 #[derive(clap::Args)]
+#[command(mut_arg("version", |arg| arg.help("The version to delete [default: all of them]")))]
 pub struct RmArgs {
     /// The model
     model: String,
-    /// The version to delete [default: all of them]
-    #[arg(value_parser = parse_selector)]
-    version: Option<Selector>,
-    /// The same, as `export` takes it
-    #[arg(long = "version", hide = true, conflicts_with = "version", value_parser = parse_selector)]
-    version_flag: Option<Selector>,
+    #[command(flatten)]
+    version: VersionArg,
     #[command(flatten)]
     client: Client,
 }
 
-pub async fn rm(RmArgs { model, version, version_flag, client }: RmArgs) -> Result<()> {
+pub async fn rm(RmArgs { model, version, client }: RmArgs) -> Result<()> {
     let store = client.connect().await?;
-    let version = match version.or(version_flag) {
+    let version = match version.selector() {
         Some(selector) => Some(number(&store, &model, selector, &client).await?),
         None => None,
     };

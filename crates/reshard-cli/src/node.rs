@@ -27,14 +27,14 @@ pub struct NodeArgs {
 
 /// Makes a flag a switch that can also be turned off, to override the environment or the file.
 trait Switch {
-    fn switch(self, on: bool) -> Self;
+    fn switch(self) -> Self;
 }
 
 impl Switch for clap::Arg {
-    fn switch(self, on: bool) -> Self {
+    fn switch(self) -> Self {
         self.num_args(0..=1)
             .require_equals(true)
-            .default_missing_value(if on { "true" } else { "false" })
+            .default_missing_value("true")
             .value_name("BOOL")
             .hide_possible_values(true)
             .value_parser(BoolishValueParser::new())
@@ -69,16 +69,16 @@ struct Settings {
     #[arg(long, env = "RESHARD_SOCKET_MODE", value_name = "OCTAL")]
     socket_mode: Option<String>,
     /// Vote in the catalog
-    #[arg(long, env = "RESHARD_VOTER", switch = true)]
+    #[arg(long, env = "RESHARD_VOTER", switch())]
     voter: Option<bool>,
     /// Keep copies of versions
-    #[arg(long, env = "RESHARD_STORE", switch = true)]
+    #[arg(long, env = "RESHARD_STORE", switch())]
     store: Option<bool>,
     /// Pull straight from the stores, not from other hosts
-    #[arg(long, env = "RESHARD_NO_RELAY", switch = true)]
+    #[arg(long, env = "RESHARD_NO_RELAY", switch())]
     no_relay: Option<bool>,
     /// Always pull whole parcels, not changes
-    #[arg(long, env = "RESHARD_NO_DELTA", switch = true)]
+    #[arg(long, env = "RESHARD_NO_DELTA", switch())]
     no_delta: Option<bool>,
     /// Memory for stored versions, such as 4GiB [default: follows the cgroup's limit]
     #[arg(long, env = "RESHARD_STORE_MEMORY", value_name = "SIZE")]
@@ -102,7 +102,7 @@ struct Settings {
     #[arg(long, env = "RESHARD_HTTP_KEY", value_name = "FILE")]
     http_key: Option<PathBuf>,
     /// Log lines of JSON
-    #[arg(long, env = "RESHARD_LOG_JSON", switch = true)]
+    #[arg(long, env = "RESHARD_LOG_JSON", switch())]
     log_json: Option<bool>,
 }
 

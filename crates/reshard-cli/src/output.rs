@@ -98,6 +98,11 @@ pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
     if items.is_empty() { "-".into() } else { items.join(", ") }
 }
 
+/// A cluster's or a credential's id.
+pub fn id(id: u64) -> String {
+    format!("{id:016x}")
+}
+
 /// A number of bytes, such as `1.5 GiB`.
 pub fn size(bytes: u64) -> String {
     ByteSize(bytes).display().iec().to_string()

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::version_json;
 use crate::{
-    client::{Client, parse_selector},
+    client::{Client, VersionArg},
     output,
 };
 
@@ -18,15 +18,12 @@ const SHOWN_TENSORS: usize = 20;
 const SHOWN_HOSTS: usize = 5;
 
 #[derive(clap::Args)]
+#[command(mut_arg("version", |arg| arg.help("A version's number or a pin's name [default: the latest]")))]
 pub struct ShowArgs {
     /// The model
     model: String,
-    /// A version's number or a pin's name [default: the latest]
-    #[arg(value_parser = parse_selector)]
-    version: Option<Selector>,
-    /// The same, as `export` takes it
-    #[arg(long = "version", hide = true, conflicts_with = "version", value_parser = parse_selector)]
-    version_flag: Option<Selector>,
+    #[command(flatten)]
+    version: VersionArg,
     /// List every tensor and more hosts, as --json does
     #[arg(long)]
     all: bool,
@@ -47,7 +44,7 @@ struct Holder {
 
 pub async fn show(args: ShowArgs) -> Result<()> {
     let (store, timeout) = (args.client.connect().await?, args.client.timeout());
-    let selector = args.version.or(args.version_flag).unwrap_or(Selector::Latest);
+    let selector = args.version.selector().unwrap_or(Selector::Latest);
     let info = store.info(&args.model, selector, timeout).await?;
     let (status, sync) = tokio::try_join!(store.status(timeout), store.sync_report(&info.version, timeout))?;
     let holders = holders(&info, &status);
@@ -182,7 +179,7 @@ fn tensors_table(info: &Info, shown: usize) -> String {
         [tensor.name.to_owned(), tensor.dtype.to_string(), format!("{:?}{alias}", tensor.shape)]
     });
     let table = output::headed(["TENSOR", "DTYPE", "SHAPE"], rows);
-    match info.layout.tensors().skip(shown).count() {
+    match info.layout.tensor_count().saturating_sub(shown) {
         0 => table,
         more => format!("{table}and {more} more, which --all lists\n"),
     }

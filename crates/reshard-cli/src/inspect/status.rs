@@ -25,7 +25,7 @@ pub async fn status(args: StatusArgs) -> Result<()> {
     // Ids are text, as the other commands take them, since many JSON readers round large numbers.
     json["nodes"] = status.nodes.iter().map(|node| with_id(node, node.id)).collect();
     json["voters"] = status.voters.iter().map(|voter| with_id(voter, voter.id)).collect();
-    json["revoked"] = status.revoked.iter().map(|id| format!("{id:016x}")).collect();
+    json["revoked"] = status.revoked.iter().copied().map(output::id).collect();
     args.client.format.print(json, || {
         let mut parts = vec![summary(&status, health, &problems), nodes_table(&status)];
         parts.extend((!status.groups.is_empty()).then(|| groups_table(&status)));
@@ -55,7 +55,7 @@ fn summary(status: &ClusterStatus, health: &str, problems: &[String]) -> String 
     fields.push(("extents", format!("{two} with two copies, {one} with one, {none} with none")));
     fields.push(("repair", format!("{} copies under way", status.repairs_running)));
     if !status.revoked.is_empty() {
-        fields.push(("revoked", output::list(status.revoked.iter().map(|id| format!("{id:016x}")))));
+        fields.push(("revoked", output::list(status.revoked.iter().copied().map(output::id))));
     }
     output::table(fields.into_iter().map(|(name, value)| [name.to_owned(), value]))
 }

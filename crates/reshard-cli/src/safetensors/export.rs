@@ -30,9 +30,9 @@ use super::{
     header::{Entry, Header, Metadata},
 };
 use crate::{
-    client::{self, Client, parse_selector},
+    client::{Client, parse_selector},
     files::{self, Draft, ORDINARY, path_error},
-    output,
+    output, runtime,
 };
 
 /// Together these bound the memory of an export, whatever the size of the model or of a tensor.
@@ -70,10 +70,9 @@ pub async fn export(args: ExportArgs) -> Result<()> {
     let held = store.hold(&args.model, args.version.unwrap_or(Selector::Latest), timeout).await?;
     let (version, held) = (held.version().number, Arc::new(held));
 
-    let shard_bytes =
-        if one_file { u64::MAX } else { args.shard_size.unwrap_or(DEFAULT_SHARD_SIZE).as_u64() };
-    let headers = lay_out(held.layout(), &metadata(held.version().meta.as_deref()), shard_bytes);
-    let (tensors, bytes) = (held.layout().tensors().count(), headers.iter().map(Header::data_bytes).sum());
+    let file_bytes = if one_file { u64::MAX } else { args.shard_size.unwrap_or(DEFAULT_SHARD_SIZE).as_u64() };
+    let headers = lay_out(held.layout(), &metadata(held.version().meta.as_deref()), file_bytes);
+    let (tensors, bytes) = (held.layout().tensor_count(), headers.iter().map(Header::data_bytes).sum());
     let export =
         Export { held: held.clone(), timeout, bar: output::progress("exporting", bytes, output::IN_BYTES) };
     let written = if one_file {
@@ -103,7 +102,7 @@ fn metadata(meta: Option<&str>) -> Metadata {
 }
 
 /// Deals the tensors out to one file or more. An alias becomes a tensor of its own.
-fn lay_out(layout: &Layout, metadata: &Metadata, shard_bytes: u64) -> Vec<Header> {
+fn lay_out(layout: &Layout, metadata: &Metadata, file_bytes: u64) -> Vec<Header> {
     let mut tensors: Vec<_> = layout.tensors().collect();
     // With the widest elements first, every tensor is aligned.
     tensors.sort_by_key(|tensor| (Reverse(tensor.dtype.size()), tensor.name));
@@ -112,7 +111,7 @@ fn lay_out(layout: &Layout, metadata: &Metadata, shard_bytes: u64) -> Vec<Header
     for tensor in tensors {
         let (dtype, shape) = (tensor.dtype, tensor.shape.to_vec());
         let bytes = shape.iter().fold(dtype.size() as u64, |bytes, &length| bytes.saturating_mul(length));
-        if !header.entries.is_empty() && header.data_bytes() + bytes > shard_bytes {
+        if !header.entries.is_empty() && header.data_bytes() + bytes > file_bytes {
             headers.push(std::mem::replace(&mut header, empty()));
         }
         let start = header.data_bytes();
@@ -190,7 +189,7 @@ impl Export {
         }
         let work = Arc::new(work);
         let workers = work.batches.len().min(BATCHES_IN_FLIGHT);
-        try_join_all((0..workers).map(|_| client::spawn(self.clone().fill(work.clone())))).await?;
+        try_join_all((0..workers).map(|_| runtime::spawn(self.clone().fill(work.clone())))).await?;
         self.bar.set_message("syncing");
         let work = Arc::into_inner(work).expect("the workers have ended");
         Ok(work.files.into_iter().map(|(draft, _)| draft).collect())

@@ -9,10 +9,7 @@ use reshard_client::{PublishOptions, Shard, Sources, Store, WriterOptions};
 use serde_json::{Map, Value, json};
 
 use super::{META_KEY, checkpoint::Checkpoint};
-use crate::{
-    client::{self, Client},
-    output,
-};
+use crate::{client::Client, output, runtime};
 
 /// A large checkpoint is published by several ranks, so that several cores read and copy it.
 const MAX_RANKS: usize = 8;
@@ -73,7 +70,7 @@ pub async fn import(args: ImportArgs) -> Result<()> {
         timeout: args.client.bulk_timeout(),
         bar: output::progress("reading", bytes, output::IN_BYTES),
     });
-    let ranks = (0..).zip(shares).map(|(rank, share)| client::spawn(import.clone().publish(rank, share)));
+    let ranks = (0..).zip(shares).map(|(rank, share)| runtime::spawn(import.clone().publish(rank, share)));
     let versions = try_join_all(ranks).await.context(|| format!("cannot import {:?}", args.path));
     import.bar.finish_and_clear();
     let version = versions?[0];

@@ -16,9 +16,9 @@ use tokio::time::{Instant, sleep};
 
 use self::{announcement::Announcement, folder::Folder, process::Node};
 use crate::{
-    client,
     init::url_file,
     output::{self, Format},
+    runtime,
 };
 
 const START_TIME: Duration = Duration::from_secs(120);
@@ -50,8 +50,8 @@ pub struct UpArgs {
 
 pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
     let folder = Folder::open(args.dir, args.nodes, args.port)?;
-    client::block_on(async {
-        let stop = client::stop_signal()?;
+    runtime::block_on(async {
+        let stop = runtime::stop_signal()?;
         let start = |index| Node::start(&folder, index, program, args.http.as_deref().filter(|_| index == 0));
         let mut nodes = (0..folder.ports.len()).map(start).collect::<Result<Vec<_>>>()?;
         let outcome = tokio::select! {
@@ -67,7 +67,7 @@ pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
 
 /// Kills the nodes that haven't stopped by another signal, or by [`STOP_TIME`].
 async fn stop_all(nodes: &mut [Node]) -> Result<()> {
-    let again = client::stop_signal()?;
+    let again = runtime::stop_signal()?;
     let patience = async {
         sleep(STOP_NOTICE_AFTER).await;
         output::complain("The nodes are still saving what they have only in memory. Ctrl-C kills them.");

@@ -1,98 +1,20 @@
-//! The admin's commands: credentials, and taking nodes out of service.
+//! The commands that take nodes out of the cluster: `drain`, `remove-node` and `force-majority`.
 
-use std::{
-    collections::BTreeSet,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
 use reshard_base::{Error, NodeId, Result};
 use reshard_client::{NodeStatus, Store};
-use reshard_net::Role;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{client::Client, files, output};
+use crate::{
+    client::Client,
+    output::{self, Format},
+};
 
 const POLL: Duration = Duration::from_millis(200);
 /// How many polls in a row must find a store empty. An extent that was on its way shows only with its receipt.
 const EMPTY_POLLS: u32 = 5;
-
-#[derive(clap::Subcommand)]
-pub enum CredentialCommand {
-    /// Make a URL with a new credential, which can be revoked alone
-    Issue {
-        /// reader, writer, stager, node or admin
-        role: Role,
-        /// Write the URL to this file, which only you can read, rather than printing it
-        #[arg(long, value_name = "FILE")]
-        out: Option<PathBuf>,
-        #[command(flatten)]
-        client: Client,
-    },
-    /// Print a token that opens only the status page and metrics, until this URL's credential is revoked
-    Token {
-        #[command(flatten)]
-        client: Client,
-    },
-    /// Refuse a credential from now on, on open connections too
-    Revoke {
-        /// The id that `issue` gave, or a file with the URL
-        #[arg(value_name = "ID|FILE")]
-        credential: String,
-        #[command(flatten)]
-        client: Client,
-    },
-}
-
-pub async fn credential(command: CredentialCommand) -> Result<()> {
-    match command {
-        CredentialCommand::Issue { role, out, client } => issue(role, out.as_deref(), &client).await,
-        CredentialCommand::Token { client } => {
-            let token = client.connect().await?.url().status_token();
-            client.format.print(json!({ "token": token }), || token)
-        }
-        CredentialCommand::Revoke { credential, client } => revoke(&credential, &client).await,
-    }
-}
-
-async fn issue(role: Role, out: Option<&Path>, client: &Client) -> Result<()> {
-    let url = client.connect().await?.url().issue(role)?;
-    let id = format!("{:016x}", url.credential_id());
-    let mut json = json!({ "id": id, "role": role.to_string() });
-    if let Some(path) = out {
-        files::write_url(path, &url)?;
-        json["url_file"] = json!(path.to_string_lossy());
-        client.format.print(json, || format!("Wrote {role} credential {id} to {path:?}."))
-    } else {
-        json["url"] = json!(url.reveal());
-        // Standard output has the URL alone, for a shell to capture.
-        output::complain(format_args!("Issued {role} credential {id}."));
-        client.format.print(json, || url.reveal())
-    }
-}
-
-async fn revoke(credential: &str, client: &Client) -> Result<()> {
-    let store = client.connect().await?;
-    let id = if Path::new(credential).exists() {
-        let url = files::read_url(Path::new(credential))?;
-        if url.cluster_id() != store.url().cluster_id() {
-            return Err(Error::invalid(format!("{credential:?} has another cluster's URL")));
-        }
-        url.credential_id()
-    } else {
-        // The cluster can't tell a mistyped id from a real one, so at least the length must be right.
-        let id = u64::from_str_radix(credential, 16).ok().filter(|_| credential.len() == 16);
-        id.ok_or_else(|| {
-            Error::invalid(format!("{credential:?} is neither a file nor 16 hexadecimal digits"))
-        })?
-    };
-    if id == store.url().credential_id() {
-        return Err(Error::invalid("that is your own credential, and revoking it would lock you out"));
-    }
-    store.revoke(id, client.timeout()).await?;
-    client.format.print(json!({ "id": format!("{id:016x}") }), || format!("Revoked credential {id:016x}."))
-}
 
 #[derive(clap::Args)]
 pub struct MemberArgs {
@@ -175,4 +97,23 @@ async fn find_node(store: &Store, name: &str, client: &Client) -> Result<NodeId>
             Err(Error::invalid(format!("{name:?} could be any of {}; give the id", output::list(matches))))
         }
     }
+}
+
+#[derive(clap::Args)]
+pub struct ForceMajorityArgs {
+    /// The folder of the surviving voter, which must be stopped
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn force_majority(args: ForceMajorityArgs) -> Result<()> {
+    if !args.dir.is_dir() {
+        return Err(Error::invalid(format!("{:?} is not a voter's folder", args.dir)));
+    }
+    reshard_node::force_majority(&args.dir)?;
+    args.format.print(json!({ "dir": args.dir.to_string_lossy() }), || {
+        "This voter is now the only one. Start it, then start the other voters with empty folders.".into()
+    })
 }

@@ -1,0 +1,86 @@
+//! `reshard credential`.
+
+use std::path::{Path, PathBuf};
+
+use reshard_base::{Error, Result};
+use reshard_net::Role;
+use serde_json::json;
+
+use crate::{client::Client, files, output};
+
+#[derive(clap::Subcommand)]
+pub enum CredentialCommand {
+    /// Make a URL with a new credential, which can be revoked alone
+    Issue {
+        /// reader, writer, stager, node or admin
+        role: Role,
+        /// Write the URL to this file, which only you can read, rather than printing it
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+        #[command(flatten)]
+        client: Client,
+    },
+    /// Print a token that opens only the status page and metrics, until this URL's credential is revoked
+    Token {
+        #[command(flatten)]
+        client: Client,
+    },
+    /// Refuse a credential from now on, on open connections too
+    Revoke {
+        /// The id that `issue` gave, or a file with the URL
+        #[arg(value_name = "ID|FILE")]
+        credential: String,
+        #[command(flatten)]
+        client: Client,
+    },
+}
+
+pub async fn credential(command: CredentialCommand) -> Result<()> {
+    match command {
+        CredentialCommand::Issue { role, out, client } => issue(role, out.as_deref(), &client).await,
+        CredentialCommand::Token { client } => {
+            let token = client.connect().await?.url().status_token();
+            client.format.print(json!({ "token": token }), || token)
+        }
+        CredentialCommand::Revoke { credential, client } => revoke(&credential, &client).await,
+    }
+}
+
+async fn issue(role: Role, out: Option<&Path>, client: &Client) -> Result<()> {
+    let url = client.connect().await?.url().issue(role)?;
+    let id = output::id(url.credential_id());
+    let mut json = json!({ "id": id, "role": role.to_string() });
+    if let Some(path) = out {
+        files::write_url(path, &url)?;
+        json["url_file"] = json!(path.to_string_lossy());
+        client.format.print(json, || format!("Wrote {role} credential {id} to {path:?}."))
+    } else {
+        json["url"] = json!(url.reveal());
+        // Standard output has the URL alone, for a shell to capture.
+        output::complain(format_args!("Issued {role} credential {id}."));
+        client.format.print(json, || url.reveal())
+    }
+}
+
+async fn revoke(credential: &str, client: &Client) -> Result<()> {
+    let store = client.connect().await?;
+    let id = if Path::new(credential).exists() {
+        let url = files::read_url(Path::new(credential))?;
+        if url.cluster_id() != store.url().cluster_id() {
+            return Err(Error::invalid(format!("{credential:?} has another cluster's URL")));
+        }
+        url.credential_id()
+    } else {
+        // The cluster can't tell a mistyped id from a real one, so at least the length must be right.
+        let id = u64::from_str_radix(credential, 16).ok().filter(|_| credential.len() == 16);
+        id.ok_or_else(|| {
+            Error::invalid(format!("{credential:?} is neither a file nor 16 hexadecimal digits"))
+        })?
+    };
+    if id == store.url().credential_id() {
+        return Err(Error::invalid("that is your own credential, and revoking it would lock you out"));
+    }
+    store.revoke(id, client.timeout()).await?;
+    let id = output::id(id);
+    client.format.print(json!({ "id": id }), || format!("Revoked credential {id}."))
+}

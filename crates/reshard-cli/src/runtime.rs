@@ -1,0 +1,47 @@
+//! The threads that a command runs on, and the signals that end it.
+
+use std::time::Duration;
+
+use reshard_base::{Context, Result};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::INTERRUPTED;
+
+/// How long unfinished tasks get to drop what they own, such as half-written files.
+const SHUTDOWN_TIME: Duration = Duration::from_secs(10);
+
+/// Runs a future on a runtime of its own. The future itself stays on the calling thread.
+pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Runtime::new().context(|| "cannot start threads")?;
+    let outcome = runtime.block_on(future);
+    runtime.shutdown_timeout(SHUTDOWN_TIME);
+    outcome
+}
+
+/// Runs a command until it ends or a signal ends it, and returns its exit code.
+pub fn run(command: impl Future<Output = Result<()>>) -> Result<u8> {
+    block_on(async {
+        let stop = stop_signal()?;
+        tokio::select! {
+            outcome = command => outcome.map(|()| 0),
+            () = stop => Ok(INTERRUPTED),
+        }
+    })
+}
+
+/// Catches SIGINT and SIGTERM from now on. The future resolves at the first.
+pub fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Runs a future on another thread, until it ends or the result is dropped.
+pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> impl Future<Output = T> {
+    let task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(future));
+    async { task.await.expect("a task ends early only by a panic") }
+}
