@@ -30,9 +30,9 @@ from torch.futures import Future
 
 from reshard import Error, Held, Info, InvalidArgument, Shard, Staged, Store, TensorInfo, Writer
 
-from ._host import Mirrors
+from ._dtypes import dtype_of
+from ._mirrors import Mirrors
 from ._team import describe
-from ._weights import dtype_of
 
 T = TypeVar("T")
 

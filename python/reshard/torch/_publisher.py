@@ -13,11 +13,10 @@ from reshard import Commit, InvalidArgument, Store, Writer
 from reshard._arguments import refuse
 from reshard._closing import Closing
 
-from ._state import Binding, Entry, Scan, State
+from ._binding import Binding
+from ._dtypes import CASTABLE
+from ._state import Entry, Scan, State
 from ._team import Team, describe
-
-#: The dtypes that can be cast to each other.
-CASTABLE = (torch.float32, torch.bfloat16, torch.float16)
 
 
 class Publisher(Closing):

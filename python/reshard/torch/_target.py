@@ -7,8 +7,9 @@ from collections.abc import Callable
 from reshard import Info, InvalidArgument, NotFound, Reader, Staged, Store
 from reshard._arguments import Deadline
 
+from ._binding import Binding
 from ._keys import Keys, match
-from ._state import Binding, Entry, Scan, State
+from ._state import Entry, Scan, State
 
 
 class Target:

@@ -10,15 +10,11 @@ import torch
 
 from reshard import Shard, Store, TensorInfo
 from reshard._arguments import natural
-from reshard._dtypes import FRAMEWORK_NAMES
+
+from ._dtypes import dtype_of
 
 #: Large enough to move in bulk, and small beside a host's memory.
 BATCH_BYTES = 256 << 20
-
-
-def dtype_of(tensor: TensorInfo) -> torch.dtype:
-    dtype: torch.dtype = getattr(torch, FRAMEWORK_NAMES[tensor.dtype])
-    return dtype
 
 
 def iter_weights(

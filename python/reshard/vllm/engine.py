@@ -18,8 +18,7 @@ from vllm.model_executor.model_loader.reload.direct import mark_loaded
 import reshard
 from reshard._arguments import natural
 from reshard.torch import Part, Subscriber, iter_weights
-from reshard.torch._publisher import CASTABLE
-from reshard.torch._weights import dtype_of
+from reshard.torch._dtypes import CASTABLE, dtype_of
 
 # vLLM only shows the logs of names under its own.
 logger = init_logger("vllm.reshard")

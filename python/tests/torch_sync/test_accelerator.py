@@ -9,7 +9,7 @@ import torch.distributed.checkpoint as dcp
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 
-from reshard.torch import CheckpointReader, CheckpointWriter, Part, Publisher, Subscriber, _host
+from reshard.torch import CheckpointReader, CheckpointWriter, Part, Publisher, Subscriber, _mirrors
 
 from . import simulated_device
 from .ranks import noise, same_bits
@@ -30,7 +30,7 @@ def to_device(request, monkeypatch):
 
 @pytest.mark.parametrize("with_a_host_tensor", [False, True])
 def test_every_bit_arrives(store, model, monkeypatch, to_device, with_a_host_tensor):
-    monkeypatch.setattr(_host, "BLOCK_BYTES", 1 << 16)
+    monkeypatch.setattr(_mirrors, "BLOCK_BYTES", 1 << 16)
     source, target = {}, {}
     for dtype in (
         torch.float64,
