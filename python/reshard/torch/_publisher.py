@@ -11,7 +11,7 @@ import torch.distributed as dist
 
 from reshard import Commit, InvalidArgument, Store, Writer
 from reshard._arguments import refuse
-from reshard._closing import Closing
+from reshard._closing import ClosingAfterCommits
 
 from ._binding import Binding
 from ._dtypes import CASTABLE
@@ -19,7 +19,7 @@ from ._state import Entry, Scan, State
 from ._team import Team, describe
 
 
-class Publisher(Closing):
+class Publisher(ClosingAfterCommits):
     """Publishes a module or a state dict. Every rank of `group` makes one, and they open together.
 
     After any failure, and to change the tensors' names, shapes or cuts, every rank makes a new one.

@@ -199,3 +199,12 @@ def test_iter_weights_reads_one_version_a_batch_at_a_time(store, model, monkeypa
     assert batches == [800, 800, 4000, 800, 800]
     assert found.keys() == source.keys() - {"t9"}
     assert all(same_bits(tensor, source[name]) for name, tensor in found.items())
+
+
+def test_a_block_that_is_left_by_a_timeout_does_not_wait_for_the_commit(own_cluster, model):
+    with reshard.connect(own_cluster.url) as store:
+        publisher = Publisher(store, model, {"w": torch.ones(3)})
+        with own_cluster.paused(), pytest.raises(reshard.Timeout) as raised, publisher:
+            publisher.publish().wait(timeout=0.1)
+        # Had leaving the block waited, its own failure would have come on top of that one.
+        assert raised.value.__context__ is None
