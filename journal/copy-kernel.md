@@ -52,6 +52,32 @@ load average was over 100, so compare only within a column, and roughly.
 
 With 8 B runs a reader uses an eighth of each cache line that it loads, so it reads eight times what it writes.
 
+## Threads for a large view
+
+One thread took 3.18 s for a view of 17.5 GB, while the host's other cores were idle. Now a view gets a thread for each
+128 MiB, up to four. The threads take batches from one list, and a batch that is a large share of the view is first cut
+along its outermost loop that is long enough, so runs stay whole. The limits of four and 128 MiB were not tuned, and no
+other split was built.
+
+One thread and up to four were timed alternately, three times each, on an otherwise idle 32-core AMD EPYC VM. The first row
+is the longest pause in `benchmarks/full-views.json`; one of its one-thread runs passed the 260 s allowed, and gave no
+figure. The others are medians from `--example copy READERS [TENSORS]`.
+
+| Readers at once | Each one's view | One thread | Up to four |
+|---|---|---|---|
+| 3 | 17.5 GB | 2.88, 3.24 s | 1.99, 2.05, 2.03 s |
+| 1 | 2.2 GB | 273, 259, 269 ms | 188, 101, 137 ms |
+| 8 | 2.2 GB | 650, 870, 621 ms | 487, 438, 477 ms |
+| 8 | 560 MB | 203, 221, 201 ms | 130, 120, 124 ms |
+| 32 | 560 MB | 490, 441, 445 ms | 453, 422, 446 ms |
+| 1 | 33 MB, always one thread | 3.07, 2.66, 4.33 ms | 4.11, 2.70, 2.99 ms |
+| 32 | 33 MB, always one thread | 17.2, 16.9, 18.4 ms | 18.0, 17.5, 17.3 ms |
+| 32 | 4 MB, always one thread | 3.05, 2.78, 2.89 ms | 2.93, 3.10, 3.21 ms |
+
+Four threads gain far less than four times. Several readers of large views wrote 26 to 43 GB/s together, with 12 threads or
+128, so memory is probably the limit. With 32 readers, 128 threads on 32 cores take no longer than 32 did. The whole set
+of runs used about a fifth more processor time. A writer's snapshot still takes one thread.
+
 ## Casts and NaNs
 
 The aim was torch's bits for every input. For NaNs there is no such thing. In torch 2.13 on x86-64, an f32 NaN

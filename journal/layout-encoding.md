@@ -49,6 +49,17 @@ These were ruled out by arithmetic, and not built.
 The last row is the worst case. No two tensors share a class, so each of its 800,000 boxes costs about 1.6 µs
 and 400 bytes. Real models repeat a few shapes.
 
+## What a process of `moe` keeps
+
+The benchmark budgets 25 MB a process for 250,000 tensors, and the guess was that layout and plan took all of it. By the
+counting allocator of the same example, the layout keeps 7.2 MB (9.6 MB while it is decoded) and a reader's plan 0.8 MB.
+In a run with 128 writers and 16 readers, most ranks peaked at 11 MB of anonymous memory and the largest at 24 to 28 MB.
+Those are presumably the readers, whose arrays and lists of 16,500 shards come on top.
+
+The layout has 29 bytes for each tensor: 13 of name, 8 for where the name ends and 8 for its class and member. Ends of 4
+bytes would save 1 MB. Keeping runs of numbered names unexpanded would save most of it, but names could no longer be
+borrowed as strings. Decoding takes 5 ms and planning 9 ms, so neither was built.
+
 ## Limits on intricate demands
 
 A host's demand comes from readers that it doesn't control, and neither a union nor a plan may fail. So a tensor
