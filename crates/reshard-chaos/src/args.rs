@@ -45,7 +45,7 @@ pub struct ChaosArgs {
     pub(crate) url: Option<String>,
     /// With --load: this machine's share of the clients, counted from 0
     #[arg(long, default_value = "0/1", value_name = "I/N", help_heading = "On separate machines")]
-    pub(crate) part: Part,
+    pub(crate) part: Share,
     /// Only add the intact extents in a node's folder to the record
     #[arg(long, group = "mode", requires = "out", value_name = "DIR", help_heading = "On separate machines")]
     pub(crate) list_extents: Option<PathBuf>,
@@ -72,14 +72,14 @@ pub struct WorkerArgs {
     pub(crate) job: String,
 }
 
-/// One of several machines.
+/// Which of several machines this is, and so which of the clients it runs.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Part {
+pub(crate) struct Share {
     pub index: usize,
     pub count: usize,
 }
 
-impl FromStr for Part {
+impl FromStr for Share {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {

@@ -13,7 +13,8 @@ use reshard_client::{ConnectOptions, Store};
 
 use super::{Crew, RECOVER_WITHIN, TEND_EVERY, TIMEOUT, configure, connect};
 use crate::{
-    ChaosArgs, args,
+    ChaosArgs,
+    args::Share,
     record::{Clock, Event, Recorder},
 };
 
@@ -53,12 +54,12 @@ fn tend(crew: &mut Crew, length: Duration, is_over: impl Fn(&Crew) -> bool) -> R
 }
 
 /// The parts share nothing but the cluster, so each says that it is done by making an empty model.
-async fn all_are_done(store: &Store, part: args::Part) -> Result<bool> {
+async fn all_are_done(store: &Store, share: Share) -> Result<bool> {
     let mark = |index| format!("chaos-done-{index}");
     let models = store.models(TIMEOUT).await?;
     let is_done = |index| models.iter().any(|model| model.name == mark(index));
-    if !is_done(part.index) {
-        store.configure(&mark(part.index), Some(1), None, TIMEOUT).await?;
+    if !is_done(share.index) {
+        store.configure(&mark(share.index), Some(1), None, TIMEOUT).await?;
     }
-    Ok((0..part.count).all(is_done))
+    Ok((0..share.count).all(is_done))
 }

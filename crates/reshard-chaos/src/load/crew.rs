@@ -14,7 +14,7 @@ use rustix::process::Signal;
 
 use super::{BARE_HOST, Job, Part, STORES, cast::cast, progress_file, rank::Rank};
 use crate::{
-    args,
+    args::Share,
     models::{Cut, Model},
     record::{Event, MILLISECOND, Recorder, SECOND, Time},
 };
@@ -138,7 +138,7 @@ impl<'a> Crew<'a> {
         recorder: &'a Recorder,
         out: &Path,
         seed: u64,
-        share: args::Part,
+        share: Share,
         command_on: CommandOn<'a>,
     ) -> Result<Self> {
         ["logs", "progress"].iter().try_for_each(|folder| fs::create_dir_all(out.join(folder)))?;

@@ -34,6 +34,7 @@ pub const MAX_SILENCE: Time = 10 * SECOND;
 pub const RECOVER_WITHIN: Duration = Duration::from_secs(90);
 const POISON: u8 = 0xa5;
 
+/// The kind of client that a process plays.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Part {
     Rank(rank::Rank),

@@ -24,7 +24,9 @@ use reshard_net::Role;
 use testbed::{Testbed, host_name};
 
 use crate::{
-    ChaosArgs, args, check, extents,
+    ChaosArgs,
+    args::Share,
+    check, extents,
     load::{BARE_HOST, Crew, TEND_EVERY},
     record::{self, Clock, Event, Recorder},
     report::Report,
@@ -80,7 +82,7 @@ fn play(args: &ChaosArgs, seed: u64, program: &[OsString], folder: &Path, out: &
     let mut run = Run {
         bed: &bed,
         recorder: &recorder,
-        crew: Crew::new(&recorder, out, seed, args::Part { index: 0, count: 1 }, command_on)?,
+        crew: Crew::new(&recorder, out, seed, Share { index: 0, count: 1 }, command_on)?,
         full: BTreeSet::new(),
         last_full: BTreeMap::new(),
         damaged_logs: BTreeSet::new(),
