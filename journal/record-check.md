@@ -4,7 +4,7 @@
 
 The promises are about what clients are told and what is on the disks, so a test that asks the catalog proves little.
 We needed one checker for a local run and for a real cluster, written without the product's code. All figures here
-are from a 32-core machine that other builds kept at a load of 50 to 350.
+are from a 32-core machine that other builds kept at a load of 15 to 350.
 
 ## Choices
 
@@ -29,14 +29,23 @@ system that has already stopped. With the sync taken out, a survey found a pinne
 **Only wall clocks jump.** Rust's timed waits give the kernel absolute monotonic times, so we expected a faked
 monotonic clock to hang the process rather than test it, and did not try. A pause is a forward jump.
 
+**Each voter is asked whether it leads.** Faults first found the leader with `status`, within 300 ms. But `status`
+waits 1.5 s for a paused voter, and has no answer during an election, so those faults went to a random host just when
+they would have overlapped with another. We ran both searches before each of 50 pauses, kills and partitions: `status`
+found a leader 30 times, and asking the voters over their sockets 49 times, 45 of them within 2 ms.
+
+**The parts of a load end together, through the cluster.** They share nothing else. The alternative was to let a
+waiting reader fall back to the latest version when no newer one comes, but that could hide a wait that never wakes.
+
 ## What it found in the product
 
 | Finding | How |
 |---|---|
 | A writer that was fenced while opening got `NotFound`, not `Conflict`. | Rule `errors`, once, in the first 200 s runs |
 | A voter restored from before its wipe was refused for good, while its dead successor stayed a member. | Rule `progress`, in 3 runs, after 10 to 12 minutes each |
+| `status --check` passed for up to 3 s after a store was wiped, while its old id still counted as alive. The recipe for a lost disk waits on that check, so it could lead to a second loss. | Rule `copies`, in the first survey that was taken as an operator would: as soon as the status was healthy. The local run waits for more than that, and had never seen it. |
 
-Both are fixed. No run of unmodified code has shown a wrong byte, a lost copy or a stale `latest`.
+All are fixed. No run of unmodified code has shown a wrong byte, a lost version or a stale `latest`.
 
 ## What was wrong with the checker
 
@@ -47,3 +56,6 @@ Both are fixed. No run of unmodified code has shown a wrong byte, a lost copy or
 | With three voters, a log could be destroyed just after a restart of the others | The catalog stopped for good, as it is documented to | Such a round waits for recovery first |
 | A voter's exit was excused only while its disk was full | One exited 0.2 s later | The exit is excused by its error, for 10 s |
 | Packet noise used netem | The kernel had none | nftables rules |
+| Nothing checked that `rm` and `unpin` last, or that retention deletes | Listing the documents' promises again, against the rules | Curators record the acknowledgement and ask again. Two new mutants are caught. |
+| A part of `--load` left as soon as its own clients had succeeded | Two readers of another part stalled, waiting for a version after the last | The parts wait for each other |
+| `--load` gave up if no voter was listening yet | All five parts exited when started together with the nodes | It waits 90 s |
