@@ -1,13 +1,15 @@
 """The runs behind docs/performance.md: `sudo python3 benchmarks/capped.py RESHARD [CASE ...]`.
 
-Each case runs once and prints one line, with a figure for each version. A case that is a number, such as
-0.1, is halvard-delta with that share of its elements changed.
+Each case runs once and prints one line, with a figure for each version. Besides those in CASES, there are:
 
-`python benchmarks/capped.py --plot` redraws that page's plots from its tables. It needs matplotlib.
+- `changed-F`: halvard-delta with the share F of its elements changed;
+- `hosts-N`: a 16 MB model read by N hosts;
+- `moe-N`: moe with N reader hosts, and `moe-N-tenth`, which cuts the same bytes into a tenth of the tensors.
+
+`CASE@M` runs a case at M Mbit/s.
 """
 
 import json
-import re
 import subprocess
 import sys
 import tempfile
@@ -17,6 +19,7 @@ from typing import Any
 
 ROOT = Path(__file__).parent.parent
 CAPPED = "--link-mbit 375"
+CROWDED = "--versions 3 --node-arg --threads=2"
 CASES = {
     "halvard": f"halvard {CAPPED} --versions 3",
     "plain": f"halvard {CAPPED} --versions 3 --plain",
@@ -31,19 +34,45 @@ CASES = {
     "disjoint": "disjoint --versions 2",
     "baseline": f"halvard {CAPPED} --versions 2",
 }
-DETAILED = {"halvard", "plain", "baseline"}
-HOSTS_BOUND_S = 2000 * 256 * 16 * 2 * 8 / 25e6
+DETAILED = ("halvard", "plain", "baseline", "hosts", "moe")
+
+
+def built_in(name: str) -> Any:
+    return json.loads((ROOT / f"workloads/{name}.json").read_text())
+
+
+def variant(case: str) -> tuple[Any, str]:
+    """A workload that is made from a built-in one, and its options."""
+    match case.split("-"):
+        case ["changed", share]:
+            return built_in("halvard-delta") | {"changed_fraction": float(share)}, f"{CAPPED} --versions 2"
+        case ["hosts", hosts]:
+            workload = built_in("halvard")
+            workload["tensors"][0]["shape"] = [256, 16]
+            workload["readers"] = [workload["readers"][0] | {"mesh": [int(hosts), 8]}]
+            return workload, f"--link-mbit 25 {CROWDED}"
+        case ["moe", hosts, *tenth]:
+            workload = built_in("moe")
+            workload["readers"][0]["mesh"][0] = int(hosts) // 2
+            for tensors in workload["tensors"] if tenth else []:
+                tensors["count"] //= 10
+                tensors["shape"][0] *= 10
+            return workload, f"--link-mbit 54 {CROWDED}"
+    raise SystemExit(f"there is no case {case!r}")
 
 
 def bench(reshard: str, case: str) -> subprocess.CompletedProcess[str]:
+    case, _, mbit = case.partition("@")
     with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
         if case in CASES:
             arguments = CASES[case].split()
         else:
-            workload = json.loads((ROOT / "workloads/halvard-delta.json").read_text())
-            json.dump(workload | {"changed_fraction": float(case), "versions": 2}, file)
+            workload, options = variant(case)
+            json.dump(workload, file)
             file.flush()
-            arguments = [file.name, *CAPPED.split()]
+            arguments = [file.name, *options.split()]
+        if mbit:
+            arguments[arguments.index("--link-mbit") + 1] = mbit
         return subprocess.run([reshard, "bench", "--json", *arguments], capture_output=True, text=True)
 
 
@@ -51,7 +80,7 @@ def summary(report: dict[str, Any], detailed: bool) -> str:
     versions = report["versions"]
 
     def each(field: str, unit: float = 1, digits: int = 3) -> str:
-        return "/".join("-" if v[field] is None else f"{v[field] / unit:.{digits}f}" for v in versions)
+        return "/".join("-" if v.get(field) is None else f"{v[field] / unit:.{digits}f}" for v in versions)
 
     parts = [
         f"sync {each('sync_s')} bound {report['bound_s'] or 0:.2f} commit {each('commit_s', digits=2)}",
@@ -65,7 +94,7 @@ def summary(report: dict[str, Any], detailed: bool) -> str:
             f"to-last {each('commit_to_last_s', digits=2)}",
             f"catalog {each('catalog_messages', digits=0)} kB {each('catalog_bytes', 1e3, 0)}",
             f"blocked-ms {each('trainer_blocked_s', 1e-3, 0)} pause-ms {each('reader_pause_s', 1e-3, 0)}",
-            "cpu",
+            f"open {report['open_writers_s']:.1f} leader-cpu {each('leader_cpu_s', digits=2)} cpu",
             *(f"{kind} {seconds:.1f}" for kind, seconds in versions[-1].get("cpu_s", {}).items()),
         ]
     return " ".join(parts)
@@ -75,61 +104,9 @@ def measure(reshard: str, cases: list[str]) -> None:
     for case in cases:
         began = time.monotonic()
         run = bench(reshard, case)
-        line = summary(json.loads(run.stdout), case in DETAILED) if run.stdout else run.stderr[:200]
+        line = summary(json.loads(run.stdout), case.startswith(DETAILED)) if run.stdout else run.stderr[:200]
         print(f"{case} ({time.monotonic() - began:.0f}s, exit {run.returncode}): {line}", flush=True)
 
 
-def table(heading: str) -> list[tuple[str, list[float]]]:
-    """Each row of the page's table that starts with this heading: its label, and its other cells' numbers."""
-    page = (ROOT / "docs/performance.md").read_text()
-    lines = page[page.index(f"| {heading} |") :].split("\n\n")[0].splitlines()[2:]
-    rows = [line.strip("| ").replace("`", "").split(" | ", 1) for line in lines]
-    return [(label, [float(n) for n in re.findall(r"\d+\.\d+", rest)]) for label, rest in rows]
-
-
-def plot() -> None:
-    import matplotlib.pyplot as plt
-
-    plt.rcParams.update({"axes.spines.top": False, "axes.spines.right": False, "savefig.dpi": 110})
-
-    cases = table("Case")[::-1]
-    figure, axes = plt.subplots(figsize=(8, 3.6), layout="constrained")
-    for row, (_, (bound, median, worst, _, target, *_)) in enumerate(cases):
-        marks = [
-            axes.barh(row, median / bound, 0.55, color="#7aa6d6"),
-            *axes.plot(worst / bound, row, "k.", label="worst"),
-            *axes.plot(target, row, "|", color="#c0392b", markersize=20, markeredgewidth=2),
-        ]
-        axes.text(0.02, row, f"{median:.2f} s", va="center")
-    axes.axvline(1, color="grey", linestyle="--")
-    axes.set_yticks(range(len(cases)), [label for label, _ in cases])
-    axes.set_xlabel("Sync time over the link bound, at 375 Mbit/s")
-    figure.legend(marks, ["median", "worst", "target"], loc="outside upper right", ncols=3, frameon=False)
-    figure.savefig(ROOT / "docs/performance-bounds.png")
-
-    shares, syncs = zip(*((float(share.rstrip("%")), row[0]) for share, row in table("Changed")), strict=True)
-    figure, axes = plt.subplots(figsize=(8, 3.6), layout="constrained")
-    axes.plot(shares, syncs, "o-", label="halvard at 375 Mbit/s")
-    axes.axhline(cases[-1][1][0], color="grey", linestyle="--", label="link bound of a full transfer")
-    axes.set(xscale="log", ylim=(0, None), xlabel="Elements changed", ylabel="Sync time, s")
-    axes.set_xticks(shares, [f"{share:g}%" for share in shares])
-    axes.minorticks_off()
-    axes.legend(loc="center left", frameon=False)
-    figure.savefig(ROOT / "docs/performance-deltas.png")
-
-    hosts, syncs = zip(*((int(n), sync) for n, row in table("Reader hosts") for sync in row), strict=True)
-    figure, axes = plt.subplots(figsize=(8, 3.6), layout="constrained")
-    axes.plot(hosts, syncs, "o", label="one version at 25 Mbit/s, all hosts on 32 cores")
-    axes.axhline(HOSTS_BOUND_S, color="grey", linestyle="--", label="link bound")
-    axes.set(xscale="log", ylim=(0, max(syncs) + 1), xlabel="Reader hosts", ylabel="Sync time, s")
-    axes.set_xticks(sorted(set(hosts)), [str(n) for n in sorted(set(hosts))])
-    axes.minorticks_off()
-    axes.legend(loc="upper left", frameon=False)
-    figure.savefig(ROOT / "docs/performance-hosts.png")
-
-
 if __name__ == "__main__":
-    if sys.argv[1] == "--plot":
-        plot()
-    else:
-        measure(sys.argv[1], sys.argv[2:] or list(CASES))
+    measure(sys.argv[1], sys.argv[2:] or list(CASES))
