@@ -7,7 +7,7 @@ use reshard_client::{Address, Durability, ErrorKind::Full, Selector};
 use crate::{
     common::{
         Cluster, WAIT, assert_error,
-        tensors::{POISON, assert_filled, check_fetch, cut, destinations, poisoned, shards},
+        tensors::{POISON, assert_filled, check_fetch, cut, destinations, poisoned, publish, shards},
     },
     rig::*,
 };
@@ -111,6 +111,38 @@ async fn a_hold_that_waited_for_its_version_keeps_no_staging_buffer() {
     until("there is room", fetch).await;
     assert_filled(&arrays, &cut(&second, &[]));
     assert_eq!(held.unwrap().version().number, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pulling_ahead_of_a_stalled_publish_gives_way_to_a_read() {
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "6MiB"]).await;
+    let [first, second] = [1, 2].map(|seed| sized(seed, 4 * MIB));
+    let mut ranks = Rank::open_two([&rig.store; 2], &first).await;
+    commit(&mut ranks, &first).await;
+    let store = rig.client_on(2).await;
+    let publish_late = async {
+        ranks[0].publish(&second, None).await;
+        until("the node pulls ahead", async || rig.counters(2).await.staged_bytes > 0).await;
+        assert_eq!(check_fetch(&store, MODEL, Selector::Latest, &cut(&first, &[])).await, 1);
+        ranks[1].publish(&second, None).await;
+    };
+    let expected = cut(&second, &[]);
+    let (version, ()) = tokio::join!(check_fetch(&store, MODEL, Selector::After(1), &expected), publish_late);
+    assert_eq!(version, 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_model_gives_way_to_a_read_of_another() {
+    let (rig, names) = (Rig::launch(&[BOTH, STORE], &["--stage-memory", "10MiB"]).await, ["actor", "critic"]);
+    let (store, view) = (rig.client_on(1).await, shards(&cut(&sized(0, 4 * MIB), &[])));
+    let open = async |name| (name, store.reader(name, view.clone(), WAIT).await.unwrap());
+    let readers = [open(names[0]).await, open(names[1]).await];
+    for (seed, (name, reader)) in (0..).zip([0, 0, 1, 1, 0].map(|turn| &readers[turn])) {
+        let (model, mut arrays) = (sized(seed, 4 * MIB), poisoned(&view));
+        let version = publish(&rig.store, name, &model).await.unwrap();
+        assert_eq!(reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await, Ok(version));
+        assert_filled(&arrays, &cut(&model, &[]));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -68,19 +68,20 @@ impl Stages {
         }
     }
 
-    /// All stagings. Keeping one keeps it from being evicted.
-    pub fn all(&self) -> Vec<Arc<Staging>> {
-        self.stagings.lock().clone()
-    }
-
     /// The first staging that `wanted` accepts.
     pub fn find(&self, wanted: impl Fn(&Staging) -> bool) -> Option<Arc<Staging>> {
         self.stagings.lock().iter().find(|staging| wanted(staging)).cloned()
     }
 
-    /// Evicts the stagings that `unwanted` accepts, unless something uses them.
+    /// Evicts the stagings that `unwanted` accepts, unless something uses or wants them.
     pub fn evict(&self, unwanted: impl Fn(&Staging) -> bool) {
         evict(&mut self.stagings.lock(), unwanted);
+    }
+
+    /// Frees room for a read of `publish` that doesn't fit, by evicting whatever else no reader or relay uses:
+    /// bases of deltas, and what is being pulled ahead.
+    pub fn give_way(&self, publish: PublishId) {
+        self.stagings.lock().retain(|staging| is_used(staging) || staging.publish() == publish);
     }
 
     /// The ids of the buffers that may be handed to readers again.
@@ -258,6 +259,11 @@ impl Stages {
 }
 
 /// The list has the only reference to a staging that no reader, relay or base uses.
+fn is_used(staging: &Arc<Staging>) -> bool {
+    Arc::strong_count(staging) > 1
+}
+
 fn evict(stagings: &mut Vec<Arc<Staging>>, unwanted: impl Fn(&Staging) -> bool) {
-    stagings.retain(|staging| Arc::strong_count(staging) > 1 || !unwanted(staging));
+    // Each `Want` is a weak reference.
+    stagings.retain(|staging| is_used(staging) || Arc::weak_count(staging) > 0 || !unwanted(staging));
 }

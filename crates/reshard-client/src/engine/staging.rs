@@ -1,7 +1,7 @@
 //! One demand of one publish, on its way into a buffer.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
@@ -131,7 +131,7 @@ impl Staging {
     pub fn want(self: &Arc<Self>, manifest: &Manifest) -> Want {
         self.tell(Input::Want(true));
         self.locate(manifest);
-        Want(self.clone())
+        Want(Arc::downgrade(self))
     }
 
     fn locate(&self, manifest: &Manifest) {
@@ -221,11 +221,11 @@ impl Staging {
     }
 }
 
-/// Keeps a [`Staging`] pulling.
-pub struct Want(Arc<Staging>);
+/// Keeps a [`Staging`] pulling, unless it has to [give way](super::Stages::give_way).
+pub struct Want(Weak<Staging>);
 
 impl Drop for Want {
     fn drop(&mut self) {
-        self.0.tell(Input::Want(false));
+        self.0.upgrade().inspect(|staging| staging.tell(Input::Want(false)));
     }
 }

@@ -122,6 +122,7 @@ impl Stager {
         let staging = loop {
             match model.staging_for(view, resolved.version.publish, &layout) {
                 Err(error) if error.kind == ErrorKind::Full && began.elapsed() < WAIT_FOR_ROOM => {
+                    self.models().iter().for_each(|(_, any)| any.stages.give_way(resolved.version.publish));
                     tokio::time::sleep(ROOM_POLL).await;
                 }
                 staging => break staging?,
