@@ -107,6 +107,12 @@ impl Puller {
         }
     }
 
+    fn has_peers(&self) -> bool {
+        self.membership.as_ref().is_some_and(|Membership { me, cohort }| {
+            cohort.borrow().members.iter().any(|member| member != me)
+        })
+    }
+
     fn take(&mut self, input: Input) {
         match input {
             Input::Locate(extents) => {
@@ -139,7 +145,7 @@ impl Puller {
                     slots: self.slots.clone(),
                     base: self.base.clone(),
                     extent: self.extents[&self.slots.plan.parcel(parcel).extent].clone(),
-                    keep_delta: kind == Kind::Store && self.membership.is_some(),
+                    keep_delta: kind == Kind::Store && self.has_peers(),
                     patience: PATIENCE * (round + 1),
                     parcel,
                     kind,
@@ -194,6 +200,7 @@ struct Pull {
     kind: Kind,
     address: String,
     patience: Duration,
+    /// Whether other hosts may ask for the delta. It is kept on the heap, outside any budget.
     keep_delta: bool,
 }
 
