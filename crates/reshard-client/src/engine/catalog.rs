@@ -1,12 +1,12 @@
 //! Finding the catalog's leader, and asking it until it answers.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use reshard_base::{Error, Result, random_u64};
 use reshard_net::{Address, Lane};
 use reshard_proto::message::{CatalogRequest, CatalogResponse};
 
-use super::{Engine, PATIENCE};
+use super::{Engine, PATIENCE, round_trip};
 
 /// The pause before trying again, times the failures so far.
 const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
@@ -21,27 +21,25 @@ const MAX_CANDIDATES: usize = 32;
 
 /// The voters that this process has heard of, and its guess at the leader.
 pub(super) struct LeaderSearch {
-    candidates: Vec<String>,
-    guess: usize,
+    /// The one that has gone unasked for longest is first, so a wrong hint keeps no voter from being asked.
+    candidates: VecDeque<String>,
+    guess: String,
 }
 
 impl LeaderSearch {
     pub fn new(addresses: &[String]) -> Self {
-        Self { candidates: addresses.to_vec(), guess: 0 }
+        Self { candidates: addresses.iter().cloned().collect(), guess: addresses[0].clone() }
     }
 
     /// Moves on from `asked`, unless another call already has.
     fn move_on(&mut self, asked: &str, hint: Option<String>) {
-        if self.candidates[self.guess] != asked {
+        if self.guess != asked {
             return;
         }
-        self.guess = (self.guess + 1) % self.candidates.len();
-        let Some(hint) = hint.filter(|hint| hint != asked) else { return };
-        self.guess = self.candidates.iter().position(|known| *known == hint).unwrap_or_else(|| {
-            self.candidates.truncate(MAX_CANDIDATES - 1);
-            self.candidates.push(hint);
-            self.candidates.len() - 1
-        });
+        self.candidates.retain(|candidate| candidate != asked);
+        self.candidates.truncate(MAX_CANDIDATES - 1);
+        self.candidates.push_back(asked.to_owned());
+        self.guess = hint.filter(|hint| hint != asked).unwrap_or_else(|| self.candidates[0].clone());
     }
 }
 
@@ -51,28 +49,60 @@ impl Engine {
     pub async fn call(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
         // The leader takes a rank that hangs up for one that has died, so a rank doesn't do so lightly.
         let least = if matches!(request, CatalogRequest::Attend { .. }) { ATTEND_PATIENCE } else { PATIENCE };
-        let mut failures = 0;
+        let (mut failures, mut refusals) = (0, 0);
         loop {
-            let address = {
-                let leader = self.leader.lock();
-                leader.candidates[leader.guess].clone()
-            };
+            let address = self.leader.lock().guess.clone();
             let patience = least.max(PATIENCE * (1 + failures / FAILURES_PER_PATIENCE));
-            let voter = Address::Tcp(address.clone());
-            let (hint, error) = match self.round_trip(&voter, Lane::Catalog, request, patience).await {
-                Ok(CatalogResponse::Elsewhere(Some(leader))) => (Some(leader), None),
-                Ok(CatalogResponse::Elsewhere(None)) => (
-                    None,
-                    Some(Error::unavailable(format!("{address} knows no leader; most voters must be up"))),
-                ),
-                Err(error) if error.is_transient() => (None, Some(error)),
-                answer => return answer,
+            let connected =
+                self.endpoint.connect(&Address::Tcp(address.clone()), Lane::Catalog, patience).await;
+            let answer = match connected {
+                Ok(connection) => {
+                    refusals = 0;
+                    round_trip(connection, request).await
+                }
+                Err(error) if error.is_transient() => Err(error),
+                // A former voter's address may now be another cluster's, so one refusal isn't final.
+                Err(error) if refusals + 1 < self.leader.lock().candidates.len() => {
+                    refusals += 1;
+                    Err(Error::unavailable(error.message))
+                }
+                Err(error) => return Err(error),
             };
-            error.inspect(|error| self.note(error));
+            let mut hint = None;
+            match answer {
+                Ok(CatalogResponse::Elsewhere(Some(leader))) => hint = Some(leader),
+                Ok(CatalogResponse::Elsewhere(None)) => self
+                    .note(&Error::unavailable(format!("{address} knows no leader; most voters must be up"))),
+                Err(error) if error.is_transient() => self.note(&error),
+                answer => return answer,
+            }
             self.leader.lock().move_on(&address, hint);
             let jitter = 0.5 + (random_u64() % 1000) as f64 / 1000.0;
             tokio::time::sleep((PAUSE_PER_FAILURE * failures).mul_f64(jitter)).await;
             failures = (failures + 1).min(MAX_FAILURES);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The addresses that are asked in turn, if none leads and each gives this hint.
+    fn asked(addresses: &[&str], hint: impl Fn(&str) -> Option<&'static str>) -> Vec<String> {
+        let mut search = LeaderSearch::new(&Vec::from_iter(addresses.iter().map(|&address| address.into())));
+        let ask = |_| {
+            let asked = search.guess.clone();
+            search.move_on(&asked, hint(&asked).map(String::from));
+            asked
+        };
+        (0..6).map(ask).collect()
+    }
+
+    #[test]
+    fn a_hint_that_leads_nowhere_keeps_no_voter_from_being_asked() {
+        // The voters know the leader by a name that this process can't reach.
+        let hint = |asked: &str| (asked != "alias").then_some("alias");
+        assert_eq!(asked(&["a", "b", "c"], hint), ["a", "alias", "b", "alias", "c", "alias"]);
     }
 }

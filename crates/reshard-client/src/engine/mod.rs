@@ -119,20 +119,7 @@ impl Engine {
         request: &DataRequest,
         patience: Duration,
     ) -> Result<DataResponse> {
-        self.round_trip(address, Lane::Data, request, patience).await
-    }
-
-    async fn round_trip<T: DeserializeOwned>(
-        &self,
-        address: &Address,
-        lane: Lane,
-        request: &(impl Serialize + Sync),
-        patience: Duration,
-    ) -> Result<T> {
-        let mut connection = self.endpoint.connect(address, lane, patience).await?;
-        let response = connection.call(request).await?;
-        connection.recycle();
-        response
+        round_trip(self.endpoint.connect(address, Lane::Data, patience).await?, request).await
     }
 
     /// The layout with this hash, fetched once: from the host's node if one is given, else from the catalog.
@@ -177,6 +164,16 @@ impl Engine {
         let trouble = trouble.map(|(_, error)| format!(" (last failure: {error})")).unwrap_or_default();
         Error::timeout(format!("timed out after {} s {what}{trouble}", timeout.as_secs_f64()))
     }
+}
+
+/// Makes one exchange, and returns the connection to the pool.
+async fn round_trip<T: DeserializeOwned>(
+    mut connection: Connection,
+    request: &(impl Serialize + Sync),
+) -> Result<T> {
+    let response = connection.call(request).await?;
+    connection.recycle();
+    response
 }
 
 /// Sends a request, and takes the node's refusal as the error. The caller keeps the connection for what
