@@ -1,7 +1,7 @@
 //! Reporting to the leader, and doing what it answers.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -29,6 +29,9 @@ const QUICK_FOR: Duration = Duration::from_millis(400);
 const STALE_AFTER: Duration = Duration::from_secs(10);
 /// How long after its last answered heartbeat a node is still ready. An election takes less.
 const READY_FOR: Duration = Duration::from_secs(5);
+/// How often a node asks for all revocations. Otherwise the leader only compares their number, and after a forced
+/// majority it may have as many as the node, but others.
+const REVOCATIONS_EVERY: Duration = Duration::from_secs(5);
 /// How long a stopping node tries to tell the leader.
 const GOODBYE_TIME: Duration = Duration::from_millis(300);
 
@@ -53,7 +56,8 @@ impl Pulse {
 struct Sent {
     /// The generation of the inventory that the leader has.
     inventory: Option<u64>,
-    revoked: usize,
+    /// How many revocations the leader last listed, and when.
+    revoked: Option<(usize, Instant)>,
     changed: Option<Instant>,
 }
 
@@ -97,7 +101,10 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         store: node.store.is_some(),
         inventory,
         cohorts: epochs.collect(),
-        revoked: sent.revoked,
+        revoked: sent
+            .revoked
+            .filter(|(_, listed)| listed.elapsed() < REVOCATIONS_EVERY)
+            .map_or(0, |(count, _)| count),
         usage: node.usage(),
         condition: Condition { unready, stagings: stagings.clone() },
     };
@@ -121,10 +128,17 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         store.follow(guidance.free, guidance.open_groups);
     }
     if let Some(revoked) = guidance.revoked {
-        node.engine.endpoint.set_revoked(revoked.clone());
-        // Counted only once it is saved, so that the leader sends it again after a failed write.
-        node.folder.set_revoked(revoked.clone())?;
-        sent.revoked = revoked.len();
+        // Counted only once they are saved, so that the leader sends them again after a failed write.
+        revoke(node, &revoked)?;
+        sent.revoked = Some((revoked.len(), Instant::now()));
     }
     Ok(())
+}
+
+/// Adds to the node's revocations. It drops none, because a deposed leader's list may be out of date.
+fn revoke(node: &Node, credentials: &BTreeSet<u64>) -> Result<()> {
+    let saved = node.folder.revoked();
+    let all = saved.iter().flatten().chain(credentials).copied().collect::<BTreeSet<_>>();
+    node.engine.endpoint.set_revoked(all.clone());
+    if saved? == all { Ok(()) } else { node.folder.set_revoked(all) }
 }

@@ -3,9 +3,12 @@
 use std::{fs, process::Command, time::Duration};
 
 use reshard_client::{
-    ErrorKind::{Conflict, Timeout},
+    ErrorKind::{Conflict, Denied, Timeout},
     Sources,
+    engine::Engine,
 };
+use reshard_net::{Address, Endpoint, Lane, Role, Url};
+use reshard_proto::message::{CatalogRequest, CatalogResponse};
 
 use crate::{
     common::{WAIT, assert_error},
@@ -71,6 +74,45 @@ async fn a_group_that_a_forced_majority_has_lost_never_publishes_into_a_new_one(
     assert_eq!(commit(&mut ranks, &weights(3)).await, 2);
     rig.check(1, &weights(1)).await;
     rig.check(2, &weights(3)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revocation_reaches_nodes_that_know_one_which_a_forced_majority_has_lost() {
+    let rig = Rig::launch(&[VOTER, STORE], &[]).await;
+    let (dir, behind) = (rig.data_dir(0), rig.folder().join("behind"));
+    let [lost, later] = [(); 2].map(|()| rig.url().unwrap().issue(Role::Reader).unwrap());
+    let is_refused = async |url: &Url| {
+        let store = Address::Tcp(rig.address(1).into());
+        let connected = Endpoint::new(url).unwrap().connect(&store, Lane::Data, WAIT).await;
+        connected.is_err_and(|error| error.kind == Denied)
+    };
+    rig.kill(0);
+    assert!(Command::new("cp").arg("-a").args([&dir, &behind]).status().unwrap().success());
+    rig.start(0).unwrap();
+    rig.store.revoke(lost.credential_id(), WAIT).await.unwrap();
+    until("the store hears of the first", async || is_refused(&lost).await).await;
+
+    rig.wipe(0).unwrap();
+    fs::rename(&behind, &dir).unwrap();
+    reshard_node::force_majority(&dir).unwrap();
+    rig.start(0).unwrap();
+    rig.store.revoke(later.credential_id(), WAIT).await.unwrap();
+    until("the store hears of the second", async || is_refused(&later).await).await;
+    assert!(is_refused(&lost).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_clusters_node_at_a_former_voters_address_is_passed_over() {
+    let (rig, other) = tokio::join!(Rig::launch(&[BOTH], &[]), Rig::launch(&[BOTH], &[]));
+    let models = async |addresses: &[&str]| {
+        let url =
+            rig.url().unwrap().with_addresses(addresses.iter().map(|&address| address.into()).collect());
+        let engine = Engine::new(Endpoint::new(&url).unwrap(), true, None);
+        tokio::time::timeout(WAIT, engine.call(&CatalogRequest::Models)).await.unwrap()
+    };
+    assert_eq!(models(&[other.address(0), rig.address(0)]).await, Ok(CatalogResponse::Models(Vec::new())));
+    rig.kill(0);
+    assert_error(models(&[other.address(0), rig.address(0)]).await, Denied, &["another cluster"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
