@@ -76,6 +76,8 @@ fn conversation(group: u64) -> Vec<u8> {
     requests.extend([
         requests[0].clone(),
         Request::Timeline { detail: None },
+        Request::ByHash(encode(&Request::Layout(layout.hash())).into()),
+        Request::Answer(layout.hash()),
         Request::Status,
         Request::Models,
         Request::Release(HoldId(1)),

@@ -10,7 +10,7 @@ use reshard_proto::{
     message::{DataRequest, DataResponse, ParcelName},
 };
 
-fn requests() -> [DataRequest; 4] {
+fn requests() -> [DataRequest; 5] {
     let (id, hash) = (ExtentId { publish: Default::default(), index: 0 }, Hash::of(&[]));
     let name = ParcelName { digest: hash, demand: hash, index: 0 };
     [
@@ -22,6 +22,7 @@ fn requests() -> [DataRequest; 4] {
             turn: Default::default(),
         },
         DataRequest::Cut { id, name, gather: Plan::new(&LAYOUT, &demand()).gather(0), base: None },
+        DataRequest::Answer(hash),
         DataRequest::Register { model: "m".into(), view: demand() },
         DataRequest::Hold { model: "m".into(), selector: Selector::Pin("p".into()) },
     ]
