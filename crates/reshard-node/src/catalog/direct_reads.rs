@@ -17,9 +17,9 @@ const MAX_LISTED: usize = 1024;
 
 /// By IP address and model, the number of reads and the time of the last.
 #[derive(Default)]
-pub(super) struct Direct(Mutex<BTreeMap<(String, String), (u64, Instant)>>);
+pub(super) struct DirectReaders(Mutex<BTreeMap<(String, String), (u64, Instant)>>);
 
-impl Direct {
+impl DirectReaders {
     pub fn note(&self, peer: &Address, model: &str) {
         let peer = peer.to_string();
         let key = (peer.rsplit_once(':').map_or(&peer[..], |(ip, _)| ip).to_owned(), model.to_owned());

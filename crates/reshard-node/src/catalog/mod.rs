@@ -1,5 +1,6 @@
-//! A voter's side of the catalog: it checks each request's credential, and passes it to the leader's task.
+//! A voter's side of the catalog: it passes each request to the leader's task, and adds what only a voter knows.
 
+mod access;
 mod answers;
 mod direct_reads;
 mod lead;
@@ -15,24 +16,20 @@ use std::{
 
 use futures::future::join_all;
 use lead::Input;
-use reshard_base::{Error, Result, decode};
+use reshard_base::{ErrorKind, Result, decode};
 use reshard_client::engine::{Engine, PATIENCE};
-use reshard_net::{Address, Connection, KEEPALIVE, Role};
+use reshard_net::{Address, Connection, KEEPALIVE};
 use reshard_proto::{
     ClusterStatus, NodeStats, Peer, VoterStatus,
     catalog::{Catalog, Change, Command, Outcome},
     leader::Call,
-    limits::MAX_NAME_BYTES,
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
 };
 use reshard_raft::{Leadership, Machine, Voter, VoterConfig, VoterInfo};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::server::{Lanes, require};
-
-/// The longest request that holds only names and numbers.
-const MAX_SMALL_REQUEST_BYTES: u64 = 4096;
+use crate::server::Lanes;
 
 /// Every rank always has an `Attend` open, and is patient with it. At the usual period, their keepalives would be
 /// most of the leader's packets.
@@ -58,12 +55,11 @@ impl Machine for Replicated {
 pub(crate) struct CatalogServer {
     pub voter: Voter<Replicated>,
     engine: Arc<Engine>,
-    own_credential: u64,
     /// Holds at most one request and one hang-up for each connection.
     inputs: mpsc::UnboundedSender<Input>,
     calls: AtomicU64,
     traffic: Arc<Traffic>,
-    direct: direct_reads::Direct,
+    direct: direct_reads::DirectReaders,
     answers: answers::Answers,
 }
 
@@ -93,12 +89,11 @@ impl CatalogServer {
             VoterConfig { dir, id: peer.id, address: peer.address, endpoint: engine.endpoint.clone() };
         let voter = lanes.raft.spawn(Voter::start(config)).await.expect("starting doesn't panic")?;
         let (inputs, receiver) = mpsc::unbounded_channel();
-        let (traffic, own_credential) = (Arc::<Traffic>::default(), engine.endpoint.url().credential_id());
+        let traffic = Arc::<Traffic>::default();
         lanes.catalog.spawn(lead::run(voter.clone(), engine.clone(), traffic.clone(), receiver));
         Ok(Self {
             voter,
             engine,
-            own_credential,
             inputs,
             calls: AtomicU64::new(0),
             traffic,
@@ -127,11 +122,10 @@ impl CatalogServer {
             let direct = self.begins_direct_read(&request);
             let call = Call(self.calls.fetch_add(1, Relaxed));
             let size = frame_bytes(&connection) - before;
-            let response =
-                match self.authorise(&connection, &request).and_then(|()| check_size(&request, size)) {
-                    Ok(()) => connection.working_at(keepalive(&request), self.answer(call, request)).await,
-                    Err(error) => Ok(Err(error)),
-                };
+            let response = match self.admit(&connection, &request, size) {
+                Ok(()) => connection.working_at(keepalive(&request), self.answer(call, request)).await,
+                Err(error) => Ok(Err(error)),
+            };
             let response = response.inspect_err(|_| drop(self.inputs.send(Input::Hangup(call))))?;
             if let (Some(model), Ok(CatalogResponse::Resolved(_))) = (direct, &response) {
                 self.direct.note(connection.peer(), &model);
@@ -149,35 +143,6 @@ impl CatalogServer {
     fn begins_direct_read(&self, request: &CatalogRequest) -> Option<String> {
         let CatalogRequest::Resolve { model, hold, by_node: false, .. } = request else { return None };
         (!self.voter.read(|catalog| catalog.0.holds.contains_key(hold))).then(|| model.clone())
-    }
-
-    fn authorise(&self, connection: &Connection, request: &CatalogRequest) -> Result<()> {
-        use CatalogRequest::*;
-        use reshard_proto::catalog::Change::{Pin, Revoke, Unpin};
-        let is_store = |id| self.voter.read(|catalog| catalog.0.stores.contains_key(id));
-        let needed = match request {
-            Resolve { .. } | Renew(_) | Release(_) | Watch { .. } | Upcoming { .. } | Layout(_) => {
-                Role::Reader
-            }
-            Latest { .. } | Versions { .. } | Info { .. } | Models | Status | Timeline { .. } => Role::Reader,
-            ByHash(_) | Answer(_) => Role::Reader,
-            Open(_) | Attend { .. } | Leave { .. } | Receipt(_) | Awaited { .. } => Role::Writer,
-            Change { change: Pin { .. } | Unpin { .. }, .. } => Role::Writer,
-            Change { .. } => Role::Admin,
-            Heartbeat(beat) if beat.store || is_store(&beat.peer.id) => Role::Node,
-            Heartbeat(_) => Role::Stager,
-        };
-        require(connection, needed)?;
-        match request {
-            Change { change: Revoke(id), .. }
-                if [self.own_credential, connection.peer_credential_id()].contains(id) =>
-            {
-                Err(Error::invalid(
-                    "revoking the caller's or the leader's own credential would lock the cluster",
-                ))
-            }
-            _ => Ok(()),
-        }
     }
 
     /// A heartbeat may be from a process that has since been killed, or wiped and started again. Whoever waits
@@ -212,7 +177,7 @@ impl CatalogServer {
         // The leader's state machine knows stores, and only Raft knows voters.
         let voter = removed.filter(|id| self.voter.voters().iter().any(|voter| voter.id == *id));
         match (response, voter) {
-            (Err(error), _) if error.kind != reshard_base::ErrorKind::NotFound => Err(error),
+            (Err(error), _) if error.kind != ErrorKind::NotFound => Err(error),
             (_, Some(id)) => self.voter.remove_voter(id).await.map(|()| CatalogResponse::Done),
             (Ok(CatalogResponse::Status(mut status)), None) => {
                 status.voters = self.voter.voters().into_iter().map(voter_status).collect();
@@ -222,18 +187,6 @@ impl CatalogServer {
             }
             (response, None) => response,
         }
-    }
-}
-
-/// Some names are checked only when their entry is applied, which is too late to keep a huge one out of the log.
-fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
-    use CatalogRequest::*;
-    match request {
-        Open(_) | Receipt(_) | Heartbeat(_) | Renew(_) | Leave { .. } => Ok(()),
-        _ if bytes <= MAX_SMALL_REQUEST_BYTES => Ok(()),
-        _ => Err(Error::invalid(format!(
-            "a name has at most {MAX_NAME_BYTES} bytes, and this request has {bytes}"
-        ))),
     }
 }
 

@@ -1,0 +1,52 @@
+//! Who may ask the catalog what.
+
+use reshard_base::{Error, Result};
+use reshard_net::{Connection, Role};
+use reshard_proto::{limits::MAX_NAME_BYTES, message::CatalogRequest};
+
+use super::CatalogServer;
+use crate::server::require;
+
+/// The longest request that holds only names and numbers.
+const MAX_SMALL_REQUEST_BYTES: u64 = 4096;
+
+impl CatalogServer {
+    /// Checks a request of `bytes` before the leader sees it.
+    pub(super) fn admit(&self, connection: &Connection, request: &CatalogRequest, bytes: u64) -> Result<()> {
+        use CatalogRequest::*;
+        use reshard_proto::catalog::Change::{Pin, Revoke, Unpin};
+        let is_store = |id| self.voter.read(|catalog| catalog.0.stores.contains_key(id));
+        let needed = match request {
+            Resolve { .. } | Renew(_) | Release(_) | Watch { .. } | Upcoming { .. } | Layout(_) => {
+                Role::Reader
+            }
+            Latest { .. } | Versions { .. } | Info { .. } | Models | Status | Timeline { .. } => Role::Reader,
+            ByHash(_) | Answer(_) => Role::Reader,
+            Open(_) | Attend { .. } | Leave { .. } | Receipt(_) | Awaited { .. } => Role::Writer,
+            Change { change: Pin { .. } | Unpin { .. }, .. } => Role::Writer,
+            Change { .. } => Role::Admin,
+            Heartbeat(beat) if beat.store || is_store(&beat.peer.id) => Role::Node,
+            Heartbeat(_) => Role::Stager,
+        };
+        require(connection, needed)?;
+        let in_use = [self.engine.endpoint.url().credential_id(), connection.peer_credential_id()];
+        match request {
+            Change { change: Revoke(id), .. } if in_use.contains(id) => Err(Error::invalid(
+                "revoking the caller's or the leader's own credential would lock the cluster",
+            )),
+            _ => check_size(request, bytes),
+        }
+    }
+}
+
+/// Some names are checked only when their entry is applied, which is too late to keep a huge one out of the log.
+fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
+    use CatalogRequest::*;
+    match request {
+        Open(_) | Receipt(_) | Heartbeat(_) | Renew(_) | Leave { .. } => Ok(()),
+        _ if bytes <= MAX_SMALL_REQUEST_BYTES => Ok(()),
+        _ => Err(Error::invalid(format!(
+            "a name has at most {MAX_NAME_BYTES} bytes, and this request has {bytes}"
+        ))),
+    }
+}
