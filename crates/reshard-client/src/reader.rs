@@ -233,7 +233,7 @@ impl Staged {
         &self.planned.layout
     }
 
-    /// Copies the view into the caller's arrays, on this thread. It fails only if they don't fit the
+    /// Copies the view into the caller's arrays, and blocks meanwhile. It fails only if they don't fit the
     /// reader's shards, and then before it writes.
     pub fn apply(&self, destinations: &mut Destinations<'_>) -> Result<()> {
         self.planned.apply.run(self.bytes(), destinations)

@@ -14,6 +14,7 @@ use reshard_proto::{
     HoldId, PublishId, Selector,
     limits::{HOLD_LEASE, HOLD_RENEWAL},
     message::{CatalogRequest, CatalogResponse, Cohort, Cursor, Resolved},
+    pull::LossCheck,
 };
 use tokio::{
     task::AbortHandle,
@@ -31,8 +32,6 @@ use crate::{
 
 /// The deadline of each of a reader's calls.
 const DEADLINE: Duration = Duration::from_secs(20);
-/// How often both holders must lack an extent, with the manifest unchanged, before it counts as lost.
-const LOST_AFTER_ROUNDS: u32 = 4;
 
 pub struct Stager {
     pub process: Rc<Process>,
@@ -188,16 +187,12 @@ impl Stager {
 
     /// Whenever a parcel is stuck, asks where the extents are now.
     async fn follow_repairs(&self, staging: &Staging, hold: HoldId, resolved: &Resolved) -> Result<()> {
-        let (mut manifest, mut rounds) = (resolved.manifest.clone(), 0);
+        let mut loss = LossCheck::new(resolved.manifest.clone());
         loop {
             let lacking = staging.next_stuck().await;
             let current = self.resolve(Selector::Number(resolved.version.number), hold).await?.manifest;
-            rounds = if current == manifest { rounds + u32::from(lacking) } else { 0 };
-            if lacking && rounds >= LOST_AFTER_ROUNDS {
-                return Err(Error::not_found("the version is lost"));
-            }
-            manifest = current;
-            staging.locate(&manifest);
+            let lost = || Error::not_found("the version is lost");
+            staging.locate(loss.next_round(current, lacking).ok_or_else(lost)?);
             sleep_ms(500..501).await;
         }
     }

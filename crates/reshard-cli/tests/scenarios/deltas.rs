@@ -85,7 +85,7 @@ async fn a_host_with_no_cohort_keeps_no_deltas_to_relay() {
         let staging = stages.open(lease.resolved.version.publish, &layout, &demand, Need::Reader).unwrap();
         staging.fill(lease.id(), &lease.resolved).await.unwrap();
         let mut parcels = (0..staging.plan().parcel_count()).map(|index| staging.parcel(index).unwrap());
-        assert!(parcels.all(|(_, parcel)| parcel.delta.is_none()));
+        assert!(parcels.all(|parcel| parcel.delta.is_none()));
     }
     assert!(engine.endpoint.traffic().received < BYTES + BYTES / 4, "the second version came as deltas");
 }

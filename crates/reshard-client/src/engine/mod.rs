@@ -1,6 +1,10 @@
 //! The parts that a client and a node share: calling the catalog, holding versions and staging parcels. A
 //! client with no node on its host runs the same code as a node does.
+//!
+//! A read takes a [`Lease`] on a version, has the model's [`Stages`] open a [`Staging`] for it, and fills that.
+//! Each staging has a task that pulls its parcels into a [`Buffer`].
 
+mod ahead;
 mod answers;
 mod catalog;
 mod lease;
@@ -28,7 +32,7 @@ use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::Layout;
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use serde::{Serialize, de::DeserializeOwned};
-pub use stages::{Membership, Need, Stages};
+pub use stages::{Need, Stages};
 pub use staging::{Relayed, Staging, Want};
 pub use tally::Tally;
 use tokio_util::task::TaskTracker;

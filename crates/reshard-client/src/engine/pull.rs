@@ -11,7 +11,7 @@ use reshard_net::Connection;
 use reshard_plan::{Parcel, copy_past_cache, delta};
 use reshard_proto::{
     ExtentId, Located,
-    message::{Base, Body, DataRequest, DataResponse, ParcelName, Relay, delta_limit},
+    message::{Base, Body, Cohort, DataRequest, DataResponse, ParcelName, Relay, delta_limit},
     pull::{Ending, Kind, Order, Scheduler},
 };
 use tokio::{
@@ -20,13 +20,19 @@ use tokio::{
 };
 
 use super::{
-    Engine, Membership, PATIENCE, exchange,
+    Engine, PATIENCE, exchange,
     staging::{Filled, Input, Progress, Slots},
 };
 use crate::expect;
 
 /// How often pulls in flight are checked for falling behind.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
+
+/// A host's place in a cohort.
+pub(super) struct Membership {
+    pub me: String,
+    pub cohort: watch::Receiver<Cohort>,
+}
 
 pub(super) struct Puller {
     engine: Arc<Engine>,

@@ -7,30 +7,19 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, Hash, Result, encode};
+use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Demand, Layout, Plan};
-use reshard_proto::{
-    PublishId, Selector,
-    message::{Announcement, CatalogRequest, CatalogResponse, Cohort, Cursor},
-};
+use reshard_proto::{PublishId, message::Cohort};
 use tokio::sync::{mpsc, watch};
 
 use super::{
-    Engine, Lease, Pool, Recent, Staging, Want,
-    pull::Puller,
+    Engine, Pool, Recent, Staging,
+    pull::{Membership, Puller},
     staging::{Progress, Slots},
 };
-use crate::expect;
 
 /// How many plans a model keeps. It has several while readers come and go.
 const PLANS_KEPT: usize = 4;
-
-/// A host's place in a cohort.
-#[derive(Clone)]
-pub struct Membership {
-    pub(super) me: String,
-    pub(super) cohort: watch::Receiver<Cohort>,
-}
 
 /// Why a staging is opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,8 +32,8 @@ pub enum Need {
 
 /// The stagings of one model, in a node or in a reader of its own.
 pub struct Stages {
-    engine: Arc<Engine>,
-    model: String,
+    pub(super) engine: Arc<Engine>,
+    pub(super) model: String,
     pool: Arc<Pool>,
     /// This host's address, if it relays.
     relay_as: Option<String>,
@@ -169,72 +158,9 @@ impl Stages {
         Arc::new(Staging { engine: self.engine.clone(), demand, slots, inputs, progress })
     }
 
-    /// Takes a hold on the version that `selector` means. While it waits for a newer one, it pulls ahead
-    /// what `demand` gives at that moment, and it goes on doing so while the [`Want`] lives.
-    ///
-    /// `begin` is called just before each step that resolves the version is sent.
-    pub async fn resolve(
-        &self,
-        selector: &Selector,
-        demand: impl Fn() -> Option<Demand>,
-        mut begin: impl FnMut(),
-    ) -> Result<(Lease, Option<Want>)> {
-        loop {
-            let want = match selector {
-                Selector::After(after) => self.wait_for_newer(*after, &demand).await?,
-                _ => None,
-            };
-            begin();
-            match Lease::take(&self.engine, &self.model, selector.clone()).await {
-                // The newer version was removed as soon as it came.
-                Err(error) if error.kind == ErrorKind::NotFound && matches!(selector, Selector::After(_)) => {
-                }
-                lease => return Ok((lease?, want)),
-            }
-        }
-    }
-
-    async fn wait_for_newer(&self, after: u64, demand: &impl Fn() -> Option<Demand>) -> Result<Option<Want>> {
-        let (mut seen, mut want) = (demand().map(|_| Cursor::default()), None);
-        loop {
-            let watch = CatalogRequest::Watch { model: self.model.clone(), after, seen };
-            let CatalogResponse::Announced(announcement) = self.engine.call_alike(&watch).await? else {
-                return Ok(want);
-            };
-            if seen
-                .replace(announcement.cursor)
-                .is_some_and(|seen| seen.publish != announcement.cursor.publish)
-            {
-                want = None;
-            }
-            // Whatever keeps it from pulling ahead, the reader is told when it stages.
-            want = self.pull_ahead(&announcement, demand()).await.or(want);
-        }
-    }
-
-    async fn pull_ahead(&self, announcement: &Announcement, demand: Option<Demand>) -> Option<Want> {
-        let publish = announcement.cursor.publish;
-        // A demand that has changed since the first batch gets no second buffer before a reader asks for it.
-        let staging = match self.find(|staging| staging.publish() == publish) {
-            Some(staging) => staging,
-            None => {
-                let layout = self.engine.layout(announcement.layout, None).await.ok()?;
-                self.open(publish, &layout, &demand?, Need::Speculative).ok()?
-            }
-        };
-        Some(staging.want(&announcement.manifest))
-    }
-
-    /// Waits until the model has a layout, then readies the buffer that `demand` will need, so that the first
-    /// version doesn't wait for fresh pages.
-    pub async fn prepare(&self, demand: impl Fn() -> Option<Demand>) -> Result<()> {
-        let response = self.engine.call(&CatalogRequest::Upcoming { model: self.model.clone() }).await?;
-        let layout = expect!(response, CatalogResponse::Upcoming(layout) => layout)?;
-        let layout = self.engine.layout(layout, None).await?;
-        if let Some(demand) = demand() {
-            self.ready_buffers(&self.plan(&layout, &demand), 1);
-        }
-        Ok(())
+    /// Readies the buffer of the first version, so that it doesn't wait for fresh pages.
+    pub(super) fn prepare_first(&self, layout: &Layout, demand: &Demand) {
+        self.ready_buffers(&self.plan(layout, demand), 1);
     }
 
     /// Readies the buffer of the version after `staging`. Any sooner, its pages would compete with this one's.

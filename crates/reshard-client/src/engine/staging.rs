@@ -10,6 +10,7 @@ use reshard_plan::{Demand, Plan};
 use reshard_proto::{
     HoldId, Located, Manifest, PublishId, Selector,
     message::{ParcelName, Resolved},
+    pull::LossCheck,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -17,8 +18,6 @@ use super::{Buffer, Engine};
 
 /// How long a stuck staging waits between asking where its extents are now.
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
-/// How often both holders of an extent must lack it, with the manifest unchanged, before it counts as lost.
-const LOST_AFTER_ROUNDS: u32 = 4;
 
 /// A parcel that is in its slot, verified.
 pub(super) struct Filled {
@@ -87,6 +86,8 @@ pub struct Staging {
 
 /// A parcel, ready to relay.
 pub struct Relayed<'a> {
+    /// The digest of the extent that it was cut from.
+    pub digest: Hash,
     /// The checksum that the store gave it.
     pub sum: u64,
     /// Its bytes.
@@ -171,7 +172,7 @@ impl Staging {
     /// Whenever a parcel is stuck, asks the catalog where the extents are now.
     async fn follow_repairs(&self, hold: HoldId, resolved: &Resolved) -> Result<std::convert::Infallible> {
         let (model, number) = (&self.slots.model, resolved.version.number);
-        let (mut progress, mut manifest, mut rounds) = (self.progress.clone(), resolved.manifest.clone(), 0);
+        let (mut progress, mut loss) = (self.progress.clone(), LossCheck::new(resolved.manifest.clone()));
         loop {
             progress.changed().await.map_err(|_| Error::unavailable("staging has stopped"))?;
             let now = progress.borrow_and_update().clone();
@@ -182,24 +183,22 @@ impl Staging {
                 Progress::Complete => std::future::pending().await,
             };
             let current = self.engine.resolve(model, Selector::Number(number), hold).await?.manifest;
-            rounds = if current == manifest { rounds + u32::from(lacking.is_some()) } else { 0 };
-            if let Some(extent) = lacking.filter(|_| rounds >= LOST_AFTER_ROUNDS) {
-                let lost = format!(
+            let lost = || {
+                let extent = lacking.expect("only an extent that is lacking counts as lost");
+                Error::not_found(format!(
                     "version {number} of model {model:?} is lost: neither holder has extent {extent}"
-                );
-                return Err(Error::not_found(lost));
-            }
-            manifest = current;
-            self.locate(&manifest);
+                ))
+            };
+            self.locate(loss.next_round(current, lacking.is_some()).ok_or_else(lost)?);
             tokio::time::sleep(REFRESH_EVERY).await;
         }
     }
 
     /// A parcel that is staged already.
-    pub fn parcel(&self, index: u32) -> Option<(Hash, Relayed<'_>)> {
+    pub fn parcel(&self, index: u32) -> Option<Relayed<'_>> {
         let (filled, bytes) = self.slots.get(index)?;
         let delta = filled.delta.as_ref().map(|(base, delta)| (*base, delta.as_slice()));
-        Some((filled.digest, Relayed { sum: filled.sum, bytes, delta }))
+        Some(Relayed { digest: filled.digest, sum: filled.sum, bytes, delta })
     }
 
     /// A parcel for another host, read through from a store if it isn't here yet.
@@ -214,10 +213,8 @@ impl Staging {
             // Whatever the answer, the slot tells.
             _ = done.await;
         }
-        let parcel = self.parcel(name.index).filter(|(digest, _)| *digest == name.digest);
-        parcel
-            .map(|(_, parcel)| parcel)
-            .ok_or_else(|| Error::not_found("no store would give this relay the parcel"))
+        let parcel = self.parcel(name.index).filter(|parcel| parcel.digest == name.digest);
+        parcel.ok_or_else(|| Error::not_found("no store would give this relay the parcel"))
     }
 }
 

@@ -38,7 +38,7 @@ impl Stager {
             (Some(wanted), Some((base, delta))) if wanted == base => Some(delta),
             // This host got the parcel in full or from a relay, or the asker has skipped a version.
             (Some(wanted), _) => find(&model, &request, wanted).and_then(|base| {
-                let (_, old) = base.parcel(request.name.index)?;
+                let old = base.parcel(request.name.index)?;
                 delta::encode(old.bytes, parcel.bytes, delta_limit(old.bytes.len()), &mut encoded)
                     .then_some(&encoded[..])
             }),

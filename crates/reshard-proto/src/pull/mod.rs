@@ -7,6 +7,7 @@
 //! stopped writing, also after an [`Order::Cancel`]. A parcel never has two pulls at a time.
 
 mod deal;
+mod loss;
 mod pace;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use std::{
 };
 
 pub use deal::deal;
+pub use loss::LossCheck;
 use pace::Pace;
 
 use crate::{Located, Time};
@@ -39,7 +41,6 @@ const REST_PER_ROUND: Duration = Duration::from_millis(100);
 const MAX_ROUNDS: u32 = 8;
 /// With this few sources still sending, they are compared with the past and not with each other.
 const TAIL_SOURCES: usize = 2;
-
 /// At most one source in this many is passed over for being slow.
 const SOURCES_PER_LAGGARD: usize = 16;
 

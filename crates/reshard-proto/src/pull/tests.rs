@@ -1,4 +1,7 @@
+use reshard_base::NodeId;
+
 use super::*;
+use crate::{Manifest, Peer};
 
 fn ms(ms: u64) -> Time {
     Duration::from_millis(ms)
@@ -128,4 +131,15 @@ fn a_slow_source_loses_its_parcels() {
 fn a_host_whose_own_link_slows_blames_nobody() {
     let (_, cancels) = run(scheduler(512, 32), |_, start| if start < 1000 { 100 } else { 1000 });
     assert_eq!(cancels, 0);
+}
+
+#[test]
+fn an_extent_is_lost_only_if_its_holders_keep_lacking_it_and_repair_moves_nothing() {
+    let before = Manifest::default();
+    let moved = Manifest { stores: vec![Peer { id: NodeId(1), address: "s2".into() }], ..before.clone() };
+    let mut check = LossCheck::new(before.clone());
+    let mut tries = |manifest: &Manifest, lacking| {
+        (0..10).take_while(|_| check.next_round(manifest.clone(), lacking) == Some(manifest)).count()
+    };
+    assert_eq!([tries(&before, false), tries(&before, true), tries(&moved, true)], [10, 3, 4]);
 }

@@ -1,0 +1,81 @@
+//! What a host does while its readers wait for a version: it readies a buffer, and pulls extents as they are
+//! stored.
+
+use reshard_base::{ErrorKind, Result};
+use reshard_plan::Demand;
+use reshard_proto::{
+    Selector,
+    message::{Announcement, CatalogRequest, CatalogResponse, Cursor},
+};
+
+use super::{Lease, Need, Stages, Want};
+use crate::expect;
+
+impl Stages {
+    /// Takes a hold on the version that `selector` means. While it waits for a newer one, it pulls ahead
+    /// what `demand` gives at that moment, and it goes on doing so while the [`Want`] lives.
+    ///
+    /// `begin` is called just before each step that resolves the version is sent.
+    pub async fn resolve(
+        &self,
+        selector: &Selector,
+        demand: impl Fn() -> Option<Demand>,
+        mut begin: impl FnMut(),
+    ) -> Result<(Lease, Option<Want>)> {
+        loop {
+            let want = match selector {
+                Selector::After(after) => self.wait_for_newer(*after, &demand).await?,
+                _ => None,
+            };
+            begin();
+            match Lease::take(&self.engine, &self.model, selector.clone()).await {
+                // The newer version was removed as soon as it came.
+                Err(error) if error.kind == ErrorKind::NotFound && matches!(selector, Selector::After(_)) => {
+                }
+                lease => return Ok((lease?, want)),
+            }
+        }
+    }
+
+    async fn wait_for_newer(&self, after: u64, demand: &impl Fn() -> Option<Demand>) -> Result<Option<Want>> {
+        let (mut seen, mut want) = (demand().map(|_| Cursor::default()), None);
+        loop {
+            let watch = CatalogRequest::Watch { model: self.model.clone(), after, seen };
+            let CatalogResponse::Announced(announcement) = self.engine.call_alike(&watch).await? else {
+                return Ok(want);
+            };
+            if seen
+                .replace(announcement.cursor)
+                .is_some_and(|seen| seen.publish != announcement.cursor.publish)
+            {
+                want = None;
+            }
+            // Whatever keeps it from pulling ahead, the reader is told when it stages.
+            want = self.pull_ahead(&announcement, demand()).await.or(want);
+        }
+    }
+
+    async fn pull_ahead(&self, announcement: &Announcement, demand: Option<Demand>) -> Option<Want> {
+        let publish = announcement.cursor.publish;
+        // A demand that has changed since the first batch gets no second buffer before a reader asks for it.
+        let staging = match self.find(|staging| staging.publish() == publish) {
+            Some(staging) => staging,
+            None => {
+                let layout = self.engine.layout(announcement.layout, None).await.ok()?;
+                self.open(publish, &layout, &demand?, Need::Speculative).ok()?
+            }
+        };
+        Some(staging.want(&announcement.manifest))
+    }
+
+    /// Waits until the model has a layout, then readies the buffer that `demand` will need.
+    pub async fn prepare(&self, demand: impl Fn() -> Option<Demand>) -> Result<()> {
+        let response = self.engine.call(&CatalogRequest::Upcoming { model: self.model.clone() }).await?;
+        let layout = expect!(response, CatalogResponse::Upcoming(layout) => layout)?;
+        let layout = self.engine.layout(layout, None).await?;
+        if let Some(demand) = demand() {
+            self.prepare_first(&layout, &demand);
+        }
+        Ok(())
+    }
+}

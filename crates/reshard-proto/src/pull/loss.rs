@@ -1,0 +1,28 @@
+//! Telling an extent that is lost from one that repair has moved.
+
+use crate::Manifest;
+
+/// How often both holders of an extent must lack it, with the manifest unchanged, before it counts as lost.
+const LOST_AFTER_ROUNDS: u32 = 4;
+
+/// Follows a version's manifest while a staging is stuck.
+#[derive(Debug)]
+pub struct LossCheck {
+    manifest: Manifest,
+    rounds: u32,
+}
+
+impl LossCheck {
+    /// Starts from the manifest that the staging was given.
+    pub fn new(manifest: Manifest) -> Self {
+        Self { manifest, rounds: 0 }
+    }
+
+    /// Takes the catalog's manifest after a parcel got stuck, and whether both holders lacked its extent. Gives
+    /// the manifest to try next, or nothing if the extent is lost.
+    pub fn next_round(&mut self, current: Manifest, lacking: bool) -> Option<&Manifest> {
+        self.rounds = if current == self.manifest { self.rounds + u32::from(lacking) } else { 0 };
+        self.manifest = current;
+        (self.rounds < LOST_AFTER_ROUNDS).then_some(&self.manifest)
+    }
+}
