@@ -3,11 +3,12 @@
 use std::{ops::Range, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use futures::{
-    FutureExt,
-    future::{Either, select, select_ok},
+    StreamExt,
+    future::{Either, ready, select},
+    stream::FuturesUnordered,
 };
 use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result, random_u64};
-use reshard_net::{Address, Endpoint, Lane, Traffic, Url};
+use reshard_net::{Address, Connection, Endpoint, Lane, Traffic, Url};
 use reshard_plan::{Layout, Shard};
 use reshard_proto::{
     ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, SyncReport,
@@ -18,7 +19,7 @@ use reshard_proto::{
 
 use crate::{
     Held, Reader, Tensor, Writer, WriterOptions,
-    engine::{Budget, Engine, Pool, Stages},
+    engine::{Budget, Engine, PATIENCE, Pool, Stages},
     expect,
     local::LocalNode,
 };
@@ -72,19 +73,7 @@ impl Store {
     }
 
     async fn greet(&self, patience: Duration) -> Result<()> {
-        let endpoint = &self.engine.endpoint;
-        let voters = endpoint.url().addresses().iter().map(|address| {
-            async move {
-                match endpoint.connect(&Address::Tcp(address.clone()), Lane::Catalog, patience).await {
-                    Err(error) if error.is_transient() => Err(error),
-                    greeted => Ok(greeted),
-                }
-            }
-            .boxed()
-        });
-        let voter = select_ok(voters).map(|first| {
-            first.map(|(greeted, _)| greeted).context(|| format!("no voter of {} answers", endpoint.url()))
-        });
+        let voter = self.greet_voters(patience);
         // A reader in a container may have its node's socket and no network at all.
         let node = async { self.node()?.connect().await.ok() };
         let greeted = match select(pin!(voter), pin!(node)).await {
@@ -94,6 +83,33 @@ impl Store {
             Either::Right((None, voter)) => voter.await?,
         };
         greeted.map(|connection| connection.recycle())
+    }
+
+    /// The first voter to accept the credential, or else a refusal. It fails if none answers.
+    async fn greet_voters(&self, patience: Duration) -> Result<Result<Connection>> {
+        let (endpoint, url) = (&self.engine.endpoint, self.url());
+        let greet = async |address: &String| {
+            endpoint.connect(&Address::Tcp(address.clone()), Lane::Catalog, patience).await
+        };
+        let mut greetings: FuturesUnordered<_> = url.addresses().iter().map(greet).collect();
+        loop {
+            match greetings.next().await.expect("the last greeting ends the loop") {
+                Ok(connection) => return Ok(Ok(connection)),
+                // A former voter's address may now be another cluster's.
+                Err(refusal) if !refusal.is_transient() => {
+                    let mut accepted = greetings.filter_map(|greeted| ready(greeted.ok()));
+                    return Ok(tokio::time::timeout(PATIENCE, accepted.next())
+                        .await
+                        .ok()
+                        .flatten()
+                        .ok_or(refusal));
+                }
+                Err(error) if greetings.is_empty() => {
+                    return Err(error.context(format!("no voter of {url} answers")));
+                }
+                Err(_) => {}
+            }
+        }
     }
 
     /// The cluster's URL.

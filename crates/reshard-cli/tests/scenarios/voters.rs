@@ -3,12 +3,11 @@
 use std::{fs, process::Command, time::Duration};
 
 use reshard_client::{
+    ConnectOptions,
     ErrorKind::{Conflict, Denied, Timeout},
-    Sources,
-    engine::Engine,
+    Sources, Store,
 };
 use reshard_net::{Address, Endpoint, Lane, Role, Url};
-use reshard_proto::message::{CatalogRequest, CatalogResponse};
 
 use crate::{
     common::{WAIT, assert_error},
@@ -104,15 +103,16 @@ async fn a_revocation_reaches_nodes_that_know_one_which_a_forced_majority_has_lo
 #[tokio::test(flavor = "multi_thread")]
 async fn another_clusters_node_at_a_former_voters_address_is_passed_over() {
     let (rig, other) = tokio::join!(Rig::launch(&[BOTH], &[]), Rig::launch(&[BOTH], &[]));
-    let models = async |addresses: &[&str]| {
-        let url =
-            rig.url().unwrap().with_addresses(addresses.iter().map(|&address| address.into()).collect());
-        let engine = Engine::new(Endpoint::new(&url).unwrap(), true, None);
-        tokio::time::timeout(WAIT, engine.call(&CatalogRequest::Models)).await.unwrap()
-    };
-    assert_eq!(models(&[other.address(0), rig.address(0)]).await, Ok(CatalogResponse::Models(Vec::new())));
+    let url = rig.url().unwrap().with_addresses(vec![other.address(0).into(), rig.address(0).into()]);
+    let options = ConnectOptions { url: Some(url.reveal()), no_node: true, ..Default::default() };
+    // Connecting greets both at once, and either may answer first.
+    for _ in 0..20 {
+        assert_eq!(Store::connect(options.clone(), WAIT).await.unwrap().models(WAIT).await, Ok(Vec::new()));
+    }
+    let store = Store::connect(options.clone(), WAIT).await.unwrap();
     rig.kill(0);
-    assert_error(models(&[other.address(0), rig.address(0)]).await, Denied, &["another cluster"]);
+    assert_error(store.models(WAIT).await, Denied, &["another cluster"]);
+    assert_error(Store::connect(options, WAIT).await, Denied, &["another cluster"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,6 +3,11 @@
 use std::time::Duration;
 
 use reshard_client::{ConnectOptions, ErrorKind::*, PublishOptions, Sources, Store};
+use reshard_net::PROTOCOL_VERSION;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpListener,
+};
 
 use crate::{
     common::{WAIT, assert_error},
@@ -85,4 +90,24 @@ async fn a_rank_that_is_revoked_in_mid_publish_admits_that_it_may_commit() {
     // The leader may or may not have given up on the revoked rank by now.
     let late = other.publish(&weights(1), None).await.wait(WAIT).await;
     assert_eq!(late.ok(), rig.latest().await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rank_whose_cluster_is_upgraded_in_mid_publish_admits_that_it_may_commit() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let [mut rank, _other] = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let early = rank.publish(&weights(1), None).await;
+    until("the leader waits only for the other rank", async || {
+        early.wait(Duration::ZERO).await.unwrap_err().message.contains("waiting for rank 1")
+    })
+    .await;
+    rig.kill(0);
+    let upgraded = TcpListener::bind(rig.address(0)).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut peer, _)) = upgraded.accept().await {
+            _ = peer.write_all(&[&b"reshard\0"[..], &(PROTOCOL_VERSION + 1).to_le_bytes()].concat()).await;
+            _ = peer.read_to_end(&mut Vec::new()).await;
+        }
+    });
+    assert_error(early.wait(WAIT).await, Denied, &["may have committed", "protocol version"]);
 }

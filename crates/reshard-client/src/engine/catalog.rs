@@ -66,7 +66,9 @@ impl Engine {
                     refusals += 1;
                     Err(Error::unavailable(error.message))
                 }
-                Err(error) => return Err(error),
+                // Also for another protocol version: `InvalidArgument` would say that nothing has changed, but
+                // an earlier try may have been carried out.
+                Err(error) => return Err(Error::denied(error.message)),
             };
             let mut hint = None;
             match answer {

@@ -116,7 +116,7 @@ async fn final_outcome(rank: &Rank, publish: PublishId) -> Result<u64> {
     }
 }
 
-/// A rank whose credential is revoked can't ask what became of a receipt that it has sent.
+/// A rank that the voters refuse can't ask what became of a receipt that it has sent.
 fn admit_doubt(error: Error) -> Error {
     match error.kind {
         ErrorKind::Denied => error.context("the publish may have committed, but this rank can't find out"),
