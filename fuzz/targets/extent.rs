@@ -5,8 +5,8 @@
 use std::sync::LazyLock;
 
 use reshard_base::{checksum, encode};
-use reshard_client::engine::Budget;
 use reshard_fuzz::seed;
+use reshard_net::Budget;
 use reshard_proto::{ExtentId, Seal};
 
 // The store's own code, which its crate doesn't export.

@@ -3,13 +3,14 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use reshard_base::{Error, Result};
+use reshard_net::Pool;
 use reshard_plan::{ApplyPlan, DType, Demand, Destinations, Layout, Shard, View};
 use reshard_proto::{HoldId, Selector, VersionInfo, message::Resolved};
 use tokio::sync::OnceCell;
 
 use crate::{
     Store,
-    engine::{Lease, Need, Pool},
+    engine::{Lease, Need},
     local::{Kept, NodeError},
     store::private_pool,
 };

@@ -8,7 +8,7 @@ use futures::{
     stream::FuturesUnordered,
 };
 use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result, random_u64};
-use reshard_net::{Address, Connection, Endpoint, Lane, Traffic, Url};
+use reshard_net::{Address, Budget, Connection, Endpoint, Lane, Pool, Traffic, Url};
 use reshard_plan::{Layout, Shard};
 use reshard_proto::{
     ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, SyncReport,
@@ -19,7 +19,7 @@ use reshard_proto::{
 
 use crate::{
     Held, Reader, Tensor, Writer, WriterOptions,
-    engine::{Budget, Engine, PATIENCE, Pool, Stages},
+    engine::{Engine, PATIENCE, Stages},
     expect,
     local::LocalNode,
 };

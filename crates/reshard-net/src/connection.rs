@@ -12,7 +12,9 @@ use reshard_base::{Error, Result};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{Address, Lane, Role, Traffic, credential::Terms, pool::Pool, stream::Stream, trust::Trust};
+use crate::{
+    Address, Lane, Role, Traffic, credential::Terms, pool::ConnectionPool, stream::Stream, trust::Trust,
+};
 
 /// The longest message. Payloads don't count.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -31,7 +33,7 @@ const MIN_LOAN_BYTES: usize = 128 << 10;
 
 /// Which end this is.
 pub(crate) enum Side {
-    Client { pool: Weak<Pool> },
+    Client { pool: Weak<ConnectionPool> },
     Server { _slot: OwnedSemaphorePermit },
 }
 

@@ -7,7 +7,7 @@ use crate::{
     connection::Side,
     credential::Grant,
     handshake,
-    pool::Pool,
+    pool::ConnectionPool,
     socket::{Meter, Socket},
     stream::Stream,
     tls::Tls,
@@ -20,7 +20,7 @@ pub(crate) struct Shared {
     pub tls: Tls,
     pub trust: Arc<Trust>,
     pub meter: Arc<Meter>,
-    pool: Arc<Pool>,
+    pool: Arc<ConnectionPool>,
 }
 
 impl Shared {

@@ -1,4 +1,5 @@
-//! Connections between reshard's processes, the credentials that open them, and shared memory.
+//! Connections between reshard's processes, the credentials that open them, and the memory that
+//! payloads travel from and to.
 //!
 //! A [`Url`] names a cluster and holds a credential. An [`Endpoint`] made from it connects and listens,
 //! and every [`Connection`] that it hands out has had both sides prove their [`Role`].
@@ -7,6 +8,7 @@
 //! TLS, `connection` adds frames, and `handshake` opens a connection.
 
 mod address;
+mod buffers;
 mod connection;
 mod credential;
 mod endpoint;
@@ -27,6 +29,7 @@ mod trust;
 mod url;
 
 pub use address::{Address, Lane};
+pub use buffers::{Budget, Buffer, Pool};
 pub use connection::{Connection, KEEPALIVE, MAX_FRAME_BYTES};
 pub use endpoint::Endpoint;
 pub use handshake::PROTOCOL_VERSION;

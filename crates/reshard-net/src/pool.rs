@@ -17,7 +17,7 @@ const SWEEP_EVERY: Duration = Duration::from_secs(30);
 
 /// Idle connections. They are registered with no runtime, so any runtime can take one.
 #[derive(Default)]
-pub(crate) struct Pool(Mutex<Shelves>);
+pub(crate) struct ConnectionPool(Mutex<Shelves>);
 
 #[derive(Default)]
 struct Shelves {
@@ -37,7 +37,7 @@ impl Idle {
     }
 }
 
-impl Pool {
+impl ConnectionPool {
     /// The live connection that was used last, whose congestion window is the likeliest to be open.
     pub fn take(&self, address: &Address, lane: Lane) -> Option<Connection> {
         let key = (address.clone(), lane);

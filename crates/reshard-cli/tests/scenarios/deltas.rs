@@ -2,9 +2,9 @@
 
 use reshard_client::{
     Reader, Selector,
-    engine::{Budget, Engine, Lease, Need, Pool, Stages},
+    engine::{Engine, Lease, Need, Stages},
 };
-use reshard_net::Endpoint;
+use reshard_net::{Budget, Endpoint, Pool};
 use reshard_plan::Demand;
 
 use crate::{

@@ -2,13 +2,12 @@
 //! client with no node on its host runs the same code as a node does.
 //!
 //! A read takes a [`Lease`] on a version, has the model's [`Stages`] open a [`Staging`] for it, and fills that.
-//! Each staging has a task that pulls its parcels into a [`Buffer`].
+//! Each staging has a task that pulls its parcels into a buffer.
 
 mod ahead;
 mod answers;
 mod catalog;
 mod lease;
-mod pool;
 mod pull;
 mod recent;
 mod stages;
@@ -25,7 +24,6 @@ use bytes::Bytes;
 pub use lease::Lease;
 pub(crate) use lease::Renewal;
 use parking_lot::Mutex;
-pub use pool::{Budget, Buffer, Pool};
 pub use recent::Recent;
 use reshard_base::{Error, Hash, Result};
 use reshard_net::{Address, Connection, Endpoint, Lane};

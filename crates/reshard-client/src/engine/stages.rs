@@ -8,12 +8,13 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, encode};
+use reshard_net::Pool;
 use reshard_plan::{Demand, Layout, Plan};
 use reshard_proto::{PublishId, message::Cohort};
 use tokio::sync::{mpsc, watch};
 
 use super::{
-    Engine, Pool, Recent, Staging,
+    Engine, Recent, Staging,
     pull::{Membership, Puller},
     staging::{Progress, Slots},
 };

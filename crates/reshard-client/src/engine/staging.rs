@@ -6,6 +6,7 @@ use std::{
 };
 
 use reshard_base::{Error, Hash, Result};
+use reshard_net::Buffer;
 use reshard_plan::{Demand, Plan};
 use reshard_proto::{
     HoldId, Located, Manifest, PublishId, Selector,
@@ -14,7 +15,7 @@ use reshard_proto::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::{Buffer, Engine};
+use super::Engine;
 
 /// How long a stuck staging waits between asking where its extents are now.
 const REFRESH_EVERY: Duration = Duration::from_millis(500);

@@ -15,7 +15,8 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result, encode};
-use reshard_client::engine::{Budget, Engine, Pool, Stages};
+use reshard_client::engine::{Engine, Stages};
+use reshard_net::{Budget, Pool};
 use reshard_proto::{limits::check_name, message::Cohort};
 use tokio::sync::{Notify, watch};
 

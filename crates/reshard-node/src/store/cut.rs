@@ -3,8 +3,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use reshard_base::{Hash, Result};
-use reshard_client::engine::{Budget, Buffer, Pool};
-use reshard_net::Connection;
+use reshard_net::{Budget, Buffer, Connection, Pool};
 use reshard_plan::{Gather, delta};
 use reshard_proto::{
     ExtentId,

@@ -25,8 +25,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Context, Error, ErrorKind, Result, checksum, decode, encode, random_u64};
-use reshard_client::engine::{Budget, Pool};
-use reshard_net::Memory;
+use reshard_net::{Budget, Memory, Pool};
 use reshard_plan::CHUNK_BYTES;
 use reshard_proto::Seal;
 use rustix::{

@@ -26,7 +26,7 @@ use std::{
 use file::{ExtentFile, Files};
 use parking_lot::Mutex;
 use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result};
-use reshard_client::engine::{Budget, Buffer, Pool};
+use reshard_net::{Budget, Buffer, Pool};
 use reshard_proto::{Durability, ExtentId, NodeStats, PublishId, Seal, message::Inventory};
 use tokio::sync::{Semaphore, watch};
 

@@ -11,8 +11,7 @@ use std::{
 };
 
 use reshard_base::Result;
-use reshard_client::engine::Buffer;
-use reshard_net::Memory;
+use reshard_net::{Buffer, Memory};
 use reshard_plan::{CHUNK_BYTES, Gather};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 

@@ -7,10 +7,10 @@ use std::{
 
 use reshard_base::{Error, ErrorKind, Hash, Result, checksum};
 use reshard_client::{
-    engine::{Buffer, Engine, PATIENCE, exchange},
+    engine::{Engine, PATIENCE, exchange},
     expect,
 };
-use reshard_net::Connection;
+use reshard_net::{Buffer, Connection};
 use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES, delta};
 use reshard_proto::{
     Durability, ExtentId, Located, PublishId, Seal,

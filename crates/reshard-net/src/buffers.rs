@@ -10,7 +10,8 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result, random_u64};
-use reshard_net::{HUGE_PAGE_BYTES, Memory};
+
+use crate::{HUGE_PAGE_BYTES, Memory};
 
 /// A limit on the memory of several pools.
 pub struct Budget {
