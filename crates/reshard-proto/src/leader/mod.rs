@@ -322,7 +322,7 @@ impl State {
             (Pending::RemoveNode(node, call), Event::Applied(_, outcome)) => {
                 // Otherwise its last heartbeat would keep it in the status, as a stager that is down.
                 if outcome.is_ok() {
-                    self.nodes.heard.remove(&node);
+                    self.nodes.forget(node);
                 }
                 if let Some(call) = call {
                     step.reply(call, outcome.map(|_| CatalogResponse::Done));

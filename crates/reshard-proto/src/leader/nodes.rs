@@ -119,6 +119,10 @@ impl Nodes {
         self.heard.entry(id).and_modify(|node| node.registering = false);
     }
 
+    pub fn forget(&mut self, id: NodeId) {
+        self.heard.remove(&id).iter().flat_map(|node| &node.cohorts).for_each(|key| self.cohorts.forget(key));
+    }
+
     pub fn note_commit(&mut self, step: &Step, publish: PublishId) {
         self.committed.insert(publish, step.now);
     }
