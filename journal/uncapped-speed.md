@@ -103,5 +103,4 @@ reshard bench benchmarks/full-views.json --no-delta --no-room-check --node-arg -
 Three views of 17.5 GB fit in 125 GiB beside the writers and the staging buffer. They are the same view, since different
 ones would need a larger model, and have the 1,068-byte runs of `halvard-full`. In one run of one version, with no wrong
 byte, the longest pause was **3.18 s**, or 5.5 GB/s on one thread, and the trainer was blocked for 0.60 s by 2.2 GB. The sync
-took 54 s, of which 39 s was the commit of 35 GB to one virtual disk. Since `apply` uses one thread, a view of this size
-can't pause for much less.
+took 54 s, of which 39 s was the commit of 35 GB to one virtual disk. `apply` then used one thread; [copy-kernel.md](copy-kernel.md) has it on four.
