@@ -41,8 +41,6 @@ const REST_PER_ROUND: Duration = Duration::from_millis(100);
 const MAX_ROUNDS: u32 = 8;
 /// With this few sources still sending, they are compared with the past and not with each other.
 const TAIL_SOURCES: usize = 2;
-/// With this few parcels missing, a pull is given up sooner.
-const LAST_PARCELS: usize = 6;
 /// At most one source in this many is passed over for being slow.
 const SOURCES_PER_LAGGARD: usize = 16;
 
@@ -304,7 +302,7 @@ impl Scheduler {
     }
 
     fn cancel_laggards(&mut self, now: Time) {
-        let Some(late_after) = self.pace.late_after(self.missing <= LAST_PARCELS) else { return };
+        let Some(late_after) = self.pace.late_after() else { return };
         let sending: BTreeSet<_> = self.flights.values().map(|flight| flight.source).collect();
         let late = self.flights.iter().filter(|(parcel, flight)| {
             // Each cancel doubles the next wait, so that a parcel can't be passed round for ever.

@@ -12,8 +12,6 @@ const OVERTAKEN_BY: usize = 4;
 const LATE_FACTOR: u32 = 4;
 /// No pull is late sooner than this: a lost packet or a busy core costs as much.
 const LATE_AT_LEAST: Duration = Duration::from_millis(400);
-/// At the end the link has room for a needless second try, and the whole host waits.
-const LATE_AT_END_AT_LEAST: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(super) struct Pace {
@@ -30,13 +28,10 @@ impl Pace {
     }
 
     /// The age at which a pull is late. Unknown until a few have finished.
-    ///
-    /// `at_end`, the last few pulls have the link to themselves, and should take less than those that shared it.
-    pub fn late_after(&self, at_end: bool) -> Option<Duration> {
+    pub fn late_after(&self) -> Option<Duration> {
         let mut took: Vec<_> = self.finished.iter().map(|(_, took)| *took).collect();
         took.sort_unstable();
-        let usual = (took.len() >= OVERTAKEN_BY).then(|| took[took.len() * 3 / 4])?;
-Some(if at_end { usual.max(LATE_AT_END_AT_LEAST) } else { (usual * LATE_FACTOR).max(LATE_AT_LEAST) })
+        (took.len() >= OVERTAKEN_BY).then(|| (took[took.len() * 3 / 4] * LATE_FACTOR).max(LATE_AT_LEAST))
     }
 
     /// Whether pulls that began later have finished. If our own link has slowed, none has.
