@@ -6,6 +6,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 ROOT = Path(__file__).parent.parent
+HOSTS_BOUND_S = 2000 * 256 * 64 * 2 * 8 / 100e6
 
 
 def table(heading: str) -> list[tuple[str, list[float]]]:
@@ -46,12 +47,12 @@ def plot() -> None:
 
     hosts, syncs = zip(*((int(n), sync) for n, row in table("Reader hosts") for sync in row), strict=True)
     figure, axes = plt.subplots(figsize=(8, 3.6), layout="constrained")
-    axes.plot(hosts, syncs, "o", label="one version at 25 Mbit/s, all hosts on 32 cores")
+    axes.plot(hosts, syncs, "o", label="one version at 100 Mbit/s, on separate machines")
     axes.axhline(HOSTS_BOUND_S, color="grey", linestyle="--", label="link bound")
     axes.set(xscale="log", ylim=(0, max(syncs) + 1), xlabel="Reader hosts", ylabel="Sync time, s")
     axes.set_xticks(sorted(set(hosts)), [str(n) for n in sorted(set(hosts))])
     axes.minorticks_off()
-    axes.legend(loc="upper left", frameon=False)
+    axes.legend(loc="lower left", frameon=False)
     figure.savefig(ROOT / "docs/performance-hosts.png")
 
 

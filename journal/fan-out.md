@@ -26,8 +26,8 @@ and the worst of the versions after the first.
 | Catalog messages | 5,038, 5,112 | 1,553, 1,596 |
 
 The gap is smaller than I expected, because 32 stores share the baseline's load: its own bound is 8.4 s. That grows with
-every replica, and the fast path's doesn't. The worst first versions came on a VM whose memory had never been touched. I
-haven't profiled that, and it breaks the 10 s limit.
+every replica, and the fast path's doesn't. The worst first versions came on a VM whose memory had never been touched. That
+breaks the 10 s limit; [scale.md](scale.md#the-second-buffer) has more on it.
 
 ## Striped relay against a chain
 
