@@ -3,6 +3,7 @@
 use std::{ffi::OsString, time::Duration};
 
 use reshard_base::{Error, Hash, Result};
+use reshard_proto::Settings;
 
 use crate::{
     args::BenchArgs,
@@ -73,8 +74,11 @@ impl Job {
 
     /// How many versions the model must retain for its most lagging readers.
     pub fn retain(&self) -> u32 {
-        const DEFAULT_RETAIN: u32 = 4;
-        self.workload.groups.iter().map(|group| group.lag as u32 + 1).fold(DEFAULT_RETAIN, u32::max)
+        self.workload
+            .groups
+            .iter()
+            .map(|group| group.lag as u32 + 1)
+            .fold(Settings::default().retain, u32::max)
     }
 
     pub fn cluster_spec(&self) -> ClusterSpec {

@@ -1,4 +1,4 @@
-//! One rank, with the steps and timeouts of the real client's writer.
+//! One rank, with the steps of the real client's writer.
 
 use std::{
     cell::{Cell, RefCell},

@@ -37,9 +37,10 @@ pub async fn run(job: &Job) -> Result<bool> {
     let (followers, mut lifelines): (_, Vec<_>) = join_followers(job).await?.into_iter().unzip();
     let crew = Share::new(job).map(|share| Crew::new(job, share, followers));
     let verdict = match &crew {
-        Ok(crew) => {
-            tokio::select! { verdict = coordinate(crew) => verdict, Err(loss) = all(lifelines.iter_mut().map(Lifeline::hold)) => Err(loss) }
-        }
+        Ok(crew) => tokio::select! {
+            verdict = coordinate(crew) => verdict,
+            Err(loss) = all(lifelines.iter_mut().map(Lifeline::hold)) => Err(loss),
+        },
         Err(error) => Err(error.clone()),
     };
     join_all(lifelines.into_iter().map(|lifeline| lifeline.release(&verdict))).await;
