@@ -53,7 +53,8 @@ pub fn check(job: &Job) -> Result<()> {
 fn memory_bytes(job: &Job, host: &Host) -> u64 {
     let versions = job.workload.versions.min(VERSIONS_IN_MEMORY);
     let copies = match host.team {
-        Some(Team::Writers) => host.union_bytes,
+        Some(Team::Writers) if job.args.no_delta => host.union_bytes,
+        Some(Team::Writers) => host.union_bytes * versions,
         _ if host.node.is_some() => host.union_bytes * versions,
         _ => host.array_bytes * versions,
     };
