@@ -86,7 +86,7 @@ second is touched after the first version is released.
 It is a trade-off, and commit `0cb4f45` has the other side. When the second version follows at once, as it does in the
 benchmark, it pays what the first saved: up to 10.97 s on memory that the VM had never touched. A job's versions are a minute
 apart, so I took the faster first one. I had hoped that it would also cure the first version on a new VM, which took 12.33 s
-before. It didn't. That is one machine faulting in 64 hosts' buffers; on 96 new machines the same version took 7.86 s.
+before. It didn't. That is one machine faulting in 64 hosts' buffers; on 96 new machines, a trial run's took 7.86 s.
 
 ## On separate machines
 
@@ -136,7 +136,7 @@ direct writes, as stores do. So I can't say whether the disks or the links (30 s
 1. **Storing, at real size.** `disjoint-full` took 37.0 s to put 8.75 GB on each store, and readers were done 0.7 s later. On
    200 Gbit/s links a disk would need 1.6 GB/s to keep up, and a store used 16 CPU-seconds a version. Deltas don't spare the
    disk, since every version is written whole. Storing them as deltas would cut that to about 3%.
-2. **Pulling ahead delays the commit, and the end is ragged.** The commit takes 0.5 s with 32 hosts, 1.2 s with 128 and 2.4 s
+2. **Pulling ahead delays the commit, and the end is ragged.** The commit takes 0.6 s with 32 hosts, 1.2 s with 128 and 2.4 s
    with 512, when stores send 12 copies. Stores should send to readers only what their writers and the leader leave of the
    link. At the other end, the last few pulls cost up to 1.1 s, as above.
 3. **Demands that overlap without being equal don't relay**, so the stores send each its own copy. `overlapping` takes 3.4 to
