@@ -47,6 +47,23 @@ waiting reader fall back to the latest version when no newer one comes, but that
 
 All are fixed. No run of unmodified code has shown a wrong byte, a lost version or a stale `latest`.
 
+## On separate machines
+
+The same 47 faults ran twice on 12 VMs, before and after the last fixes, and neither record had a violation. They found
+nothing that the namespaces hadn't. What they taught was about clocks.
+
+With `--skew-ms 0`, the first record had 5,285 violations. Two client machines had drifted from about 20 ms to about 50 ms
+apart, and the record needed 48.3 ms of the 50 that we had allowed. No answer was stale on any one machine. We kept the limit, and
+set the clocks before the second run: 0.6 ms apart at its start and 39.3 ms at its end. It had 1,629 violations at 0 ms on raw
+times, and none once the measured drift was taken out.
+
+Seven reads in the two runs were told that their version was lost. All were of the model with memory durability, just after
+every store had lost power, which is what that setting gives up.
+
+Reading the code found more than the faults did. In the same round, readers who hadn't written it found over a dozen bugs,
+each then shown by a failing test. Most need a step that chaos never takes: `force-majority`, a restart with other roles, a
+fork, or a change of protocol version. [The changelog](../CHANGELOG.md) lists them.
+
 ## What was wrong with the checker
 
 | Mistake | How it showed | Change |

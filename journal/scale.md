@@ -61,6 +61,9 @@ busy machine:
 One run can't tell those sync times apart, and every run on separate machines had a third, so it stays. A sixth deserves a
 proper race.
 
+Six faults in one run of 128 hosts cost no byte and no read: a stager was killed, paused, cut off or slowed, a store was wiped,
+and the leader was killed. Healthy hosts took 6.3 to 7.4 s.
+
 ## Processor time
 
 | Finding | Change | Before | After |
