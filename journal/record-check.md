@@ -61,7 +61,7 @@ Seven reads in the two runs were told that their version was lost. All were of t
 every store had lost power, which is what that setting gives up.
 
 Reading the code found more than the faults did. In the same round, readers who hadn't written it found over a dozen bugs,
-each then shown by a failing test. Most need a step that chaos never takes: `force-majority`, a restart with other roles, a
+each then shown by a failing test. Several need a step that chaos never takes: `force-majority`, a restart with other roles, a
 fork, or a change of protocol version. [The changelog](../CHANGELOG.md) lists them.
 
 ## What was wrong with the checker
