@@ -96,7 +96,7 @@ before. It didn't. That is one machine faulting in 64 hosts' buffers; on 96 new 
 The benchmark ran there unchanged. `halvard` took 7.09 s, where one machine gives 6.5 s, and **missed its target of 6.99 s**.
 
 - **The links carry less than their cap.** One plain TCP flow got 34.5 to 46.4 MB/s of the 46.9, and about 43 in the
-  middle. In mid-sync, hosts received 42 MB/s. That makes the bound about 6.1 s. Plain TCP between all of 32 machines at once
+  middle (a slip in my probe lost about half of the 32 pairs). In mid-sync, hosts received 42 MB/s. That makes the bound about 6.1 s. Plain TCP between all of 32 machines at once
   got only 12 to 39 MB/s.
 - **The start** costs about 0.25 s.
 - **The end** costs 0.4 to 1.1 s. Most hosts finish together, and then a few pulls take up to a second over an idle link.
@@ -122,8 +122,8 @@ A cancel throws away a parcel that was nearly there, and closes a warm connectio
 cancelling needs a second slot for the parcel, and wasn't built.
 
 **`moe`** first ran with eight reader hosts on each 2-core machine, and took 7.73, 7.35 and 7.09 s. The network's tunnels use
-the same cores. With four hosts on each it took 6.0 to 6.7 s, and **missed its target of 6.29 s** in the median. Against links
-that carry 92% of their cap it is 1.18 times the bound. Its first version takes 10 to 11.2 s. I suppose that is 4,096 readers
+the same cores. With four hosts on each it took 6.0 to 6.7 s, and **missed its target of 6.29 s** in the median. If these links
+also carry 92% of their cap, which I measured only at 375 Mbit/s, it is 1.18 times the bound. Its first version takes 10 to 11.2 s. I suppose that is 4,096 readers
 decoding the layout and planning, 32 to a machine, while their hosts make their connections; I didn't profile it.
 
 **More hosts** first ran at 25 Mbit/s, as on one machine. There a parcel is a single packet that takes 20 ms, and all sizes were
