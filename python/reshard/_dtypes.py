@@ -7,7 +7,7 @@ from ._errors import InvalidArgument
 if TYPE_CHECKING:
     import numpy as np
 
-# NumPy, ml_dtypes and torch agree on the names to the right.
+# NumPy, ml_dtypes and torch agree on the names to the right, but only torch has the packed one.
 FRAMEWORK_NAMES = {
     "f64": "float64",
     "f32": "float32",
@@ -15,6 +15,11 @@ FRAMEWORK_NAMES = {
     "bf16": "bfloat16",
     "f8_e4m3": "float8_e4m3fn",
     "f8_e5m2": "float8_e5m2",
+    "f8_e4m3fnuz": "float8_e4m3fnuz",
+    "f8_e5m2fnuz": "float8_e5m2fnuz",
+    "f8_e8m0": "float8_e8m0fnu",
+    "f4_x2": "float4_e2m1fn_x2",
+    "c64": "complex64",
     "i64": "int64",
     "i32": "int32",
     "i16": "int16",
@@ -25,9 +30,12 @@ FRAMEWORK_NAMES = {
     "u8": "uint8",
     "bool": "bool",
 }
-_NEED_ML_DTYPES = {"bf16", "f8_e4m3", "f8_e5m2"}
+_NEED_ML_DTYPES = {"bf16", "f8_e4m3", "f8_e5m2", "f8_e4m3fnuz", "f8_e5m2fnuz", "f8_e8m0"}
+# ml_dtypes spends a byte on each 4-bit float. In NumPy a pair is therefore a record with one field.
+_PAIR_RECORD = [(FRAMEWORK_NAMES["f4_x2"], "u1")]
 
 _NAMES = {spelling: ours for ours, theirs in FRAMEWORK_NAMES.items() for spelling in (ours, theirs)}
+_NAMES[str(_PAIR_RECORD)] = "f4_x2"
 # Printing a NumPy dtype takes microseconds, which adds up over many tensors.
 _seen: dict[object, str] = {}
 
@@ -48,6 +56,8 @@ def name_of(dtype: object) -> str:
 def numpy_dtype(name: str) -> "np.dtype[Any]":
     import numpy as np
 
+    if name == "f4_x2":
+        return np.dtype(_PAIR_RECORD)
     if name in _NEED_ML_DTYPES:
         try:
             import ml_dtypes  # noqa: F401  Importing it teaches NumPy the names.

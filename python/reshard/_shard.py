@@ -68,5 +68,10 @@ def _check_tensor(tensor: Any) -> None:
         raise InvalidArgument(
             f"it is on device {tensor.device}, not in host memory: use reshard.torch for an accelerator"
         )
-    if tensor.layout is not torch.strided or tensor.is_nested or tensor.is_neg():
-        raise InvalidArgument("sparse, nested and lazily negated tensors aren't supported: pass a dense one")
+    if tensor.layout is not torch.strided or tensor.is_nested:
+        raise InvalidArgument("sparse and nested tensors aren't supported: pass a dense one")
+    if tensor.is_neg() or tensor.is_conj():
+        raise InvalidArgument(
+            "it is lazily negated or conjugated, so its memory is not its values: use reshard.torch, or "
+            "pass tensor.resolve_conj().resolve_neg()"
+        )

@@ -212,7 +212,7 @@ fn a_damaged_file_is_named_with_its_tensor() {
         (entry("b", "F32", "[4]", 4, 8), 8, &["\"b\"", "shape"]),
         (entry("b", "U8", "[4294967296,4294967296]", 4, 4), 4, &["\"b\"", "shape"]),
         (entry("b", "U8", "[-4]", 4, 8), 8, &["\"b\"", "-4"]),
-        (entry("b", "F4", "[8]", 4, 8), 8, &["\"b\"", "F4", "smaller than a byte"]),
+        (entry("b", "F4", "[8, 1]", 4, 8), 8, &["\"b\"", "F4", "smaller than a byte"]),
         (entry("a", "U8", "[4]", 4, 8), 8, &["\"a\"", "twice"]),
         ("oops".into(), 4, &["header"]),
     ];

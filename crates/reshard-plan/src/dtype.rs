@@ -31,9 +31,11 @@ macro_rules! dtypes {
 }
 
 // Stored layouts number dtypes by their place here, so new ones go last.
+// An element of `f4_x2` is a byte with two 4-bit floats, as in torch, so that a box never splits a byte.
 dtypes!(F64 "f64" 8, F32 "f32" 4, F16 "f16" 2, BF16 "bf16" 2, F8E4M3 "f8_e4m3" 1, F8E5M2 "f8_e5m2" 1,
     I64 "i64" 8, I32 "i32" 4, I16 "i16" 2, I8 "i8" 1, U8 "u8" 1, Bool "bool" 1,
-    U16 "u16" 2, U32 "u32" 4, U64 "u64" 8);
+    U16 "u16" 2, U32 "u32" 4, U64 "u64" 8, C64 "c64" 8, F8E8M0 "f8_e8m0" 1,
+    F8E4M3Fnuz "f8_e4m3fnuz" 1, F8E5M2Fnuz "f8_e5m2fnuz" 1, F4X2 "f4_x2" 1);
 
 impl DType {
     pub(crate) const fn bytes(self) -> u64 {

@@ -25,7 +25,7 @@ def test_every_dtype_and_odd_shapes_and_strides(store, model):
     dtypes = [getattr(torch, name) for name in reshard._dtypes.FRAMEWORK_NAMES.values()]
     cases = enumerate(itertools.product(dtypes, [(), (0, 3), (7, 5)]))
     source = {f"t{seed}": noise(shape, dtype, seed).t() for seed, (dtype, shape) in cases}
-    target = {name: torch.zeros(*it.shape, 2, dtype=it.dtype)[..., 1] for name, it in source.items()}
+    target = {name: noise((*it.shape, 2), it.dtype, 999)[..., 1] for name, it in source.items()}
     publish(store, model, source)
     assert Subscriber(store, model, target).fetch() == 1
     stored = dict(iter_weights(store, model))
@@ -163,7 +163,7 @@ def test_staging_leaves_the_target_alone(store, model):
         ({1: torch.ones(1)}, "not a string"),
         ({"w": torch.ones(1, device="meta")}, "meta device"),
         ({"w": torch.ones(2).to_sparse()}, "not a dense tensor"),
-        ({"w": torch.ones(1, dtype=torch.complex64)}, "complex64"),
+        ({"w": torch.ones(1, dtype=torch.complex128)}, "complex128"),
         ({"w": Part([1.0], (0,), (1,))}, "plain tensor"),
         ({"w": Part(torch.ones(2), 0, 2)}, "sequences of integers"),
         ({"w": Part(torch.ones(2), (3,), (4,))}, "out of range"),

@@ -17,6 +17,8 @@ use serde_json::{Value, json};
 const MAX_HEADER_BYTES: u64 = 100_000_000;
 const LENGTH_BYTES: usize = size_of::<u64>();
 const METADATA_KEY: &str = "__metadata__";
+/// The format's name for 4-bit floats.
+const F4: &str = "F4";
 
 /// A file's free-form notes.
 pub type Metadata = BTreeMap<String, String>;
@@ -84,6 +86,13 @@ impl Header {
         if self.entries.iter().any(|entry| entry.name == METADATA_KEY) {
             return Err(Error::invalid(format!("safetensors can't hold a tensor named {METADATA_KEY:?}")));
         }
+        if let Some(Entry { name, .. }) =
+            self.entries.iter().find(|entry| entry.dtype == DType::F4X2 && entry.shape.is_empty())
+        {
+            return Err(Error::invalid(format!(
+                "safetensors can't hold tensor {name:?}, an f4_x2 without dimensions; give it the shape [1]"
+            )));
+        }
         let mut text = serde_json::to_vec(self).expect("a header has only text for keys");
         text.resize(text.len().next_multiple_of(LENGTH_BYTES), b' ');
         if text.len() as u64 > MAX_HEADER_BYTES {
@@ -101,7 +110,7 @@ impl Serialize for Header {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let metadata = (!self.metadata.is_empty()).then(|| (METADATA_KEY, json!(self.metadata)));
         let entries = self.entries.iter().map(|Entry { name, dtype, shape, range }| {
-            let dtype = dtype.name().to_uppercase();
+            let (dtype, shape) = form_in_file(*dtype, shape);
             (
                 name.as_str(),
                 json!({ "dtype": dtype, "shape": shape, "data_offsets": [range.start, range.end] }),
@@ -111,23 +120,41 @@ impl Serialize for Header {
     }
 }
 
+/// The format's dtypes are ours in capitals, except that it counts 4-bit floats singly along the last axis.
+fn form_in_file(dtype: DType, shape: &[u64]) -> (String, Vec<u64>) {
+    match (dtype, shape.split_last()) {
+        (DType::F4X2, Some((pairs, rest))) => (F4.to_owned(), [rest, &[pairs.saturating_mul(2)]].concat()),
+        _ => (dtype.name().to_uppercase(), shape.to_vec()),
+    }
+}
+
+/// The inverse of [`form_in_file`].
+fn form_in_store(dtype: &str, shape: &[u64]) -> Result<(DType, Vec<u64>)> {
+    let splits_bytes = || {
+        Error::invalid(format!(
+            "{dtype} of shape {shape:?} is not supported: its elements are smaller than a byte, and only \
+             {F4} with an even last axis is taken in pairs, so pack it as U8"
+        ))
+    };
+    match (dtype, shape.split_last()) {
+        (F4, Some((last, rest))) if last % 2 == 0 => Ok((DType::F4X2, [rest, &[last / 2]].concat())),
+        (F4 | "F6_E2M3" | "F6_E3M2", _) => Err(splits_bytes()),
+        _ => match dtype.to_lowercase().parse() {
+            Ok(DType::F4X2) | Err(_) => Err(Error::invalid(format!("dtype {dtype:?} is not supported"))),
+            Ok(known) => Ok((known, shape.to_vec())),
+        },
+    }
+}
+
 fn parse_entry(name: &str, value: Value) -> Result<Entry> {
     let RawEntry { dtype, shape, data_offsets: (start, end) } =
         serde_json::from_value(value).map_err(|error| Error::invalid(error.to_string()))?;
-    // The format's names are ours in capitals.
-    let Ok(known) = dtype.to_lowercase().parse::<DType>() else {
-        let why = if ["F4", "F6_E2M3", "F6_E3M2"].contains(&dtype.as_str()) {
-            ": its elements are smaller than a byte, so pack it as U8"
-        } else {
-            ""
-        };
-        return Err(Error::invalid(format!("dtype {dtype:?} is not supported{why}")));
-    };
-    let bytes = shape.iter().try_fold(known.size() as u64, |bytes, &length| bytes.checked_mul(length));
+    let (known, lengths) = form_in_store(&dtype, &shape)?;
+    let bytes = lengths.iter().try_fold(known.size() as u64, |bytes, &length| bytes.checked_mul(length));
     if bytes.is_none() || bytes != end.checked_sub(start) {
         return Err(Error::invalid(format!("bytes {start} to {end} don't fit {dtype} of shape {shape:?}")));
     }
-    Ok(Entry { name: name.to_owned(), dtype: known, shape, range: start..end })
+    Ok(Entry { name: name.to_owned(), dtype: known, shape: lengths, range: start..end })
 }
 
 fn check_coverage(entries: &[Entry], data_bytes: u64) -> Result<()> {
@@ -212,6 +239,27 @@ mod tests {
         assert_eq!(Header::parse(&file).unwrap(), (header, file.len() - 25));
         let reference = safetensors::SafeTensors::deserialize(&file).unwrap();
         assert_eq!(reference.tensor("a").unwrap().dtype(), safetensors::Dtype::F8_E4M3);
+    }
+
+    #[test]
+    fn every_dtype_is_read_back_by_us_and_by_the_reference() {
+        for &dtype in DType::ALL {
+            let bytes = 6 * dtype.size();
+            let entry = Entry { name: "w".into(), dtype, shape: vec![2, 3], range: 0..bytes as u64 };
+            let header = Header { metadata: Metadata::new(), entries: vec![entry] };
+            let file = [header.encode().unwrap(), vec![1; bytes]].concat();
+            assert_eq!(Header::parse(&file).unwrap().0, header);
+            let reference = safetensors::SafeTensors::deserialize(&file).unwrap();
+            let columns = if dtype == DType::F4X2 { 6 } else { 3 };
+            assert_eq!(reference.tensor("w").unwrap().shape(), [2, columns], "{dtype}");
+        }
+    }
+
+    #[test]
+    fn a_lone_pair_of_4_bit_floats_is_refused() {
+        let entry = Entry { name: "w".into(), dtype: DType::F4X2, shape: vec![], range: 0..1 };
+        let error = Header { metadata: Metadata::new(), entries: vec![entry] }.encode().unwrap_err();
+        assert!(error.to_string().contains("\"w\""), "{error}");
     }
 
     #[test]
