@@ -12,7 +12,7 @@ use reshard_proto::{
 
 fn requests() -> [DataRequest; 5] {
     let (id, hash) = (ExtentId { publish: Default::default(), index: 0 }, Hash::of(&[]));
-    let name = ParcelName { digest: hash, demand: hash, index: 0 };
+    let name = ParcelName { digest: hash, demand: hash, order: hash, index: 0 };
     [
         DataRequest::Put {
             store: NodeId(1),

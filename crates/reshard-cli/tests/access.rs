@@ -241,7 +241,8 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
     let holder = &info.manifest.stores[extent.holders[0] as usize];
     let (door, id) =
         (Address::Tcp(holder.address.clone()), ExtentId { publish: info.version.publish, index: 0 });
-    let name = ParcelName { digest: extent.digest, demand: Hash::default(), index: 0 };
+    let name =
+        ParcelName { digest: extent.digest, demand: Hash::default(), order: Hash::default(), index: 0 };
     let put = |len| {
         let seal =
             Seal { id: ExtentId { publish, index: 0 }, len, sums: vec![0; len.div_ceil(1 << 20) as usize] };

@@ -106,8 +106,7 @@ impl Held {
 
     async fn read_into(&self, shards: &[Shard], destinations: &mut Destinations<'_>) -> Result<()> {
         let (view, demand) = (View::bind(&self.layout, shards)?, Demand::of(shards)?);
-        let resolve =
-            || self.store.engine().resolve(&self.model, Selector::Number(self.version.number), self.id);
+        let resolve = || self.store.engine().resolve_again(&self.model, self.version.number, self.id);
         let resolved = self.resolved.get_or_try_init(resolve).await?;
         let small = shards.iter().map(Shard::bytes).fold(0, u64::saturating_add) <= MAX_REUSED_BYTES;
         let stages =

@@ -102,7 +102,7 @@ pub(crate) struct Kept {
 }
 
 impl NodeHold {
-    /// Watches the node in the background, and takes the hold over if the node fails.
+    /// Watches the node in the background, and takes the hold over if the node fails or can't renew it.
     pub fn keep(self, engine: &Arc<Engine>, model: &str) -> Kept {
         let (sender, mut released) = oneshot::channel();
         let (mut connection, id, number) = (self.connection, self.id, self.version.number);
@@ -122,11 +122,16 @@ impl NodeHold {
                 }
             }
             // A version that a user has removed takes no new hold, so the node's is kept alive too.
-            let _renewal = Renewal::adopt(&engine, id);
+            let renewal = Renewal::adopt(&engine, id);
             // The connection stays open meanwhile: a node that wakes up takes its end as a release.
             tokio::select! {
                 _ = &mut released => {}
-                _lease = Lease::take(&engine, &model, Selector::Number(number)) => drop(released.await),
+                lease = Lease::take(&engine, &model, Selector::Number(number)) => {
+                    if lease.is_err() {
+                        renewal.set_version(&model, number);
+                    }
+                    _ = released.await;
+                }
             }
         });
         Kept { _release: sender }

@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -22,7 +22,7 @@ use reshard_proto::{
 
 use crate::{
     Store,
-    engine::{Need, Stages, Staging},
+    engine::{Need, Stages, Staging, check_order},
     expect,
     hold::Keeper,
     local::{LocalNode, NodeError},
@@ -63,7 +63,11 @@ pub struct Reader {
     own_stages: Mutex<Option<Arc<Stages>>>,
     warned: AtomicBool,
     cache: Mutex<Cache>,
+    applied: Applied,
 }
+
+/// The number of the version that a reader applied last, or 0.
+type Applied = Arc<AtomicU64>;
 
 impl Reader {
     pub(crate) async fn open(store: &Store, model: &str, shards: Vec<Shard>) -> Result<Self> {
@@ -77,6 +81,7 @@ impl Reader {
             own_stages: Mutex::default(),
             warned: AtomicBool::new(false),
             cache: Mutex::default(),
+            applied: Applied::default(),
         };
         if let Some(node) = store.node()
             && let Err(NodeError::Refused(error)) = reader.register(node).await.map_err(NodeError::from)
@@ -84,6 +89,12 @@ impl Reader {
             return Err(error);
         }
         Ok(reader)
+    }
+
+    /// The version that [`Self::fetch`] or [`Staged::apply`] wrote last. A call that fails or is dropped before it
+    /// has returned leaves this as it was, like the destinations.
+    pub fn version(&self) -> Option<u64> {
+        Some(self.applied.load(Relaxed)).filter(|number| *number > 0)
     }
 
     /// Brings the view of a version to this host and verifies it, without touching the caller's arrays.
@@ -147,12 +158,15 @@ impl Reader {
         let known = self.cache.lock().planned.as_ref().map(|planned| planned.demand.clone());
         let request = DataRequest::Stage { view: self.view.hash(), known: known.as_ref().map(Demand::hash) };
         let response = node.exchange(&mut hold.connection, &request).await?;
-        let (demand, id, live) =
-            expect!(response, DataResponse::Staged { demand, buffer, live } => (demand, buffer, live))?;
+        let (demand, order, id, live) = expect!(
+            response,
+            DataResponse::Staged { demand, order, buffer, live } => (demand, order, buffer, live)
+        )?;
         let descriptor = hold.connection.recv_fd().await?;
         let demand =
             demand.or(known).ok_or_else(|| Error::unavailable("the node didn't say what it staged"))?;
         let planned = self.plan(&bound, &demand, || Arc::new(Plan::new(&bound.layout, &demand)))?;
+        check_order(&planned.plan, order)?;
 
         let mapped = self.cache.lock().mappings.get(&id).cloned();
         let mapping = match mapped {
@@ -164,7 +178,7 @@ impl Reader {
         mappings.insert(id, mapping.clone());
         let version = hold.version.clone();
         let keeper = Keeper::Node(hold.keep(self.store.engine(), &self.model));
-        Ok(Staged { version, planned, bytes: Bytes::Shared(mapping), _keeper: keeper })
+        Ok(self.staged(version, planned, Bytes::Shared(mapping), keeper))
     }
 
     async fn stage_alone(&self, selector: &Selector) -> Result<Staged> {
@@ -180,7 +194,11 @@ impl Reader {
         let staging = stages.open(version.publish, &bound.layout, &self.view, Need::Reader)?;
         let planned = self.plan(&bound, &self.view, || staging.plan().clone())?;
         staging.fill(lease.id(), &lease.resolved).await?;
-        Ok(Staged { version, planned, bytes: Bytes::Own(staging), _keeper: Keeper::Own(Box::new(lease)) })
+        Ok(self.staged(version, planned, Bytes::Own(staging), Keeper::Own(Box::new(lease))))
+    }
+
+    fn staged(&self, version: VersionInfo, planned: Arc<Planned>, bytes: Bytes, keeper: Keeper) -> Staged {
+        Staged { version, planned, bytes, applied: self.applied.clone(), _keeper: keeper }
     }
 
     async fn bind(&self, layout: Hash) -> Result<Arc<Bound>> {
@@ -219,6 +237,7 @@ pub struct Staged {
     version: VersionInfo,
     planned: Arc<Planned>,
     bytes: Bytes,
+    applied: Applied,
     _keeper: Keeper,
 }
 
@@ -236,7 +255,9 @@ impl Staged {
     /// Copies the view into the caller's arrays, and blocks meanwhile. It fails only if they don't fit the
     /// reader's shards, and then before it writes.
     pub fn apply(&self, destinations: &mut Destinations<'_>) -> Result<()> {
-        self.planned.apply.run(self.bytes(), destinations)
+        self.planned.apply.run(self.bytes(), destinations)?;
+        self.applied.store(self.version.number, Relaxed);
+        Ok(())
     }
 
     /// Copies any part of the view.

@@ -1,8 +1,8 @@
 //! The order of a demand's bytes in a staging buffer, and their cut into parcels.
 
-use std::{fmt, ops::Range};
+use std::{fmt, ops::Range, sync::OnceLock};
 
-use reshard_base::Hash;
+use reshard_base::{Hash, encode};
 
 use crate::{
     Demand, Gather, Layout, MAX_PARCEL_BYTES,
@@ -17,7 +17,8 @@ const MIN_PARCEL_BYTES: u64 = 64 << 10;
 
 /// What one demand needs of one layout, and where it sits in a staging buffer.
 ///
-/// It is a pure function of the two, so every host that has them derives the same parcels.
+/// It is a pure function of the two, so every host that has them derives the same parcels. Processes that share
+/// staged bytes compare [`Plan::order`] all the same, since they may be different builds.
 pub struct Plan {
     pub(crate) layout: Hash,
     pub(crate) selection: Selection,
@@ -27,6 +28,7 @@ pub struct Plan {
     shares: Vec<Share>,
     bytes: u64,
     parcel_count: u32,
+    order: OnceLock<Hash>,
 }
 
 /// A range of a take's packed bytes that is contiguous in staging. It may span extents.
@@ -95,7 +97,25 @@ impl Plan {
             parcel_count += share.len.div_ceil(share.parcel_bytes);
         }
         shares.shrink_to_fit();
-        Self { layout: layout.hash(), selection, segments, shares, bytes, parcel_count }
+        Self {
+            layout: layout.hash(),
+            selection,
+            segments,
+            shares,
+            bytes,
+            parcel_count,
+            order: OnceLock::new(),
+        }
+    }
+
+    /// Names the byte order: which bytes of which extents make each parcel. It hashes the gathers themselves, so
+    /// a build that orders them differently gets another name without anyone having to remember to change it.
+    pub fn order(&self) -> Hash {
+        *self.order.get_or_init(|| {
+            let describe = |index| Hash::of(&encode(&(self.parcel(index).extent, self.gather(index))));
+            let parcels: Vec<Hash> = (0..self.parcel_count).map(describe).collect();
+            Hash::of(&encode(&parcels))
+        })
     }
 
     /// The size of the staging buffer, which is also the bytes to transfer.

@@ -177,7 +177,12 @@ impl Staging {
         address: String,
     ) -> Ending {
         let extent = self.extents.borrow()[&self.plan.parcel(parcel).extent].clone();
-        let name = ParcelName { digest: extent.digest, demand: stager.demand.hash(), index: parcel };
+        let name = ParcelName {
+            digest: extent.digest,
+            demand: stager.demand.hash(),
+            order: self.plan.order(),
+            index: parcel,
+        };
         let base = base.and_then(|base| Some((base.publish, base.parcel(parcel)?)));
         // A delta that gives the wrong bytes is followed by the whole parcel.
         for base in base.map(Some).into_iter().chain([None]) {

@@ -7,6 +7,7 @@ mod budgets;
 mod couriers;
 mod deltas;
 mod edges;
+mod lapses;
 mod readers;
 mod rig;
 mod stored;

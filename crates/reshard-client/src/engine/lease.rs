@@ -1,29 +1,51 @@
-//! Holds that this process takes and renews itself.
+//! Holds that this process takes and renews itself. One that lapses, because the catalog couldn't be reached for
+//! a whole lease, is taken again as soon as it can be.
 
-use std::sync::{Arc, Weak};
+use std::{
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
 
-use reshard_base::{Result, random_u64};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use reshard_base::{Error, ErrorKind, Result, random_u64};
 use reshard_proto::{
     HoldId, Selector,
     limits::{HOLD_LEASE, HOLD_RENEWAL},
     message::{CatalogRequest, CatalogResponse, Resolved},
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Engine;
 use crate::expect;
 
+/// How long a round of renewals may take. Giving up now and then lets newer holds join in.
+const ROUND_TIME: Duration = Duration::from_secs(HOLD_LEASE.as_secs() / 3);
+/// A hold that no renewal has reached for this long is in danger, and there is still time for another process to
+/// renew it.
+const OVERDUE_AFTER: Duration = Duration::from_secs(HOLD_LEASE.as_secs() / 2);
+
 #[derive(Default)]
 pub(super) struct Leases {
     /// Several readers may renew one hold of their node's.
-    held: Vec<HoldId>,
+    held: Vec<Arc<Hold>>,
     renewing: bool,
+}
+
+struct Hold {
+    id: HoldId,
+    /// The model and the number to hold again after a lapse, once they are known.
+    version: OnceLock<(String, u64)>,
+    /// Set if the version was deleted during a lapse.
+    loss: OnceLock<Error>,
+    /// When the catalog last had it.
+    confirmed: Mutex<Instant>,
 }
 
 /// Renews a hold until it is dropped.
 pub(crate) struct Renewal {
     engine: Arc<Engine>,
-    id: HoldId,
+    hold: Arc<Hold>,
     /// Whether nobody else uses the hold, so that it can be released.
     own: bool,
 }
@@ -35,20 +57,26 @@ impl Renewal {
     }
 
     fn new(engine: &Arc<Engine>, id: HoldId, own: bool) -> Self {
+        let confirmed = Mutex::new(Instant::now());
+        let hold = Arc::new(Hold { id, version: OnceLock::new(), loss: OnceLock::new(), confirmed });
         let mut leases = engine.leases.lock();
-        leases.held.push(id);
+        leases.held.push(hold.clone());
         if !std::mem::replace(&mut leases.renewing, true) {
-            engine.runtime.spawn(renew(Arc::downgrade(engine)));
+            engine.runtime.spawn(renew_for_ever(Arc::downgrade(engine)));
         }
-        Self { engine: engine.clone(), id, own }
+        Self { engine: engine.clone(), hold, own }
+    }
+
+    /// Says which version to hold again if the hold lapses.
+    pub fn set_version(&self, model: &str, number: u64) {
+        self.hold.version.get_or_init(|| (model.to_owned(), number));
     }
 }
 
 impl Drop for Renewal {
     fn drop(&mut self) {
-        let (engine, id) = (self.engine.clone(), self.id);
-        let held = &mut self.engine.leases.lock().held;
-        held.iter().position(|held| *held == id).map(|at| held.swap_remove(at));
+        let (engine, id) = (self.engine.clone(), self.hold.id);
+        self.engine.leases.lock().held.retain(|held| !Arc::ptr_eq(held, &self.hold));
         if self.own {
             // Past the lease there is nothing left to release.
             let release = async move { timeout(HOLD_LEASE, engine.call(&CatalogRequest::Release(id))).await };
@@ -57,15 +85,14 @@ impl Drop for Renewal {
     }
 }
 
-async fn renew(engine: Weak<Engine>) {
+async fn renew_for_ever(engine: Weak<Engine>) {
+    let mut next = Instant::now() + HOLD_RENEWAL;
     loop {
-        sleep(HOLD_RENEWAL).await;
+        sleep_until(next).await;
+        // Counted from the start of a round, so that a round that found no leader is followed by another at once.
+        next = Instant::now() + HOLD_RENEWAL;
         let Some(engine) = engine.upgrade() else { return };
-        let held = engine.leases.lock().held.clone();
-        if !held.is_empty() {
-            // Giving up now and then lets newer holds join in.
-            _ = timeout(HOLD_LEASE / 3, engine.call(&CatalogRequest::Renew(held))).await;
-        }
+        _ = timeout(ROUND_TIME, engine.renew()).await;
     }
 }
 
@@ -81,20 +108,79 @@ impl Lease {
     pub async fn take(engine: &Arc<Engine>, model: &str, selector: Selector) -> Result<Self> {
         // Made first, so that a call that is cancelled still releases.
         let renewal = Renewal::new(engine, HoldId(random_u64()), true);
-        Ok(Self { resolved: engine.resolve(model, selector, renewal.id).await?, renewal })
+        let resolved = engine.resolve(model, selector, renewal.hold.id).await?;
+        renewal.set_version(model, resolved.version.number);
+        Ok(Self { resolved, renewal })
     }
 
     /// The hold.
     pub fn id(&self) -> HoldId {
-        self.renewal.id
+        self.renewal.hold.id
+    }
+
+    /// Fails if the version was deleted while the hold had lapsed, or if renewals don't reach the catalog.
+    pub fn check(&self) -> Result<()> {
+        let hold = &self.renewal.hold;
+        if let Some(loss) = hold.loss.get() {
+            return Err(loss.clone());
+        }
+        if hold.confirmed.lock().elapsed() > OVERDUE_AFTER {
+            return Err(Error::unavailable("the renewals of this hold don't reach the catalog"));
+        }
+        Ok(())
     }
 }
 
 impl Engine {
-    /// With a hold that exists, this gives its version's current manifest.
-    pub(crate) async fn resolve(&self, model: &str, selector: Selector, hold: HoldId) -> Result<Resolved> {
+    async fn resolve(&self, model: &str, selector: Selector, hold: HoldId) -> Result<Resolved> {
         let request =
             CatalogRequest::Resolve { model: model.to_owned(), selector, hold, by_node: self.own.is_some() };
         expect!(self.call_alike(&request).await?, CatalogResponse::Resolved(resolved) => resolved)
+    }
+
+    /// The current manifest of a version that was held. If the hold has lapsed, this takes it again.
+    pub(crate) async fn resolve_again(&self, model: &str, number: u64, hold: HoldId) -> Result<Resolved> {
+        self.resolve(model, Selector::Number(number), hold).await.map_err(|error| match error.kind {
+            ErrorKind::NotFound => Error::not_found(format!(
+                "version {number} of model {model:?} is gone: it was deleted while its hold had \
+                 lapsed, after {} s without a renewal reaching the catalog; hold another version",
+                HOLD_LEASE.as_secs()
+            )),
+            _ => error,
+        })
+    }
+
+    /// Renews all holds, and takes those that have lapsed again.
+    async fn renew(&self) -> Result<()> {
+        let mut held = self.leases.lock().held.clone();
+        held.retain(|hold| hold.loss.get().is_none());
+        if held.is_empty() {
+            return Ok(());
+        }
+        let response = self.call(&CatalogRequest::Renew(held.iter().map(|hold| hold.id).collect())).await?;
+        let lapsed = expect!(response, CatalogResponse::Lapsed(lapsed) => lapsed)?;
+        for hold in held.iter().filter(|hold| !lapsed.contains(&hold.id)) {
+            *hold.confirmed.lock() = Instant::now();
+        }
+        // A hold that was dropped meanwhile is missing because it was released.
+        let mut held = self.leases.lock().held.clone();
+        held.retain(|hold| lapsed.contains(&hold.id));
+        join_all(held.iter().map(|hold| self.hold_again(hold))).await;
+        Ok(())
+    }
+
+    async fn hold_again(&self, hold: &Hold) {
+        // A hold without a version is still on its way to the catalog.
+        let Some((model, number)) = hold.version.get() else { return };
+        match self.resolve_again(model, *number, hold.id).await {
+            Ok(_) => {
+                tracing::info!("the hold on version {number} of model {model:?} had lapsed, and is back")
+            }
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                tracing::warn!("{error}");
+                hold.loss.get_or_init(|| error);
+            }
+            Err(error) => self.note(&error),
+        }
     }
 }

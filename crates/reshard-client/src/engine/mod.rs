@@ -31,6 +31,7 @@ use reshard_plan::Layout;
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use serde::{Serialize, de::DeserializeOwned};
 pub use stages::{Need, Stages};
+pub(crate) use staging::check_order;
 pub use staging::{Relayed, Staging, Want};
 pub use tally::Tally;
 use tokio_util::task::TaskTracker;

@@ -237,7 +237,8 @@ impl Pull {
 
     /// Gives `None` if what arrived isn't the parcel.
     async fn receive(&self, slot: &mut [u8], base: Option<(Base, &[u8])>) -> Result<Option<Filled>> {
-        let name = ParcelName { digest: self.extent.digest, demand: self.slots.demand, index: self.parcel };
+        let (demand, order) = (self.slots.demand, self.slots.plan.order());
+        let name = ParcelName { digest: self.extent.digest, demand, order, index: self.parcel };
         self.slots.tally.asked(&self.address);
         let mut connection = self.engine.connect(&self.address, self.patience).await?;
         let response = exchange(&mut connection, &self.request(name, base.map(|(base, _)| base))).await?;

@@ -9,7 +9,7 @@ use reshard_base::{Error, Hash, Result};
 use reshard_net::Buffer;
 use reshard_plan::{Demand, Plan};
 use reshard_proto::{
-    HoldId, Located, Manifest, PublishId, Selector,
+    HoldId, Located, Manifest, PublishId,
     message::{ParcelName, Resolved},
     pull::LossCheck,
 };
@@ -183,7 +183,7 @@ impl Staging {
                 // The caller sees this too. The task has ended, which mustn't be taken for a failure.
                 Progress::Complete => std::future::pending().await,
             };
-            let current = self.engine.resolve(model, Selector::Number(number), hold).await?.manifest;
+            let current = self.engine.resolve_again(model, number, hold).await?.manifest;
             let lost = || {
                 let extent = lacking.expect("only an extent that is lacking counts as lost");
                 Error::not_found(format!(
@@ -205,6 +205,7 @@ impl Staging {
     /// A parcel for another host, read through from a store if it isn't here yet.
     pub async fn relay(&self, name: ParcelName, extent: Located) -> Result<Relayed<'_>> {
         let plan = &self.slots.plan;
+        check_order(plan, name.order)?;
         if name.index >= plan.parcel_count() || plan.parcel(name.index).extent != extent.index {
             return Err(Error::invalid(format!("extent {} has no parcel {}", extent.index, name.index)));
         }
@@ -217,6 +218,18 @@ impl Staging {
         let parcel = self.parcel(name.index).filter(|parcel| parcel.digest == name.digest);
         parcel.ok_or_else(|| Error::not_found("no store would give this relay the parcel"))
     }
+}
+
+/// Refuses to share staged bytes with a process that puts them in another order. The error is transient, so the
+/// bytes then come from the stores, which cut them as they are asked to.
+pub(crate) fn check_order(plan: &Plan, theirs: Hash) -> Result<()> {
+    let ours = plan.order();
+    if ours == theirs {
+        return Ok(());
+    }
+    Err(Error::unavailable(format!(
+        "two builds of reshard order the staged bytes differently ({ours} and {theirs}); install one build everywhere"
+    )))
 }
 
 /// Keeps a [`Staging`] pulling, unless it has to [give way](super::Stages::give_way).

@@ -78,7 +78,9 @@ impl Stager {
                 DataRequest::Ping => {
                     // A holder only pings once it has all that it wants of the node.
                     step.stop_pulling_ahead();
-                    reply(connection, DataResponse::Done, &[]).await?;
+                    // A refusal has the reader renew the hold too. This conversation goes on, and keeps its buffer.
+                    let response = step.lease.check().map(|()| DataResponse::Done);
+                    connection.send(&response).await.map_err(Failure::Broken)?;
                 }
                 DataRequest::Release => {
                     let whole = model.views.lock().demand().map(|demand| demand.hash());
@@ -93,7 +95,8 @@ impl Stager {
                     let demand =
                         Some(staging.demand()).filter(|demand| Some(demand.hash()) != known).cloned();
                     let (buffer, live) = (staging.buffer(), model.stages.buffer_ids());
-                    reply(connection, DataResponse::Staged { demand, buffer: buffer.id(), live }, &[])
+                    let order = staging.plan().order();
+                    reply(connection, DataResponse::Staged { demand, order, buffer: buffer.id(), live }, &[])
                         .await?;
                     let descriptor = buffer.memory().fd().expect("staging buffers are shared");
                     connection.send_fd(descriptor).await.map_err(Failure::Broken)?;

@@ -36,9 +36,12 @@ impl Holds {
         step.reply(call, resolved.map(CatalogResponse::Resolved));
     }
 
-    pub fn renew(&mut self, step: &Step, holds: &[HoldId]) {
-        let known = holds.iter().filter(|hold| step.catalog.holds.contains_key(hold));
-        self.renewed.extend(known.map(|hold| (*hold, step.now)));
+    /// Returns the holds that the catalog doesn't have, so that their holders take them again.
+    pub fn renew(&mut self, step: &Step, holds: &[HoldId]) -> Vec<HoldId> {
+        let (known, lapsed): (Vec<HoldId>, _) =
+            holds.iter().partition(|hold| step.catalog.holds.contains_key(hold));
+        self.renewed.extend(known.into_iter().map(|hold| (hold, step.now)));
+        lapsed
     }
 
     pub fn release(&mut self, step: &mut Step, call: Call, hold: HoldId) {

@@ -226,8 +226,8 @@ impl State {
                 step.propose(Pending::Hold(call, hold), Command::Hold { id: hold, model, selector, by_node });
             }
             Renew(holds) => {
-                self.holds.renew(step, &holds);
-                step.reply(call, Ok(CatalogResponse::Done));
+                let lapsed = self.holds.renew(step, &holds);
+                step.reply(call, Ok(CatalogResponse::Lapsed(lapsed)));
             }
             Release(hold) => self.holds.release(step, call, hold),
             Watch { model, after, seen } => {

@@ -30,7 +30,7 @@ pub enum CatalogRequest {
     /// Resolves a version and holds it, in one step. Answered with `Resolved`. Asking again with the
     /// same hold gives the same version, with its current manifest.
     Resolve { model: String, selector: Selector, hold: HoldId, by_node: bool },
-    /// Extends holds.
+    /// Extends holds. Answered with `Lapsed`: those of them that the catalog doesn't have.
     Renew(Vec<HoldId>),
     /// Ends a hold.
     Release(HoldId),
@@ -86,6 +86,7 @@ pub enum CatalogResponse {
         durability: Durability,
     },
     Resolved(Resolved),
+    Lapsed(Vec<HoldId>),
     Announced(Announcement),
     Upcoming(Hash),
     Layout(Bytes),

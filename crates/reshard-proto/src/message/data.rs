@@ -42,7 +42,7 @@ pub enum DataRequest {
     /// Stages the held version for a registered view. Answered with `Staged`, then the buffer's
     /// descriptor. `known` is a demand that the reader has, and needn't be sent.
     Stage { view: Hash, known: Option<Hash> },
-    /// Answered with `Done`, to show that the node still renews the hold.
+    /// Answered with `Done` while the node's renewals of the hold reach the catalog.
     Ping,
     /// The reader has finished with the hold and the buffer. Answered with `Done`.
     Release,
@@ -71,9 +71,10 @@ pub enum DataResponse {
         version: VersionInfo,
     },
     /// `buffer` numbers the shared buffer, so that a reader can keep its mapping. `live` lists the
-    /// buffers that the node may hand out again.
+    /// buffers that the node may hand out again. `order` names the order of the buffer's bytes.
     Staged {
         demand: Option<Demand>,
+        order: Hash,
         buffer: u64,
         live: Vec<u64>,
     },
@@ -121,6 +122,8 @@ pub struct ParcelName {
     pub digest: Hash,
     /// The demand's hash.
     pub demand: Hash,
+    /// The plan's byte order.
+    pub order: Hash,
     /// The parcel's index in the plan.
     pub index: u32,
 }
