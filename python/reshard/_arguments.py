@@ -41,6 +41,16 @@ def natural(what: str, value: Any, bits: int = 64) -> int:
     return number
 
 
+def integer(what: str, value: Any) -> int:
+    try:
+        number = operator.index(value)
+    except TypeError:
+        number = None
+    if number is None or isinstance(value, bool) or not -(1 << 63) <= number < 1 << 63:
+        raise refuse(what, "an integer from -2**63 to 2**63 - 1", value)
+    return number
+
+
 def seconds(timeout: object, default: float) -> float:
     if timeout is None:
         return default

@@ -56,6 +56,7 @@ class Info:
         durability: "disk" or "memory".
         layout: A hash that is equal for versions with the same tensors, cut the same way.
         tensors: Its tensors by name, aliases included.
+        step: The training step that the writers gave to `publish`, or None.
     """
 
     version: int
@@ -67,6 +68,7 @@ class Info:
     durability: str
     layout: str
     tensors: Mapping[str, TensorInfo]
+    step: int | None = None
 
 
 def describe(version: _native.Version) -> Info:
@@ -80,4 +82,5 @@ def describe(version: _native.Version) -> Info:
         durability=version.durability,
         layout=version.layout,
         tensors=_Tensors(version),
+        step=version.step,
     )

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
 from . import _native
-from ._arguments import TRANSFER_TIMEOUT, Deadline, natural, seconds, text
+from ._arguments import TRANSFER_TIMEOUT, Deadline, integer, natural, seconds, text
 from ._closing import ClosingAfterCommits
 from ._errors import Error, InvalidArgument
 from ._shard import Shard, examine
@@ -41,6 +41,7 @@ class Writer(ClosingAfterCommits):
         self,
         shards: Iterable[Shard] | None = None,
         *,
+        step: int | None = None,
         version: int | None = None,
         meta: Any = None,
         pin: str | None = None,
@@ -53,6 +54,7 @@ class Writer(ClosingAfterCommits):
 
         Args:
             shards: Other arrays with the same boxes, for this publish only.
+            step: The training step, kept with the version. If one rank gives it, all must give the same.
             version: A number higher than any before. The default is the next one.
             meta: Anything that JSON can hold, kept with the version.
             pin: A pin to set in the same commit.
@@ -62,12 +64,16 @@ class Writer(ClosingAfterCommits):
         try:
             deadline = Deadline(timeout, TRANSFER_TIMEOUT)
             arrays = self._arrays if shards is None else self._like_opened(shards)
-            number = None if version is None else natural("version", version)
-            options = (number, _encode(meta), None if pin is None else text("pin", pin))
+            options = {
+                "step": None if step is None else integer("step", step),
+                "version": None if version is None else natural("version", version),
+                "meta": _encode(meta),
+                "pin": None if pin is None else text("pin", pin),
+            }
             # Waiting here lets the arrays be checked just before they are copied.
             if self._last is not None:
                 self._last.wait(deadline.left())
-            self._last = commit = Commit(self._native.publish(arrays, *options, deadline.left()))
+            self._last = commit = Commit(self._native.publish(arrays, options, deadline.left()))
         except BaseException as error:
             self.abandon(str(error) if isinstance(error, Error) else repr(error))
             raise

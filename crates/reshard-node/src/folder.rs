@@ -13,7 +13,7 @@ use reshard_base::{Context, Error, NodeId, Result, random_u64};
 use serde::{Deserialize, Serialize};
 
 /// The version of the folder's format, which covers the catalog's commands and state too.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const RECORD: &str = "node.json";
 /// A node that has just been killed keeps its lock until its last thread has exited.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
@@ -50,7 +50,7 @@ impl Folder {
         }
         let mut folder = Self { id: NodeId(random_u64()), dir: dir.to_owned(), lock };
         match dir.join(RECORD).try_exists().context(what)? {
-            true => folder.id = folder.read()?.id,
+            true => folder.id = folder.upgrade()?.id,
             false => folder.write(&Record {
                 format: FORMAT,
                 id: folder.id,
@@ -90,16 +90,27 @@ impl Folder {
         self.write(&Record { revoked, ..self.read()? })
     }
 
+    /// Raises the format's number before anything is written in that format, so that an earlier release
+    /// refuses the folder. Its older contents stay as they are, since this release reads them.
+    fn upgrade(&self) -> Result<Record> {
+        let mut record = self.read()?;
+        if record.format < FORMAT {
+            record.format = FORMAT;
+            self.write(&record)?;
+        }
+        Ok(record)
+    }
+
     fn read(&self) -> Result<Record> {
         let path = self.dir.join(RECORD);
         let bytes = fs::read(&path).context(|| format!("reading {path:?}"))?;
         let record: Record = serde_json::from_slice(&bytes)
             .map_err(|error| Error::invalid(format!("{path:?} is damaged: {error}")))?;
         match record.format {
-            FORMAT => Ok(record),
-            format => {
-                Err(Error::invalid(format!("{path:?} has format {format}, and this release reads {FORMAT}")))
-            }
+            1..=FORMAT => Ok(record),
+            format => Err(Error::invalid(format!(
+                "{path:?} has format {format}, and this release reads 1 to {FORMAT}"
+            ))),
         }
     }
 

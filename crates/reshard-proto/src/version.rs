@@ -74,6 +74,8 @@ pub struct PublishOptions {
     pub meta: Option<String>,
     /// A pin to set in the same commit.
     pub pin: Option<String>,
+    /// The training step. If one rank gives it, all must give the same. It need not grow.
+    pub step: Option<i64>,
 }
 
 impl PublishOptions {
@@ -230,4 +232,6 @@ pub struct VersionInfo {
     pub layout: Hash,
     /// The publish that made it.
     pub publish: PublishId,
+    /// The training step that the writers gave.
+    pub step: Option<i64>,
 }

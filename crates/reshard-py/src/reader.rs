@@ -114,6 +114,8 @@ pub struct Version {
     #[pyo3(get)]
     number: u64,
     #[pyo3(get)]
+    step: Option<i64>,
+    #[pyo3(get)]
     meta: Option<String>,
     #[pyo3(get)]
     run: String,
@@ -130,9 +132,9 @@ pub struct Version {
 
 impl Version {
     pub fn new(version: &VersionInfo, layout: &Arc<Layout>) -> Self {
-        let VersionInfo { number, meta, run, time_ms, pins, bytes, durability, .. } = version.clone();
+        let VersionInfo { number, step, meta, run, time_ms, pins, bytes, durability, .. } = version.clone();
         let (durability, layout) = (durability.to_string(), layout.clone());
-        Self { number, meta, run, time_ms, pins, nbytes: bytes, durability, layout }
+        Self { number, step, meta, run, time_ms, pins, nbytes: bytes, durability, layout }
     }
 }
 

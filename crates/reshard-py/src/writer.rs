@@ -6,26 +6,31 @@ use tokio::sync::Mutex;
 
 use crate::{arrays::Arrays, handle::Handle, wait::seconds};
 
+/// The checked arguments of `publish`, by their names.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct Options {
+    version: Option<u64>,
+    meta: Option<String>,
+    pin: Option<String>,
+    step: Option<i64>,
+}
+
 /// Empty while it is being closed.
 #[pyclass(frozen, module = "reshard._native")]
 pub struct Writer(pub Handle<Mutex<Option<client::Writer>>>);
 
 #[pymethods]
 impl Writer {
-    fn publish(
-        &self,
-        py: Python<'_>,
-        arrays: &Arrays,
-        version: Option<u64>,
-        meta: Option<String>,
-        pin: Option<String>,
-        timeout: f64,
-    ) -> PyResult<Commit> {
+    fn publish(&self, py: Python<'_>, arrays: &Arrays, options: Options, timeout: f64) -> PyResult<Commit> {
+        let Options { version, meta, pin, step } = options;
         let (locked, _owners) = arrays.lock(py)?;
         let commit = self.0.call(py, async |writer| {
             let mut writer = writer.lock().await;
             let writer = writer.as_mut().ok_or_else(|| Error::invalid("this writer is closed"))?;
-            writer.publish(locked.sources()?, PublishOptions { version, meta, pin }, seconds(timeout)).await
+            writer
+                .publish(locked.sources()?, PublishOptions { version, meta, pin, step }, seconds(timeout))
+                .await
         })?;
         // A commit can be waited for after its writer and store are closed.
         Ok(Commit(Handle::new("commit", self.0.process, commit)))

@@ -32,6 +32,26 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
 
     /// Runs once, when a majority is forced. Commands after this state may be lost, and yet have been answered.
     fn note_lost_commands(&mut self) {}
+
+    /// A command's bytes in the log.
+    fn save_command(command: &Self::Command) -> Vec<u8> {
+        encode(command)
+    }
+
+    /// Reads a command from the log, where an earlier release may have put it.
+    fn load_command(saved: &[u8]) -> Result<Self::Command> {
+        decode(saved, "a command in the Raft log")
+    }
+
+    /// The state's bytes in a snapshot.
+    fn save_state(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    /// Reads the state from a snapshot, which an earlier release may have taken.
+    fn load_state(saved: &[u8]) -> Result<Self> {
+        decode(saved, "the state in a Raft snapshot")
+    }
 }
 
 /// A [`Machine`] seen as bytes, which keeps its type out of the rest of this crate.
@@ -43,17 +63,17 @@ pub(crate) trait State: Send + Sync {
 
 impl<M: Machine> State for RwLock<M> {
     fn apply(&self, command: &[u8]) -> Result<Bytes> {
-        let command = decode(command, "a command in the Raft log")?;
+        let command = M::load_command(command)?;
         let outcome = self.write().apply(command);
         Ok(encode(&outcome).into())
     }
 
     fn save(&self) -> Vec<u8> {
-        encode(&*self.read())
+        self.read().save_state()
     }
 
     fn load(&self, saved: &[u8]) -> Result<()> {
-        *self.write() = decode(saved, "the state in a Raft snapshot")?;
+        *self.write() = M::load_state(saved)?;
         Ok(())
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 use parking_lot::RwLock;
-use reshard_base::{Context, Error, NodeId, Result, decode, encode, random_u64};
+use reshard_base::{Context, Error, NodeId, Result, decode, random_u64};
 use reshard_net::{Connection, Endpoint};
 use tokio::sync::watch;
 use tokio_util::sync::DropGuard;
@@ -144,7 +144,7 @@ impl<M: Machine> Voter<M> {
 
     /// Commits and applies `command`, on the leader. After an error it may yet be committed.
     pub async fn propose(&self, command: M::Command) -> Result<M::Outcome> {
-        decode(&self.member.propose(encode(&command).into()).await?, "a command's outcome")
+        decode(&self.member.propose(M::save_command(&command).into()).await?, "a command's outcome")
     }
 
     /// Returns, on the leader, once [`Self::read`] shows every command committed before this call.

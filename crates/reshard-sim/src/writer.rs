@@ -115,7 +115,7 @@ impl<'a> Rank<'a> {
             let options = PublishOptions {
                 meta: (self.rank == 0).then(|| content.meta()),
                 pin: (self.rank == 0 && chance(0.03)).then(|| format!("kept{}-{step}", launch.id)),
-                version: None,
+                ..Default::default()
             };
             let (outcome, ended) = tokio::select! {
                 biased;

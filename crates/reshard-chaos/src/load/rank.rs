@@ -67,7 +67,7 @@ impl Client {
         let version = if self.one_in(30) { self.latest(model).await?.map(|latest| latest + 3) } else { None };
         let pinned = model.spec().durability == Durability::Disk && self.one_in(40);
         let pin = pinned.then(|| format!("step-{}-of-{:x}", stamp.step, stamp.launch));
-        Ok(PublishOptions { version, pin, meta: serde_json::to_string(&stamp).ok() })
+        Ok(PublishOptions { version, pin, meta: serde_json::to_string(&stamp).ok(), ..Default::default() })
     }
 
     /// Gives whether the publish committed.

@@ -14,6 +14,7 @@ pub use status::{StatusArgs, status};
 fn version_json(version: &VersionInfo) -> Value {
     json!({
         "version": version.number,
+        "step": version.step,
         "time": crate::output::time(version.time_ms),
         "time_ms": version.time_ms,
         "bytes": version.bytes,

@@ -103,6 +103,7 @@ fn summary(model: &str, Info { version, layout, .. }: &Info, sync: Option<&SyncR
     let fields = [
         ("model", model.to_owned()),
         ("version", version.number.to_string()),
+        ("step", output::list(version.step)),
         ("committed", output::time(version.time_ms)),
         ("run", version.run.clone()),
         ("pins", output::list(&version.pins)),

@@ -66,7 +66,7 @@ pub async fn import(args: ImportArgs) -> Result<()> {
         checkpoint,
         model: args.model.clone(),
         group: WriterOptions { world_size: shares.len() as u32, ..WriterOptions::default() },
-        options: PublishOptions { version: args.version, meta, pin: args.pin },
+        options: PublishOptions { version: args.version, meta, pin: args.pin, ..Default::default() },
         timeout: args.client.bulk_timeout(),
         bar: output::progress("reading", bytes, output::IN_BYTES),
     });

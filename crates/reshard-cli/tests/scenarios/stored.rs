@@ -76,6 +76,26 @@ async fn a_stored_cluster_opens_and_carries_on() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_log_of_two_formats_opens_and_its_folder_has_the_newer_number() {
+    let rig = running(unpacked()).await;
+    let options = PublishOptions { step: Some(-5), ..Default::default() };
+    publish_ranks(std::slice::from_ref(&rig.store), MODEL, &[cut(&model(4), &[])], options).await.unwrap();
+    for host in 0..HOSTS {
+        rig.stop(host, WAIT).await.unwrap();
+        assert_mentions(
+            &fs::read_to_string(rig.data_dir(host).join("node.json")).unwrap(),
+            &["\"format\":2"],
+        );
+    }
+    (0..HOSTS).for_each(|host| rig.start(host).unwrap());
+    for (version, step) in [(1, None), (4, Some(-5))] {
+        let info = rig.store.info(MODEL, Selector::Number(version), WAIT).await.unwrap();
+        assert_eq!(info.version.step, step);
+        rig.check(version, &model(version)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn damaged_extent_files_are_never_served_and_are_repaired() {
     let cluster = unpacked();
     for (place, path) in extent_files(&cluster, 1).enumerate() {
@@ -114,7 +134,7 @@ async fn write_fixture() {
     let rig = running(cluster).await;
     rig.configure(1, Durability::Disk).await;
     let options =
-        PublishOptions { version: None, meta: Some("{\"step\":7}".into()), pin: Some("first".into()) };
+        PublishOptions { meta: Some("{\"step\":7}".into()), pin: Some("first".into()), ..Default::default() };
     let pieces = [0, 1].map(|rank| cut(&model(1), &[(rank, 2)]));
     publish_ranks(std::slice::from_ref(&rig.store), MODEL, &pieces, options).await.unwrap();
     for version in [2, 3] {

@@ -50,6 +50,22 @@ impl Machine for Replicated {
     fn note_lost_commands(&mut self) {
         self.0.skip_lost_groups();
     }
+
+    fn save_command(command: &Command) -> Vec<u8> {
+        command.to_stored()
+    }
+
+    fn load_command(saved: &[u8]) -> Result<Command> {
+        Command::from_stored(saved)
+    }
+
+    fn save_state(&self) -> Vec<u8> {
+        self.0.to_stored()
+    }
+
+    fn load_state(saved: &[u8]) -> Result<Self> {
+        Catalog::from_stored(saved).map(Self)
+    }
 }
 
 pub(crate) struct CatalogServer {

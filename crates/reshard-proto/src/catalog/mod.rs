@@ -2,9 +2,12 @@
 //! changes it, in the same order on every voter.
 //!
 //! These types are a stored format: Raft keeps commands in its log and the catalog in its snapshots.
+//! See `stored` for their bytes, and `format_1` for those of earlier releases.
 
 mod command;
+mod format_1;
 mod model;
+mod stored;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -15,22 +15,22 @@ pub struct Version {
     pub info: VersionInfo,
     /// Its manifest.
     pub extents: Vec<Placed>,
-    holds: u64,
+    pub(super) holds: u64,
     /// Removed by a user: hidden from new readers, and deleted when the last hold goes.
-    removed: bool,
+    pub(super) removed: bool,
 }
 
 /// A named series of versions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Model {
-    name: String,
+    pub(super) name: String,
     /// Its settings.
     pub settings: Settings,
     /// The highest number ever committed, or 0. Removing versions doesn't lower it.
     pub latest: u64,
     /// The versions that still exist.
     pub versions: BTreeMap<u64, Version>,
-    pins: BTreeMap<String, u64>,
+    pub(super) pins: BTreeMap<String, u64>,
     /// Its open writer group.
     pub group: Option<u64>,
     /// Whether a user has removed it, and nobody has used the name since.
@@ -123,6 +123,7 @@ impl Model {
             durability: commit.durability,
             layout: group.layout,
             publish: commit.publish,
+            step: commit.options.step,
         };
         self.versions.insert(number, Version { info, extents: commit.extents, holds: 0, removed: false });
         self.latest = number;

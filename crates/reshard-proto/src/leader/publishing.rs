@@ -111,10 +111,23 @@ impl OpenPublish {
     /// What the ranks gave, merged.
     fn options(&self) -> Result<PublishOptions> {
         Ok(PublishOptions {
+            step: self.agreed_step()?,
             version: self.agreed("version", |options| &options.version)?,
             meta: self.agreed("meta", |options| &options.meta)?,
             pin: self.agreed("pin", |options| &options.pin)?,
         })
+    }
+
+    /// Unlike the other options, a step can't be left out by some ranks: those could be at any step.
+    fn agreed_step(&self) -> Result<Option<i64>> {
+        let mut steps = self.closings.iter().map(|(rank, closing)| (rank, closing.options.step));
+        let Some((first, step)) = steps.next() else { return Ok(None) };
+        let Some((rank, other)) = steps.find(|(_, other)| *other != step) else { return Ok(step) };
+        let [step, other] =
+            [step, other].map(|step| step.map_or("no step".into(), |step| format!("step {step}")));
+        Err(Error::invalid(format!(
+            "rank {first} and rank {rank} disagree on `step`: they gave {step} and {other}, so nothing was committed; open a new writer on every rank"
+        )))
     }
 
     fn agreed<T: Clone + PartialEq>(

@@ -117,6 +117,21 @@ fn ranks_that_disagree_commit_nothing() {
 }
 
 #[test]
+fn a_step_is_given_by_all_ranks_or_by_none() {
+    let publish = |steps: [Option<i64>; 2]| {
+        let mut rig = Rig::with_group(2);
+        let options = steps.map(|step| PublishOptions { step, ..Default::default() });
+        let calls = [0, 1].map(|rank| rig.send(closing(FIRST, rank, [1, 2], options[rank as usize].clone())));
+        rig.confirm_all();
+        rig.reply(calls[0]).unwrap().map(|_| rig.catalog.version_of(FIRST).unwrap().info.step)
+    };
+    assert_eq!(publish([Some(-7), Some(-7)]), Ok(Some(-7)));
+    assert_eq!(publish([None, None]), Ok(None));
+    assert_refused(publish([Some(4), Some(5)]), InvalidArgument, "step 4 and step 5");
+    assert_refused(publish([Some(4), None]), InvalidArgument, "step 4 and no step");
+}
+
+#[test]
 fn nothing_is_read_without_a_quorum() {
     let (mut rig, model) = (Rig::with_version(), String::from(MODEL));
     rig.stalled = true;

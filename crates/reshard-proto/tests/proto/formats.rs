@@ -3,7 +3,7 @@
 
 use std::{fs, path::PathBuf};
 
-use reshard_base::{Error, NodeId, decode, encode};
+use reshard_base::{Error, ErrorKind::InvalidArgument, NodeId};
 use reshard_proto::{
     Durability, ExtentId, HoldId, PublishOptions, Selector,
     catalog::{Catalog, Change, Command, Commit},
@@ -11,7 +11,7 @@ use reshard_proto::{
 
 use crate::{
     catalog::{commit, open},
-    rig::{FIRST, MODEL, register},
+    rig::{FIRST, MODEL, assert_refused, register},
 };
 
 fn fixture(name: &str) -> PathBuf {
@@ -21,7 +21,12 @@ fn fixture(name: &str) -> PathBuf {
 /// Every kind of entry, selector and error.
 fn history() -> Vec<Command> {
     let model = || String::from(MODEL);
-    let options = PublishOptions { version: Some(41), meta: Some("{}".into()), pin: Some("first".into()) };
+    let options = PublishOptions {
+        version: Some(41),
+        meta: Some("{}".into()),
+        pin: Some("first".into()),
+        ..Default::default()
+    };
     let selectors =
         [Selector::Latest, Selector::Number(41), Selector::Pin("first".into()), Selector::After(3)];
     let hold = |(id, selector)| Command::Hold { id: HoldId(id), model: model(), selector, by_node: id == 1 };
@@ -66,17 +71,46 @@ fn replay(commands: Vec<Command>) -> Catalog {
     catalog
 }
 
+/// The fixture of format 1 is one list, in which only decoding shows where each command ends.
+fn format_1_commands() -> Vec<Command> {
+    let stored = fs::read(fixture("commands.bin")).unwrap();
+    let (count, mut rest) = stored.split_first().unwrap();
+    let mut commands = Vec::new();
+    while !rest.is_empty() {
+        let whole = |len| Some((len, Command::from_stored(&rest[..len]).ok()?));
+        let (len, command) = (1..=rest.len()).find_map(whole).unwrap();
+        commands.push(command);
+        rest = &rest[len..];
+    }
+    assert_eq!(commands.len(), usize::from(*count));
+    commands
+}
+
 #[test]
 fn stored_entries_keep_their_meaning() {
-    let stored = fs::read(fixture("commands.bin")).unwrap();
-    assert_eq!(decode::<Vec<Command>>(&stored, "the fixture").unwrap(), history());
+    assert_eq!(format_1_commands(), history());
+}
+
+#[test]
+fn what_is_stored_now_reads_back() {
+    for command in history() {
+        assert_eq!(Command::from_stored(&command.to_stored()), Ok(command));
+    }
+    for catalog in [Catalog::default(), replay(history())] {
+        assert_eq!(Catalog::from_stored(&catalog.to_stored()), Ok(catalog));
+    }
+}
+
+#[test]
+fn a_later_format_is_refused() {
+    let mut stored = Catalog::default().to_stored();
+    stored[2] += 1;
+    assert_refused(Catalog::from_stored(&stored), InvalidArgument, "has format 3");
 }
 
 #[test]
 fn a_stored_snapshot_opens_and_carries_on() {
-    let stored = fs::read(fixture("catalog.bin")).unwrap();
-    let mut catalog: Catalog = decode(&stored, "the fixture").unwrap();
-    assert_eq!(encode(&catalog), stored);
+    let mut catalog = Catalog::from_stored(&fs::read(fixture("catalog.bin")).unwrap()).unwrap();
     let numbers = |catalog: &Catalog| catalog.models[MODEL].versions.keys().copied().collect::<Vec<_>>();
     let replayed = replay(history());
     assert_eq!(
@@ -87,12 +121,4 @@ fn a_stored_snapshot_opens_and_carries_on() {
     catalog.apply(Command::Release(vec![HoldId(1)])).unwrap();
     catalog.apply(Command::Commit(commit(2, 0))).unwrap();
     assert_eq!(numbers(&catalog), [41, 43]);
-}
-
-#[test]
-#[ignore = "writes the fixtures of a new format"]
-fn write_fixtures() {
-    for (name, bytes) in [("commands.bin", encode(&history())), ("catalog.bin", encode(&replay(history())))] {
-        std::io::Write::write_all(&mut fs::File::create_new(fixture(name)).unwrap(), &bytes).unwrap();
-    }
 }

@@ -1,0 +1,55 @@
+//! The bytes of commands and snapshots on a voter's disk. Each one says which format it has, since a log
+//! that an earlier release began holds both.
+
+use reshard_base::{Error, Result, decode, encode};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{Catalog, Command, format_1};
+
+/// The format that this release writes.
+const FORMAT: u8 = 2;
+/// Comes before the format's number. Format 1 has no such header and starts with a varint, and postcard never
+/// writes these bytes for one: they are zero with a needless second byte.
+const MARK: [u8; 2] = [0x80, 0x00];
+
+impl Command {
+    /// The command's bytes in the log.
+    pub fn to_stored(&self) -> Vec<u8> {
+        write(self)
+    }
+
+    /// Reads a command of any released format.
+    pub fn from_stored(bytes: &[u8]) -> Result<Self> {
+        read::<_, format_1::Command>(bytes, "a command in the catalog's log")
+    }
+}
+
+impl Catalog {
+    /// The catalog's bytes in a snapshot.
+    pub fn to_stored(&self) -> Vec<u8> {
+        write(self)
+    }
+
+    /// Reads a snapshot of any released format.
+    pub fn from_stored(bytes: &[u8]) -> Result<Self> {
+        read::<_, format_1::Catalog>(bytes, "the catalog's snapshot")
+    }
+}
+
+fn write(value: &impl Serialize) -> Vec<u8> {
+    encode(&(MARK, FORMAT, value))
+}
+
+fn read<Current, Format1>(bytes: &[u8], what: &str) -> Result<Current>
+where
+    Current: DeserializeOwned,
+    Format1: DeserializeOwned + Into<Current>,
+{
+    match bytes.strip_prefix(&MARK).and_then(<[u8]>::split_first) {
+        None => decode::<Format1>(bytes, what).map(Into::into),
+        Some((&FORMAT, value)) => decode(value, what),
+        Some((format, _)) => {
+            Err(Error::invalid(format!("{what} has format {format}, and this release reads 1 to {FORMAT}")))
+        }
+    }
+}
