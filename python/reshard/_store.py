@@ -63,7 +63,7 @@ def connect(
     if not isinstance(socket, str | os.PathLike | None):
         raise refuse("socket", "a path", socket)
     # The message must not show a URL of the wrong type, since it has a secret.
-    if url is not None and not (isinstance(url, str) and url.isascii()):
+    if url is not None and not (isinstance(url, str) and url.removeprefix("\ufeff").isascii()):
         raise InvalidArgument("url must be a string like reshard://CREDENTIAL@HOST:PORT")
     return Store(_native.Store(url, socket, bool(node), bool(delta), seconds(timeout, ASK_TIMEOUT)))
 

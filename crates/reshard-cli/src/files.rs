@@ -85,15 +85,20 @@ pub fn create_private_dir(dir: &Path) -> Result<()> {
         .map_err(|error| path_error("create", dir, error))
 }
 
+/// Reads UTF-8, or the encoding that the file's byte-order mark names.
 pub fn read_text(path: &Path) -> Result<String> {
-    let mut text = String::new();
+    let mut bytes = Vec::new();
     fs::File::open(path)
-        .and_then(|file| file.take(MAX_TEXT_BYTES + 1).read_to_string(&mut text))
+        .and_then(|file| file.take(MAX_TEXT_BYTES + 1).read_to_end(&mut bytes))
         .map_err(|error| path_error("read", path, error))?;
-    if text.len() as u64 > MAX_TEXT_BYTES {
+    if bytes.len() as u64 > MAX_TEXT_BYTES {
         return Err(Error::invalid(format!("{path:?} is longer than {MAX_TEXT_BYTES} bytes")));
     }
-    Ok(text)
+    let (text, encoding, malformed) = encoding_rs::UTF_8.decode(&bytes);
+    if malformed {
+        return Err(Error::invalid(format!("cannot read {path:?}: it is not {} text", encoding.name())));
+    }
+    Ok(text.into_owned())
 }
 
 pub fn read_url(path: &Path) -> Result<Url> {

@@ -1,9 +1,6 @@
 //! `reshard node`: gathers a node's settings from flags, the environment and a file, in that order.
 
-use std::{
-    env,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
@@ -145,11 +142,7 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
     let Some(dir) = given.dir.clone().or(file.dir.clone()) else {
         return Err(Error::invalid("a node needs a folder: give --dir, $RESHARD_DIR or `dir` in --config"));
     };
-    let from_environment = || {
-        let url = env::var("RESHARD_URL").ok().filter(|url| !url.is_empty())?;
-        Some(url.parse::<Url>().context(|| "$RESHARD_URL"))
-    };
-    let url = given.url().or_else(from_environment).or_else(|| file.url()).unwrap_or_else(|| {
+    let url = given.url().or_else(Url::from_environment).or_else(|| file.url()).unwrap_or_else(|| {
         files::read_url(&url_file(&dir, Role::Node))
             .context(|| "a node needs the cluster's URL in --url-file, $RESHARD_URL or its folder")
     })?;

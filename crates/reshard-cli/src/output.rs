@@ -9,7 +9,7 @@ use std::{
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use reshard_base::{Context, Result};
-use serde_json::Value;
+use serde::Serialize;
 use tabwriter::TabWriter;
 use tracing_subscriber::EnvFilter;
 
@@ -26,8 +26,13 @@ pub struct Format {
 
 impl Format {
     /// Prints a command's result in the form that was asked for.
-    pub fn print(self, json: Value, text: impl FnOnce() -> String) -> Result<()> {
-        print(&if self.json { json.to_string() } else { text() })
+    pub fn print(self, json: impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
+        if !self.json {
+            return print(&text());
+        }
+        let json = serde_json::to_string(&json).expect("a result has only text for keys");
+        // JSON that is passed on as a user wrote it may have line breaks, though only between its tokens.
+        print(&json.replace(['\n', '\r'], " "))
     }
 }
 

@@ -312,16 +312,16 @@ pub(crate) fn variable(name: &str) -> Option<String> {
 }
 
 fn find_url(given: Option<String>) -> Result<Url> {
-    let (text, source) = match (given, variable("RESHARD_URL")) {
-        (Some(text), _) => (text, "the given URL"),
-        (None, Some(text)) => (text, "$RESHARD_URL"),
+    let (url, source) = match (given, Url::from_environment()) {
+        (Some(text), _) => (text.parse::<Url>().context(|| "the given URL")?, "the given URL"),
+        (None, Some(url)) => (url?, "$RESHARD_URL"),
         (None, None) => {
             let text = std::fs::read_to_string(reshard_net::runtime_dir()?.join("up.url"));
             let none = "there is no cluster to connect to: give a URL, set $RESHARD_URL, or run `reshard up`";
-            (text.map_err(|_| Error::invalid(none))?, "`reshard up`")
+            let text = text.map_err(|_| Error::invalid(none))?;
+            (text.parse::<Url>().context(|| "`reshard up`")?, "`reshard up`")
         }
     };
-    let url: Url = text.trim().parse().context(|| source)?;
     tracing::info!("connecting to {url}, from {source}");
     Ok(url)
 }

@@ -1,6 +1,6 @@
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{env, fmt, str::FromStr, sync::Arc};
 
-use reshard_base::{Error, Result};
+use reshard_base::{Context, Error, Result};
 
 use crate::{
     Role,
@@ -9,6 +9,8 @@ use crate::{
 
 const SCHEME: &str = "reshard://";
 const FORM: &str = "reshard://CREDENTIAL@HOST:PORT,HOST:PORT";
+/// Some editors start a file with this mark, and it stays in the text when a shell or Python reads the file.
+const BYTE_ORDER_MARK: char = '\u{feff}';
 
 /// A cluster's addresses and a credential: `reshard://CREDENTIAL@host:port,host:port`.
 ///
@@ -33,6 +35,21 @@ impl Url {
     pub fn from_secret(addresses: Vec<String>, plain: bool, secret: &[u8]) -> Url {
         let seed = blake3::derive_key("reshard cluster key", secret);
         Url { credential: Arc::new(Credential::found(seed, plain)), addresses, forces_tls: false }
+    }
+
+    /// The URL in `$RESHARD_URL`, if that is set.
+    ///
+    /// An empty value is an error. It is what `$(cat FILE)` gives for a missing file, and whoever set it meant
+    /// some cluster other than the default one.
+    pub fn from_environment() -> Option<Result<Url>> {
+        let text = env::var_os("RESHARD_URL")?;
+        let text = text.to_string_lossy();
+        if text.trim().is_empty() {
+            return Some(Err(Error::invalid(
+                "$RESHARD_URL is empty; set it to a cluster's URL, or unset it",
+            )));
+        }
+        Some(text.parse::<Url>().context(|| "$RESHARD_URL"))
     }
 
     /// A URL with a new credential. Only the URL from [`Url::create`] can issue.
@@ -124,8 +141,8 @@ impl FromStr for Url {
 
     fn from_str(text: &str) -> Result<Url> {
         let invalid = |problem: &str| Error::invalid(format!("the URL {problem}; its form is {FORM}"));
-        let rest =
-            text.trim().strip_prefix(SCHEME).ok_or_else(|| invalid("doesn't start with reshard://"))?;
+        let text = text.trim_start_matches(BYTE_ORDER_MARK).trim();
+        let rest = text.strip_prefix(SCHEME).ok_or_else(|| invalid("doesn't start with reshard://"))?;
         let (token, rest) =
             rest.split_once('@').ok_or_else(|| invalid("has no credential, or is cut short"))?;
         let credential = Credential::from_token(token).ok_or_else(|| {

@@ -22,7 +22,10 @@ pub async fn ls(args: LsArgs) -> Result<()> {
             let model = find_model(models, &name)?;
             args.client.format.print(model_json(&model), || versions_table(&model))
         }
-        None => args.client.format.print(models.iter().map(model_json).collect(), || models_table(&models)),
+        None => args
+            .client
+            .format
+            .print(models.iter().map(model_json).collect::<Vec<_>>(), || models_table(&models)),
     }
 }
 
