@@ -8,6 +8,7 @@ mod couriers;
 mod deltas;
 mod edges;
 mod lapses;
+mod order;
 mod readers;
 mod rig;
 mod stored;
