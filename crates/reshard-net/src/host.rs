@@ -1,15 +1,21 @@
 //! Facts about this host and this process.
 
 use std::{
-    env, fs,
+    env, fs, io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
 use reshard_base::{Context, Error, Result};
-use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
+use rustix::{
+    fs::{MemfdFlags, fstatvfs, memfd_create},
+    io::Errno,
+    process::{Resource, Rlimit, geteuid, getrlimit, setrlimit},
+};
 
 use crate::Url;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// This user's private folder for sockets: `$RESHARD_RUNTIME_DIR`, else `/tmp/reshard-UID`. It is created.
 ///
@@ -37,10 +43,37 @@ pub fn default_socket(url: &Url) -> Result<PathBuf> {
     Ok(runtime_dir()?.join(format!("{:016x}.sock", url.cluster_id())))
 }
 
-/// The kernel's boot id, which all containers on a machine share.
+/// A name for the running kernel. All its containers share it, and no two machines do, even if one image made both.
+///
+/// LXC and systemd-nspawn show each container a boot id of its own, so that serves only before Linux 5.13.
 pub fn default_host_id() -> Result<String> {
-    let id = fs::read_to_string("/proc/sys/kernel/random/boot_id");
+    if let Some(id) = kernel_id()? {
+        return Ok(format!("{id:016x}"));
+    }
+    let id = fs::read_to_string(BOOT_ID);
     Ok(id.context(|| "cannot read the kernel's boot id; pass --host-id")?.trim().into())
+}
+
+/// Whether [`default_host_id`] is the machine's. It isn't where it has to be the boot id, and a container has
+/// mounted its own over that.
+pub fn knows_its_machine() -> Result<bool> {
+    let device =
+        |path: &str| fs::metadata(path).map(|file| file.dev()).context(|| format!("cannot read {path}"));
+    Ok(kernel_id()?.is_some() || device(BOOT_ID)? == device("/proc/sys/kernel")?)
+}
+
+/// The random id that Linux 5.13 and later give at boot to the one file system that holds every memfd. No
+/// namespace has its own, and reading it takes no privilege.
+fn kernel_id() -> Result<Option<u64>> {
+    let system = memfd_create("reshard-host", MemfdFlags::CLOEXEC).and_then(fstatvfs);
+    let id =
+        system.map_err(io::Error::from).context(|| "cannot identify this machine; pass --host-id")?.f_fsid;
+    Ok((id != 0).then_some(id))
+}
+
+/// Whether the file system says that its own record of a file is damaged, as ext4 and XFS do.
+pub fn is_damaged_metadata(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::BADMSG | Errno::UCLEAN))
 }
 
 /// Raises the limit on open files as far as this process may.

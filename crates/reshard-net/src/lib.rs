@@ -16,6 +16,7 @@ mod fork;
 mod handshake;
 mod host;
 mod listener;
+mod lock;
 mod memory;
 mod pool;
 mod role;
@@ -33,8 +34,12 @@ pub use buffers::{Budget, Buffer, Pool};
 pub use connection::{Connection, KEEPALIVE, MAX_FRAME_BYTES};
 pub use endpoint::Endpoint;
 pub use handshake::PROTOCOL_VERSION;
-pub use host::{default_host_id, default_socket, memory_limit, raise_file_limit, runtime_dir};
+pub use host::{
+    default_host_id, default_socket, is_damaged_metadata, knows_its_machine, memory_limit, raise_file_limit,
+    runtime_dir,
+};
 pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS};
+pub use lock::FolderLock;
 pub use memory::{HUGE_PAGE_BYTES, Mapping, Memory};
 pub use role::Role;
 pub use socket::Traffic;

@@ -7,7 +7,7 @@
 
 use std::{
     fs::{self, File},
-    io::ErrorKind,
+    io::{self, ErrorKind},
     os::unix::fs::FileExt,
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
@@ -17,8 +17,9 @@ use std::{
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use reshard_base::{Checksum, Context, Error, Result};
+use reshard_net::is_damaged_metadata;
 use tokio_util::sync::CancellationToken;
 
 use crate::disk::{Change, Disk, Done, Records};
@@ -46,28 +47,29 @@ pub(crate) struct Files {
 impl Files {
     /// Opens a folder, or starts an empty one, and checks all that it holds.
     pub fn open(dir: &Path) -> Result<(Self, Records)> {
-        without_panic(|| Self::load(dir)).context(|| format!("cannot open the Raft log in {dir:?}"))
+        Self::load(dir).map_err(|failure| failure.in_opening(dir))
     }
 
-    fn load(dir: &Path) -> Result<(Self, Records)> {
+    /// [`Self::open`], for a caller that acts on the kind of failure.
+    pub fn load(dir: &Path) -> Result<(Self, Records), Failure> {
+        without_panic(|| Self::load_unguarded(dir))
+    }
+
+    fn load_unguarded(dir: &Path) -> Result<(Self, Records), Failure> {
         let acknowledged = read_watermark(dir)?;
         if !dir.join(DATABASE).try_exists()? {
             if acknowledged > 0 {
-                return Err(damaged(format!("{DATABASE} is missing")));
+                return Err(Failure::damage(format!("{DATABASE} is missing")));
             }
             create(dir)?;
         }
         let database = Database::builder()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
-            .open(dir.join(DATABASE))
-            .map_err(|error| match error {
-                DatabaseError::DatabaseAlreadyOpen => Error::conflict("a running voter is using it"),
-                other => damaged(other),
-            })?;
+            .open(dir.join(DATABASE))?;
         let (commits, records) = read(&database)?;
         if commits < acknowledged {
-            return Err(damaged(format!(
+            return Err(Failure::damage(format!(
                 "it holds {commits} of the {acknowledged} commits that were synced"
             )));
         }
@@ -79,7 +81,7 @@ impl Files {
     pub fn commit(&mut self, changes: impl IntoIterator<Item = Change>) -> Result<()> {
         self.commits += 1;
         without_panic(|| {
-            commit(&self.database, self.commits, changes).map_err(write_error)?;
+            commit(&self.database, self.commits, changes)?;
             let mark = [self.commits.to_le_bytes(), record_sum(self.commits, &[]).to_le_bytes()];
             Ok(self.watermark.write_all_at(mark.as_flattened(), 0)?)
         })
@@ -98,12 +100,12 @@ impl Files {
 }
 
 /// Builds the database under another name, so that a crash leaves none or a whole one.
-fn create(dir: &Path) -> Result<()> {
+fn create(dir: &Path) -> Result<(), Failure> {
     fs::create_dir_all(dir)?;
     let draft = dir.join("log.new");
     File::create(&draft)?;
-    let database = Database::create(&draft).map_err(|error| write_error(error.into()))?;
-    commit(&database, 0, []).map_err(write_error)?;
+    let database = Database::create(&draft)?;
+    commit(&database, 0, [])?;
     drop(database);
     fs::rename(draft, dir.join(DATABASE))?;
     for folder in dir.canonicalize()?.ancestors().take(2) {
@@ -133,23 +135,24 @@ fn commit(
     Ok(transaction.commit()?)
 }
 
-fn read(database: &Database) -> Result<(u64, Records)> {
-    let transaction = database.begin_read().map_err(damaged)?;
-    let header = transaction.open_table(HEADER).map_err(damaged)?;
-    let field = |name| match header.get(name).map_err(damaged)? {
+fn read(database: &Database) -> Result<(u64, Records), Failure> {
+    let transaction = database.begin_read()?;
+    let header = transaction.open_table(HEADER)?;
+    let field = |name| match header.get(name)? {
         Some(value) => Ok(value.value()),
-        None => Err(damaged(format!("its header has no {name:?}"))),
+        None => Err(Failure::damage(format!("its header has no {name:?}"))),
     };
     let format = field("format")?;
     if format != FORMAT {
-        return Err(Error::invalid(format!("it has format {format}, and this build reads format {FORMAT}")));
+        let message = format!("it has format {format}, and this build reads format {FORMAT}");
+        return Err(Failure::Obstacle(Error::invalid(message)));
     }
     let mut records = Records::new();
-    for row in transaction.open_table(RECORDS).map_err(damaged)?.iter().map_err(damaged)? {
-        let (key, value) = row.map_err(damaged)?;
+    for row in transaction.open_table(RECORDS)?.iter()? {
+        let (key, value) = row?;
         let (key, (sum, bytes)) = (key.value(), value.value());
         if sum != record_sum(key, bytes) {
-            return Err(damaged(format!("record {key} fails its checksum")));
+            return Err(Failure::damage(format!("record {key} fails its checksum")));
         }
         records.insert(key, bytes.to_vec());
     }
@@ -157,7 +160,7 @@ fn read(database: &Database) -> Result<(u64, Records)> {
 }
 
 /// The last commit known to be synced. A power cut may leave this file in any state, which reads as 0.
-fn read_watermark(dir: &Path) -> Result<u64> {
+fn read_watermark(dir: &Path) -> io::Result<u64> {
     let bytes = match fs::read(dir.join(WATERMARK)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(0),
         other => other?,
@@ -175,19 +178,62 @@ fn record_sum(key: u64, bytes: &[u8]) -> u64 {
 }
 
 /// redb indexes its pages with what it read from them, so a damaged file can make it panic.
-fn without_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
-    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(damaged("a page is malformed")))
+fn without_panic<T>(work: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(Failure::damage("a page is malformed")))
 }
 
-fn write_error(error: redb::Error) -> Error {
-    match error {
-        redb::Error::Io(error) => error.into(),
-        other => Error::unavailable(other.to_string()),
+/// Why the files can't be used.
+pub(crate) enum Failure {
+    /// Their bytes are wrong.
+    Damage(Error),
+    /// They may be sound. The system refused a call, another process has them, or their format is another.
+    Obstacle(Error),
+}
+
+impl Failure {
+    fn damage(cause: impl std::fmt::Display) -> Self {
+        Self::Damage(damaged(cause))
+    }
+
+    /// The error for a caller that tried to open `dir`.
+    pub fn in_opening(self, dir: &Path) -> Error {
+        Error::from(self).context(format_args!("cannot open the Raft log in {dir:?}"))
     }
 }
 
+impl<E: Into<redb::Error>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        use redb::Error::*;
+        match error.into() {
+            Io(error) if is_damaged_metadata(&error) => Self::damage(error),
+            // redb reports a file that is short, or isn't a database, as an I/O error with no number.
+            Io(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {
+                Self::damage(error)
+            }
+            Io(error) => Self::Obstacle(error.into()),
+            DatabaseAlreadyOpen => Self::Obstacle(Error::conflict("a running voter is using it")),
+            error @ (Corrupted(_)
+            | UpgradeRequired(_)
+            | TableDoesNotExist(_)
+            | TableTypeMismatch(_)
+            | TableIsMultimap(_)
+            | TypeDefinitionChanged(_)) => Self::damage(error),
+            other => Self::Obstacle(Error::unavailable(other.to_string())),
+        }
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Damage(error) | Failure::Obstacle(error) => error,
+        }
+    }
+}
+
+/// Of the errors that stop a running voter, only damage is of this kind.
 pub(crate) fn damaged(cause: impl std::fmt::Display) -> Error {
-    Error::invalid(format!("it is damaged ({cause}); empty the node's folder to rejoin as a new voter"))
+    Error::invalid(format!("it is damaged ({cause})"))
 }
 
 /// [`Files`] behind their writer thread. `Storage` bounds the queue.

@@ -23,6 +23,7 @@ mod peers;
 mod proposals;
 mod quorum;
 mod recovery;
+mod salvage;
 mod silence;
 #[cfg(test)]
 mod sim;
@@ -33,4 +34,5 @@ mod upkeep;
 mod voter;
 
 pub use machine::Machine;
+pub use salvage::{LogState, LogSummary, inspect, log_file, set_aside};
 pub use voter::{Leadership, Voter, VoterConfig, VoterInfo, force_majority, found};

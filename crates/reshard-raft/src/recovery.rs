@@ -53,9 +53,17 @@ fn newest_membership<'a>(own: &'a Status, answers: &'a Statuses) -> &'a StoredMe
         .membership
 }
 
+/// Two voters that have plainly forgotten everything can't vouch for each other. At the founding, when no log has
+/// more than its first entry, they had nothing to forget.
+fn have_both_lost_their_logs(own: &Status, other: &Status, answers: &Statuses) -> bool {
+    let is_founded = answers.values().any(|status| status.last_log_id.is_some_and(|end| end.index > 0));
+    is_founded && own.vote.is_none() && other.vote.is_none()
+}
+
 fn heard_enough(own: &Status, answers: &Statuses) -> bool {
     // Only this voter's disk is in question here: if another's is old, this one's is not.
-    let witnesses = answers.keys().map(|&id| (id, false)).chain([(own.id, true)]).collect();
+    let others = answers.values().filter(|other| !have_both_lost_their_logs(own, other, answers));
+    let witnesses = others.map(|other| (other.id, false)).chain([(own.id, true)]).collect();
     suffices(newest_membership(own, answers).membership(), &witnesses)
 }
 

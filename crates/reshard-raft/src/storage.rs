@@ -55,13 +55,10 @@ pub(crate) struct Contents {
 impl Contents {
     /// Decodes the records of voter `id`.
     pub fn load(records: Records, id: Id) -> Result<Self> {
-        fn field<T: DeserializeOwned>(records: &Records, key: u64, what: &str) -> Result<Option<T>> {
-            records.get(&key).map(|bytes| decode(bytes, what).map_err(damaged)).transpose()
-        }
         let snapshot: Option<(SnapshotMeta, Bytes)> = field(&records, SNAPSHOT_KEY, "the snapshot")?;
         let mut contents = Self {
             founder: records.contains_key(&FOUNDER_KEY),
-            owner: field(&records, OWNER_KEY, "the owner")?,
+            owner: owner(&records)?,
             vote: field(&records, VOTE_KEY, "the vote")?,
             purged: field(&records, PURGED_KEY, "the start of the log")?,
             snapshot: snapshot.map(|(meta, snapshot)| Snapshot { meta, snapshot }),
@@ -122,6 +119,15 @@ impl Contents {
         let from = self.entries.range((indexes.start_bound().cloned(), Bound::Unbounded));
         from.take_while(move |(index, _)| indexes.contains(index)).map(|(_, entry)| entry)
     }
+}
+
+fn field<T: DeserializeOwned>(records: &Records, key: u64, what: &str) -> Result<Option<T>> {
+    records.get(&key).map(|bytes| decode(bytes, what).map_err(damaged)).transpose()
+}
+
+/// The voter that wrote `records`, once one has.
+pub(crate) fn owner(records: &Records) -> Result<Option<Id>> {
+    field(records, OWNER_KEY, "the owner")
 }
 
 /// Marks a disk as the founder's.

@@ -6,6 +6,7 @@
 mod cluster;
 mod disk;
 mod history;
+mod lost_logs;
 mod net;
 mod random;
 mod scenarios;

@@ -1,0 +1,95 @@
+//! Looking at a stopped voter's log, and getting a damaged one out of its way.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use reshard_base::{Context, Error, NodeId, Result};
+
+use crate::{
+    file::{DATABASE, Failure, Files, WATERMARK},
+    storage::{Contents, owner},
+};
+
+/// What a voter's folder holds.
+#[derive(Debug)]
+pub enum LogState {
+    /// No log has been started there.
+    Absent,
+    /// The log's bytes are wrong, so no later attempt can open it.
+    Damaged(Error),
+    /// The log passes every check.
+    Sound(LogSummary),
+}
+
+/// What a sound log says about its voter and its group.
+#[derive(Debug)]
+pub struct LogSummary {
+    /// The voter that wrote it. Unknown until a voter first runs on it.
+    pub owner: Option<NodeId>,
+    /// The term and index of its last entry. Of two logs, the one with the greater end is the newer.
+    pub end: Option<(u64, u64)>,
+    /// The voters, by address.
+    pub seats: BTreeMap<String, NodeId>,
+}
+
+/// Checks the log in `dir`. An error says nothing about the log itself: the system kept it from being opened, or
+/// it has another format.
+pub fn inspect(dir: &Path) -> Result<LogState> {
+    let exists = |name| dir.join(name).try_exists().map_err(Failure::from);
+    let summarise = || {
+        if !exists(DATABASE)? && !exists(WATERMARK)? {
+            return Ok(LogState::Absent);
+        }
+        let (_files, records) = Files::load(dir)?;
+        let owner = owner(&records).map_err(Failure::Damage)?;
+        let contents = Contents::load(records, owner.unwrap_or_default()).map_err(Failure::Damage)?;
+        let membership = contents.membership();
+        let seat = |id| Some((membership.get_node(&id)?.clone(), NodeId(id)));
+        Ok(LogState::Sound(LogSummary {
+            owner: owner.map(NodeId),
+            end: contents.last_log_id().map(|end| (end.leader_id.term, end.index)),
+            seats: membership.voter_ids().filter_map(seat).collect(),
+        }))
+    };
+    match summarise() {
+        Ok(state) => Ok(state),
+        Err(failure @ Failure::Damage(_)) => Ok(LogState::Damaged(failure.in_opening(dir))),
+        Err(failure) => Err(failure.in_opening(dir)),
+    }
+}
+
+/// Moves a stopped voter's log to a new folder, which it returns. Nothing is deleted.
+///
+/// The voter then starts as one whose disk was rolled back to nothing, and recovers from the others.
+pub fn set_aside(dir: &Path) -> Result<PathBuf> {
+    let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+    let name = format!("set-aside-{unix_ms}");
+    let (inside, beside) = (dir.join(&name), dir.with_extension(&name));
+    // The files move first, since `dir` may be a mount point. One with a bad inode moves only with its folder.
+    let moved = move_files(dir, &inside).map(|()| inside);
+    let moved = moved.or_else(|error| fs::rename(dir, &beside).map(|()| beside).map_err(|_| error));
+    moved.context(|| format!("cannot set the Raft log in {dir:?} aside"))
+}
+
+fn move_files(dir: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir(to)?;
+    // After a crash between the two, the mark alone is a damaged log, which is set aside in its turn.
+    for name in [DATABASE, WATERMARK] {
+        match fs::rename(dir.join(name), to.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            moved => moved?,
+        }
+    }
+    File::open(to)?.sync_all()?;
+    File::open(dir)?.sync_all()
+}
+
+/// The file that a running voter in `dir` writes its log to.
+pub fn log_file(dir: &Path) -> PathBuf {
+    dir.join(DATABASE)
+}
