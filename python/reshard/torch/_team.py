@@ -2,12 +2,17 @@
 
 from __future__ import annotations
 
+import contextlib
+import math
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
 
 import torch.distributed as dist
 
 import reshard
+from reshard._arguments import Deadline
+
+from ._meeting import Meetings
 
 T = TypeVar("T")
 
@@ -27,32 +32,44 @@ class Team:
         self.size = 1 if group is None else dist.get_world_size(group)
         if self.rank < 0:
             raise reshard.InvalidArgument("this rank is not a member of `group`")
+        self._meetings = Meetings(group) if group is not None and self.size > 1 else None
 
-    def agree(self, step: Callable[[], T]) -> list[T]:
-        """Runs `step` and returns every rank's result. If it raises on any rank, this raises on all."""
+    def agree(self, step: Callable[[], T], timeout: float | None = None) -> list[T]:
+        """Runs `step` and returns every rank's result. If it raises on any rank, this raises on all.
+
+        `timeout` counts from now. Without one, a late rank is awaited up to the process group's timeout.
+        """
         if self._broken:
             raise reshard.Unavailable(self._broken)
+        deadline = None
         try:
+            deadline = None if timeout is None else Deadline(timeout, math.inf)
             result = step()
         except Exception as error:
-            self._gather(_Failure(_kind(error), describe(error)))
+            # This rank's own failure says more than that another rank is late.
+            with contextlib.suppress(reshard.Timeout):
+                self._gather(_Failure(_kind(error), describe(error)), deadline)
             raise
-        results = self._gather(result)
+        results = self._gather(result, deadline)
         for rank, other in enumerate(results):
             if isinstance(other, _Failure):
                 raise other.kind(f"rank {rank} of the group failed, so no rank went on: {other.message}")
         return results
 
-    def _gather(self, value: object) -> list[Any]:
+    def _gather(self, value: object, deadline: Deadline | None) -> list[Any]:
         values = [value] * self.size
-        if self.size > 1:
+        if self._meetings is not None:
             # Until the collective has ended, the ranks can't be trusted to be at the same step.
             self._broken = (
                 "the ranks of the process group lost touch, and may now hold different versions; "
                 "stop serving, and start again with a new process group"
             )
             try:
+                self._meetings.meet(None if deadline is None else deadline.left())
                 dist.all_gather_object(values, value, group=self._group)
+            except reshard.Timeout:
+                self._broken = None
+                raise
             except RuntimeError as error:
                 raise reshard.Unavailable(f"{self._broken}: {error}") from error
             self._broken = None

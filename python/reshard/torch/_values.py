@@ -20,6 +20,18 @@ def is_direct(tensor: torch.Tensor) -> bool:
     return not (is_wrapper(tensor) or tensor.is_neg() or tensor.is_conj())
 
 
+def is_packed(tensor: torch.Tensor) -> bool:
+    """Whether it is a wrapper that keeps its values in another form, as quantised tensors do.
+
+    A round trip through plain values could change such a tensor.
+    """
+    return (
+        is_wrapper(tensor)
+        and hasattr(tensor, "__tensor_flatten__")
+        and not any((it.dtype, it.shape) == (tensor.dtype, tensor.shape) for it in backing(tensor))
+    )
+
+
 def values_of(name: str, tensor: torch.Tensor) -> torch.Tensor:
     """A plain tensor with the values, on the same device. It is a copy unless `tensor` is direct."""
     if is_direct(tensor):
