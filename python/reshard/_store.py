@@ -65,14 +65,16 @@ def connect(
     # The message must not show a URL of the wrong type, since it has a secret.
     if url is not None and not (isinstance(url, str) and url.removeprefix("\ufeff").isascii()):
         raise InvalidArgument("url must be a string like reshard://CREDENTIAL@HOST:PORT")
-    return Store(_native.Store(url, socket, bool(node), bool(delta), seconds(timeout, ASK_TIMEOUT)))
+    native = _native.Store(url, socket, bool(node), bool(delta), seconds(timeout, ASK_TIMEOUT))
+    return Store(native, {"socket": socket, "node": bool(node), "delta": bool(delta)})
 
 
 class Store(ClosingAfterCommits):
     """A handle on a cluster, from `connect`. A pin's name works wherever a version's number does."""
 
-    def __init__(self, native: _native.Store) -> None:
+    def __init__(self, native: _native.Store, options: Mapping[str, Any]) -> None:
         self._native = native
+        self._options = options
         self._writers: weakref.WeakKeyDictionary[Writer, None] = weakref.WeakKeyDictionary()
 
     def __repr__(self) -> str:
@@ -161,11 +163,17 @@ class Store(ClosingAfterCommits):
         """Return the names of all models."""
         return self._native.models(seconds(timeout, ASK_TIMEOUT))
 
-    def pin(self, model: str, version: int | str, name: str, *, timeout: float | None = None) -> None:
-        """Name a version, and keep it until `unpin`. A name that is on another version is a `Conflict`."""
+    def pin(
+        self, model: str, version: int | str, name: str, *, move: bool = False, timeout: float | None = None
+    ) -> None:
+        """Name a version, and keep it until `unpin`.
+
+        A name that is on another version is a `Conflict`. With `move`, it changes versions in one step.
+        """
         deadline = Deadline(timeout, ASK_TIMEOUT)
         number = self._number(model, version, deadline)
-        self._native.pin(_model(model), number, text("a pin's name", name), deadline.left())
+        pin = self._native.move_pin if move else self._native.pin
+        pin(_model(model), number, text("a pin's name", name), deadline.left())
 
     def unpin(self, model: str, name: str, *, timeout: float | None = None) -> None:
         """Remove a pin."""
@@ -209,6 +217,10 @@ class Store(ClosingAfterCommits):
                     # All ranks leave before any is waited for, since one's commit may be waiting for another.
                     writer.abandon("its store was closed")
                     closing.callback(lambda it: it.close(deadline.left()), writer)
+
+    def _connect_arguments(self) -> dict[str, Any]:
+        """What another process gives to `connect` for a store like this one. It has the credential."""
+        return {"url": self._native.secret_url(), **self._options}
 
     def _number(self, model: str, version: int | str, deadline: Deadline) -> int:
         if isinstance(version, str):

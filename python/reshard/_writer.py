@@ -45,6 +45,7 @@ class Writer(ClosingAfterCommits):
         version: int | None = None,
         meta: Any = None,
         pin: str | None = None,
+        move_pin: bool = False,
         timeout: float | None = None,
     ) -> Commit:
         """Wait for this rank's previous commit, copy the arrays, and return. They may then change again.
@@ -58,6 +59,7 @@ class Writer(ClosingAfterCommits):
             version: A number higher than any before. The default is the next one.
             meta: Anything that JSON can hold, kept with the version.
             pin: A pin to set in the same commit.
+            move_pin: Take `pin` from the version that has it, which is otherwise a `Conflict`.
             timeout: Seconds to wait for the previous commit.
         """
         self._native.check_open()
@@ -69,6 +71,7 @@ class Writer(ClosingAfterCommits):
                 "version": None if version is None else natural("version", version),
                 "meta": _encode(meta),
                 "pin": None if pin is None else text("pin", pin),
+                "move_pin": bool(move_pin),
             }
             # Waiting here lets the arrays be checked just before they are copied.
             if self._last is not None:

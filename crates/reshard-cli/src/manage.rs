@@ -50,14 +50,20 @@ pub struct PinArgs {
     version: Selector,
     /// The pin's name, which then works wherever a number does
     name: String,
+    /// Take the name from the version that has it, in one step
+    #[arg(long = "move")]
+    moving: bool,
     #[command(flatten)]
     client: Client,
 }
 
-pub async fn pin(PinArgs { model, version, name, client }: PinArgs) -> Result<()> {
+pub async fn pin(PinArgs { model, version, name, moving, client }: PinArgs) -> Result<()> {
     let store = client.connect().await?;
     let version = number(&store, &model, version, &client).await?;
-    store.pin(&model, version, &name, client.timeout()).await?;
+    match moving {
+        true => store.move_pin(&model, version, &name, client.timeout()).await?,
+        false => store.pin(&model, version, &name, client.timeout()).await?,
+    }
     let json = json!({ "model": model, "version": version, "pin": name });
     client.format.print(json, || format!("Pinned version {version} of {model:?} as {name:?}."))
 }

@@ -227,6 +227,13 @@ impl Store {
             .map(drop)
     }
 
+    /// Like [`Self::pin`], but takes the name from the version that has it, in one step.
+    pub async fn move_pin(&self, model: &str, version: u64, name: &str, timeout: Duration) -> Result<()> {
+        self.change(Change::MovePin { model: model.to_owned(), version, name: name.to_owned() }, timeout)
+            .await
+            .map(drop)
+    }
+
     /// Removes a pin.
     pub async fn unpin(&self, model: &str, name: &str, timeout: Duration) -> Result<()> {
         self.change(Change::Unpin { model: model.to_owned(), name: name.to_owned() }, timeout).await.map(drop)

@@ -76,6 +76,8 @@ pub struct PublishOptions {
     pub pin: Option<String>,
     /// The training step. If one rank gives it, all must give the same. It need not grow.
     pub step: Option<i64>,
+    /// Whether `pin` may be taken from another version. It is enough that one rank says so.
+    pub move_pin: bool,
 }
 
 impl PublishOptions {

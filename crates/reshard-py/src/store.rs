@@ -57,6 +57,8 @@ pub struct Store {
     /// Without the secret.
     #[pyo3(get)]
     url: String,
+    /// Kept outside the handle, which a forked child can't use.
+    full_url: client::Url,
 }
 
 #[pymethods]
@@ -76,6 +78,7 @@ impl Store {
         let store = wait(py, process, &process.control, connect)?;
         Ok(Self {
             url: store.url().to_string(),
+            full_url: store.url().clone(),
             handle: Handle::new("store", process, Connected(store, process)),
         })
     }
@@ -141,6 +144,10 @@ impl Store {
         self.handle.call(py, async |store| store.pin(model, version, name, seconds(timeout)).await)
     }
 
+    fn move_pin(&self, py: Python<'_>, model: &str, version: u64, name: &str, timeout: f64) -> PyResult<()> {
+        self.handle.call(py, async |store| store.move_pin(model, version, name, seconds(timeout)).await)
+    }
+
     fn unpin(&self, py: Python<'_>, model: &str, name: &str, timeout: f64) -> PyResult<()> {
         self.handle.call(py, async |store| store.unpin(model, name, seconds(timeout)).await)
     }
@@ -162,6 +169,11 @@ impl Store {
             .handle
             .call(py, async |store| store.configure(model, retain, durability, seconds(timeout)).await)?;
         Ok((settings.retain, settings.durability.to_string()))
+    }
+
+    /// The URL with its credential, for connecting from another process.
+    fn secret_url(&self) -> String {
+        self.full_url.reveal()
     }
 
     fn traffic(&self) -> PyResult<(u64, u64)> {

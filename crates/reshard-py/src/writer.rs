@@ -14,6 +14,7 @@ struct Options {
     meta: Option<String>,
     pin: Option<String>,
     step: Option<i64>,
+    move_pin: bool,
 }
 
 /// Empty while it is being closed.
@@ -23,14 +24,13 @@ pub struct Writer(pub Handle<Mutex<Option<client::Writer>>>);
 #[pymethods]
 impl Writer {
     fn publish(&self, py: Python<'_>, arrays: &Arrays, options: Options, timeout: f64) -> PyResult<Commit> {
-        let Options { version, meta, pin, step } = options;
+        let Options { version, meta, pin, step, move_pin } = options;
+        let options = PublishOptions { version, meta, pin, step, move_pin };
         let (locked, _owners) = arrays.lock(py)?;
         let commit = self.0.call(py, async |writer| {
             let mut writer = writer.lock().await;
             let writer = writer.as_mut().ok_or_else(|| Error::invalid("this writer is closed"))?;
-            writer
-                .publish(locked.sources()?, PublishOptions { version, meta, pin, step }, seconds(timeout))
-                .await
+            writer.publish(locked.sources()?, options, seconds(timeout)).await
         })?;
         // A commit can be waited for after its writer and store are closed.
         Ok(Commit(Handle::new("commit", self.0.process, commit)))

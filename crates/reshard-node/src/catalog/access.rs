@@ -14,7 +14,7 @@ impl CatalogServer {
     /// Checks a request of `bytes` before the leader sees it.
     pub(super) fn admit(&self, connection: &Connection, request: &CatalogRequest, bytes: u64) -> Result<()> {
         use CatalogRequest::*;
-        use reshard_proto::catalog::Change::{Pin, Revoke, Unpin};
+        use reshard_proto::catalog::Change::{MovePin, Pin, Revoke, Unpin};
         let is_store = |id| self.voter.read(|catalog| catalog.0.stores.contains_key(id));
         let needed = match request {
             Resolve { .. } | Renew(_) | Release(_) | Watch { .. } | Upcoming { .. } | Layout(_) => {
@@ -23,7 +23,7 @@ impl CatalogServer {
             Latest { .. } | Versions { .. } | Info { .. } | Models | Status | Timeline { .. } => Role::Reader,
             ByHash(_) | Answer(_) => Role::Reader,
             Open(_) | Attend { .. } | Leave { .. } | Receipt(_) | Awaited { .. } => Role::Writer,
-            Change { change: Pin { .. } | Unpin { .. }, .. } => Role::Writer,
+            Change { change: Pin { .. } | MovePin { .. } | Unpin { .. }, .. } => Role::Writer,
             Change { .. } => Role::Admin,
             Heartbeat(beat) if beat.store || is_store(&beat.peer.id) => Role::Node,
             Heartbeat(_) => Role::Stager,

@@ -48,6 +48,8 @@ pub enum Change {
     RemoveNode(NodeId),
     /// Revokes a credential.
     Revoke(u64),
+    /// Like `Pin`, but takes the name from the version that has it, if one does.
+    MovePin { model: String, version: u64, name: String },
 }
 
 /// What is fixed when a group is sealed.

@@ -341,6 +341,10 @@ impl Catalog {
                 check_pin(&name)?;
                 self.edit(&model, |model| model.pin(version, name))?;
             }
+            Change::MovePin { model, version, name } => {
+                check_pin(&name)?;
+                self.edit(&model, |model| model.move_pin(version, name))?;
+            }
             Change::Unpin { model, name } => self.edit(&model, |model| model.unpin(&name))?,
             Change::Remove { model, version } => {
                 self.edit(&model, |model| model.remove(version))?;

@@ -111,6 +111,9 @@ impl Model {
             )));
         }
         if let Some(pin) = commit.options.pin {
+            if commit.options.move_pin {
+                self.pins.remove(&pin);
+            }
             self.set_pin(number, pin)?;
         }
         let info = VersionInfo {
@@ -143,6 +146,12 @@ impl Model {
     pub(super) fn pin(&mut self, number: u64, pin: String) -> Result<()> {
         self.resolve(&Selector::Number(number))?;
         self.set_pin(number, pin)
+    }
+
+    pub(super) fn move_pin(&mut self, number: u64, pin: String) -> Result<()> {
+        self.resolve(&Selector::Number(number))?;
+        self.pins.insert(pin, number);
+        Ok(())
     }
 
     pub(super) fn unpin(&mut self, pin: &str) -> Result<()> {
@@ -191,12 +200,12 @@ impl Model {
         self.versions.extract_if(.., unkept).map(|(_, version)| version).collect()
     }
 
-    /// Moving a pin could let the version that had it be deleted, so that takes an `unpin`.
+    /// Moving a pin could let the version that had it be deleted, so the caller must ask for that.
     fn set_pin(&mut self, number: u64, pin: String) -> Result<()> {
         if let Some(other) = self.pins.get(&pin).filter(|other| **other != number) {
             let name = &self.name;
             return Err(Error::conflict(format!(
-                "pin {pin:?} is on version {other} of model {name:?}; unpin it first"
+                "pin {pin:?} is on version {other} of model {name:?}; ask to move it, or unpin it first"
             )));
         }
         self.pins.insert(pin, number);

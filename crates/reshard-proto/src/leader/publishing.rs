@@ -115,6 +115,7 @@ impl OpenPublish {
             version: self.agreed("version", |options| &options.version)?,
             meta: self.agreed("meta", |options| &options.meta)?,
             pin: self.agreed("pin", |options| &options.pin)?,
+            move_pin: self.closings.values().any(|closing| closing.options.move_pin),
         })
     }
 

@@ -66,7 +66,7 @@ impl From<old::Commit> for Commit {
 
 impl From<old::PublishOptions> for PublishOptions {
     fn from(old::PublishOptions { version, meta, pin }: old::PublishOptions) -> Self {
-        Self { version, meta, pin, step: None }
+        Self { version, meta, pin, step: None, move_pin: false }
     }
 }
 
