@@ -70,7 +70,7 @@ fn every_dtype_and_the_metadata_come_back() {
         assert_eq!(load(&out), (model.clone(), metadata.clone()));
     }
     cluster.json(&["export", "m", "out.safetensors"]);
-    assert_eq!(load(&out), (small_model(2), None));
+    assert_eq!(load(&out), (small_model(2), metadata));
 
     let before = names_in(&cluster.home.path(""));
     cluster.run(&["export", "m", "out.safetensors", "--version", "40"]).fails(NotFound, &["40"]);

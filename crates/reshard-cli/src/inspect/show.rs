@@ -4,7 +4,10 @@ use reshard_base::Result;
 use reshard_client::{Info, Selector};
 use reshard_proto::{ClusterStatus, HostReport, SyncReport};
 use serde::Serialize;
-use serde_json::{Value, json};
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
 
 use super::version_json;
 use crate::{
@@ -42,6 +45,15 @@ struct Holder {
     bytes: u64,
 }
 
+/// What `--json` prints.
+#[derive(Serialize)]
+struct Shown {
+    #[serde(flatten)]
+    json: Value,
+    /// The meta stays as it was written, since parsing a number can change it.
+    meta: Option<Box<RawValue>>,
+}
+
 pub async fn show(args: ShowArgs) -> Result<()> {
     let (store, timeout) = (args.client.connect().await?, args.client.timeout());
     let selector = args.version.selector().unwrap_or(Selector::Latest);
@@ -54,15 +66,15 @@ pub async fn show(args: ShowArgs) -> Result<()> {
     });
     let mut json = version_json(&info.version);
     json["model"] = json!(args.model);
-    json["meta"] = json!(
-        info.version.meta.as_ref().map(|meta| serde_json::from_str(meta).unwrap_or_else(|_| json!(meta)))
-    );
     json["world_size"] = json!(info.layout.world_size());
     json["extents"] = json!(info.layout.extent_count());
     json["stores"] = json!(holders);
     json["sync"] = json!(sync.as_ref().map(|sync| sync_json(sync, &status)));
     json["tensors"] = tensors.collect::<Value>();
-    args.client.format.print(json, || {
+    let meta = info.version.meta.as_ref().map(|text| {
+        RawValue::from_string(text.clone()).unwrap_or_else(|_| to_raw_value(text).expect("it is a string"))
+    });
+    args.client.format.print(Shown { json, meta }, || {
         let (hosts, tensors) = if args.all { (usize::MAX, usize::MAX) } else { (SHOWN_HOSTS, SHOWN_TENSORS) };
         let mut parts = vec![summary(&args.model, &info, sync.as_ref())];
         parts.extend(sync.filter(|sync| sync.host_count > 0).map(|sync| hosts_table(&sync, &status, hosts)));

@@ -1,31 +1,31 @@
-//! Finds a checkpoint's files, maps them and checks them against each other.
+//! Maps a checkpoint's files, checks them against each other, and picks each tensor's copy.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs::{self, File},
-    path::{Component, Path, PathBuf},
+    path::{Path, PathBuf},
 };
 
 use memmap2::{Advice, Mmap};
 use reshard_base::{Context, Error, Result};
-use serde::Deserialize;
 
-use super::header::{Entry, Header, Metadata, Unique};
-use crate::files::{self, path_error};
+use super::{
+    header::{Entry, Header, Metadata},
+    index::Index,
+    source::{INDEX_FILE, Source, WHOLE_FILE},
+};
+use crate::files::{is_at, path_error};
 
-pub const FILE_SUFFIX: &str = ".safetensors";
-pub const INDEX_SUFFIX: &str = ".safetensors.index.json";
-
-/// Which file each tensor is in.
-pub type Index = BTreeMap<String, PathBuf>;
-
-/// One or more safetensors files that hold each tensor once.
+/// One or more safetensors files, and the one that counts for each tensor.
 pub struct Checkpoint {
     parts: Vec<Part>,
+    /// Each tensor's place in `parts`.
+    homes: BTreeMap<String, usize>,
 }
 
 struct Part {
     path: PathBuf,
+    file: File,
     map: Mmap,
     header: Header,
     data_start: usize,
@@ -33,95 +33,109 @@ struct Part {
 
 impl Part {
     fn open(path: PathBuf) -> Result<Self> {
+        let cannot_read = |error| path_error("read", &path, error);
         // Asked first, since opening a pipe would wait for its writer.
-        if !fs::metadata(&path).map_err(|error| path_error("read", &path, error))?.is_file() {
+        if !fs::metadata(&path).map_err(cannot_read)?.is_file() {
             return Err(Error::invalid(format!("{path:?} is not a regular file")));
         }
+        let file = File::open(&path).map_err(cannot_read)?;
         // SAFETY: the map is only read, and the header is copied out before it is trusted. A program that
         // changes the file meanwhile changes which bytes are imported, as it would with `read`.
-        let map = File::open(&path).and_then(|file| unsafe { Mmap::map(&file) });
-        let map = map.map_err(|error| path_error("read", &path, error))?;
+        let map = unsafe { Mmap::map(&file) }.map_err(cannot_read)?;
         let _ = map.advise(Advice::Sequential);
         let (header, data_start) = Header::parse(&map).context(|| format!("{path:?}"))?;
-        Ok(Self { path, map, header, data_start })
+        Ok(Self { path, file, map, header, data_start })
+    }
+
+    fn is_in_place(&self) -> bool {
+        is_at(&self.file, &self.path)
     }
 }
 
 impl Checkpoint {
     /// Opens a file, an index, or a folder of either.
     pub fn open(path: &Path) -> Result<Self> {
-        let checkpoint = if path.is_dir() {
-            Self::from_folder(path)?
-        } else if path.extension().is_some_and(|extension| extension == "json") {
-            Self::from_index(path)?
-        } else {
-            Self::from_files([path.to_owned()])?
+        reshard_net::raise_file_limit();
+        let source = Source::find(path)?;
+        let checkpoint = match &source {
+            Source::Files(paths) => Self::from_files(paths)?,
+            Source::Indexed(index) => Self::from_index(index)?,
         };
-        if checkpoint.tensors().next().is_none() {
+        // An export may have replaced the files between two of the opens. One file alone is always whole.
+        let is_unchanged = || {
+            Source::find(path).is_ok_and(|now| now == source)
+                && checkpoint.parts.iter().all(Part::is_in_place)
+        };
+        if source.has_several_files() && !is_unchanged() {
+            return Err(Error::conflict(format!("{path:?} changed while it was opened; import it again")));
+        }
+        if checkpoint.homes.is_empty() {
             return Err(Error::invalid(format!("{path:?} holds no tensor")));
         }
+        warn_of_unused_index(path, &source);
         Ok(checkpoint)
     }
 
-    fn from_folder(folder: &Path) -> Result<Self> {
-        match &find(folder, INDEX_SUFFIX)?[..] {
-            [] => match find(folder, FILE_SUFFIX)? {
-                none if none.is_empty() => {
-                    Err(Error::invalid(format!("{folder:?} has no {FILE_SUFFIX} file")))
-                }
-                paths => check_numbered(&paths).and_then(|()| Self::from_files(paths)),
-            },
-            [index] => Self::from_index(index),
-            several => Err(Error::invalid(format!("there are several indexes; name one of {several:?}"))),
-        }
-    }
-
-    fn from_files(paths: impl IntoIterator<Item = PathBuf>) -> Result<Self> {
-        let parts = paths.into_iter().map(Part::open).collect::<Result<Vec<_>>>()?;
+    fn from_files(paths: &[PathBuf]) -> Result<Self> {
+        let parts = paths.iter().cloned().map(Part::open).collect::<Result<Vec<_>>>()?;
         let mut homes = BTreeMap::new();
-        for part in &parts {
-            for Entry { name, .. } in &part.header.entries {
-                if let Some(first) = homes.insert(name, &part.path) {
-                    return Err(Error::invalid(format!(
-                        "tensor {name:?} is in {first:?} and {:?}",
-                        part.path
-                    )));
-                }
+        for (place, name) in names(&parts) {
+            if let Some(earlier) = homes.insert(name.clone(), place) {
+                return Err(Error::invalid(format!(
+                    "tensor {name:?} is in {:?} and {:?}; name the file to import",
+                    paths[earlier], paths[place]
+                )));
             }
         }
-        Ok(Self { parts })
+        Ok(Self { parts, homes })
     }
 
-    fn from_index(path: &Path) -> Result<Self> {
-        let mut index = read_index(path)?;
-        if let Some((name, file)) = index.iter().find(|(_, file)| !file.exists()) {
+    /// transformers uses an index only as a list of files. It takes every tensor in them, listed or not, and
+    /// of two with one name it takes the one in the file whose name sorts last.
+    fn from_index(index: &Index) -> Result<Self> {
+        let path = &index.path;
+        if index.is_unfinished() {
+            return Err(Error::invalid(format!(
+                "{path:?} is from an export that is still running or was interrupted; wait for it, or export \
+                 again"
+            )));
+        }
+        let listed = || index.weight_map.iter().map(|(name, file)| (name, index.locate(file)));
+        if let Some((name, file)) = listed().find(|(_, file)| !file.exists()) {
             return Err(Error::invalid(format!(
                 "{path:?} puts tensor {name:?} in {file:?}, which is missing"
             )));
         }
-        let checkpoint = Self::from_files(index.values().cloned().collect::<BTreeSet<_>>())?;
-        for Part { path: file, header, .. } in &checkpoint.parts {
-            for Entry { name, .. } in &header.entries {
-                if index.remove(name).as_ref() != Some(file) {
-                    return Err(Error::invalid(format!(
-                        "{file:?} has tensor {name:?}, but {path:?} disagrees"
-                    )));
-                }
-            }
+        let parts = index.files().into_iter().map(|file| Part::open(index.locate(&file)));
+        let parts = parts.collect::<Result<Vec<_>>>()?;
+        let mut homes = BTreeMap::new();
+        for (place, name) in names(&parts) {
+            homes.insert(name.clone(), place);
         }
-        match index.first_key_value() {
-            Some((name, file)) => {
-                Err(Error::invalid(format!("{path:?} puts tensor {name:?} in {file:?}, which lacks it")))
-            }
-            None => Ok(checkpoint),
+        if let Some((name, file)) = listed().find(|(name, _)| !homes.contains_key(*name)) {
+            let unlisted = homes.keys().find(|name| !index.weight_map.contains_key(*name));
+            let hint = unlisted.map(|name| format!(", and it doesn't list {name:?}")).unwrap_or_default();
+            return Err(Error::invalid(format!(
+                "{path:?} puts tensor {name:?} in {file:?}, which lacks it{hint}"
+            )));
         }
+        let overruled: Vec<_> = listed().filter(|(name, file)| parts[homes[*name]].path != *file).collect();
+        if let Some((name, file)) = overruled.first() {
+            tracing::warn!(
+                "{path:?} puts tensor {name:?} in {file:?}, but transformers takes it from {:?}, and so does \
+                 this import (tensors like it: {})",
+                parts[homes[*name]].path,
+                overruled.len()
+            );
+        }
+        Ok(Self { parts, homes })
     }
 
     /// Every tensor with its bytes, in the order of the files.
     pub fn tensors(&self) -> impl Iterator<Item = (&Entry, &[u8])> {
-        self.parts.iter().flat_map(|part| {
+        self.parts.iter().enumerate().flat_map(move |(place, part)| {
             let data = &part.map[part.data_start..];
-            let entries = part.header.entries.iter();
+            let entries = part.header.entries.iter().filter(move |entry| self.homes[&entry.name] == place);
             entries.map(|entry| (entry, &data[entry.range.start as usize..entry.range.end as usize]))
         })
     }
@@ -132,53 +146,18 @@ impl Checkpoint {
     }
 }
 
-/// Reads an index. The files that it names must be beside it or below.
-pub fn read_index(path: &Path) -> Result<Index> {
-    #[derive(Deserialize)]
-    struct RawIndex {
-        weight_map: Unique<PathBuf>,
-    }
-    let RawIndex { weight_map: Unique(names) } = serde_json::from_str(&files::read_text(path)?)
-        .map_err(|error| Error::invalid(format!("{path:?} is not a safetensors index: {error}")))?;
-    let locate = |(name, file): (String, PathBuf)| {
-        if !file.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir)) {
-            return Err(Error::invalid(format!(
-                "{path:?} puts tensor {name:?} in {file:?}, outside its folder"
-            )));
-        }
-        Ok((name, files::parent(path).join(file)))
-    };
-    names.into_iter().map(locate).collect()
+/// Each tensor's name in each file, with that file's place.
+fn names(parts: &[Part]) -> impl Iterator<Item = (usize, &String)> {
+    (0..)
+        .zip(parts)
+        .flat_map(|(place, part)| part.header.entries.iter().map(move |entry| (place, &entry.name)))
 }
 
-fn find(folder: &Path, suffix: &str) -> Result<Vec<PathBuf>> {
-    let entries = fs::read_dir(folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let mut paths: Vec<PathBuf> = (entries.map_err(|error| path_error("list", folder, error))?.iter())
-        .filter(|entry| {
-            entry.file_name().to_str().is_some_and(|name| !name.starts_with('.') && name.ends_with(suffix))
-        })
-        .map(fs::DirEntry::path)
-        .collect();
-    paths.sort();
-    Ok(paths)
-}
-
-/// Without an index, names like `model-00001-of-00003.safetensors` are the only sign of a missing file.
-fn check_numbered(paths: &[PathBuf]) -> Result<()> {
-    let sibling_missing = |path: &PathBuf| {
-        let (head, count) = path.file_stem()?.to_str()?.rsplit_once("-of-")?;
-        let (stem, number) = head.rsplit_once('-')?;
-        let width = number.len();
-        // Some tools count from zero.
-        let name =
-            |number: u32| path.with_file_name(format!("{stem}-{number:0width$}-of-{count}{FILE_SUFFIX}"));
-        let first = u32::from(paths.binary_search(&name(0)).is_err());
-        (first..count.parse::<u32>().ok()?.saturating_add(first))
-            .map(name)
-            .find(|sibling| paths.binary_search(sibling).is_err())
-    };
-    match paths.iter().find_map(sibling_missing) {
-        Some(missing) => Err(Error::invalid(format!("{missing:?} is missing"))),
-        None => Ok(()),
+/// Saving a model in one form leaves the other form's files behind, and either may be the newer.
+fn warn_of_unused_index(folder: &Path, source: &Source) {
+    let (whole, index) = (folder.join(WHOLE_FILE), folder.join(INDEX_FILE));
+    let names_others = |index: Index| index.files().iter().any(|file| file != WHOLE_FILE);
+    if *source == Source::Files(vec![whole.clone()]) && Index::read(&index).is_ok_and(names_others) {
+        tracing::warn!("taking {whole:?}, as transformers does; to import the files of {index:?}, name that");
     }
 }

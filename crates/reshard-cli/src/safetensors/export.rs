@@ -2,7 +2,6 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
     fs,
     num::NonZeroU64,
     os::unix::fs::FileExt,
@@ -21,13 +20,14 @@ use reshard_base::{Context, Error, Result};
 use reshard_client::{Destinations, Held, Layout, Selector};
 use reshard_net::Memory;
 use rustix::fs::{Advice, fadvise};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::{
-    META_KEY,
     batches::{Batch, batches},
-    checkpoint::{FILE_SUFFIX, INDEX_SUFFIX, read_index},
     header::{Entry, Header, Metadata},
+    index, meta,
+    replace::Replacement,
+    source::FILE_SUFFIX,
 };
 use crate::{
     client::{Client, parse_selector},
@@ -39,8 +39,6 @@ use crate::{
 const BATCH_BYTES: u64 = 16 << 20;
 const BATCHES_IN_FLIGHT: usize = 6;
 
-/// A folder's file if it has only one. Hugging Face's loaders prefer it to an index.
-const WHOLE_FILE: &str = "model.safetensors";
 const DEFAULT_SHARD_SIZE: ByteSize = ByteSize::gb(5);
 
 #[derive(clap::Args)]
@@ -71,7 +69,7 @@ pub async fn export(args: ExportArgs) -> Result<()> {
     let (version, held) = (held.version().number, Arc::new(held));
 
     let file_bytes = if one_file { u64::MAX } else { args.shard_size.unwrap_or(DEFAULT_SHARD_SIZE).as_u64() };
-    let headers = lay_out(held.layout(), &metadata(held.version().meta.as_deref()), file_bytes);
+    let headers = lay_out(held.layout(), &meta::for_export(held.version().meta.as_deref()), file_bytes);
     let (tensors, bytes) = (held.layout().tensor_count(), headers.iter().map(Header::data_bytes).sum());
     let export =
         Export { held: held.clone(), timeout, bar: output::progress("exporting", bytes, output::IN_BYTES) };
@@ -90,15 +88,6 @@ pub async fn export(args: ExportArgs) -> Result<()> {
         let size = output::size(bytes);
         format!("Exported {tensors} tensors ({size}) of version {version} of {:?} to {path:?}.", args.model)
     })
-}
-
-/// What `import` kept of a file's metadata. Other meta is the trainer's own, and stays in the store.
-fn metadata(meta: Option<&str>) -> Metadata {
-    let kept = || {
-        let mut meta: Value = serde_json::from_str(meta?).ok()?;
-        serde_json::from_value(meta.get_mut(META_KEY)?.take()).ok()
-    };
-    kept().unwrap_or_default()
 }
 
 /// Deals the tensors out to one file or more. An alias becomes a tensor of its own.
@@ -144,39 +133,19 @@ struct Work {
 
 impl Export {
     async fn to_file(&self, path: &Path, header: &Header) -> Result<Vec<PathBuf>> {
+        Draft::remove_abandoned(files::parent(path));
         Draft::commit(self.write([(path, header)]).await?)?;
         Ok(vec![path.to_owned()])
     }
 
     async fn to_folder(&self, folder: &Path, headers: &[Header]) -> Result<Vec<PathBuf>> {
+        let replacement = Replacement::plan(folder, headers.len())?;
         fs::create_dir_all(folder).map_err(|error| path_error("create", folder, error))?;
         reshard_net::raise_file_limit();
-        let names: Vec<String> = match headers.len() {
-            1 => vec![WHOLE_FILE.into()],
-            count => {
-                (1..=count).map(|number| format!("model-{number:05}-of-{count:05}{FILE_SUFFIX}")).collect()
-            }
-        };
-        let mut paths: Vec<PathBuf> = names.iter().map(|name| folder.join(name)).collect();
-        let index_path = folder.join(format!("model{INDEX_SUFFIX}"));
-        let replaced = read_index(&index_path).unwrap_or_default();
-        let whole = folder.join(WHOLE_FILE);
-        if whole.exists() && !paths.iter().chain(replaced.values()).any(|path| *path == whole) {
-            return Err(Error::invalid(format!(
-                "loaders would take {whole:?} in place of the exported files; remove it, or choose another folder"
-            )));
-        }
-
-        let mut drafts = self.write(paths.iter().map(PathBuf::as_path).zip(headers)).await?;
-        drafts.push(Draft::with_bytes(&index_path, ORDINARY, index(&names, headers).as_bytes())?);
-        Draft::commit(drafts)?;
-        // A loader could take a file of the replaced checkpoint for this one's.
-        for old in replaced.values().filter(|old| files::parent(old) == folder && !paths.contains(old)) {
-            if old.to_string_lossy().ends_with(FILE_SUFFIX) {
-                let _ = fs::remove_file(old);
-            }
-        }
-        paths.push(index_path);
+        Draft::remove_abandoned(folder);
+        let paths = replacement.paths();
+        let drafts = self.write(paths.iter().map(PathBuf::as_path).zip(headers)).await?;
+        replacement.commit(drafts, &index::encode(&replacement.names, headers), self.timeout).await?;
         Ok(paths)
     }
 
@@ -220,12 +189,4 @@ impl Export {
         }
         Ok(())
     }
-}
-
-fn index(names: &[String], headers: &[Header]) -> String {
-    let weight_map: BTreeMap<&str, &String> = (names.iter().zip(headers))
-        .flat_map(|(file, header)| header.entries.iter().map(move |entry| (entry.name.as_str(), file)))
-        .collect();
-    let total_size: u64 = headers.iter().map(Header::data_bytes).sum();
-    format!("{:#}\n", json!({ "metadata": { "total_size": total_size }, "weight_map": weight_map }))
 }

@@ -6,9 +6,13 @@ use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use reshard_base::{Context, Result};
 use reshard_client::{PublishOptions, Shard, Sources, Store, WriterOptions};
-use serde_json::{Map, Value, json};
+use serde_json::json;
 
-use super::{META_KEY, checkpoint::Checkpoint};
+use super::{
+    checkpoint::Checkpoint,
+    meta::{self, Meta},
+    preflight,
+};
 use crate::{client::Client, output, runtime};
 
 /// A large checkpoint is published by several ranks, so that several cores read and copy it.
@@ -28,14 +32,10 @@ pub struct ImportArgs {
     #[arg(long, value_name = "NAME")]
     pin: Option<String>,
     /// A JSON object to keep with the version
-    #[arg(long, value_name = "JSON", value_parser = parse_meta)]
-    meta: Option<Map<String, Value>>,
+    #[arg(long, value_name = "JSON", value_parser = meta::parse)]
+    meta: Option<Meta>,
     #[command(flatten)]
     client: Client,
-}
-
-fn parse_meta(text: &str) -> serde_json::Result<Map<String, Value>> {
-    serde_json::from_str(text)
 }
 
 /// What all ranks of one import share.
@@ -51,27 +51,27 @@ struct Import {
 
 pub async fn import(args: ImportArgs) -> Result<()> {
     let checkpoint = Checkpoint::open(&args.path)?;
-    let mut meta = args.meta.unwrap_or_default();
-    let metadata = checkpoint.metadata();
-    if !metadata.is_empty() {
-        meta.insert(META_KEY.into(), json!(metadata));
-    }
-    let meta = (!meta.is_empty()).then(|| Value::Object(meta).to_string());
+    let meta = meta::for_import(args.meta.unwrap_or_default(), &checkpoint.metadata());
+    let options = PublishOptions { version: args.version, meta, pin: args.pin, ..Default::default() };
     let sizes: Vec<u64> = checkpoint.tensors().map(|(entry, _)| entry.bytes()).collect();
     let (tensors, bytes) = (sizes.len(), sizes.iter().sum());
     let shares = share_out(&sizes, thread::available_parallelism().map_or(1, usize::from).min(MAX_RANKS));
 
+    let (store, timeout) = (args.client.connect().await?, args.client.bulk_timeout());
+    let cannot_import = || format!("cannot import {:?}", args.path);
+    preflight::check(&store, &args.model, &options, bytes, timeout).await.context(cannot_import)?;
+
     let import = Arc::new(Import {
-        store: args.client.connect().await?,
+        store,
         checkpoint,
         model: args.model.clone(),
         group: WriterOptions { world_size: shares.len() as u32, ..WriterOptions::default() },
-        options: PublishOptions { version: args.version, meta, pin: args.pin, ..Default::default() },
-        timeout: args.client.bulk_timeout(),
+        options,
+        timeout,
         bar: output::progress("reading", bytes, output::IN_BYTES),
     });
     let ranks = (0..).zip(shares).map(|(rank, share)| runtime::spawn(import.clone().publish(rank, share)));
-    let versions = try_join_all(ranks).await.context(|| format!("cannot import {:?}", args.path));
+    let versions = try_join_all(ranks).await.context(cannot_import);
     import.bar.finish_and_clear();
     let version = versions?[0];
 

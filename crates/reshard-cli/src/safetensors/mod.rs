@@ -5,9 +5,11 @@ mod checkpoint;
 mod export;
 mod header;
 mod import;
+mod index;
+mod meta;
+mod preflight;
+mod replace;
+mod source;
 
 pub use export::{ExportArgs, export};
 pub use import::{ImportArgs, import};
-
-/// The key of a version's meta under which a file's own metadata is kept.
-const META_KEY: &str = "safetensors";

@@ -1,15 +1,19 @@
-//! Files that appear whole or not at all, and the files that hold URLs.
+//! Reading and writing the files that users name, such as those that hold URLs.
+
+mod draft;
+mod lock;
 
 use std::{
-    fs::{self, DirBuilder, File, Permissions},
-    io::{self, Read, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
-    path::{Path, PathBuf},
+    fs::{self, DirBuilder, File},
+    io::{self, Read},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::Path,
 };
 
+pub use draft::{Draft, sync_folder};
+pub use lock::FolderLock;
 use reshard_base::{Context, Error, ErrorKind, Result};
 use reshard_net::Url;
-use tempfile::NamedTempFile;
 
 /// Far above any URL, settings file or index, and it stops a wrong path from filling memory.
 const MAX_TEXT_BYTES: u64 = 256 << 20;
@@ -25,50 +29,11 @@ pub fn path_error(doing: &str, path: &Path, error: io::Error) -> Error {
     if error.kind == ErrorKind::Full { error } else { Error::invalid(error.message) }
 }
 
-/// A file being written beside its final place. Dropping it removes it.
-pub struct Draft {
-    file: NamedTempFile,
-    path: PathBuf,
-}
-
-impl Draft {
-    pub fn new(path: &Path, mode: u32) -> Result<Self> {
-        let file = tempfile::Builder::new()
-            .prefix(".reshard-")
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(parent(path))
-            .map_err(|error| path_error("write", path, error))?;
-        Ok(Self { file, path: path.to_owned() })
-    }
-
-    pub fn with_bytes(path: &Path, mode: u32, bytes: &[u8]) -> Result<Self> {
-        let draft = Self::new(path, mode)?;
-        draft.file().write_all(bytes).context(|| format!("cannot write {path:?}"))?;
-        Ok(draft)
-    }
-
-    pub fn file(&self) -> &File {
-        self.file.as_file()
-    }
-
-    pub fn path(&self) -> &Path {
-        &self.path
-    }
-
-    /// Puts the files in place, in order. None moves until all are on disk.
-    pub fn commit(drafts: impl IntoIterator<Item = Self>) -> Result<()> {
-        let drafts: Vec<Self> = drafts.into_iter().collect();
-        for draft in &drafts {
-            draft.file().sync_all().context(|| format!("cannot sync {:?}", draft.path))?;
-        }
-        for Self { file, path } in drafts {
-            file.persist(&path).map_err(|failure| path_error("write", &path, failure.error))?;
-            let folder = parent(&path);
-            File::open(folder)
-                .and_then(|open| open.sync_all())
-                .context(|| format!("cannot sync {folder:?}"))?;
-        }
-        Ok(())
+/// Whether `path` still names this open file.
+pub fn is_at(file: &File, path: &Path) -> bool {
+    match (file.metadata(), fs::metadata(path)) {
+        (Ok(open), Ok(named)) => (open.dev(), open.ino()) == (named.dev(), named.ino()),
+        _ => false,
     }
 }
 

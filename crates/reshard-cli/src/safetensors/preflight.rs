@@ -1,0 +1,95 @@
+//! What can be known of an import's fate beforehand.
+//!
+//! Opening a writer fences the model's running trainer, so an import that would be refused must not open one.
+//! Names, shapes and the credential need no check here: a group is refused for those before it fences.
+
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
+
+use reshard_base::{Error, Result};
+use reshard_client::{PublishOptions, Store};
+use reshard_net::{Memory, Role, memory_limit};
+use reshard_proto::limits::MAX_VERSION;
+
+use crate::output;
+
+/// Every extent is stored on this many hosts.
+const COPIES: usize = 2;
+/// How long an import waits for stores that are down, which is as long as a publish would.
+const STORES_PATIENCE: Duration = Duration::from_secs(120);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// Fails if a version of `bytes` with these options can't be committed now.
+pub async fn check(
+    store: &Store,
+    model: &str,
+    options: &PublishOptions,
+    bytes: u64,
+    timeout: Duration,
+) -> Result<()> {
+    options.check()?;
+    let memory = memory_limit();
+    if bytes > memory {
+        return Err(Error::full(format!(
+            "an import takes as much memory as the model's {}, and this process may use {}",
+            output::size(bytes),
+            output::size(memory)
+        )));
+    }
+    // This only reserves addresses, which a limit such as `ulimit -v` may refuse.
+    drop(Memory::private(bytes as usize)?);
+    // A credential that is too weak is better refused by the catalog at once than after a wait.
+    if !store.url().role().covers(Role::Writer) {
+        return Ok(());
+    }
+    wait_for_stores(store, timeout).await?;
+    // This comes last, since a running trainer goes on taking numbers.
+    check_number_and_pin(store, model, options, timeout).await
+}
+
+async fn wait_for_stores(store: &Store, timeout: Duration) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        let nodes = store.status(timeout).await?.nodes;
+        let usable = nodes.iter().filter(|node| node.store && node.alive && !node.draining);
+        let hosts = usable.map(|node| &node.host).collect::<BTreeSet<_>>().len();
+        if hosts >= COPIES {
+            return Ok(());
+        }
+        if start.elapsed() > timeout.min(STORES_PATIENCE) {
+            return Err(Error::unavailable(format!(
+                "a version needs stores on {COPIES} hosts, and the cluster has them on {hosts}; see `reshard status`"
+            )));
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
+}
+
+async fn check_number_and_pin(
+    store: &Store,
+    model: &str,
+    options: &PublishOptions,
+    timeout: Duration,
+) -> Result<()> {
+    if let Some(pin) = &options.pin {
+        let models = store.models(timeout).await?;
+        let mut versions =
+            models.iter().filter(|found| found.name == model).flat_map(|found| &found.versions);
+        if let Some(pinned) = versions.find(|version| version.pins.contains(pin)) {
+            return Err(Error::conflict(format!(
+                "pin {pin:?} is on version {} of model {model:?}; unpin it first",
+                pinned.number
+            )));
+        }
+    }
+    let latest = store.latest(model, timeout).await?.unwrap_or(0);
+    let number = options.version.unwrap_or(latest + 1);
+    if number <= latest || number > MAX_VERSION {
+        return Err(Error::conflict(format!(
+            "version {number} of model {model:?} is taken: numbers only grow, and the latest is {latest}"
+        )));
+    }
+    Ok(())
+}
