@@ -27,13 +27,18 @@ class Reader(Closing):
         self._native = native
         self._arrays = arrays
 
+    @property
+    def version(self) -> int | None:
+        """The version that the arrays hold, also after Ctrl-C. It is None until they have been filled."""
+        return self._arrays.version
+
     def fetch(
         self, version: int | str | None = None, *, after: int | None = None, timeout: float | None = None
     ) -> int:
         """Fill the arrays with one version, and return its number. If it fails, they are as they were.
 
-        `version` is a number or a pin's name, and by default the latest. With `after`, it waits until the
-        latest is newer than that number, by default for ever.
+        `version` is a number or a pin's name, and by default the latest. With `after`, it is the newest
+        version that exists above that number, and the call waits for one, by default for ever.
         """
         with self.stage(version, after=after, timeout=timeout) as staged:
             return staged.apply()
@@ -90,14 +95,14 @@ class Staged(Closing):
     def apply(self, timeout: float | None = None) -> int:
         """Copy the version into the reader's arrays, and return its number. It waits like `wait` first."""
         version = self.wait(timeout)
-        self._native.copy(self._reader._arrays, True)
+        self._native.copy(self._reader._arrays, None)
         return version
 
     def copy(self, shards: Iterable[Shard], timeout: float | None = None) -> None:
         """Copy any part of the reader's boxes into other arrays. It waits like `wait` first."""
         arrays = examine(shards, writable=True)
         self.wait(timeout)
-        self._native.copy(arrays, False)
+        self._native.copy(self._reader._arrays, arrays)
 
     @property
     def info(self) -> Info:

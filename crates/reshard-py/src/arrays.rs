@@ -1,5 +1,13 @@
 //! A list of shards with their arrays, examined once and checked again before every copy.
 
+use std::{
+    ops::Range,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
 use pyo3::{exceptions::PyException, ffi, intern, prelude::*};
 use reshard_client::{DType, Destinations, RawArray, Shard, Sources};
 use tokio::sync::{Mutex, MutexGuard};
@@ -31,6 +39,11 @@ pub struct Arrays {
     pub bytes: u64,
     seen: Vec<Seen>,
     pointers: Pointers,
+    /// The number of the version that they hold, or 0. It is set here, with the copy, because Ctrl-C can be raised
+    /// between a native call and the next line of Python.
+    version: AtomicU64,
+    /// The addresses that they cover: sorted, and apart from each other.
+    spans: OnceLock<Vec<Range<i128>>>,
 }
 
 #[pymethods]
@@ -54,7 +67,12 @@ impl Arrays {
             }
         };
         let bytes = shards.iter().map(Shard::bytes).fold(0, u64::saturating_add);
-        Ok(Self { shards, bytes, seen, pointers })
+        Ok(Self { shards, bytes, seen, pointers, version: AtomicU64::new(0), spans: OnceLock::new() })
+    }
+
+    #[getter]
+    fn version(&self) -> Option<u64> {
+        Some(self.version.load(Relaxed)).filter(|number| *number > 0)
     }
 
     /// Refuses arrays that can't stand in for those that a writer or reader was opened with.
@@ -73,6 +91,42 @@ impl Arrays {
 }
 
 impl Arrays {
+    /// Records that every element is now of this version.
+    pub fn note_filled(&self, version: u64) {
+        self.version.store(version, Relaxed);
+    }
+
+    /// Records that `written`, which may be some of these arrays, now hold `version`.
+    pub fn note_copied(&self, version: u64, written: &Self) {
+        if self.version().is_some_and(|held| held != version)
+            && written.spans().any(|span| self.covers(&span))
+        {
+            self.version.store(0, Relaxed);
+        }
+    }
+
+    fn spans(&self) -> impl Iterator<Item = Range<i128>> {
+        self.shards.iter().zip(&self.seen).filter_map(|(shard, seen)| seen.geometry.span(shard.dtype.size()))
+    }
+
+    /// Whether any of the arrays reaches into these addresses.
+    fn covers(&self, addresses: &Range<i128>) -> bool {
+        let spans = self.spans.get_or_init(|| {
+            let mut sorted: Vec<_> = self.spans().collect();
+            sorted.sort_unstable_by_key(|span| span.start);
+            let mut merged = Vec::<Range<i128>>::new();
+            for span in sorted {
+                match merged.last_mut() {
+                    Some(last) if span.start <= last.end => last.end = last.end.max(span.end),
+                    _ => merged.push(span),
+                }
+            }
+            merged
+        });
+        let next = spans.partition_point(|span| span.end <= addresses.start);
+        spans.get(next).is_some_and(|span| span.start < addresses.end)
+    }
+
     /// Checks that no array has changed, and keeps their memory in place until the owners are dropped.
     pub fn lock<'py>(&self, py: Python<'py>) -> PyResult<(Locked<'_>, Vec<Owner<'py>>)> {
         let writable = matches!(self.pointers, Pointers::Destinations(_));

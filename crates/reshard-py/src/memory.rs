@@ -131,12 +131,19 @@ impl Geometry {
         self.size.contains(&0)
     }
 
-    fn lies_in(&self, allocation: Range<usize>, element_bytes: usize) -> bool {
+    /// From the address of the lowest byte to just past the highest, unless it has no elements.
+    pub fn span(&self, element_bytes: usize) -> Option<Range<i128>> {
         let (mut start, mut end) = (self.address as i128, self.address as i128 + element_bytes as i128);
         for (&len, &stride) in self.size.iter().zip(&self.strides) {
             let reach = (len as i128 - 1) * stride as i128;
             (start, end) = (start + reach.min(0), end + reach.max(0));
         }
-        self.is_empty() || (allocation.start as i128 <= start && end <= allocation.end as i128)
+        (!self.is_empty()).then_some(start..end)
+    }
+
+    fn lies_in(&self, allocation: Range<usize>, element_bytes: usize) -> bool {
+        let allocation = allocation.start as i128..allocation.end as i128;
+        self.span(element_bytes)
+            .is_none_or(|span| allocation.start <= span.start && span.end <= allocation.end)
     }
 }

@@ -69,17 +69,22 @@ impl Staged {
         })
     }
 
-    /// `arrays` have the reader's boxes if `whole`, and otherwise any part of them.
-    fn copy(&self, py: Python<'_>, arrays: &Arrays, whole: bool) -> PyResult<()> {
+    /// Fills the reader's `own` arrays, or else `part`, which has any part of their boxes.
+    fn copy(&self, py: Python<'_>, own: &Arrays, part: Option<&Arrays>) -> PyResult<()> {
         self.0.get()?;
+        let arrays = part.unwrap_or(own);
         let (locked, _owners) = arrays.lock(py)?;
         self.0.call(py, async |staging| {
             let (staged, mut destinations) = (staging.staged().await?, locked.destinations().await?);
-            if whole {
-                staged.apply(&mut destinations)
+            let version = staged.version().number;
+            if let Some(part) = part {
+                staged.copy(&part.shards, &mut destinations)?;
+                own.note_copied(version, part);
             } else {
-                staged.copy(&arrays.shards, &mut destinations)
+                staged.apply(&mut destinations)?;
+                own.note_filled(version);
             }
+            Ok(())
         })
     }
 

@@ -181,7 +181,8 @@ impl Question {
     pub fn resolved(self, selector: &Selector, answer: &Result<Resolved>) {
         if let Ok(Resolved { version, .. }) = answer {
             match selector {
-                Selector::Latest | Selector::After(_) => order::latest(&self, version.number),
+                Selector::Latest => order::latest(&self, version.number),
+                Selector::After(_) => order::newest(&self, version.number),
                 _ => order::seen(self.model, version.number),
             }
         }

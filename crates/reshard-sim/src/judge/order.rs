@@ -33,3 +33,14 @@ pub(super) fn latest(&Question { model, floor, .. }: &Question, number: u64) {
     require!(Order, number >= floor, "the latest of {model:?} fell from {floor} to {number}");
     seen(model, number);
 }
+
+/// The newest version that exists may be below the latest, but only by versions that were removed.
+pub(super) fn newest(question: &Question, number: u64) {
+    let model = question.model;
+    let is_there = |higher: &u64| {
+        super::committed(model, *higher).is_some_and(|version| version.was_there_throughout(question))
+    };
+    let passed_over = (number + 1..=question.floor).find(is_there);
+    require!(Order, passed_over.is_none(), "{number} isn't the newest of {model:?}: {passed_over:?} exists");
+    seen(model, number);
+}
