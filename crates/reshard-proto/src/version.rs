@@ -17,7 +17,7 @@ pub enum Selector {
     Number(u64),
     /// The one with this pin.
     Pin(String),
-    /// The newest, once it is newer than this number.
+    /// The newest that exists above this number, once there is one.
     After(u64),
 }
 

@@ -55,6 +55,11 @@ impl Model {
         self.versions.values().filter(|version| !version.removed)
     }
 
+    /// The newest version that a new reader can get. It is below [`Self::latest`] if that has been removed.
+    pub fn newest(&self) -> Option<u64> {
+        self.visible().next_back().map(|version| version.info.number)
+    }
+
     /// The number of the version that `selector` means now.
     pub fn resolve(&self, selector: &Selector) -> Result<u64> {
         let name = &self.name;
@@ -64,10 +69,10 @@ impl Model {
             Selector::Latest if self.latest == 0 => {
                 return Err(Error::not_found(format!("model {name:?} has no version yet")));
             }
-            Selector::After(after) if self.latest <= *after => {
-                return Err(Error::not_found(format!("model {name:?} has no version after {after} yet")));
-            }
-            Selector::Latest | Selector::After(_) => self.latest,
+            Selector::Latest => self.latest,
+            Selector::After(after) => self.newest().filter(|newest| newest > after).ok_or_else(|| {
+                Error::not_found(format!("model {name:?} has no version after {after} yet"))
+            })?,
         };
         match self.versions.get(&number) {
             Some(version) if !version.removed => Ok(number),

@@ -7,7 +7,7 @@ use super::{
     publishing::{OpenPublish, Publishes},
 };
 use crate::{
-    PublishId, Selector, Time,
+    PublishId, Time,
     message::{Announcement, CatalogResponse, Cursor},
 };
 
@@ -60,9 +60,8 @@ impl Watchers {
         self.batched.retain(|publish, _| matches!(catalog.outcome(*publish), Ok(None)));
         for (name, watchers) in &mut self.by_model {
             let Some(model) = catalog.models.get(name) else { continue };
-            // Followers wait on if the newest version has been removed.
-            let latest = model.resolve(&Selector::Latest).unwrap_or(0);
-            for (call, _) in watchers.extract_if(.., |_, watcher| latest > watcher.after) {
+            let newest = model.newest().unwrap_or(0);
+            for (call, _) in watchers.extract_if(.., |_, watcher| newest > watcher.after) {
                 step.reply(call, Ok(CatalogResponse::Done));
             }
             let Some((group, open)) = model.group.and_then(|id| Some((id, publishes.open_in(catalog, id)?)))

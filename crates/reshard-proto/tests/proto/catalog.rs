@@ -152,6 +152,15 @@ fn a_commit_whose_pin_is_taken_makes_no_version() {
 }
 
 #[test]
+fn after_passes_over_removed_versions() {
+    let mut subject = Subject::with_versions(3);
+    subject.hold(1, Selector::Latest).unwrap();
+    subject.remove(Some(3)).unwrap();
+    assert_eq!(subject.hold(2, Selector::After(0)), Ok(Outcome::Version(2)));
+    assert_refused(subject.hold(3, Selector::After(2)), NotFound, "after 2");
+}
+
+#[test]
 fn a_removed_version_stays_only_for_its_holders() {
     let mut subject = Subject::with_versions(2);
     subject.hold(1, Selector::Latest).unwrap();

@@ -88,7 +88,14 @@ fn format_1_commands() -> Vec<Command> {
 
 #[test]
 fn stored_entries_keep_their_meaning() {
-    assert_eq!(format_1_commands(), history());
+    let mut expected = history();
+    for command in &mut expected {
+        // In format 1, `After` meant the latest, even if that had been removed.
+        if let Command::Hold { selector: selector @ Selector::After(_), .. } = command {
+            *selector = Selector::Latest;
+        }
+    }
+    assert_eq!(format_1_commands(), expected);
 }
 
 #[test]

@@ -30,7 +30,7 @@ pub(super) fn publish_failed(publish: PublishId, error: &Error) {
 }
 
 impl Committed {
-    fn was_there_throughout(&self, question: &Question) -> bool {
+    pub(super) fn was_there_throughout(&self, question: &Question) -> bool {
         self.time < question.asked && self.hidden.is_none()
     }
 

@@ -44,7 +44,7 @@ pub(super) enum Selector {
     Latest,
     Number(u64),
     Pin(String),
-    After(u64),
+    After(#[expect(dead_code, reason = "the number is stored, but decides nothing")] u64),
 }
 
 #[derive(Deserialize)]

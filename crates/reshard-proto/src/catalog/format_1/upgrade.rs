@@ -47,7 +47,8 @@ impl From<old::Selector> for Selector {
             old::Selector::Latest => Self::Latest,
             old::Selector::Number(number) => Self::Number(number),
             old::Selector::Pin(pin) => Self::Pin(pin),
-            old::Selector::After(number) => Self::After(number),
+            // It was only sent once the latest was higher, and then meant the latest, even if that was removed.
+            old::Selector::After(_) => Self::Latest,
         }
     }
 }
