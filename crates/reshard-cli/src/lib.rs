@@ -78,8 +78,8 @@ enum Command {
 /// as `["/usr/bin/reshard"]` or `["python3", "-m", "reshard"]`: `up` and `bench` start processes with it.
 /// It takes over SIGINT and SIGTERM, so the process should exit when it returns.
 pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
-    let outcome = match Command::try_parse_from(["reshard".into()].into_iter().chain(args)) {
-        Ok(command) => run(command, program),
+    let outcome = match Command::try_parse_from(["reshard".into()].into_iter().chain(args.clone())) {
+        Ok(command) => run(command, program, args),
         Err(help) if !help.use_stderr() => output::print(&help.to_string()).map(|()| 0),
         Err(error) => {
             output::complain(error);
@@ -92,7 +92,7 @@ pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
     })
 }
 
-fn run(command: Command, program: Vec<OsString>) -> Result<u8> {
+fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result<u8> {
     // A node's own settings choose the form of its logs.
     if !matches!(command, Command::Node(_)) {
         output::start_logs("warn,openraft=off", false);
@@ -100,7 +100,7 @@ fn run(command: Command, program: Vec<OsString>) -> Result<u8> {
     match command {
         Command::Up(args) => up::up(args, &program).map(|()| 0),
         Command::Init(args) => init::init(args).map(|()| 0),
-        Command::Node(args) => node::node(*args).map(|()| 0),
+        Command::Node(args) => node::node(*args, &[program, words].concat()).map(|()| 0),
         Command::ForceMajority(args) => members::force_majority(args).map(|()| 0),
         Command::Plan(args) => reshard_bench::plan(args).map(|()| 0),
         Command::Bench(args) => {

@@ -1,12 +1,17 @@
 //! `reshard node`: gathers a node's settings from flags, the environment and a file, in that order.
 
-use std::path::{Path, PathBuf};
+use std::{
+    ffi::OsString,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Context, Error, NodeId, Result};
 use reshard_net::{Role, Url};
-use reshard_node::{HttpConfig, NodeConfig};
+use reshard_node::{Ending, HttpConfig, NodeConfig};
 use serde::Deserialize;
 
 use crate::{files, init::url_file, output};
@@ -18,6 +23,9 @@ pub struct NodeArgs {
     /// A TOML file of settings, named like the flags but with underscores
     #[arg(long, env = "RESHARD_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
+    /// The id that a voter takes if its folder has no log. Only `up` knows that no other node has it
+    #[arg(long, hide = true, value_name = "ID")]
+    voter_id: Option<NodeId>,
     #[command(flatten)]
     settings: Settings,
 }
@@ -56,7 +64,7 @@ struct Settings {
     /// Where other hosts reach this node [default: where it listens]
     #[arg(long, env = "RESHARD_ADVERTISE", value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// The failure domain; one never holds both copies [default: the kernel's boot id]
+    /// The failure domain; one never holds both copies [default: this machine, whatever container the node is in]
     #[arg(long, env = "RESHARD_HOST_ID")]
     host_id: Option<String>,
     /// The Unix socket for this host's clients [default: where clients look by themselves]
@@ -121,11 +129,17 @@ impl Settings {
     }
 }
 
-pub fn node(args: NodeArgs) -> Result<()> {
+/// `command` is the program with all its arguments, for a node that has to start again.
+pub fn node(args: NodeArgs, command: &[OsString]) -> Result<()> {
     let given = args.settings;
     let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
     output::start_logs("info,openraft=off", given.log_json.or(file.log_json).unwrap_or(false));
-    reshard_node::run(merge(given, file)?)
+    match reshard_node::run(merge(given, file, args.voter_id)?)? {
+        Ending::Stopped => Ok(()),
+        // The process keeps its id, so whatever started it can still stop it.
+        Ending::NeedsRestart => Err(Command::new(&command[0]).args(&command[1..]).exec())
+            .context(|| "cannot start the node again"),
+    }
 }
 
 /// A port alone means loopback.
@@ -138,7 +152,7 @@ fn parse_mode(text: &str) -> Result<u32> {
     mode.ok_or_else(|| Error::invalid(format!("--socket-mode takes three octal digits, not {text:?}")))
 }
 
-fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
+fn merge(given: Settings, file: Settings, voter_id: Option<NodeId>) -> Result<NodeConfig> {
     let Some(dir) = given.dir.clone().or(file.dir.clone()) else {
         return Err(Error::invalid("a node needs a folder: give --dir, $RESHARD_DIR or `dir` in --config"));
     };
@@ -162,6 +176,7 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         socket: given.socket.or(file.socket),
         socket_mode: given.socket_mode.or(file.socket_mode).as_deref().map(parse_mode).transpose()?,
         voter: given.voter.or(file.voter).unwrap_or(false),
+        voter_id,
         store: given.store.or(file.store).unwrap_or(false),
         relay: !given.no_relay.or(file.no_relay).unwrap_or(false),
         delta: !given.no_delta.or(file.no_delta).unwrap_or(false),

@@ -1,130 +1,178 @@
 //! A node's folder: its identity, and a lock so that only one process uses it.
 
+mod record;
+mod watch;
+
 use std::{
     collections::BTreeSet,
-    fs::{self, DirBuilder, File},
-    io::{ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    fs::{DirBuilder, File},
+    io::ErrorKind,
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
+use record::{FORMAT, Found, Record, is_garbled};
 use reshard_base::{Context, Error, NodeId, Result, random_u64};
-use serde::{Deserialize, Serialize};
+use reshard_net::FolderLock;
+use reshard_raft::{LogState, LogSummary};
 
-/// The version of the folder's format, which covers the catalog's commands and state too.
-const FORMAT: u32 = 2;
-const RECORD: &str = "node.json";
+const CATALOG: &str = "catalog";
 /// A node that has just been killed keeps its lock until its last thread has exited.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 const LOCK_POLL: Duration = Duration::from_millis(20);
 
-#[derive(Serialize, Deserialize)]
-struct Record {
-    format: u32,
-    id: NodeId,
-    /// Unknown until the node first runs.
-    cluster: Option<u64>,
-    /// Kept so that a restarted node refuses them before it has heard from the catalog.
-    revoked: BTreeSet<u64>,
-}
-
 pub(crate) struct Folder {
     pub id: NodeId,
     dir: PathBuf,
-    lock: File,
+    record: Mutex<Record>,
+    /// Whether the record was missing or damaged, so that the id is new or comes from the log.
+    is_record_new: bool,
+    /// The log as it was found. Only a voter minds an error.
+    log: Result<LogState>,
+    _lock: FolderLock,
+}
+
+/// Where a voter stands in its group, as far as its settings tell.
+pub(crate) struct Seat<'a> {
+    pub address: &'a str,
+    /// Whether it knows of no other voter.
+    pub is_alone: bool,
+    /// The id to take if the folder has no log.
+    pub id: Option<NodeId>,
 }
 
 impl Folder {
-    /// Opens the folder. One that is new or was wiped gets a new id.
+    /// Locks and reads the folder, and leaves its record as it is until [`Self::save`]. One that is new or was
+    /// wiped gets a new id. A voter's log names its owner, so a voter keeps its id when only its record is lost.
     pub fn open(dir: &Path) -> Result<Self> {
-        let what = || format!("the folder {dir:?}");
-        create_dir(dir).context(what)?;
-        let lock = File::open(dir).context(what)?;
-        let began = Instant::now();
-        while lock.try_lock().is_err() {
-            if began.elapsed() > LOCK_WAIT {
-                return Err(Error::conflict(format!("another node is using {}", what())));
-            }
-            std::thread::sleep(LOCK_POLL);
+        create_dir(dir).context(|| format!("cannot create the folder {dir:?}"))?;
+        let lock = lock(dir)?;
+        let found = Record::read(dir)?;
+        let log = reshard_raft::inspect(&dir.join(CATALOG));
+        let owner = match &log {
+            Ok(LogState::Sound(log)) => log.owner,
+            _ => None,
+        };
+        let is_record_new = !matches!(found, Found::Sound(_));
+        let mut record = match (found, &log) {
+            (Found::Sound(record), _) => record,
+            (_, Err(error)) => return Err(error.clone()),
+            (_, Ok(_)) => Record::new(owner.unwrap_or_else(|| NodeId(random_u64()))),
+        };
+        if let Some(owner) = owner.filter(|owner| is_garbled(record.id.0, owner.0)) {
+            tracing::warn!("the id in {dir:?} is damaged; the Raft log gives it as {owner}");
+            record.id = owner;
         }
-        let mut folder = Self { id: NodeId(random_u64()), dir: dir.to_owned(), lock };
-        match dir.join(RECORD).try_exists().context(what)? {
-            true => folder.id = folder.upgrade()?.id,
-            false => folder.write(&Record {
-                format: FORMAT,
-                id: folder.id,
-                cluster: None,
-                revoked: BTreeSet::new(),
-            })?,
-        }
-        Ok(folder)
+        // Raised before anything is written in this format, so that an earlier release refuses the folder. Its
+        // older contents stay as they are, since this release reads them.
+        record.format = FORMAT;
+        Ok(Self {
+            id: record.id,
+            dir: dir.to_owned(),
+            record: record.into(),
+            is_record_new,
+            log,
+            _lock: lock,
+        })
     }
 
     pub fn catalog(&self) -> PathBuf {
-        self.dir.join("catalog")
+        self.dir.join(CATALOG)
     }
 
     pub fn extents(&self) -> PathBuf {
         self.dir.join("extents")
     }
 
+    /// The log as it was found, if it was sound.
+    pub fn into_log(self) -> Option<LogSummary> {
+        match self.log {
+            Ok(LogState::Sound(log)) => Some(log),
+            _ => None,
+        }
+    }
+
     /// Ties the folder to a cluster. Another cluster would tell it to free extents that this one needs.
-    pub fn join(&self, cluster: u64) -> Result<()> {
-        let record = self.read()?;
-        match record.cluster {
-            None => self.write(&Record { cluster: Some(cluster), ..record }),
-            Some(own) if own == cluster => Ok(()),
-            Some(_) => Err(Error::invalid(format!(
+    pub fn join(&mut self, cluster: u64) -> Result<()> {
+        let record = self.record.get_mut();
+        if record.cluster.is_some_and(|own| own != cluster && !is_garbled(own, cluster)) {
+            return Err(Error::invalid(format!(
                 "the folder {:?} belongs to another cluster than this URL",
                 self.dir
+            )));
+        }
+        record.cluster = Some(cluster);
+        Ok(())
+    }
+
+    /// Leaves a log that the voter can start from, or none. The extents stay as they are.
+    pub fn prepare_log(&mut self, seat: &Seat) -> Result<()> {
+        match self.log.as_ref().map_err(Error::clone)? {
+            LogState::Sound(log) if log.end.is_some() => return self.check_not_copied(log, seat),
+            LogState::Sound(log) if log.owner.zip(seat.id).is_some_and(|(owner, id)| owner != id) => {
+                self.set_log_aside("the Raft log is empty, and another voter's")?;
+            }
+            LogState::Damaged(error) if seat.is_alone => {
+                return Err(Error::invalid(format!(
+                    "{error}, and this voter knows of no other to get it from. If there are others, add their \
+                     addresses to its URL. If not, restore {:?} from a backup and keep the rest of the folder",
+                    self.catalog()
+                )));
+            }
+            LogState::Damaged(error) => self.set_log_aside(&error.message)?,
+            LogState::Sound(_) | LogState::Absent => {}
+        }
+        self.id = seat.id.unwrap_or(self.id);
+        self.record.get_mut().id = self.id;
+        Ok(())
+    }
+
+    /// A log that was copied here from another voter would make two voters with one id.
+    fn check_not_copied(&self, log: &LogSummary, seat: &Seat) -> Result<()> {
+        let listed = log.seats.iter().find(|(_, id)| **id == self.id);
+        match listed.filter(|(address, _)| self.is_record_new && *address != seat.address) {
+            None => Ok(()),
+            Some((address, id)) => Err(Error::invalid(format!(
+                "{:?} has no sound node.json, and its Raft log belongs to voter {id} at {address:?}. Start it at \
+                 that address if it is that voter, or else move {:?} aside",
+                self.dir,
+                self.catalog()
             ))),
         }
     }
 
-    pub fn revoked(&self) -> Result<BTreeSet<u64>> {
-        Ok(self.read()?.revoked)
+    fn set_log_aside(&self, reason: &str) -> Result<()> {
+        let place = reshard_raft::set_aside(&self.catalog())?;
+        tracing::warn!("{reason}. It is set aside in {place:?}, and the other voters will send theirs");
+        Ok(())
     }
 
-    pub fn set_revoked(&self, revoked: BTreeSet<u64>) -> Result<()> {
-        self.write(&Record { revoked, ..self.read()? })
+    pub fn revoked(&self) -> BTreeSet<u64> {
+        self.record.lock().revoked.clone()
     }
 
-    /// Raises the format's number before anything is written in that format, so that an earlier release
-    /// refuses the folder. Its older contents stay as they are, since this release reads them.
-    fn upgrade(&self) -> Result<Record> {
-        let mut record = self.read()?;
-        if record.format < FORMAT {
-            record.format = FORMAT;
-            self.write(&record)?;
+    /// Adds to the revocations, until [`Self::save`] only in memory.
+    pub fn revoke(&self, credentials: &BTreeSet<u64>) {
+        self.record.lock().revoked.extend(credentials);
+    }
+
+    pub fn save(&self) -> Result<()> {
+        self.record.lock().save(&self.dir)
+    }
+}
+
+fn lock(dir: &Path) -> Result<FolderLock> {
+    let began = Instant::now();
+    loop {
+        if let Some(lock) = FolderLock::try_take(dir).context(|| format!("cannot lock the folder {dir:?}"))? {
+            return Ok(lock);
         }
-        Ok(record)
-    }
-
-    fn read(&self) -> Result<Record> {
-        let path = self.dir.join(RECORD);
-        let bytes = fs::read(&path).context(|| format!("reading {path:?}"))?;
-        let record: Record = serde_json::from_slice(&bytes)
-            .map_err(|error| Error::invalid(format!("{path:?} is damaged: {error}")))?;
-        match record.format {
-            1..=FORMAT => Ok(record),
-            format => Err(Error::invalid(format!(
-                "{path:?} has format {format}, and this release reads 1 to {FORMAT}"
-            ))),
+        if began.elapsed() > LOCK_WAIT {
+            return Err(Error::conflict(format!("another node is using the folder {dir:?}")));
         }
-    }
-
-    fn write(&self, record: &Record) -> Result<()> {
-        let (path, draft) = (self.dir.join(RECORD), self.dir.join("node.json.new"));
-        let write = || {
-            let mut file =
-                File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-            file.write_all(&serde_json::to_vec(record)?)?;
-            file.sync_all()?;
-            fs::rename(&draft, &path)?;
-            self.lock.sync_all()
-        };
-        write().context(|| format!("writing {path:?}"))
+        std::thread::sleep(LOCK_POLL);
     }
 }
 

@@ -137,8 +137,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
 
 /// Adds to the node's revocations. It drops none, because a deposed leader's list may be out of date.
 fn revoke(node: &Node, credentials: &BTreeSet<u64>) -> Result<()> {
-    let saved = node.folder.revoked();
-    let all = saved.iter().flatten().chain(credentials).copied().collect::<BTreeSet<_>>();
-    node.engine.endpoint.set_revoked(all.clone());
-    if saved? == all { Ok(()) } else { node.folder.set_revoked(all) }
+    node.folder.revoke(credentials);
+    node.engine.endpoint.set_revoked(node.folder.revoked());
+    node.folder.save()
 }

@@ -19,14 +19,15 @@ use std::{
 };
 
 use catalog::{CatalogServer, Replicated};
-use folder::Folder;
-use futures::future::OptionFuture;
+use folder::{Folder, Seat};
+use futures::{FutureExt, future::OptionFuture};
 use heartbeat::Pulse;
 pub use http::HttpConfig;
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Context, Error, NodeId, Result};
 use reshard_client::engine::Engine;
 use reshard_net::{Address, Budget, Endpoint, Listener, Role, Url};
 use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
+use reshard_raft::{LogState, LogSummary};
 use server::Lanes;
 use stager::Stager;
 use store::Store;
@@ -52,7 +53,7 @@ pub struct NodeConfig {
     pub listen: String,
     /// The `host:port` that others connect to. The default follows `listen`.
     pub advertise: Option<String>,
-    /// Its failure domain. The default is the kernel's boot id.
+    /// Its failure domain. The default names the running kernel.
     pub host_id: Option<String>,
     /// The Unix socket for this host's clients. The default is where they look.
     pub socket: Option<PathBuf>,
@@ -60,6 +61,8 @@ pub struct NodeConfig {
     pub socket_mode: Option<u32>,
     /// Whether it votes in the catalog.
     pub voter: bool,
+    /// The id that a voter takes if its folder has no log. No other running node may have it.
+    pub voter_id: Option<NodeId>,
     /// Whether it stores extents.
     pub store: bool,
     /// Whether it shares parcels with its cohort.
@@ -80,17 +83,43 @@ pub struct NodeConfig {
 
 /// Makes `dir` the folder of the voter that founds a cluster.
 pub fn init(dir: &Path) -> Result<()> {
-    reshard_raft::found(&Folder::open(dir)?.catalog())
+    let folder = Folder::open(dir)?;
+    folder.save()?;
+    reshard_raft::found(&folder.catalog())
+}
+
+/// What a stopped node's folder holds.
+pub struct Survey {
+    /// Its id, or a new one if it has none.
+    pub id: NodeId,
+    /// Its log, if it has a sound one.
+    pub log: Option<LogSummary>,
+}
+
+/// Reads a stopped node's folder.
+pub fn survey(dir: &Path) -> Result<Survey> {
+    let folder = Folder::open(dir)?;
+    Ok(Survey { id: folder.id, log: folder.into_log() })
+}
+
+/// Why a node has ended without an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// It got SIGTERM or SIGINT.
+    Stopped,
+    /// Its folder was lost or its log damaged while it ran. A new process with the same settings mends that.
+    NeedsRestart,
 }
 
 /// Makes the stopped voter in `dir` the only one, after a majority is lost for good.
 pub fn force_majority(dir: &Path) -> Result<()> {
     let folder = Folder::open(dir)?;
+    folder.save()?;
     reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id)
 }
 
 /// Runs a node until SIGTERM or SIGINT.
-pub fn run(config: NodeConfig) -> Result<()> {
+pub fn run(config: NodeConfig) -> Result<Ending> {
     let needed = if config.voter || config.store { Role::Node } else { Role::Stager };
     if !config.url.role().covers(needed) {
         return Err(Error::denied(format!(
@@ -115,11 +144,12 @@ fn runtime(name: &str, threads: usize) -> Result<Runtime> {
     Ok(Builder::new_multi_thread().worker_threads(threads.max(1)).thread_name(name).enable_all().build()?)
 }
 
-async fn serve(config: NodeConfig, lanes: Lanes) -> Result<()> {
+async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let web = OptionFuture::from(config.http.as_ref().map(http::Server::bind)).await.transpose()?;
     let (node, listeners) = Node::start(config, &lanes).await?;
     tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, "the node has started");
+    let folder_lost = node.folder.lost(node.catalog.is_some(), node.store.is_some());
     let mut accepting = JoinSet::new();
     for listener in listeners {
         accepting.spawn_on(server::accept(node.clone(), listener, lanes.clone()), &lanes.catalog);
@@ -130,9 +160,13 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<()> {
     let beating = lanes.catalog.spawn(heartbeat::run(node.clone()));
     let voter_failed = async { Some(node.catalog.as_ref()?.voter.failed().await) };
     let result = tokio::select! {
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(Ending::Stopped),
+        _ = interrupt.recv() => Ok(Ending::Stopped),
         Some(error) = voter_failed => Err(error),
+        path = folder_lost => {
+            tracing::error!("{path:?} was deleted or replaced, so the node starts again");
+            Ok(Ending::NeedsRestart)
+        }
     };
     beating.abort();
     _ = beating.await;
@@ -146,14 +180,37 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<()> {
     // Waited for, since that is what removes the socket's file.
     accepting.shutdown().await;
     tracing::info!("the node has stopped");
-    result
+    let result = result.or_else(|error| after_voter_failed(&node.folder, error));
+    let told_to_stop = terminate.recv().now_or_never().or_else(|| interrupt.recv().now_or_never()).is_some();
+    result.map(|ending| if told_to_stop { Ending::Stopped } else { ending })
+}
+
+/// The next start sets a damaged log aside. Any other failure, such as a full disk, would only happen again.
+fn after_voter_failed(folder: &Folder, error: Error) -> Result<Ending> {
+    if !matches!(reshard_raft::inspect(&folder.catalog()), Ok(LogState::Damaged(_))) {
+        return Err(error);
+    }
+    tracing::error!("{error}, so the node starts again");
+    Ok(Ending::NeedsRestart)
+}
+
+/// The failure domain. A store that took a container for a machine could put both copies on one.
+fn host_id(config: &NodeConfig) -> Result<String> {
+    match &config.host_id {
+        Some(host) => Ok(host.clone()),
+        None if config.store && !reshard_net::knows_its_machine()? => Err(Error::invalid(
+            "this container has its own boot id, and its kernel gives no other name for the machine; give \
+             --host-id the machine's name, on every store",
+        )),
+        None => reshard_net::default_host_id(),
+    }
 }
 
 /// A running node's parts.
 struct Node {
     peer: Peer,
     host: String,
-    folder: Folder,
+    folder: Arc<Folder>,
     engine: Arc<Engine>,
     stager: Stager,
     store: Option<Arc<Store>>,
@@ -163,22 +220,25 @@ struct Node {
 
 impl Node {
     async fn start(config: NodeConfig, lanes: &Lanes) -> Result<(Arc<Self>, [Listener; 2])> {
-        let folder = Folder::open(&config.dir)?;
+        let mut folder = Folder::open(&config.dir)?;
         folder.join(config.url.cluster_id())?;
         let endpoint = Endpoint::new(&config.url)?;
-        endpoint.set_revoked(folder.revoked()?);
+        endpoint.set_revoked(folder.revoked());
         let tcp = endpoint.listen(&Address::Tcp(config.listen.clone())).await?;
         let (socket, unix) = listen_locally(&endpoint, &config, &folder).await?;
         if let Some(mode) = config.socket_mode {
             fs::set_permissions(&socket, Permissions::from_mode(mode))
                 .context(|| format!("cannot share {socket:?}"))?;
         }
-        let peer = Peer {
-            id: folder.id,
-            address: config.advertise.clone().unwrap_or_else(|| advertised(&config, &tcp)),
-        };
-        Url::check_address(&peer.address).context(|| format!("cannot advertise {:?}", peer.address))?;
-        let host = config.host_id.clone().map_or_else(reshard_net::default_host_id, Ok)?;
+        let address = config.advertise.clone().unwrap_or_else(|| advertised(&config, &tcp));
+        Url::check_address(&address).context(|| format!("cannot advertise {address:?}"))?;
+        if config.voter {
+            let is_alone = config.url.addresses().iter().all(|voter| *voter == address);
+            folder.prepare_log(&Seat { address: &address, is_alone, id: config.voter_id })?;
+        }
+        folder.save()?;
+        let (peer, folder) = (Peer { id: folder.id, address }, Arc::new(folder));
+        let host = host_id(&config)?;
         check_name("host", &host)?;
 
         let engine = Engine::new(endpoint, config.delta, Some((peer.address.clone(), socket)));

@@ -231,7 +231,6 @@ impl From<Failure> for Error {
     }
 }
 
-/// Of the errors that stop a running voter, only damage is of this kind.
 pub(crate) fn damaged(cause: impl std::fmt::Display) -> Error {
     Error::invalid(format!("it is damaged ({cause})"))
 }

@@ -2,13 +2,10 @@
 //!
 //! Several may run at once. The newest takes the file, and when it stops another takes it over.
 
-use std::{
-    fs::{self, File},
-    path::PathBuf,
-};
+use std::{fs, path::PathBuf};
 
 use reshard_base::Result;
-use reshard_net::{Url, runtime_dir};
+use reshard_net::{FolderLock, Url, runtime_dir};
 
 use crate::files;
 
@@ -33,10 +30,8 @@ impl Announcement {
     }
 
     /// Keeps every other `up` from changing the file until the result is dropped.
-    fn take_turn(&self) -> Result<File> {
-        let folder = File::open(files::parent(&self.path))?;
-        folder.lock()?;
-        Ok(folder)
+    fn take_turn(&self) -> Result<FolderLock> {
+        Ok(FolderLock::take(files::parent(&self.path))?)
     }
 }
 

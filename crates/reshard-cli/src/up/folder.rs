@@ -1,14 +1,13 @@
 //! The folder of a local cluster, which remembers its ports and credentials.
 
 use std::{
-    env,
-    fs::{self, File, TryLockError},
+    env, fs,
     net::{Ipv4Addr, TcpListener},
     path::{Path, PathBuf},
 };
 
-use reshard_base::{Context, Error, Result, random_u64};
-use reshard_net::{Role, Url};
+use reshard_base::{Error, Result, random_u64};
+use reshard_net::{FolderLock, Role, Url};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -28,7 +27,7 @@ pub struct Folder {
     pub admin: Url,
     /// One for each node.
     pub ports: Vec<u16>,
-    _lock: File,
+    _lock: FolderLock,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,15 +98,10 @@ fn default_path() -> Result<PathBuf> {
     Ok(data_home.ok_or_else(|| Error::invalid("you have no home folder; give --dir"))?.join("reshard/up"))
 }
 
-fn lock(folder: &Path) -> Result<File> {
-    let file = File::open(folder).map_err(|error| path_error("open", folder, error))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => {
-            Err(Error::conflict(format!("{folder:?} is in use by another `reshard up`; give another --dir")))
-        }
-        Err(TryLockError::Error(error)) => Err(error).context(|| format!("cannot lock {folder:?}")),
-    }
+fn lock(folder: &Path) -> Result<FolderLock> {
+    FolderLock::try_take(folder).map_err(|error| path_error("lock", folder, error))?.ok_or_else(|| {
+        Error::conflict(format!("{folder:?} is in use by another `reshard up`; give another --dir"))
+    })
 }
 
 fn choose_ports(count: usize, first: Option<u16>) -> Result<Vec<u16>> {

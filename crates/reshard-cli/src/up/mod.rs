@@ -3,6 +3,7 @@
 mod announcement;
 mod folder;
 mod process;
+mod seats;
 
 use std::{ffi::OsString, path::PathBuf, time::Duration};
 
@@ -52,7 +53,11 @@ pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
     let folder = Folder::open(args.dir, args.nodes, args.port)?;
     runtime::block_on(async {
         let stop = runtime::stop_signal()?;
-        let start = |index| Node::start(&folder, index, program, args.http.as_deref().filter(|_| index == 0));
+        let ids = seats::voter_ids(&folder);
+        let start = |index| {
+            let http = args.http.as_deref().filter(|_| index == 0);
+            Node::start(&folder, index, ids.get(index).copied().flatten(), program, http)
+        };
         let mut nodes = (0..folder.ports.len()).map(start).collect::<Result<Vec<_>>>()?;
         let outcome = tokio::select! {
             // Ctrl-C reaches the nodes too, and their exits are then no news.

@@ -1,0 +1,76 @@
+//! What counts as one machine, and one folder as two machines see it.
+
+mod common;
+
+use std::{fs, path::Path, process::Command};
+
+use common::{Cluster, Process, eventually, free_addresses};
+use reshard_client::ErrorKind::Conflict;
+use serde_json::Value;
+
+/// Makes `view` what a second NFS client has of `dir`: the same files, in a directory whose locks are its own.
+fn second_view(dir: &Path, view: &Path) {
+    fs::create_dir(view).unwrap();
+    for file in fs::read_dir(dir).unwrap().map(Result::unwrap).filter(|entry| entry.path().is_file()) {
+        fs::hard_link(file.path(), view.join(file.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn a_folder_in_use_is_refused_on_another_nfs_client() {
+    let cluster = Cluster::start();
+    let (home, url_file) = (&cluster.home, cluster.dir.join("node.url"));
+    second_view(&cluster.nodes[1].dir, &home.path("node"));
+    // The address is taken, so that a node which gets the lock ends too.
+    let (address, url_file) = (&cluster.nodes[1].address, url_file.to_str().unwrap());
+    home.run(&["node", "--dir", "node", "--store", "--listen", address, "--url-file", url_file])
+        .fails(Conflict, &["another node is using"]);
+    home.run(&["force-majority", "--dir", "node"]).fails(Conflict, &["another node is using"]);
+
+    second_view(&cluster.dir, &home.path("up"));
+    home.run(&["up", "--dir", "up"]).fails(Conflict, &["in use by another `reshard up`"]);
+}
+
+#[test]
+fn containers_with_their_own_boot_ids_are_one_host() {
+    let (cluster, addresses) = (Cluster::start(), free_addresses::<3>());
+    let start = |(index, address): (usize, &String)| {
+        // The first runs on the machine itself. The others get what LXC and systemd-nspawn give a container.
+        let script = format!(
+            "cat /proc/sys/kernel/random/uuid >boot-{index} && hostname container-{index} && \
+             mount --bind boot-{index} /proc/sys/kernel/random/boot_id && mount -t tmpfs none /dev/shm && exec \"$@\""
+        );
+        let container = [
+            "unshare",
+            "--map-root-user",
+            "--mount",
+            "--uts",
+            "--ipc",
+            "--cgroup",
+            "sh",
+            "-c",
+            &script,
+            "sh",
+        ];
+        let mut command = Command::new("env");
+        command.args(container.iter().filter(|_| index > 0)).arg(env!("CARGO_BIN_EXE_reshard"));
+        command.args(["node", "--store", "--dir", &format!("n{index}"), "--listen", address]);
+        command.arg("--url-file").arg(cluster.dir.join("node.url")).current_dir(cluster.home.path(""));
+        Process::start(command.env("RESHARD_RUNTIME_DIR", cluster.home.path("")).env("RESHARD_LOG", "error"))
+    };
+    let _nodes: Vec<_> = addresses.iter().enumerate().map(start).collect();
+    let mut hosts: Vec<Value> = Vec::new();
+    eventually("the nodes join", || {
+        let status = cluster.json(&["status"]);
+        let is_new = |node: &&Value| addresses.iter().any(|address| node["address"] == *address);
+        hosts = status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(is_new)
+            .map(|node| node["host"].clone())
+            .collect();
+        hosts.len() == addresses.len()
+    });
+    assert!(hosts.iter().all(|host| *host == hosts[0]), "{hosts:?}");
+}

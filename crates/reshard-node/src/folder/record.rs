@@ -1,0 +1,99 @@
+//! `node.json`, which says whose folder this is.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io::{ErrorKind, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
+
+use reshard_base::{Context, Error, NodeId, Result};
+use serde::{Deserialize, Serialize};
+
+/// The version of the folder's format, which covers the catalog's commands and state too.
+pub(super) const FORMAT: u32 = 2;
+const FILE: &str = "node.json";
+const DRAFT: &str = "node.json.new";
+/// The last record that was found damaged.
+const DAMAGED: &str = "node.json.damaged";
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub format: u32,
+    pub id: NodeId,
+    /// Unknown until the node first runs.
+    pub cluster: Option<u64>,
+    /// Kept so that a restarted node refuses them before it has heard from the catalog.
+    pub revoked: BTreeSet<u64>,
+}
+
+/// The one field that every format has.
+#[derive(Deserialize)]
+struct Header {
+    format: u32,
+}
+
+pub(super) enum Found {
+    Missing,
+    Damaged(serde_json::Error),
+    Sound(Record),
+}
+
+impl Record {
+    pub fn new(id: NodeId) -> Self {
+        Self { format: FORMAT, id, cluster: None, revoked: BTreeSet::new() }
+    }
+
+    /// An error says nothing about the record itself: the system kept it from being read, or a later release wrote it.
+    pub fn read(dir: &Path) -> Result<Found> {
+        let path = dir.join(FILE);
+        let bytes = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Found::Missing),
+            read => read.context(|| format!("cannot read {path:?}"))?,
+        };
+        if let Ok(Header { format }) = serde_json::from_slice(&bytes)
+            && format > FORMAT
+        {
+            return Err(Error::invalid(format!(
+                "{path:?} has format {format}, and this release reads 1 to {FORMAT}"
+            )));
+        }
+        Ok(serde_json::from_slice(&bytes).map_or_else(Found::Damaged, Found::Sound))
+    }
+
+    /// Makes the file in `dir` hold this record, and writes nothing if it does already.
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        let path = dir.join(FILE);
+        match Self::read(dir)? {
+            Found::Sound(saved) if saved == *self => return Ok(()),
+            Found::Damaged(error) => {
+                tracing::warn!("{path:?} is damaged ({error}); it is kept as {DAMAGED} and written again");
+                fs::rename(&path, dir.join(DAMAGED)).context(|| format!("cannot move {path:?}"))?;
+            }
+            Found::Sound(_) | Found::Missing => {}
+        }
+        let write = || {
+            let draft = dir.join(DRAFT);
+            let mut file =
+                File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+            file.write_all(&serde_json::to_vec(self)?)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(dir)?.sync_all()
+        };
+        write().context(|| format!("cannot write {path:?}"))
+    }
+}
+
+/// Whether `saved` is what damage to one digit makes of the random id `true_id`. The record has no checksum, and
+/// such damage leaves it valid. Two ids that were drawn apart are this close about once in 10^17 times.
+pub(super) fn is_garbled(saved: u64, true_id: u64) -> bool {
+    let (saved, true_id) = (saved.to_string(), true_id.to_string());
+    if saved.len() == true_id.len() {
+        return saved.bytes().zip(true_id.bytes()).filter(|(saved, true_digit)| saved != true_digit).count()
+            == 1;
+    }
+    // A first or last digit may have become a space.
+    saved == true_id[1..] || saved == true_id[..true_id.len() - 1]
+}
