@@ -100,7 +100,7 @@ def test_ids_are_pins_and_async_saves_work(store, model):
     for value in (2.0, 3.0):
         dcp.save({"w": torch.full((3,), value)}, storage_writer=writer)
     state = {"w": torch.zeros(3)}
-    for checkpoint_id, expected in (("step-1", 1), (None, 3)):
+    for checkpoint_id, expected in ((None, 3), ("step-1", 1), (None, 1)):
         dcp.load(state, checkpoint_id=checkpoint_id, storage_reader=reader)
         assert state["w"].eq(expected).all()
     assert store.info(model, "step-1").meta == {"run": "a"}

@@ -1,0 +1,255 @@
+"""Loading checkpoints."""
+
+from __future__ import annotations
+
+import dataclasses
+import io
+import os
+import sys
+from collections.abc import Hashable, Iterator
+from contextlib import contextmanager
+from typing import Any, NamedTuple, NoReturn
+
+import torch
+from torch.distributed._shard._utils import narrow_tensor_by_index
+from torch.distributed.checkpoint.default_planner import DefaultLoadPlanner
+from torch.distributed.checkpoint.metadata import Metadata, TensorStorageMetadata
+from torch.distributed.checkpoint.planner import LoadItemType, LoadPlan, LoadPlanner, ReadItem
+from torch.distributed.checkpoint.storage import StorageReader
+from torch.futures import Future
+
+from reshard import Conflict, Held, Info, InvalidArgument, NotFound, Shard, Staged, Store, Unavailable
+
+from .._dtypes import dtype_of
+from .._values import assign, is_direct
+from . import items
+from .calls import done, team_beginning_in
+from .link import Link
+from .writer import CheckpointWriter
+
+
+class _Found(NamedTuple):
+    """What one rank asked for, and the version that it was at that moment."""
+
+    request: Hashable
+    version: int
+
+
+class _Unreadable(Metadata):
+    """Carries an error out of `read_metadata`, where torch would replace it with an `AssertionError`."""
+
+    def __init__(self, error: Exception) -> None:
+        super().__init__({})
+        self.error = error
+
+    def __bool__(self) -> NoReturn:
+        """torch tests the metadata before a planner sees it."""
+        raise self.error
+
+
+class CheckpointReader(StorageReader):
+    """The `storage_reader` of `dcp.load`. All ranks load the same version, each only its own boxes.
+
+    A failed load has `NotFound` among its `failures` only if there is no such checkpoint.
+
+    Args:
+        store: From `reshard.connect`. A pickled reader connects anew, so its pickle has the credential.
+        name: The model's name.
+        version: A number or a pin's name, by default the latest. A load's `checkpoint_id` replaces it, for
+            later loads too.
+        cast: Allow a target of another dtype than was saved.
+        timeout: Seconds for each step that waits.
+
+    Attributes:
+        version: The version that the last load read, or None.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        name: str,
+        version: int | str | None = None,
+        *,
+        cast: bool = False,
+        timeout: float | None = None,
+    ) -> None:
+        self.version: int | None = None
+        self._link, self._name, self._cast, self._timeout = Link(store, timeout), name, cast, timeout
+        self._wanted = version
+        #: Whether the next `read_metadata` is part of a load.
+        self._loading = False
+        #: The version that the load was planned for.
+        self._planned: tuple[Held, Metadata] | None = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_planned": None}
+
+    def exists(self) -> bool:
+        """Tell whether there is a checkpoint to load. If the cluster can't say, it raises."""
+        try:
+            self._link.store().info(self._name, self._wanted, timeout=self._timeout)
+        except NotFound:
+            return False
+        return True
+
+    def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
+        if checkpoint_id is not None:
+            self._wanted = os.fspath(checkpoint_id)
+
+    @classmethod
+    def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
+        return CheckpointWriter.validate_checkpoint_id(checkpoint_id)
+
+    @property
+    def checkpoint_id(self) -> str | None:
+        """The pin that loads read, if they read one. A load begins when torch asks for it."""
+        if team := team_beginning_in(sys._getframe(1)):
+            self.version = None
+            team.agree(lambda: None, self._timeout)
+            self._loading = True
+        return self._wanted if isinstance(self._wanted, str) else None
+
+    def read_metadata(self) -> Metadata:
+        loading, self._loading, self._planned = self._loading, False, None
+        try:
+            held = self._link.store().hold(self._name, self._wanted, timeout=self._timeout)
+            with self._known_to_exist(held.version):
+                self._planned = held, items.read_metadata(held, self._timeout)
+        except Exception as error:
+            if loading:
+                return _Unreadable(error)
+            raise
+        return self._planned[1]
+
+    def set_up_storage_reader(
+        self, metadata: Metadata, is_coordinator: bool, *args: Any, **kwargs: Any
+    ) -> None:
+        if isinstance(metadata, _Unreadable):
+            raise metadata.error
+
+    def prepare_local_plan(self, plan: LoadPlan) -> LoadPlan:
+        assert self._planned is not None
+        found = _Found((self._name, self._wanted), self._planned[0].version)
+        return dataclasses.replace(plan, storage_data=found)
+
+    def prepare_global_plan(self, plans: list[LoadPlan]) -> list[LoadPlan]:
+        """A commit may have landed between two ranks' looks at the latest, or at a pin."""
+        newest: dict[Hashable, int] = {}
+        for request, version in (plan.storage_data for plan in plans):
+            newest[request] = max(version, newest.get(request, version))
+        return [dataclasses.replace(plan, storage_data=newest[plan.storage_data.request]) for plan in plans]
+
+    def read_data(self, plan: LoadPlan, planner: LoadPlanner) -> Future[None]:
+        assert self._planned is not None
+        (held, metadata), self._planned = self._planned, None
+        store, version = self._link.store(), plan.storage_data
+        with (
+            held,
+            self._known_to_exist(version),
+            store.hold(self._name, version, timeout=self._timeout) as chosen,
+        ):
+            if version != held.version:
+                self._check_same_items(held, chosen)
+            # Only this planner is known to hand out the same tensors when it is asked twice.
+            if type(planner) is DefaultLoadPlanner:
+                self._check_targets(plan, planner, metadata)
+            rooms = [_room(item, chosen.info) for item in plan.items]
+            with (
+                store.reader(self._name, rooms, timeout=self._timeout) as reader,
+                reader.stage(version, timeout=self._timeout) as staged,
+            ):
+                # Items go one by one, since a planner may hand out the same memory twice.
+                for item, room in zip(plan.items, rooms, strict=True):
+                    self._load(item, room, staged, planner)
+        self.version = version
+        return done(None)
+
+    @contextmanager
+    def _known_to_exist(self, version: int) -> Iterator[None]:
+        """Lost bytes or a lapsed hold must not pass for a run that has never saved."""
+        try:
+            yield
+        except NotFound as error:
+            raise Unavailable(
+                f"the checkpoint is version {version} of model {self._name!r}, but it can't be read: {error}"
+            ) from error
+
+    def _check_same_items(self, planned: Held, chosen: Held) -> None:
+        old, new = (items.read_metadata(it, self._timeout).state_dict_metadata for it in (planned, chosen))
+        changed = sorted(name for name in old.keys() | new.keys() if old.get(name) != new.get(name))
+        if changed:
+            raise Conflict(
+                f"version {chosen.version} of model {self._name!r} replaced version {planned.version} as the "
+                f"load began, and {changed[0]!r} has another form in it; load again"
+            )
+
+    def _check_targets(self, plan: LoadPlan, planner: LoadPlanner, metadata: Metadata) -> None:
+        """Finds a mismatch before anything is loaded."""
+        for item in plan.items:
+            saved = metadata.state_dict_metadata[item.storage_index.fqn]
+            if isinstance(saved, TensorStorageMetadata):
+                self._check_target(item, planner.resolve_tensor(item), saved.properties.dtype)
+
+    def _check_target(self, item: ReadItem, target: torch.Tensor, dtype: torch.dtype) -> None:
+        if target.shape != item.lengths:
+            problem = f"the planner gave shape {target.shape} for {item.lengths}"
+        elif items.has_no_memory(target):
+            problem = "its target has no memory, as after offloading; allocate it before this call"
+        elif target.dtype != dtype and not self._cast:
+            problem = f"it was saved as {dtype}, and its target is {target.dtype}; pass cast=True to convert"
+        else:
+            return
+        raise InvalidArgument(f'tensor "{item.storage_index.fqn}": {problem}')
+
+    def _load(self, item: ReadItem, room: Shard, staged: Staged, planner: LoadPlanner) -> None:
+        name = item.storage_index.fqn
+        if item.type == LoadItemType.BYTE_IO:
+            planner.load_bytes(item, io.BytesIO(items.bytes_of(_filled(room, staged))))
+            return
+        target = planner.resolve_tensor(item).detach()
+        if room.name == name and _is_plain(target) and target.dtype == room.array.dtype:
+            self._check_target(item, target, target.dtype)
+            staged.copy([dataclasses.replace(room, array=target)])
+            torch.autograd.graph.increment_version(target)
+        else:
+            values = _values(item, _filled(room, staged))
+            self._check_target(item, target, values.dtype)
+            assign(name, target, values)
+        planner.commit_tensor(item, target)
+
+
+def _room(item: ReadItem, info: Info) -> Shard:
+    """A shard that tells the reader an item's box. It is never written, so it takes no memory."""
+    name = item.storage_index.fqn
+    if item.type == LoadItemType.BYTE_IO:
+        tensor = info.tensors.get(items.BYTES_PREFIX + name)
+    elif tensor := info.tensors.get(name):
+        room = torch.empty(item.lengths, dtype=dtype_of(tensor), device="cpu")
+        return Shard(name, room, item.storage_offsets)
+    else:
+        tensor = info.tensors.get(items.pickled_name(name, item.storage_index.offset or ()))
+    if tensor is None:
+        raise InvalidArgument(f"version {info.version} has no item {name!r} of that kind")
+    return items.room_for(tensor)
+
+
+def _filled(room: Shard, staged: Staged) -> Shard:
+    """A copy of the room with the version's bytes, so that its memory is freed after one item."""
+    filled = dataclasses.replace(room, array=torch.empty_like(room.array))
+    staged.copy([filled])
+    return filled
+
+
+def _values(item: ReadItem, filled: Shard) -> torch.Tensor:
+    """The tensor that torch's file back end would copy to the item's target."""
+    values: torch.Tensor = filled.array
+    if filled.name == item.storage_index.fqn:
+        return values
+    with items.naming(item.storage_index.fqn, "be unpickled and cut to this rank's box"):
+        box = torch.load(io.BytesIO(items.bytes_of(filled)), map_location="cpu", weights_only=True)
+        return narrow_tensor_by_index(box, item.storage_offsets, item.lengths)
+
+
+def _is_plain(target: torch.Tensor) -> bool:
+    """Whether writing its memory does all that its `copy_` would."""
+    return type(target) is torch.Tensor and target.is_cpu and items.is_dense(target) and is_direct(target)
