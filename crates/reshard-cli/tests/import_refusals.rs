@@ -1,0 +1,89 @@
+//! An import that is refused leaves the model's running trainer alone.
+
+mod common;
+
+use std::fs;
+
+use common::{
+    Cluster, WAIT, member,
+    tensors::{cut, random_model, save, shards, small_model, sources},
+};
+use reshard_client::{ErrorKind::*, PublishOptions, WriterOptions};
+use safetensors::Dtype::U8;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_import_fences_nobody() {
+    let cluster = Cluster::start();
+    let home = &cluster.home;
+    let pieces = cut(&small_model(1), &[]);
+    let store = cluster.store().await;
+    let mut writer = store.writer("m", shards(&pieces), WriterOptions::default(), WAIT).await.unwrap();
+    let mut train = async || {
+        let commit = writer.publish(&sources(&pieces), PublishOptions::default(), WAIT).await.unwrap();
+        commit.wait(WAIT).await.unwrap()
+    };
+    train().await;
+    store.pin("m", 1, "base", WAIT).await.unwrap();
+
+    let good = "good.safetensors";
+    save(&small_model(2), &home.path(good), None);
+    let notes = [("notes".to_owned(), "x".repeat(2 << 20))];
+    save(&small_model(2), &home.path("notes.safetensors"), Some(notes.into()));
+    save(&random_model(1, &[("deep", U8, &[1; 9])]), &home.path("deep.safetensors"), None);
+    save(&random_model(1, &[(&"n".repeat(100_000), U8, &[1])]), &home.path("name.safetensors"), None);
+    fs::write(home.path("short.safetensors"), &fs::read(home.path(good)).unwrap()[..1000]).unwrap();
+    let nested = format!("{{\"a\":{}{}}}", "[".repeat(200), "]".repeat(200));
+    let cases: [(&[&str], _, &str); 13] = [
+        (&[good, "--pin", "400"], InvalidArgument, "version number"),
+        (&[good, "--pin", ""], InvalidArgument, "pin name"),
+        (&[good, "--pin", "base"], Conflict, "unpin"),
+        (&[good, "--version", "0"], InvalidArgument, "not 0"),
+        (&[good, "--version", "18446744073709551615"], InvalidArgument, "version number"),
+        (&[good, "--version", "1"], Conflict, "taken"),
+        (&[good, "--meta", "{\"a\":1e999}"], InvalidArgument, "out of range"),
+        (&[good, "--meta", "{\"a\":\"\\ud800\"}"], InvalidArgument, "escape"),
+        (&[good, "--meta", &nested], InvalidArgument, "recursion"),
+        (&["notes.safetensors"], InvalidArgument, "meta has"),
+        (&["deep.safetensors"], InvalidArgument, "\"deep\""),
+        (&["name.safetensors"], InvalidArgument, "name"),
+        (&["short.safetensors"], InvalidArgument, "cut short"),
+    ];
+    for (args, kind, word) in cases {
+        cluster.run(&[&["import", "m"], args].concat()).fails(kind, &[word]);
+        train().await;
+    }
+    cluster.run_as(&cluster.url_of("reader"), &["import", "m", good]).fails(Denied, &["writer"]);
+    let latest = train().await;
+
+    // A number stays taken after its version is removed.
+    store.remove("m", Some(latest), WAIT).await.unwrap();
+    cluster.run(&["import", "m", good, "--version", &latest.to_string()]).fails(Conflict, &["taken"]);
+    assert_eq!(train().await, latest + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_without_two_stores_fences_nobody() {
+    let mut cluster = Cluster::start_in(&common::Home::new(), &["--nodes", "2"]);
+    let pieces = cut(&small_model(1), &[]);
+    let store = cluster.store().await;
+    let mut writer = store.writer("m", shards(&pieces), WriterOptions::default(), WAIT).await.unwrap();
+    save(&small_model(2), &cluster.home.path("in.safetensors"), None);
+
+    // The second node comes back as a voter that stores nothing.
+    cluster.nodes[1].kill();
+    let command = cluster.nodes[1].command.clone();
+    cluster.nodes[1].command.retain(|word| word != "--store");
+    let voter = cluster.restart_node(1);
+    common::eventually("the store is missed", || {
+        let status = cluster.json(&["status"]);
+        let node = member(&status, &cluster.nodes[1].address);
+        node["alive"] == false || node["store"] == false
+    });
+    cluster.run(&["import", "m", "in.safetensors", "--timeout", "5"]).fails(Unavailable, &["2 hosts"]);
+
+    drop(voter);
+    cluster.nodes[1].command = command;
+    let _store = cluster.restart_node(1);
+    let commit = writer.publish(&sources(&pieces), PublishOptions::default(), WAIT).await.unwrap();
+    assert_eq!(commit.wait(WAIT).await.unwrap(), 1);
+}
