@@ -256,3 +256,17 @@ fn an_import_notices_an_export_between_two_of_its_opens() {
     common::signal(pid.parse().unwrap(), rustix::process::Signal::CONT);
     assert_eq!(import.0.wait().unwrap().code(), Some(4));
 }
+
+#[test]
+fn old_shards_are_gone_for_long_enough_that_a_running_loader_misses_one() {
+    let site = Site::new();
+    site.export(1, FOUR);
+    Ran::of(&mut site.traced(&["-ttt", "--trace=/^(rename|unlink)"], 2, FOUR)).ok();
+    let trace = fs::read_to_string(site.cluster.home.path("trace")).unwrap();
+    let times = |call: &str| -> Vec<f64> {
+        let lines = trace.lines().filter(|line| line.contains(call) && line.contains("-of-00004"));
+        lines.map(|line| line.split_once(' ').unwrap().0.parse().unwrap()).collect()
+    };
+    // Load can only make the gap longer.
+    assert!(times(" rename")[0] - times(" unlink")[3] >= 0.2, "{trace}");
+}

@@ -6,7 +6,7 @@
 //! 1. The index is replaced by one that can't be loaded. With no index at all, loaders would turn to other
 //!    files, such as an old `pytorch_model.bin`.
 //! 2. The old files are removed, so that a loader that ignores indexes never sees two versions either.
-//! 3. The new files get their names.
+//! 3. The new files get their names, after a pause if the old ones were shards.
 //! 4. The new index gets its name.
 //!
 //! The folder is synced between the steps, so that they reach the disk in this order.
@@ -15,6 +15,7 @@ use std::{
     collections::BTreeSet,
     fs, io,
     path::{Path, PathBuf},
+    thread,
     time::Duration,
 };
 
@@ -25,6 +26,10 @@ use super::{
     source::{ADAPTER_CONFIG_FILE, CONFIG_FILE, FILE_SUFFIX, INDEX_FILE, WHOLE_FILE, configured_weights},
 };
 use crate::files::{Draft, FolderLock, ORDINARY, sync_folder};
+
+/// How long the old shards are gone before the new ones come. A loader that is opening one shard after another
+/// then fails on a missing one, where it would otherwise go on with the other version's.
+const PAUSE_FOR_LOADERS: Duration = Duration::from_millis(200);
 
 /// The files that an export is to put in a folder.
 pub struct Replacement<'a> {
@@ -107,12 +112,19 @@ impl<'a> Replacement<'a> {
         if self.names == [WHOLE_FILE] {
             doomed.remove(WHOLE_FILE);
         }
+        let pause = if old.len() > 1 { PAUSE_FOR_LOADERS } else { Duration::ZERO };
         unfinished.place()?;
-        self.swap(&doomed, drafts, index)
+        self.swap(&doomed, pause, drafts, index)
             .context(|| format!("{:?} may not load until an export to it succeeds", self.folder))
     }
 
-    fn swap(&self, doomed: &BTreeSet<String>, drafts: Vec<Draft>, index: Draft) -> Result<()> {
+    fn swap(
+        &self,
+        doomed: &BTreeSet<String>,
+        pause: Duration,
+        drafts: Vec<Draft>,
+        index: Draft,
+    ) -> Result<()> {
         sync_folder(self.folder)?;
         for path in doomed.iter().map(|name| self.folder.join(name)) {
             match fs::remove_file(&path) {
@@ -121,6 +133,7 @@ impl<'a> Replacement<'a> {
             }
         }
         sync_folder(self.folder)?;
+        thread::sleep(pause);
         for draft in drafts {
             draft.place()?;
         }
