@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import itertools
-from collections.abc import Callable, Iterator, Mapping
+import weakref
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -13,10 +14,15 @@ from reshard import Shard
 from ._boxes import Cut
 from ._mirrors import Mirrors
 from ._state import Entry, Scan
+from ._values import assign, is_direct, values_of
 
 
 class Binding:
-    """The core's shards for some entries of a scan. Those of accelerator tensors point at host buffers."""
+    """The core's shards for some entries of a scan.
+
+    They point at host buffers where a tensor is on an accelerator, or its memory is not its values. The
+    shards of `discarded` names point at buffers that nothing reads.
+    """
 
     def __init__(
         self,
@@ -24,27 +30,59 @@ class Binding:
         entries: Mapping[str, Entry],
         options: Callable[[str], dict[str, Any]],
         previous: Binding | None,
+        discarded: Collection[str] = (),
     ) -> None:
         chosen = [(name, local) for name, entry in entries.items() for local in entry.locals]
-        self._mirrored = [local.position for _, local in chosen if not scan.tensors[local.position].is_cpu]
+        buffers: dict[int, torch.Tensor] = {}
+        self._mirrored: list[int] = []
+        self._indirect: list[tuple[str, int, torch.Tensor]] = []
+        for name, (position, _) in chosen:
+            tensor = scan.tensors[position]
+            if name in discarded:
+                buffers[position] = room_like(tensor)
+            elif not (scan.all_direct or is_direct(tensor)):
+                buffers[position] = room_like(tensor)
+                self._indirect.append((name, position, buffers[position]))
+            elif not tensor.is_cpu:
+                self._mirrored.append(position)
         remote = self._remote(scan)
         self._mirrors: Mirrors = (
             previous._mirrors if previous and previous._mirrors.fit(remote) else Mirrors(remote)
         )
-        #: Whether the shards can be written without touching the caller's tensors.
-        self.all_mirrored = bool(chosen) and len(remote) == len(chosen)
-        buffers = dict(zip(self._mirrored, self._mirrors.buffers, strict=True))
+        buffers.update(zip(self._mirrored, self._mirrors.buffers, strict=True))
+        #: Whether some shards are the caller's own memory.
+        self.borrows = len(buffers) < len(chosen)
+        #: The memory that `let_go` gave back, or None before that.
+        self.returned: list[weakref.ref[torch.UntypedStorage]] | None = None
+        self._borrowed: list[torch.Tensor] = []
 
         self.shards: list[Shard] = []
         self.fingerprint = scan.fingerprint
         self._geometry: list[tuple[str, Cut, torch.dtype, dict[str, Any]]] = []
         for name, (position, cut) in chosen:
-            # Detached, so that the shard stays what it is when a parameter's `.data` is replaced.
-            array = buffers[position] if position in buffers else scan.tensors[position].detach()
+            array = buffers.get(position)
+            if array is None:
+                # Detached, so that the shard stays what it is when a parameter's `.data` is replaced.
+                array = scan.tensors[position].detach()
+                self._borrowed.append(array)
             keywords = options(name)
             self._geometry.append((name, cut, array.dtype, keywords))
-            for offset, view in _views(array, cut):
-                self.shards.append(Shard(name, view, offset=offset, shape=cut.shape, **keywords))
+            self.shards += shards_of(name, array, cut, keywords)
+
+    def placeholders(self) -> list[Shard]:
+        """Shards with the same boxes that take no memory. They can only be read."""
+        return [
+            shard
+            for name, cut, dtype, keywords in self._geometry
+            for shard in shards_of(
+                name, torch.empty((), dtype=dtype, device="cpu").expand(cut.local_shape), cut, keywords
+            )
+        ]
+
+    def let_go(self) -> None:
+        """Drop the shards, and with them every reference to the caller's memory."""
+        self.returned = [weakref.ref(it.untyped_storage()) for it in self._borrowed if it.numel()]
+        self.shards, self._borrowed = [], []
 
     def differences(self, other: Binding) -> set[str]:
         """The names that keep one writer or reader from serving both bindings."""
@@ -55,12 +93,29 @@ class Binding:
         return [scan.tensors[position] for position in self._mirrored]
 
     def download(self, scan: Scan) -> None:
-        """Brings the shards up to date with the accelerator's tensors."""
+        """Brings the host buffers up to date with the tensors."""
         self._mirrors.download(self._remote(scan))
+        for name, position, buffer in self._indirect:
+            buffer.copy_(values_of(name, scan.tensors[position]))
 
     def upload(self, scan: Scan) -> None:
-        """Brings the accelerator's tensors up to date with the shards."""
+        """Brings the tensors up to date with the host buffers."""
         self._mirrors.upload(self._remote(scan))
+        for name, position, buffer in self._indirect:
+            tensor = scan.tensors[position]
+            # A copy, since a wrapper may keep what it is given.
+            assign(name, tensor, buffer.to(tensor.device, copy=True))
+
+
+def room_like(tensor: torch.Tensor) -> torch.Tensor:
+    """A new plain host tensor of the same shape and dtype."""
+    # A buffer made in inference mode could not be written outside it.
+    with torch.inference_mode(False):
+        return torch.empty(tensor.shape, dtype=tensor.dtype, device="cpu")
+
+
+def shards_of(name: str, array: torch.Tensor, cut: Cut, keywords: dict[str, Any]) -> list[Shard]:
+    return [Shard(name, view, offset, cut.shape, **keywords) for offset, view in _views(array, cut)]
 
 
 def _views(array: torch.Tensor, cut: Cut) -> Iterator[tuple[tuple[int, ...], torch.Tensor]]:

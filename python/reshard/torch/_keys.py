@@ -2,19 +2,24 @@
 
 from __future__ import annotations
 
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Collection, Hashable, Mapping, Sequence
 from typing import NamedTuple
+
+import torch
 
 from reshard import Info, InvalidArgument
 
-from ._state import Entry
+from . import _names
+from ._state import Entry, Scan, stem
 
 #: How many keys of each kind a message lists.
 MAX_LISTED_KEYS = 20
+#: What PEFT puts into the names of the model that it wraps.
+PEFT_MARKS = ("base_model.model.", ".base_layer.")
 
 
 class KeyMismatch(InvalidArgument, RuntimeError):
-    """A strict subscriber's keys aren't the version's. No tensor has changed.
+    """A subscriber's keys aren't the version's. No tensor has changed.
 
     Attributes:
         missing_keys: In the target, but not in the version.
@@ -26,39 +31,101 @@ class KeyMismatch(InvalidArgument, RuntimeError):
 
 
 class Keys(NamedTuple):
-    """The entries to read, and the keys that one side lacks."""
+    """What to read for a target, and the keys that one side lacks."""
 
+    #: By the names in the version.
     read: dict[str, Entry]
+    #: Names in `read` that are stored apart from another, although the target ties them: {name: other}.
+    twins: dict[str, str]
+    #: The target's keys that get values.
+    filled: set[str]
     missing: list[str]
     unexpected: list[str]
 
 
-def match(entries: Mapping[str, Entry], info: Info | None) -> Keys:
-    """Without a version yet, it expects the target's own keys."""
-    stored = dict.fromkeys(entries if info is None else info.tensors)
-    # Tied tensors are read once. As in load_state_dict, the last of their names wins.
-    by_memory: dict[Hashable, str] = {entry.memory: name for name, entry in entries.items() if name in stored}
-    return Keys(
-        read={name: entries[name] for name in by_memory.values()},
-        missing=[name for name, entry in entries.items() if entry.memory not in by_memory],
-        unexpected=[name for name in stored if name not in entries],
-    )
+def pair(
+    keys: Collection[str], module: torch.nn.Module | None, has_module_keys: bool, stored: Collection[str]
+) -> dict[str, str]:
+    """The stored name of each key that has one, under the spelling of both sides that pairs the most."""
+    if module is None and all(key in stored for key in keys):
+        return _names.as_given(keys)
+    ours = _names.guesses(keys) if module is None else [_names.unwrapped(keys, module), _names.as_given(keys)]
+    best: dict[str, str] = {}
+    if all(name in stored for name in ours[0].values()) and module is not None:
+        return ours[0]
+    # Whoever chose the keys by hand means exactly the tensors of those names.
+    for theirs in _names.guesses(stored) if has_module_keys else [_names.as_given(stored)]:
+        by_spelling = {spelled: name for name, spelled in theirs.items()}
+        for spelling in ours:
+            pairs = {key: by_spelling[it] for key, it in spelling.items() if it in by_spelling}
+            best = max(best, pairs, key=len)
+    return best
 
 
-def check(model: str, version: int, missing: Sequence[str], unexpected: Sequence[str]) -> None:
-    """Raise `KeyMismatch`, in the words of load_state_dict, unless both lists are empty."""
+def match(scan: Scan, entries: Mapping[str, Entry], info: Info | None, offered: Mapping[str, str]) -> Keys:
+    """Without a version yet, it expects the target's own keys, tied as they are in the target.
+
+    `offered` has the stored names of those entries that are read only in case a load hook takes them.
+    """
+    own = _names.unwrapped([key for key in entries if key not in offered], scan.module)
+    stored = dict.fromkeys(own.values() if info is None else info.tensors)
+    names = own if info is None else pair(own, scan.module, scan.has_module_keys, stored)
+    read: dict[str, Entry] = {}
+    twins: dict[str, str] = {}
+    by_memory: dict[Hashable, str] = {}
+    for key, name in {**names, **offered}.items():
+        first = by_memory.setdefault(entries[key].memory, name)
+        if first == name:
+            read[name] = entries[key]
+        elif info is not None and _tensor_of(info, name) != _tensor_of(info, first):
+            read[name], twins[name] = entries[key], first
+    filled = {key for key, entry in entries.items() if entry.memory in by_memory}
+    paired = set(names.values())
+    missing = [name for key, name in own.items() if key not in filled]
+    return Keys(read, twins, filled, missing, [name for name in stored if name not in paired])
+
+
+def _tensor_of(info: Info, name: str) -> str:
+    return info.tensors[name].alias_of or name
+
+
+def check(
+    model: str, version: int, missing: Sequence[str], unexpected: Sequence[str], *, strict: bool, reads: bool
+) -> None:
+    """Raise `KeyMismatch`, in the words of load_state_dict, unless the caller can have meant the difference.
+
+    `reads` says whether any rank has a tensor to read.
+    """
+    if not (missing or unexpected):
+        return
+    if repacked := set(map(stem, missing)).intersection(map(stem, unexpected)):
+        problem = f"has {min(repacked)!r} quantised another way than the target; quantise both sides alike"
+    elif not reads:
+        problem = f"has none of the target's keys, so nothing would be loaded; {_advice(missing, unexpected)}"
+    elif not strict:
+        return
+    elif missing and unexpected:
+        problem = f"doesn't have the target's keys; {_advice(missing, unexpected)}"
+    else:
+        problem = "doesn't have the target's keys; to load only those that both have, pass strict=False"
     lines = [
         f"\n\t{kind} key(s) in state_dict: {_listed(keys)}."
         for kind, keys in (("Missing", missing), ("Unexpected", unexpected))
         if keys
     ]
-    if lines:
-        error = KeyMismatch(
-            f"version {version} of model {model!r} doesn't have the target's keys; "
-            f"rename them, or pass strict=False:{''.join(lines)}"
+    error = KeyMismatch(f"version {version} of model {model!r} {problem}:{''.join(lines)}")
+    error.missing_keys, error.unexpected_keys = list(missing), list(unexpected)
+    raise error
+
+
+def _advice(missing: Sequence[str], unexpected: Sequence[str]) -> str:
+    ours, theirs = (any(mark in key for key in keys for mark in PEFT_MARKS) for keys in (missing, unexpected))
+    if ours != theirs:
+        return (
+            "only one side is a PEFT model, so wrap both alike, or publish the merged model that "
+            "merge_and_unload() returns to a plain one"
         )
-        error.missing_keys, error.unexpected_keys = list(missing), list(unexpected)
-        raise error
+    return "rename the keys with a function as the source or the target"
 
 
 def _listed(keys: Sequence[str]) -> str:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import secrets
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from typing import Any
 
 import torch
@@ -13,10 +13,12 @@ from reshard import Commit, InvalidArgument, Store, Writer
 from reshard._arguments import refuse
 from reshard._closing import ClosingAfterCommits
 
+from . import _names
 from ._binding import Binding
 from ._dtypes import CASTABLE
-from ._state import Entry, Scan, State
+from ._state import Entry, Scan, State, resolve
 from ._team import Team, describe
+from ._ties import agree_on_aliases
 
 
 class Publisher(ClosingAfterCommits):
@@ -32,7 +34,7 @@ class Publisher(ClosingAfterCommits):
             torch.distributed isn't initialised.
         store_as: A dtype to cast every f32, bf16 and f16 tensor to, or a function that gives a tensor's name
             a dtype or None.
-        timeout: Seconds to wait for the other ranks' writers.
+        timeout: Seconds to wait for the other ranks.
     """
 
     def __init__(
@@ -49,19 +51,28 @@ class Publisher(ClosingAfterCommits):
         self._binding: Binding | None = None
         team = Team(dist.group.WORLD if group is None and dist.is_initialized() else group)
 
+        looks: list[tuple[Scan, dict[str, Entry]]] = []
+
         def prepare() -> str:
             if not (store_as is None or store_as in CASTABLE or callable(store_as)):
                 raise refuse(
                     "store_as", "torch.float32, bfloat16 or float16, or a function of a name", store_as
                 )
-            self._binding, self._aliases = self._bind(Scan(source))
+            scan = Scan.of(resolve(source))
+            looks.append((scan, self._entries(scan)))
             return secrets.token_hex(8)
 
-        run = team.agree(prepare)[0]
-        assert self._binding is not None
+        run = team.agree(prepare, timeout)[0]
+        scan, entries = looks.pop()
+        self._aliases = agree_on_aliases(team, {it: self._memory(it, entry) for it, entry in entries.items()})
+        self._stored = [it for it in entries if it not in self._aliases]
+        self._binding = binding = self._bind(scan, entries)
+        self._placeholders = binding.placeholders()
+        if binding.borrows:
+            binding.let_go()
         self._writer: Writer = store.writer(
             name,
-            self._binding.shards,
+            binding.shards or self._placeholders,
             rank=team.rank,
             world_size=team.size,
             run=run,
@@ -72,6 +83,7 @@ class Publisher(ClosingAfterCommits):
     def publish(
         self,
         *,
+        step: int | None = None,
         version: int | None = None,
         meta: Any = None,
         pin: str | None = None,
@@ -84,51 +96,78 @@ class Publisher(ClosingAfterCommits):
         if self._binding is None:
             raise InvalidArgument("the publisher is closed")
         try:
-            scan = Scan(self._source)
-            if scan.fingerprint != self._binding.fingerprint:
-                self._binding = self._rebind(scan, self._binding)
-            self._binding.download(scan)
+            scan = Scan.of(resolve(self._source))
+            binding, lasts = self._follow(scan, self._binding)
+            self._binding = binding
+            binding.download(scan)
         except BaseException as error:
             self._writer.abandon(describe(error))
             raise
-        return self._writer.publish(version=version, meta=meta, pin=pin, timeout=timeout)
+        shards = None if lasts else binding.shards
+        if not lasts:
+            binding.let_go()
+        return self._writer.publish(shards, step=step, version=version, meta=meta, pin=pin, timeout=timeout)
 
     def close(self, timeout: float | None = None) -> None:
         """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet."""
         self._binding = None
         self._writer.close(timeout)
 
-    def _bind(self, scan: Scan) -> tuple[Binding, dict[str, str]]:
-        stored: dict[str, Entry] = {}
-        dtypes: dict[str, torch.dtype | None] = {}
-        aliases: dict[str, str] = {}
-        first_names: dict[Hashable, str] = {}
-        for name, entry in scan.entries().items():
-            holds_elements = any(local.cut.boxes for local in entry.locals)
-            # An empty shard can't show whether it is tied, so the ranks with elements speak for the tensor.
-            if not holds_elements and not any(0 in local.cut.shape for local in entry.locals):
-                continue
-            dtypes[name] = self._stored_dtype(name, scan.tensors[entry.locals[0].position].dtype)
-            first = first_names.setdefault((entry.memory, dtypes[name]), name) if holds_elements else name
-            if first == name:
-                stored[name] = entry
-            else:
-                aliases[name] = first
-        return Binding(scan, stored, lambda name: {"store_as": dtypes[name]}, self._binding), aliases
+    def _follow(self, scan: Scan, old: Binding) -> tuple[Binding, bool]:
+        """The binding for a scan, and whether the writer keeps its shards for the next publish.
 
-    def _rebind(self, scan: Scan, old: Binding) -> Binding:
-        binding, aliases = self._bind(scan)
-        changed = {name for name, _ in aliases.items() ^ self._aliases.items()} or binding.differences(old)
-        if changed:
-            # Opening again by itself could put this rank a step away from the others.
-            raise InvalidArgument(
-                f"tensor {min(changed)!r} was added, removed, moved in the order, tied, untied, or given "
-                "another shape, dtype or cut since the Publisher was made; make a new one on every rank"
-            )
-        self._writer.rebind(binding.shards)
-        return binding
+        It keeps the caller's memory only once that has outlived a call by itself, and so is no copy.
+        """
+        same = scan.fingerprint == old.fingerprint
+        if same and old.returned is None:
+            return old, True
+        lasts = same and all(storage() is not None for storage in old.returned or ())
+        binding = self._bind(scan, self._entries(scan))
+        _refuse_changes(binding.differences(old))
+        if lasts or not binding.borrows:
+            self._writer.rebind(binding.shards)
+            return binding, True
+        if old.returned is None:
+            self._writer.rebind(self._placeholders)
+        return binding, False
+
+    def _entries(self, scan: Scan) -> dict[str, Entry]:
+        """The entries that this rank speaks for, by their stored names. It also works out their dtypes."""
+        entries = scan.entries()
+        chosen: dict[str, Entry] = {}
+        self._dtypes: dict[str, torch.dtype | None] = {}
+        for key, name in _names.unwrapped(entries, scan.module).items():
+            entry = entries[key]
+            # An empty shard can't show whether it is tied, so the ranks with elements speak for the tensor.
+            if any(local.cut.boxes or 0 in local.cut.shape for local in entry.locals):
+                chosen[name] = entry
+                self._dtypes[name] = self._stored_dtype(name, scan.tensors[entry.locals[0].position].dtype)
+        return chosen
+
+    def _memory(self, name: str, entry: Entry) -> Hashable:
+        """Equal for names that can be stored as one tensor."""
+        return (entry.memory, self._dtypes[name]) if any(local.cut.boxes for local in entry.locals) else name
+
+    def _bind(self, scan: Scan, entries: dict[str, Entry]) -> Binding:
+        _refuse_changes(entries.keys() ^ {*self._stored, *self._aliases})
+        _refuse_changes(
+            alias
+            for alias, name in self._aliases.items()
+            if self._memory(alias, entries[alias]) != self._memory(name, entries[name])
+        )
+        stored = {name: entries[name] for name in self._stored}
+        return Binding(scan, stored, lambda name: {"store_as": self._dtypes[name]}, self._binding)
 
     def _stored_dtype(self, name: str, dtype: torch.dtype) -> torch.dtype | None:
         if callable(self._store_as):
             return self._store_as(name)
         return self._store_as if dtype in CASTABLE else None
+
+
+def _refuse_changes(names: Iterable[str]) -> None:
+    """Opening again by itself could put this rank a step away from the others."""
+    if (name := min(names, default=None)) is not None:
+        raise InvalidArgument(
+            f"tensor {name!r} was added, removed, untied, or given another shape, dtype or cut since the "
+            "Publisher was made; make a new one on every rank"
+        )

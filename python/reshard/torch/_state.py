@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import hashlib
+import inspect
 import math
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -10,12 +12,21 @@ from typing import Any, NamedTuple, TypeAlias
 
 import torch
 from torch.distributed._functional_collectives import AsyncCollectiveTensor
+from torch.distributed._shard.sharded_tensor.api import ShardedTensor
 from torch.distributed.tensor import DTensor
 from torch.distributed.tensor._dtensor_spec import DTensorSpec
 
 from reshard import InvalidArgument
 
 from ._boxes import Box, Cut, cut_of
+from ._values import backing, identity, is_direct, is_packed, is_wrapper
+
+#: It stands between the key of a quantised tensor, its format, and the name of one of its parts.
+PART_SEPARATOR = "::"
+#: How many hexadecimal digits tell one quantised format from another.
+FORMAT_DIGITS = 8
+#: Most tensors are of these classes, and need no closer look.
+PLAIN_CLASSES = (torch.Tensor, torch.nn.Parameter)
 
 
 @dataclass(frozen=True)
@@ -29,6 +40,7 @@ class Part:
 
 StateDict: TypeAlias = Mapping[str, torch.Tensor | Part | Sequence[Part]]
 State: TypeAlias = torch.nn.Module | StateDict | Callable[[], torch.nn.Module | StateDict]
+Found: TypeAlias = torch.nn.Module | Mapping[str, Any]
 #: How a local tensor lies in the whole: as a DTensor's, at (offset, shape), or as all of it.
 _Place: TypeAlias = DTensorSpec | tuple[tuple[int, ...], tuple[int, ...]] | None
 
@@ -51,32 +63,76 @@ class Entry(NamedTuple):
 class Scan:
     """One look at a source or target. It is taken on every call, so it does little for each tensor."""
 
-    def __init__(self, state: State) -> None:
+    def __init__(self, state_dict: Mapping[str, Any], module: torch.nn.Module | None = None) -> None:
+        #: The module that the keys are those of, if it is known.
+        self.module = module
+        #: Whether the keys are a module's, as against names that the caller chose.
+        self.has_module_keys = module is not None or hasattr(state_dict, "_metadata")
+        #: Whether every tensor's memory is its values.
+        self.all_direct = True
         self.tensors: list[torch.Tensor] = []
+        #: DTensors and quantised tensors, whose inner tensors are in `tensors`.
+        self.containers: list[torch.Tensor] = []
         #: Equal for two scans only if every tensor is the same memory, cut the same way.
         self.fingerprint: list[
-            tuple[str, _Place, int, torch.Size, tuple[int, ...], torch.dtype, torch.device]
+            tuple[str, _Place, Hashable, torch.Size, tuple[int, ...], torch.dtype, torch.device]
         ] = []
-        state_dict = _state_dict(state)
-        with torch.no_grad():
-            for name, value in state_dict.items():
-                if isinstance(value, DTensor):
-                    self._add(name, value.to_local(), value._spec)
-                elif isinstance(value, torch.Tensor):
-                    self._add(name, value, None)
-                else:
-                    for part in _parts(name, value):
-                        self._add(name, part.tensor, (tuple(part.offset), tuple(part.shape)))
+        for name, value in state_dict.items():
+            if type(value) in PLAIN_CLASSES:
+                self._add(name, value, None)
+            elif isinstance(value, DTensor):
+                self.containers.append(value)
+                self._add(name, value._local_tensor, value._spec)
+            elif isinstance(value, torch.Tensor):
+                self._add_subclass(name, value)
+            else:
+                for part in _parts(name, value):
+                    self._add(name, part.tensor, (tuple(part.offset), tuple(part.shape)))
+
+    @classmethod
+    def of(cls, found: Found) -> Scan:
+        return cls(state_dict_of(found), found) if isinstance(found, torch.nn.Module) else cls(found)
+
+    def _add_subclass(self, name: str, tensor: Any) -> None:
+        if isinstance(tensor, ShardedTensor):
+            raise InvalidArgument(
+                f"tensor {name!r} is a ShardedTensor; give FSDP a device_mesh, so that its sharded state "
+                "dict has DTensors, or use its full state dict"
+            )
+        if torch.nn.parameter.is_lazy(tensor):
+            raise InvalidArgument(f"tensor {name!r} is lazy, and has no shape yet; run a forward pass first")
+        if not is_packed(tensor):
+            self._add(name, tensor, None)
+            return
+        self.all_direct = False
+        self.containers.append(tensor)
+        parts, context = tensor.__tensor_flatten__()
+        # The parts mean the same only to a tensor with the same settings, so those are in their names.
+        settings = hashlib.sha256(repr(_portable(context)).encode()).hexdigest()[:FORMAT_DIGITS]
+        for part in parts:
+            path = (name, f"{type(tensor).__name__}-{settings}", part)
+            self._add_subclass(PART_SEPARATOR.join(path), getattr(tensor, part))
 
     def _add(self, name: str, tensor: torch.Tensor, place: _Place) -> None:
-        if type(tensor) is AsyncCollectiveTensor:
-            tensor = tensor.wait()
+        address: Hashable
         try:
-            address, strides = tensor.data_ptr(), tensor.stride()
+            if type(tensor) not in PLAIN_CLASSES or tensor.is_neg() or tensor.is_conj():
+                tensor, address = self._locate(tensor)
+            else:
+                address = tensor.data_ptr()
+            strides = tensor.stride()
         except RuntimeError as error:
             raise InvalidArgument(f"tensor {name!r} is not a dense tensor with memory: {error}") from error
         self.tensors.append(tensor)
         self.fingerprint.append((name, place, address, tensor.shape, strides, tensor.dtype, tensor.device))
+
+    def _locate(self, tensor: torch.Tensor) -> tuple[torch.Tensor, Hashable]:
+        if type(tensor) is AsyncCollectiveTensor:
+            tensor = tensor.wait()
+        if is_direct(tensor):
+            return tensor, tensor.data_ptr()
+        self.all_direct = False
+        return tensor, identity(tensor)
 
     def entries(self) -> dict[str, Entry]:
         """Checks every tensor and works out its boxes. A DTensor on a mesh of other ranks has no locals."""
@@ -88,6 +144,7 @@ class Scan:
                 locals_ = found.setdefault(name, [])
                 if cut := _cut(self.tensors[position], place):
                     _check_memory(self.tensors[position])
+                    _check_gathered(name, self.tensors[position], place)
                     locals_.append(Local(position, cut))
         return {
             name: Entry(tuple(locals_), tuple(map(self._memory, locals_)) or name)
@@ -97,20 +154,44 @@ class Scan:
     def _memory(self, local: Local) -> Hashable:
         tensor = self.tensors[local.position]
         # Empty tensors have no address to tell them apart.
-        address = tensor.data_ptr() if tensor.numel() else tensor.untyped_storage()._cdata
+        address = self.fingerprint[local.position][2] if tensor.numel() else tensor.untyped_storage()._cdata
         return (tensor.device, address, tensor.stride(), tensor.dtype, local.cut)
 
 
-def _state_dict(state: State) -> Mapping[str, object]:
+def resolve(state: State) -> Found:
+    """The module or the state dict that a source or target stands for at the moment."""
+    owner = getattr(state, "__self__", None) if inspect.ismethod(state) else None
+    # Given `model.state_dict`, the model itself can be loaded.
+    if isinstance(owner, torch.nn.Module) and state == owner.state_dict:
+        return owner
     found = state() if callable(state) and not isinstance(state, torch.nn.Module | Mapping) else state
-    if isinstance(found, torch.nn.Module):
-        # Detaching a DTensor costs more than all the rest of a scan.
-        return found.state_dict(keep_vars=True)
-    if isinstance(found, Mapping):
+    if isinstance(found, torch.nn.Module | Mapping):
         return found
     raise InvalidArgument(
         f"expected a module, a state dict or a function that returns one, not {type(found).__name__}"
     )
+
+
+def state_dict_of(module: torch.nn.Module) -> Mapping[str, Any]:
+    with torch.no_grad():
+        if getattr(module.state_dict, "__func__", None) is not torch.nn.Module.state_dict:
+            return module.state_dict()
+        # Detaching a DTensor costs more than all the rest of a scan.
+        return module.state_dict(keep_vars=True)
+
+
+def stem(name: str) -> str:
+    """The state dict key of a quantised tensor's part. Any other name stays as it is."""
+    return name.partition(PART_SEPARATOR)[0]
+
+
+def _portable(context: object) -> object:
+    """A wrapper's settings, without the device, which may differ between a trainer and a worker."""
+    if isinstance(context, Mapping):
+        return [(key, _portable(it)) for key, it in context.items()]
+    if isinstance(context, list | tuple):
+        return [_portable(it) for it in context]
+    return None if isinstance(context, torch.device) else context
 
 
 def _parts(name: str, value: object) -> Sequence[Part]:
@@ -149,13 +230,35 @@ def _cut(tensor: torch.Tensor, place: _Place) -> Cut | None:
 def _check_memory(tensor: torch.Tensor) -> None:
     if tensor.is_meta:
         raise InvalidArgument("it is on the meta device and has no memory")
-    if type(tensor).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__:
+    if tensor.is_quantized:
         raise InvalidArgument(
-            f"it is a {type(tensor).__name__}, whose memory is not its values; pass plain tensors"
+            "it has one of torch.ao's quantised dtypes; sync the float model, and quantise it on the worker"
         )
-    if tensor.numel() and not tensor.untyped_storage().nbytes():
+    if is_packed(tensor):
+        raise InvalidArgument(
+            f"it is a shard of a quantised {type(tensor).__name__}; pass the tensors inside it as Parts"
+        )
+    inner = backing(tensor) if is_wrapper(tensor) else (tensor,)
+    if any(it.numel() and not it.untyped_storage().nbytes() for it in inner):
         raise InvalidArgument(
             "its storage has been freed, as offloading does; load it again before this call"
+        )
+
+
+def _check_gathered(name: str, tensor: torch.Tensor, place: _Place) -> None:
+    if tensor.numel() or place is not None:
+        return
+    # Detaching a parameter drops DeepSpeed's attributes, which leaves only its name and shape to go by.
+    detached = not isinstance(tensor, torch.nn.Parameter)
+    if hasattr(tensor, "ds_id"):
+        partitioned = math.prod(getattr(tensor, "ds_shape", (1,))) > 0
+    else:
+        partitioned = detached and tensor.shape == (0,) and name.rpartition(".")[2] == "weight"
+    if partitioned:
+        raise InvalidArgument(
+            "it is an empty stand-in for values that are kept elsewhere, as under DeepSpeed's ZeRO-3; make "
+            "every call, the constructor's too, inside deepspeed.zero.GatheredParameters (with "
+            "modifier_rank=0 for a target), or pass each rank's partition as Parts"
         )
 
 

@@ -13,8 +13,9 @@ from reshard._arguments import Deadline, read_timeout, refuse
 from reshard._closing import Closing
 
 from . import _keys
-from ._state import Scan, State
-from ._target import Target
+from ._signals import finish
+from ._state import State
+from ._target import Look, Target
 from ._team import Team
 
 
@@ -24,6 +25,8 @@ class _Vote(NamedTuple):
     version: int
     #: Changes whenever the rank's missing or unexpected keys do.
     keys: int
+    #: Whether the rank applies through code that may fail.
+    may_fail: bool
 
 
 class Subscriber(Closing):
@@ -35,11 +38,10 @@ class Subscriber(Closing):
         target: A module, a state dict, or a function that returns one. It is looked at on every call.
         group: The ranks of one replica. `fetch`, `stage` and `apply` are then collective: all ranks stage the
             same version, and apply it only if all have it. Without it, every rank goes its own way.
-        strict: Whether missing or unexpected keys raise `KeyMismatch`.
+        strict: Whether missing or unexpected keys raise `KeyMismatch`. It is always raised if no key matches.
         cast: Allow casts between f32, bf16 and f16: for all tensors, or as a function of a tensor's name.
 
     Attributes:
-        version: The version that was applied last, or None.
         missing_keys: Keys of any rank's target that the last staged version lacks.
         unexpected_keys: Tensors of that version which no rank's target has.
     """
@@ -56,23 +58,31 @@ class Subscriber(Closing):
     ) -> None:
         if not (isinstance(cast, bool) or callable(cast)):
             raise refuse("cast", "True, False or a function of a name", cast)
-        self.version: int | None = None
         self.missing_keys: list[str] = []
         self.unexpected_keys: list[str] = []
         self._name, self._strict, self._team = name, strict, Team(group)
         self._compared_keys: list[int] = []
-        self._target = Target(store, name, target, cast if callable(cast) else lambda _: cast)
+        self._reads = False
+        self._target = Target(store, name, target, cast if callable(cast) else lambda _: cast, strict)
+
+    @property
+    def version(self) -> int | None:
+        """The version that the target holds. It is None at first, and after a load that failed halfway."""
+        return self._target.version
 
     def fetch(
         self, version: int | str | None = None, *, after: int | None = None, timeout: float | None = None
     ) -> int:
-        """Fill the target with one version, and return its number. If it fails, the target is as it was.
+        """Fill the target with one version, and return its number.
+
+        If it fails, the target is as it was, unless the target's own loading code failed. Ctrl-C leaves the
+        target as it was or wholly filled, and `version` says which.
 
         The arguments are those of `reshard.Reader.fetch`.
         """
-        scan, staged = self._stage(version, after, timeout)
+        look, staged, may_fail = self._stage(version, after, timeout)
         with staged:
-            return self._apply(scan, staged)
+            return self._apply(look, staged, may_fail)
 
     def stage(
         self, version: int | str | None = None, *, after: int | None = None, timeout: float | None = None
@@ -86,66 +96,81 @@ class Subscriber(Closing):
 
     def _stage(
         self, version: int | str | None, after: int | None, timeout: float | None
-    ) -> tuple[Scan, Staged]:
-        attempts: list[tuple[Scan, Staged]] = []
+    ) -> tuple[Look, Staged, bool]:
+        attempts: list[tuple[Look, Staged]] = []
         with ExitStack() as unless_returned:
 
-            def attempt(version: int | str | None, after: int | None) -> _Vote:
-                scan = self._target.look()
-                staged = self._target.stage(scan, version, after, Deadline(read_timeout(timeout, after), 0))
-                attempts.append((scan, unless_returned.enter_context(staged)))
+            def attempt(look: Look, version: int | str | None, after: int | None) -> _Vote:
+                staged = self._target.stage(look, version, after, Deadline(read_timeout(timeout, after), 0))
+                attempts.append((look, unless_returned.enter_context(staged)))
+                self._target.check_ties(look, staged)
                 self._target.preload(staged)
-                keys = self._target.keys
-                return _Vote(staged.version, hash((tuple(keys.missing), tuple(keys.unexpected))))
+                return self._vote(look, staged)
 
             def catch_up(mine: _Vote, newest: int) -> _Vote:
                 if mine.version == newest:
                     return mine
                 if not (version is None or isinstance(version, str)):
                     raise InvalidArgument(f"this rank asked for version {version}, and another for {newest}")
-                attempts[-1][1].close()
-                return attempt(newest, None)
+                # A second look could be a collective call of the module's, which the ranks ahead don't make.
+                look, staged = attempts[-1]
+                staged.close()
+                return attempt(look, newest, None)
 
             # Every rank resolves the version itself, so that none waits for another before it pulls.
-            votes = self._team.agree(lambda: attempt(version, after))
+            votes = self._team.agree(lambda: attempt(self._target.look(), version, after), timeout)
             newest = max(vote.version for vote in votes)
             if any(vote.version != newest for vote in votes):
                 # The ranks that have the newest hold it, so it can't be deleted meanwhile.
                 mine = votes[self._team.rank]
                 votes = self._team.agree(lambda: catch_up(mine, newest))
-            self._compare_keys([vote.keys for vote in votes])
-            if self._strict:
-                _keys.check(self._name, newest, self.missing_keys, self.unexpected_keys)
+            self._check_keys(votes)
             unless_returned.pop_all()
-        return attempts[-1]
+        return *attempts[-1], any(vote.may_fail for vote in votes)
 
-    def _compare_keys(self, tokens: list[int]) -> None:
+    def _vote(self, look: Look, staged: Staged) -> _Vote:
+        keys = self._target.keys
+        token = hash((tuple(keys.missing), tuple(keys.unexpected), bool(keys.read)))
+        return _Vote(staged.version, token, look.loader is not None or not look.scan.all_direct)
+
+    def _check_keys(self, votes: list[_Vote]) -> None:
         """Pipeline stages hold different tensors, so a key is unexpected only if it is on every rank."""
+        tokens = [vote.keys for vote in votes]
         if tokens != self._compared_keys:
             keys = self._target.keys
-            missing, unexpected = zip(*self._team.agree(lambda: (keys.missing, keys.unexpected)), strict=True)
+            reports = self._team.agree(lambda: (keys.missing, keys.unexpected, bool(keys.read)))
+            missing, unexpected, reads = zip(*reports, strict=True)
             everywhere = set(keys.unexpected).intersection(*unexpected)
             self.missing_keys = list(dict.fromkeys(name for names in missing for name in names))
             self.unexpected_keys = [name for name in keys.unexpected if name in everywhere]
-            self._compared_keys = tokens
+            self._compared_keys, self._reads = tokens, any(reads)
+        lists = (self.missing_keys, self.unexpected_keys)
+        _keys.check(self._name, votes[0].version, *lists, strict=self._strict, reads=self._reads)
 
-    def _apply(self, scan: Scan, staged: Staged) -> int:
-        self._target.apply(scan, staged)
-        self.version = staged.version
+    def _apply(self, look: Look, staged: Staged, may_fail: bool) -> int:
+        def apply() -> None:
+            finish(lambda: self._target.apply(look, staged))
+
+        if may_fail:
+            self._team.agree(apply, outcome="the ranks hold different weights until a fetch succeeds")
+        else:
+            apply()
         return staged.version
 
-    def _apply_later(self, staged: Staged) -> int:
+    def _apply_later(self, staged: Staged, timeout: float | None) -> int:
         """The target may have changed since `stage`, so the ranks vote again."""
-        scans: list[Scan] = []
+        looks: list[Look] = []
 
-        def check() -> int:
-            scans.append(self._target.check(staged))
-            return staged.version
+        def check() -> _Vote:
+            looks.append(self._target.check(staged))
+            return self._vote(looks[0], staged)
 
-        versions = self._team.agree(check)
+        votes = self._team.agree(check, timeout)
+        versions = [vote.version for vote in votes]
         if len(set(versions)) > 1:
             raise InvalidArgument(f"the ranks tried to apply different versions: {versions}")
-        return self._apply(scans[0], staged)
+        self._check_keys(votes)
+        return self._apply(looks[0], staged, any(vote.may_fail for vote in votes))
 
 
 class StagedWeights(Closing):
@@ -161,9 +186,12 @@ class StagedWeights(Closing):
         self._subscriber, self._staged = subscriber, staged
         self.info, self.version, self.meta = staged.info, staged.version, staged.meta
 
-    def apply(self) -> int:
-        """Copy the version into the target as it is now, and return its number."""
-        return self._subscriber._apply_later(self._staged)
+    def apply(self, timeout: float | None = None) -> int:
+        """Copy the version into the target as it is now, and return its number.
+
+        `timeout` is the seconds to wait for the other ranks of the group.
+        """
+        return self._subscriber._apply_later(self._staged, timeout)
 
     def close(self) -> None:
         """Release the version."""

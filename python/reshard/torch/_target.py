@@ -4,12 +4,35 @@ from __future__ import annotations
 
 from collections.abc import Callable
 
+import torch
+
 from reshard import Info, InvalidArgument, NotFound, Reader, Staged, Store
 from reshard._arguments import Deadline
 
-from ._binding import Binding
+from ._binding import Binding, room_like, shards_of
 from ._keys import Keys, match
-from ._state import Entry, Scan, State
+from ._loading import Loader, is_plain
+from ._ownership import lasting
+from ._state import Found, Scan, State, resolve
+
+
+class Look:
+    """The tensors that one call fills: the target's own, or a loader's, which depend on the version."""
+
+    def __init__(self, found: Found, strict: bool, info: Info | None) -> None:
+        self.loader: Loader | None = None
+        self.offered: dict[str, str] = {}
+        if not isinstance(found, torch.nn.Module):
+            self.scan = Scan(found)
+        elif is_plain(found) and (scan := Scan.of(found)).all_direct:
+            self.scan = scan
+        else:
+            self.loader = Loader(found, strict)
+            self.fit(info)
+
+    def fit(self, info: Info | None) -> None:
+        if self.loader is not None:
+            self.scan, self.offered = self.loader.scan(info)
 
 
 class Target:
@@ -17,64 +40,103 @@ class Target:
 
     keys: Keys
 
-    def __init__(self, store: Store, model: str, state: State, cast: Callable[[str], bool]) -> None:
-        self._store, self._model, self._state, self._cast = store, model, state, cast
+    def __init__(
+        self, store: Store, model: str, state: State, cast: Callable[[str], bool], strict: bool
+    ) -> None:
+        self._store, self._model, self._state, self._cast, self._strict = store, model, state, cast, strict
+        #: The version that the tensors hold, or None if there is none or they hold only part of one.
+        self.version: int | None = None
         self._open: tuple[Reader, Binding] | None = None
         #: The version whose tensors `keys` were matched with.
         self._matched: Info | None = None
         #: The version that is already in the host buffers.
         self._preloaded: Staged | None = None
-        scan = Scan(state)
-        self._bind(scan, scan.entries(), None)
+        self._bind(Look(lasting(state, resolve(state)), strict, None), None)
 
-    def look(self) -> Scan:
+    def look(self) -> Look:
         """Notice tensors that were replaced. If their boxes changed too, this closes staged versions."""
         _, binding = self._opened()
-        scan = Scan(self._state)
-        if scan.fingerprint != binding.fingerprint:
-            self._bind(scan, scan.entries(), self._matched)
-        return scan
+        found = resolve(self._state)
+        look = Look(found, self._strict, self._matched)
+        if look.loader is not None or look.scan.fingerprint != binding.fingerprint:
+            if (kept := lasting(self._state, found)) is not found:
+                look = Look(kept, self._strict, self._matched)
+            self._bind(look, self._matched)
+        return look
 
-    def stage(self, scan: Scan, version: int | str | None, after: int | None, deadline: Deadline) -> Staged:
+    def stage(self, look: Look, version: int | str | None, after: int | None, deadline: Deadline) -> Staged:
         """Stage the target's boxes of those tensors that the version has."""
         try:
             staged = self._opened()[0].stage(version, after=after, timeout=deadline.left())
-        except NotFound:
-            # A hold tells a missing tensor from a missing version.
-            return self._stage_matched(scan, version, after, deadline)
+        except (NotFound, InvalidArgument):
+            # A hold tells a missing version from one that the reader must be opened for in another way.
+            return self._stage_matched(look, version, after, deadline)
         if self._matched is not None and staged.info.layout == self._matched.layout:
             return staged
-        keys = match(self._entries, staged.info)
-        if keys.read.keys() == self.keys.read.keys():
-            self.keys, self._matched = keys, staged.info
-            return staged
+        if look.loader is None:
+            keys = match(look.scan, self._entries, staged.info, {})
+            if keys.read == self.keys.read and keys.twins == self.keys.twins:
+                self.keys, self._matched = keys, staged.info
+                return staged
         with staged:
-            return self._stage_matched(scan, staged.version, None, deadline)
+            return self._stage_matched(look, staged.version, None, deadline)
+
+    def check_ties(self, look: Look, staged: Staged) -> None:
+        """Refuse a version that gives one tensor of the target two different values."""
+        for names in self.keys.twins.items():
+            for position, cut in self.keys.read[names[0]].locals:
+                rooms = [room_like(look.scan.tensors[position]) for _ in names]
+                for name, room in zip(names, rooms, strict=True):
+                    staged.copy(shards_of(name, room, cut, self._options(name)))
+                if not torch.equal(*(room.view(-1).view(torch.uint8) for room in rooms)):
+                    raise InvalidArgument(
+                        f"tensors {names[1]!r} and {names[0]!r} are tied in the target, but differ in "
+                        f"version {staged.version} of model {self._model!r}; untie them in the target, "
+                        "as with tie_word_embeddings=False, or tie them in the trainer"
+                    )
 
     def preload(self, staged: Staged) -> None:
-        """Do the part of applying that the accelerator's tensors don't notice."""
-        if self._opened()[1].all_mirrored:
+        """Do the part of applying that the target's tensors don't notice."""
+        if not self._opened()[1].borrows:
             self._preloaded = None
             staged.apply()
             self._preloaded = staged
 
-    def check(self, staged: Staged) -> Scan:
+    def check(self, staged: Staged) -> Look:
         """Do every check that applying `staged` could fail."""
         reader, _ = self._opened()
-        scan = self.look()
+        look = self.look()
         if self._opened()[0] is not reader:
             raise InvalidArgument(
                 "the target's names, shapes, dtypes or cuts changed after stage(); stage again"
             )
         # Copying nothing raises if it is closed.
         staged.copy([])
-        return scan
+        return look
 
-    def apply(self, scan: Scan, staged: Staged) -> None:
-        if self._preloaded is not staged:
-            self._preloaded = None
-            staged.apply()
-        self._opened()[1].upload(scan)
+    def apply(self, look: Look, staged: Staged) -> None:
+        reader, binding = self._opened()
+        before, written = reader.version, False
+        try:
+            if self._preloaded is not staged:
+                self._preloaded = None
+                staged.apply()
+            written = True
+            binding.upload(look.scan)
+            if look.loader is None:
+                # Autograd, and caches of derived weights, go by this count to notice a change.
+                torch.autograd.graph.increment_version(look.scan.tensors + look.scan.containers)
+            else:
+                look.loader.load(self.keys)
+            self.version = staged.version
+        except BaseException:
+            if written or reader.version != before:
+                self.version = None
+            raise
+        if look.loader is not None:
+            # The module may have kept the filled tensors, and otherwise their memory can go.
+            look.fit(self._matched)
+            self._bind(look, self._matched)
 
     def close(self) -> None:
         opened, self._open, self._preloaded = self._open, None, None
@@ -86,17 +148,23 @@ class Target:
             raise InvalidArgument("the subscriber is closed")
         return self._open
 
+    def _options(self, name: str) -> dict[str, bool]:
+        return {"cast": bool(self._cast(name))}
+
     def _stage_matched(
-        self, scan: Scan, version: int | str | None, after: int | None, deadline: Deadline
+        self, look: Look, version: int | str | None, after: int | None, deadline: Deadline
     ) -> Staged:
+        self._opened()
         with self._store.hold(self._model, version, after=after, timeout=deadline.left()) as held:
-            self._bind(scan, self._entries, held.info)
+            look.fit(held.info)
+            self._bind(look, held.info)
             return self._opened()[0].stage(held.version, timeout=deadline.left())
 
-    def _bind(self, scan: Scan, entries: dict[str, Entry], info: Info | None) -> None:
+    def _bind(self, look: Look, info: Info | None) -> None:
         reader, old = self._open or (None, None)
-        keys = match(entries, info)
-        binding = Binding(scan, keys.read, lambda name: {"cast": bool(self._cast(name))}, old)
+        entries = look.scan.entries()
+        keys = match(look.scan, entries, info, look.offered)
+        binding = Binding(look.scan, keys.read, self._options, old, discarded=keys.twins)
         if reader is not None and old is not None and not binding.differences(old):
             reader.rebind(binding.shards)
         else:

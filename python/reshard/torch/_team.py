@@ -34,10 +34,13 @@ class Team:
             raise reshard.InvalidArgument("this rank is not a member of `group`")
         self._meetings = Meetings(group) if group is not None and self.size > 1 else None
 
-    def agree(self, step: Callable[[], T], timeout: float | None = None) -> list[T]:
+    def agree(
+        self, step: Callable[[], T], timeout: float | None = None, *, outcome: str = "no rank went on"
+    ) -> list[T]:
         """Runs `step` and returns every rank's result. If it raises on any rank, this raises on all.
 
         `timeout` counts from now. Without one, a late rank is awaited up to the process group's timeout.
+        `outcome` tells the other ranks what a failure means for them.
         """
         if self._broken:
             raise reshard.Unavailable(self._broken)
@@ -53,7 +56,7 @@ class Team:
         results = self._gather(result, deadline)
         for rank, other in enumerate(results):
             if isinstance(other, _Failure):
-                raise other.kind(f"rank {rank} of the group failed, so no rank went on: {other.message}")
+                raise other.kind(f"rank {rank} of the group failed, so {outcome}: {other.message}")
         return results
 
     def _gather(self, value: object, deadline: Deadline | None) -> list[Any]:

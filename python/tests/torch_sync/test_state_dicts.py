@@ -56,7 +56,7 @@ def test_a_subscriber_follows_keys_that_come_and_go(store, model):
     subscriber = Subscriber(store, model, target, strict=False)
     with pytest.raises(reshard.NotFound):
         subscriber.fetch()
-    for names, expected in [("a", [1, 0]), ("ab", [2, 2]), ("bc", [2, 3]), ("c", [2, 3]), ("abc", [5, 5])]:
+    for names, expected in [("a", [1, 0]), ("ab", [2, 2]), ("bc", [2, 3]), ("ac", [4, 3]), ("abc", [5, 5])]:
         number = (store.latest(model) or 0) + 1
         publish(store, model, {name: torch.full((2,), float(number)) for name in names})
         assert subscriber.fetch(after=number - 1) == number

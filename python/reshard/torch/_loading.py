@@ -1,0 +1,217 @@
+"""Modules that can't be filled in place. They get a new state dict through `load_state_dict`."""
+
+from __future__ import annotations
+
+import functools
+from collections import OrderedDict
+from collections.abc import Callable, Hashable, Iterable
+from typing import Any
+
+import torch
+from torch.distributed.tensor import DTensor
+from torch.nn import Module
+from torch.nn.parameter import is_lazy
+
+from reshard import Error, Info, InvalidArgument, TensorInfo
+
+from . import _names
+from ._dtypes import dtype_of
+from ._keys import Keys, pair
+from ._state import Scan, state_dict_of, stem
+from ._values import assign, identity, is_packed
+
+#: A module that replaces one of these decides for itself what is saved or loaded.
+LOAD_METHODS = frozenset({"load_state_dict", "_load_from_state_dict"})
+METHODS = LOAD_METHODS | {"state_dict", "_save_to_state_dict", "get_extra_state", "set_extra_state"}
+#: The hooks and methods from here change no values. They reshard, rename, or take formats from before 1.0.
+TRANSPARENT_CODE = (
+    "torch.nn.modules.",
+    "torch.distributed.fsdp._fully_shard.",
+    "torch.distributed.algorithms._checkpoint.",
+)
+#: FSDP1's hooks gather and scatter, but take no keys that its state dict doesn't show.
+FSDP_CODE = "torch.distributed.fsdp."
+EXTRA_STATE_KEY = "_extra_state"
+#: A model has few classes of module, however many modules it has.
+CACHED_CLASSES = 1024
+
+
+def is_plain(root: Module) -> bool:
+    """Whether `load_state_dict` would only copy into the tensors that `state_dict` shows.
+
+    It runs on every call, so it does little for each module.
+    """
+    modules: list[Module | None] = [root]
+    for module in modules:
+        if module is None:
+            continue
+        own = module.__dict__
+        if _replaced_methods(type(module)) or not own.keys().isdisjoint(METHODS):
+            return False
+        if (
+            own["_state_dict_hooks"]
+            or own["_state_dict_pre_hooks"]
+            or own["_load_state_dict_pre_hooks"]
+            or own["_load_state_dict_post_hooks"]
+        ) and not all(_origin(hook).startswith(TRANSPARENT_CODE) for hook in _hooks(module)):
+            return False
+        if children := own["_modules"]:
+            modules += children.values()
+    return True
+
+
+class Loader:
+    """A state dict of new, unwritten tensors for one load into a module."""
+
+    def __init__(self, module: Module, strict: bool) -> None:
+        self._module, self._strict = module, strict
+        shown = state_dict_of(module)
+        self._metadata = getattr(shown, "_metadata", None)
+        known = {key: it for key, it in shown.items() if not is_lazy(it)}
+        # Loading into a tensor that has no memory does nothing, so it is refused as on any other path.
+        Scan(known).entries()
+        # A lazy parameter has a dtype, but no shape yet.
+        self._shown = _blanks(
+            {key: it if key in known else torch.empty((), dtype=it.dtype) for key, it in shown.items()}
+        )
+        #: The keys whose shape the version decides.
+        self._open_ended = {
+            key for key, it in shown.items() if key not in known or _is_extra(key) or it.shape == (0,)
+        }
+        self._state = self._shown
+
+    def scan(self, info: Info | None) -> tuple[Scan, dict[str, str]]:
+        """The tensors to fill for a version, and the stored names of the keys that only hooks may take."""
+        self._state = dict(self._shown)
+        offered = {} if info is None else self._fit(info)
+        return Scan(self._state, self._module), offered
+
+    def load(self, keys: Keys) -> None:
+        """Give the module the tensors that were filled. The loader then has new, unwritten ones."""
+        filled = {stem(key) for key in keys.filled}
+        state: Any = OrderedDict(it for it in self._state.items() if it[0] in filled or it[0] in keys.filled)
+        state._metadata = self._metadata
+        given, self._shown = set(state), _blanks(self._shown)
+        try:
+            # A replaced `load_state_dict` may take no other arguments.
+            whole = self._strict and not keys.missing
+            result = self._module.load_state_dict(state, **({} if whole else {"strict": False}))
+        except Exception as error:
+            raise Error(
+                f"the target's load_state_dict failed, and may have loaded some tensors; mend the cause and "
+                f"fetch again before using the model: {error!r}"
+            ) from error
+        if given and given <= set(getattr(result, "unexpected_keys", ())):
+            raise Error(
+                f"the target's load_state_dict took none of the version's tensors, such as {min(given)!r}; "
+                "publish them under the names that it takes"
+            )
+
+    def _fit(self, info: Info) -> dict[str, str]:
+        stored = pair(self._shown, self._module, True, info.tensors)
+        for key, name in stored.items():
+            value, tensor = self._shown[key], info.tensors[name]
+            if isinstance(value, DTensor):
+                continue
+            if key in self._open_ended:
+                dtype = dtype_of(tensor) if _is_extra(key) else value.dtype
+                self._state[key] = torch.empty(tensor.shape, dtype=dtype, device="cpu")
+            elif is_packed(value):
+                self._state[key] = _plain_for_packed(key, value)
+        if self._strict:
+            return {}
+        taken = set(stored.values())
+        offered = self._offer(it for name, it in info.tensors.items() if name not in taken)
+        for key, tensor in offered.items():
+            self._state[key] = torch.empty(tensor.shape, dtype=dtype_of(tensor), device="cpu")
+        return {key: tensor.name for key, tensor in offered.items()}
+
+    def _offer(self, unknown: Iterable[TensorInfo]) -> dict[str, TensorInfo]:
+        """A load hook may rename or consume any key below its module. It gets them whole."""
+        modules = self._module.named_modules(remove_duplicate=False)
+        prefixes = {_names.key_prefix(path) for path, module in modules if _may_take_other_keys(module)}
+        spellings = [
+            (prefix, spelled)
+            for prefix in sorted(prefixes, key=len, reverse=True)
+            for spelled in (prefix, _names.unwrapped([prefix], self._module)[prefix])
+        ]
+        offered = {}
+        for tensor in unknown:
+            keys = (
+                ours + tensor.name.removeprefix(it) for ours, it in spellings if tensor.name.startswith(it)
+            )
+            key = next(keys, None)
+            if key is not None and key not in self._shown and stem(key) == key:
+                offered[key] = tensor
+        return offered
+
+
+def _is_extra(key: str) -> bool:
+    return key.rpartition(".")[2] == EXTRA_STATE_KEY
+
+
+def _blanks(state: dict[str, Any]) -> dict[str, Any]:
+    """New tensors of the same forms, tied as these are. They take no memory until they are written."""
+    made: dict[Hashable, torch.Tensor] = {}
+
+    def blank(tensor: Any, device: torch.device | None = None) -> torch.Tensor:
+        if isinstance(tensor, DTensor):
+            return DTensor(blank(tensor._local_tensor), tensor._spec, requires_grad=False)
+        if is_packed(tensor):
+            names, context = tensor.__tensor_flatten__()
+            # The wrapper may insist that its parts are on the device that it remembers.
+            inner = {name: blank(getattr(tensor, name), getattr(tensor, name).device) for name in names}
+            packed: torch.Tensor = tensor.__tensor_unflatten__(inner, context, tensor.shape, tensor.stride())
+            return packed
+        new = torch.empty(tensor.shape, dtype=tensor.dtype, device=device or "cpu")
+        return made.setdefault(identity(tensor), new)
+
+    # A tensor that is made in inference mode would be of no use to a module that keeps it.
+    with torch.inference_mode(False), torch.no_grad():
+        return {key: blank(tensor) for key, tensor in state.items()}
+
+
+def _plain_for_packed(key: str, packed: torch.Tensor) -> torch.Tensor:
+    """A room for plain values, if the quantised tensor can take them."""
+    try:
+        assign(key, packed, torch.ones(packed.shape, dtype=packed.dtype, device=packed.device))
+    except InvalidArgument as error:
+        raise InvalidArgument(
+            f"tensor {key!r} is plain in the version, and the target's {type(packed).__name__} can't "
+            "quantise it on loading; publish a model that is quantised alike, or fetch into a plain one"
+        ) from error
+    return torch.empty(packed.shape, dtype=packed.dtype, device="cpu")
+
+
+def _find_replaced_methods(kind: type) -> frozenset[str]:
+    return frozenset(it for it in METHODS if not _origin(getattr(kind, it)).startswith(TRANSPARENT_CODE))
+
+
+_replaced_methods: Callable[[type], frozenset[str]] = functools.lru_cache(CACHED_CLASSES)(
+    _find_replaced_methods
+)
+
+
+def _hooks(module: Module) -> list[Callable[..., Any]]:
+    return [
+        *module._state_dict_hooks.values(),
+        *module._state_dict_pre_hooks.values(),
+        *module._load_state_dict_pre_hooks.values(),
+        *module._load_state_dict_post_hooks.values(),
+    ]
+
+
+def _may_take_other_keys(module: Module) -> bool:
+    origins = map(_origin, module._load_state_dict_pre_hooks.values())
+    return not LOAD_METHODS.isdisjoint({*_replaced_methods(type(module)), *vars(module)}) or not all(
+        origin.startswith((*TRANSPARENT_CODE, FSDP_CODE)) for origin in origins
+    )
+
+
+def _origin(function: Any) -> str:
+    """The Python module whose code runs. `__module__` would not do, since decorators copy it."""
+    if isinstance(function, torch.nn.modules.module._WrappedHook):
+        function = function.hook
+    name: str = getattr(function, "__globals__", {}).get("__name__", "")
+    # A lazy module's hook gives its parameters their shapes.
+    return "" if name == torch.nn.modules.lazy.__name__ else name
