@@ -86,8 +86,10 @@ async fn find_node(store: &Store, name: &str, client: &Client) -> Result<NodeId>
     let status = store.status(client.timeout()).await?;
     let nodes = status.nodes.iter().map(|node| (node.id, &node.address, node.host == name));
     let voters = status.voters.iter().map(|voter| (voter.id, &voter.address, false));
+    let is_at =
+        |address: &str| address == name || address.rsplit_once(':').is_some_and(|(host, _)| host == name);
     let matches: BTreeSet<NodeId> = (nodes.chain(voters))
-        .filter(|&(id, address, on_host)| on_host || address == name || id.to_string() == name)
+        .filter(|&(id, address, on_host)| on_host || is_at(address) || id.to_string() == name)
         .map(|(id, ..)| id)
         .collect();
     match matches.first() {
