@@ -1,0 +1,107 @@
+"""A trainer and a reader that run through a trial, and judge every answer."""
+
+import itertools
+import threading
+import time
+
+import numpy as np
+from hosts import WAIT_SECONDS, until
+
+import reshard
+
+MODEL = "policy"
+WORDS = 1 << 16
+# Retention keeps only the last few versions, so every tenth is pinned.
+PIN_EVERY = 10
+PAUSE_SECONDS = 0.1
+
+
+class Load:
+    def __init__(self, site):
+        self.site = site
+        self.steps = {}  # The step that each version was acknowledged or read with.
+        self.pinned = []
+        self.acknowledged = 0
+        self.reads = 0
+        self.errors = []
+        self.wrong = []
+        self.stopping = threading.Event()
+        self.threads = [threading.Thread(target=work, daemon=True) for work in (self._train, self._read)]
+        for thread in self.threads:
+            thread.start()
+
+    def _connect(self, role):
+        return reshard.connect(self.site.url(role), node=False)
+
+    def _note(self, version, step):
+        if self.steps.setdefault(version, step) != step:
+            self.wrong.append(f"version {version} was step {self.steps[version]}, and then step {step}")
+
+    def _train(self):
+        store, weights, writer = self._connect("writer"), np.zeros(WORDS, np.int64), None
+        for step in itertools.count(1):
+            if self.stopping.wait(PAUSE_SECONDS):
+                return
+            weights[:] = step
+            try:
+                writer = writer or store.writer(MODEL, [reshard.Shard("w", weights)], timeout=WAIT_SECONDS)
+                version = writer.publish(timeout=WAIT_SECONDS).wait(WAIT_SECONDS)
+                if version <= self.acknowledged:
+                    self.wrong.append(f"version {version} was acknowledged after {self.acknowledged}")
+                self._note(version, step)
+                self.acknowledged = version
+                if step % PIN_EVERY == 1:
+                    store.pin(MODEL, version, f"step-{step}", timeout=WAIT_SECONDS)
+                    self.pinned.append(version)
+            except reshard.Error as error:
+                self.errors.append(f"publish: {error}")
+                writer = None
+
+    def _read(self):
+        store, out, newest = self._connect("reader"), np.zeros(WORDS, np.int64), 0
+        until("the first version", lambda: self.acknowledged)
+        reader = store.reader(MODEL, [reshard.Shard("w", out)])
+        while not self.stopping.wait(PAUSE_SECONDS):
+            least, before = max(newest, self.acknowledged), out.copy()
+            try:
+                newest = reader.fetch(timeout=WAIT_SECONDS)
+            except reshard.Error as error:
+                self.errors.append(f"fetch: {error}")
+                if (out != before).any():
+                    self.wrong.append(f"a fetch changed the array, and raised {error}")
+                continue
+            if newest < least or (out != out[0]).any():
+                self.wrong.append(f"after version {least}, version {newest} read as {np.unique(out)}")
+            self._note(newest, int(out[0]))
+            self.reads += 1
+
+    def advance(self):
+        """Waits for another pinned version, and another read."""
+        pins, reads = len(self.pinned), self.reads
+        until("the load carries on", lambda: len(self.pinned) > pins and self.reads > reads)
+
+    def stalls(self, seconds):
+        """Whether nothing is committed for this long. A commit that was under way may still be acknowledged."""
+        before = self.acknowledged
+        time.sleep(seconds)
+        return self.acknowledged <= before + 1
+
+    def finish(self, *, may_lose=False):
+        """Reads every pinned version, and gives a line about the run."""
+        self.stopping.set()
+        for thread in self.threads:
+            thread.join()
+        store, lost = self._connect("reader"), []
+        for version in self.pinned:
+            try:
+                read = store.get(MODEL, "w", version=version, timeout=5 if may_lose else WAIT_SECONDS)
+            except reshard.Error as error:
+                lost.append(f"{version}: {error}")
+                continue
+            assert (read == self.steps[version]).all(), f"version {version} has other bytes"
+        assert not self.wrong, self.wrong
+        assert may_lose or not lost, lost
+        return (
+            f"{len(self.steps)} versions, {self.reads} reads, {len(self.errors)} errors, "
+            f"{len(lost)} of {len(self.pinned)} pins lost"
+        )

@@ -1,0 +1,299 @@
+"""Each recipe and caveat, and the fault that follows it. With no argument it lists them; see scripts/recipes."""
+
+import os
+import sys
+import traceback
+
+from hosts import HOSTS, Site, guide, run, until
+from load import MODEL, Load
+
+TRIALS = {}
+# Longer than an election or a recovery takes when either is possible.
+STALL_SECONDS = 8
+
+
+def trial(*, voters=5, may_fail=False, may_lose=False):
+    """`may_fail` lets the load's calls raise, and `may_lose` is for more faults than the copies survive."""
+
+    def register(steps):
+        TRIALS[steps.__name__] = (steps, voters, may_fail, may_lose)
+        return steps
+
+    return register
+
+
+def set_up(site, voters):
+    _install, *steps = guide("Set up")
+    for step in steps:
+        last = voters - 1
+        step = step.replace("7400 0 4", f"7400 0 {last}").replace("{0..4}", f"{{0..{last}}}")
+        site.shell(step.replace("{5..9}", f"{{{voters}..9}}"))
+    until("every node has joined", lambda: len(site.status()["nodes"]) == len(HOSTS))
+
+
+def replace_disk(site, host):
+    """The extra fault that most trials end with."""
+    site.lose_disk(host)
+    site.start(host)
+    site.wait_for_check()
+
+
+def crash_leader(site, load):
+    """The extra fault that shows a spare voter: work goes on while the leader stays down."""
+    leader = site.leader()
+    site.crash(leader)
+    load.advance()
+    site.start(leader)
+
+
+def flip_bits(path, start=4096):
+    data = bytearray(path.read_bytes())
+    data[start::61] = bytes(byte ^ 1 for byte in data[start::61])
+    path.write_bytes(data)
+
+
+@trial()
+def set_up_then_the_founders_disk(site, load):
+    replace_disk(site, "trainer-0")
+
+
+@trial()
+def watching_then_the_leader(site, load):
+    look, token, certificate = guide("Watching")
+    site.shell(look.replace("MODEL", MODEL))
+    # The tunnel is left out, since this shell is on trainer-0 already.
+    site.shell(f"cd ~\n{token.splitlines()[0]}\n{certificate}")
+    site.shell("""cd ~; curl -sf --noproxy '*' -u any:$(<status.token) http://127.0.0.1:7480/ >/dev/null
+        for file in http.crt http.key; do ssh root@trainer-1 "install -o reshard ~/$file /etc/reshard"; done
+        ssh root@trainer-1 'sed -i "s/^http = .*/http = \\"0.0.0.0:7480\\"/" /etc/reshard/node.toml
+            printf "http_%s = \\"/etc/reshard/http.%s\\"\\n" cert crt key key >>/etc/reshard/node.toml
+            systemctl restart reshard'
+        until curl -sf --noproxy '*' --cacert http.crt --connect-to reshard:7480:trainer-1:7480 \\
+            -H "Authorization: Bearer $(<status.token)" https://reshard:7480/metrics; do sleep 1; done""")
+    site.wait_for_check()
+    crash_leader(site, load)
+
+
+@trial()
+def remove_a_store_and_a_voter_then_a_disk(site, load):
+    for host in ["trainer-7", "trainer-2"]:
+        site.shell(f"reshard drain {host}; ssh root@{host} systemctl stop reshard; reshard remove-node {host}")
+    site.shell("ssh root@infer-1 systemctl stop reshard")
+    replace_disk(site, "trainer-1")
+
+
+@trial(voters=2)
+def remove_one_of_two_voters_then_the_leader_restarts(site, load):
+    site.shell("""reshard drain trainer-1
+        ssh root@trainer-1 'sed -i "s/store = true/store = false/" /etc/reshard/node.toml
+                            systemctl restart reshard'
+        reshard remove-node trainer-1; ssh root@trainer-1 systemctl stop reshard""")
+    assert site.voters() == ["trainer-0"]
+    site.crash("trainer-0")
+    site.start("trainer-0")
+
+
+@trial(voters=3)
+def replace_every_voter_then_the_leader(site, load):
+    for old, new in [("trainer-1", "trainer-5"), ("trainer-2", "trainer-6"), ("trainer-0", "trainer-7")]:
+        site.shell(f"enroll voter {new}; ssh root@{new} systemctl restart reshard")
+        site.wait_for_check()
+        site.shell(f"reshard drain {old}; ssh root@{old} systemctl stop reshard; reshard remove-node {old}")
+        # New commands need one live voter in their URL.
+        site.shell(f"export RESHARD_URL=${{RESHARD_URL/{old}/{new}}}")
+        site.shell(f"sed -i s/{old}/{new}/ ~/reshard-urls/*.url")
+    assert site.voters() == ["trainer-5", "trainer-6", "trainer-7"]
+    site.wait_for_check()
+    crash_leader(site, load)
+
+
+@trial()
+def move_to_a_new_ip_address_then_a_disk(site, load):
+    host, names = site.leader(), site.root / "hosts"
+    run(f"ssh {host} 'ip address flush dev eth0; ip address add 10.77.0.100/24 dev eth0'")
+    names.write_text(names.read_text().replace(f"{site.addresses[host]} ", "10.77.0.100 "))
+    site.wait_for_check()
+    replace_disk(site, "trainer-4" if host != "trainer-4" else "trainer-3")
+
+
+@trial()
+def restart_in_turn_then_a_disk(site, load):
+    site.shell(guide("Changing the cluster")[0])
+    replace_disk(site, "trainer-4")
+
+
+@trial()
+def a_node_is_lost_then_a_disk(site, load):
+    site.lose_host("trainer-3")
+    site.shell(guide("A node is lost")[0])
+    replace_disk(site, "trainer-1")
+    until("five vote again", lambda: len(site.voters()) == 5)
+
+
+def lose_a_disk_then_another(site, load):
+    site.lose_disk("trainer-1")
+    site.shell(guide("A disk is lost")[0])
+    replace_disk(site, "trainer-2")
+
+
+trial()(lose_a_disk_then_another)
+
+
+@trial(voters=3)
+def lose_a_disk_of_three_voters_then_another(site, load):
+    lose_a_disk_then_another(site, load)
+
+
+@trial(voters=3)
+def a_folder_is_deleted_under_its_node_then_a_disk(site, load):
+    old = site.node_id("trainer-1")
+    run(f"until find {site.folder('trainer-1')} -mindepth 1 -delete; do :; done")
+    until("the node starts again", lambda: "starts again" in site.log("trainer-1"))
+    site.wait_for_check()
+    assert site.node_id("trainer-1") != old
+    replace_disk(site, "trainer-2")
+
+
+@trial(voters=3)
+def a_damaged_log_then_a_disk(site, load):
+    host = site.leader()
+    old = site.node_id(host)
+    site.crash(host)
+    flip_bits(site.folder(host) / "catalog/log.redb")
+    site.start(host)
+    site.wait_for_check()
+    assert site.node_id(host) == old and "set aside" in site.log(host)
+    replace_disk(site, "trainer-2" if host != "trainer-2" else "trainer-1")
+
+
+@trial(voters=3)
+def move_the_log_away_then_a_disk(site, load):
+    old = site.node_id("trainer-1")
+    site.shell(guide("Files are damaged, or can't be opened")[0])
+    assert site.node_id("trainer-1") == old
+    replace_disk(site, "trainer-2")
+
+
+@trial()
+def a_stores_damaged_record_then_a_disk(site, load):
+    site.crash("trainer-6")
+    (site.folder("trainer-6") / "node.json").write_bytes(bytes(80))
+    site.start("trainer-6")
+    site.wait_for_check()
+    replace_disk(site, "trainer-7")
+
+
+@trial()
+def damaged_extents_then_a_disk(site, load):
+    counts = {host: len(list(site.folder(host).glob("extents/*.extent"))) for host in HOSTS}
+    host = max(counts, key=counts.get)
+    site.crash(host)
+    for path in site.folder(host).glob("extents/*.extent"):
+        flip_bits(path)
+    site.start(host)
+    until("the scrub meets the damage", lambda: "damaged" in site.log(host))
+    site.wait_for_check()
+    crash_leader(site, load)
+
+
+@trial(voters=3)
+def a_voters_disk_fills_then_the_leader(site, load):
+    run("""ssh trainer-1 'systemctl stop reshard; cd /var/lib; mv reshard before; mkdir reshard
+           mount -t tmpfs -o size=64m none reshard; cp -a before/. reshard; systemctl start reshard'""")
+    site.wait_for_check()
+    run("""ssh trainer-1 'cat /dev/zero >/var/lib/reshard/filler 2>/dev/null; systemctl restart reshard'""")
+    until("the voter meets the full disk", lambda: "No space left" in site.log("trainer-1"))
+    load.advance()
+    run("ssh trainer-1 rm /var/lib/reshard/filler")
+    site.wait_for_check()
+    assert "set aside" not in site.log("trainer-1")
+    crash_leader(site, load)
+
+
+@trial(voters=3)
+def an_old_backup_then_a_disk(site, load):
+    site.back_up("trainer-1")
+    load.advance()
+    site.wait_for_check()
+    site.restore("trainer-1")
+    site.wait_for_check()
+    replace_disk(site, "trainer-2")
+
+
+@trial(voters=3)
+def a_backup_from_before_a_wipe_then_the_leader(site, load):
+    site.back_up("trainer-1")
+    site.wait_for_check()
+    replace_disk(site, "trainer-1")
+    load.advance()
+    site.restore("trainer-1")
+    site.wait_for_check()
+    crash_leader(site, load)
+
+
+@trial()
+def a_removed_voters_backup_then_a_disk(site, load):
+    site.back_up("trainer-2")
+    site.wait_for_check()
+    site.shell("reshard drain trainer-2; ssh root@trainer-2 systemctl stop reshard; reshard remove-node trainer-2")
+    site.restore("trainer-2")
+    until("it hears that it was removed", lambda: "was removed" in site.log("trainer-2"))
+    assert "trainer-2" not in site.voters()
+    site.lose_disk("trainer-1")
+    site.start("trainer-1")
+
+
+@trial(voters=3)
+def one_of_three_is_down_and_another_restarts(site, load):
+    site.crash("trainer-1")
+    site.crash("trainer-2")
+    site.start("trainer-2")
+    assert load.stalls(STALL_SECONDS)
+    site.start("trainer-1")
+
+
+@trial()
+def all_lose_power_and_one_its_disk(site, load):
+    for host in HOSTS:
+        site.crash(host)
+    run(f"rm -r {site.folder('trainer-0')}")
+    for host in HOSTS:
+        site.start(host)
+    site.wait_for_check()
+
+
+@trial(may_fail=True, may_lose=True)
+def stores_are_lost_before_repair(site, load):
+    for host in HOSTS[5:10]:
+        site.lose_disk(host)
+
+
+def main(name):
+    steps, voters, may_fail, may_lose = TRIALS[name]
+    site = Site()
+    try:
+        set_up(site, voters)
+        load = Load(site)
+        for _ in range(3):
+            load.advance()
+        steps(site, load)
+        load.advance()
+        summary = load.finish(may_lose=may_lose)
+        assert may_fail or not load.errors, load.errors
+    except Exception:
+        logs = [f"--- {path}\n{path.read_text()[-600:]}" for path in sorted(site.root.glob("trainer-*/log"))]
+        status = site.shell("reshard status", check=False)
+        print(*logs, status.stdout, status.stderr, traceback.format_exc(), f"FAILED  {name}", sep="\n")
+        return 1
+    print(f"ok      {name}: {summary}")
+    return 0
+
+
+if __name__ == "__main__":
+    if len(sys.argv) == 1:
+        print(*TRIALS, sep="\n")
+    else:
+        code = main(sys.argv[1])
+        sys.stdout.flush()
+        # The load's threads may be waiting for a cluster that failed.
+        os._exit(code)
