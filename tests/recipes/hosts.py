@@ -131,5 +131,7 @@ class Site:
         self.start(host)
 
     def restore(self, host):
-        run(f"ssh {host} 'systemctl stop reshard; rm -r /var/lib/reshard; mv /var/lib/backup /var/lib/reshard'")
+        run(
+            f"ssh {host} 'systemctl stop reshard; rm -r /var/lib/reshard; mv /var/lib/backup /var/lib/reshard'"
+        )
         self.start(host)

@@ -16,6 +16,11 @@ PIN_EVERY = 10
 PAUSE_SECONDS = 0.1
 
 
+def first_bytes():
+    """What version 1, which is pinned, consists of."""
+    return np.ones(WORDS, np.int64).tobytes()
+
+
 class Load:
     def __init__(self, site):
         self.site = site

@@ -1,11 +1,12 @@
 """Each recipe and caveat, and the fault that follows it. With no argument it lists them; see scripts/recipes."""
 
 import os
+import re
 import sys
 import traceback
 
 from hosts import HOSTS, Site, guide, run, until
-from load import MODEL, Load
+from load import MODEL, Load, first_bytes
 
 TRIALS = {}
 # Longer than an election or a recovery takes when either is possible.
@@ -77,7 +78,9 @@ def watching_then_the_leader(site, load):
 @trial()
 def remove_a_store_and_a_voter_then_a_disk(site, load):
     for host in ["trainer-7", "trainer-2"]:
-        site.shell(f"reshard drain {host}; ssh root@{host} systemctl stop reshard; reshard remove-node {host}")
+        site.shell(
+            f"reshard drain {host}; ssh root@{host} systemctl stop reshard; reshard remove-node {host}"
+        )
     site.shell("ssh root@infer-1 systemctl stop reshard")
     replace_disk(site, "trainer-1")
 
@@ -144,6 +147,37 @@ def lose_a_disk_of_three_voters_then_another(site, load):
     lose_a_disk_then_another(site, load)
 
 
+def stand_in_for_the_lost_voter(site):
+    site.start("trainer-1")
+    waiting = re.compile(r'no answer from (\w+) at \\"trainer-1:')
+    until("a voter says whom it waits for", lambda: waiting.search(site.log("trainer-0")))
+    site.shell(
+        f"ID={waiting.search(site.log('trainer-0'))[1]}\n"
+        + guide("A disk is lost while the other voters restart")[0]
+    )
+
+
+@trial(voters=3)
+def three_lose_power_and_one_its_disk_then_another(site, load):
+    site.crash("trainer-0")
+    site.crash("trainer-2")
+    site.lose_disk("trainer-1")
+    site.start("trainer-0")
+    site.start("trainer-2")
+    stand_in_for_the_lost_voter(site)
+    replace_disk(site, "trainer-2")
+
+
+@trial(voters=2)
+def one_of_two_loses_its_disk_then_the_others_log(site, load):
+    site.lose_disk("trainer-1")
+    site.shell("ssh root@trainer-0 systemctl restart reshard")
+    stand_in_for_the_lost_voter(site)
+    site.crash("trainer-0")
+    flip_bits(site.folder("trainer-0") / "catalog/log.redb")
+    site.start("trainer-0")
+
+
 @trial(voters=3)
 def a_folder_is_deleted_under_its_node_then_a_disk(site, load):
     old = site.node_id("trainer-1")
@@ -184,7 +218,7 @@ def a_stores_damaged_record_then_a_disk(site, load):
 
 
 @trial()
-def damaged_extents_then_a_disk(site, load):
+def damaged_extents_then_the_leader(site, load):
     counts = {host: len(list(site.folder(host).glob("extents/*.extent"))) for host in HOSTS}
     host = max(counts, key=counts.get)
     site.crash(host)
@@ -235,7 +269,9 @@ def a_backup_from_before_a_wipe_then_the_leader(site, load):
 def a_removed_voters_backup_then_a_disk(site, load):
     site.back_up("trainer-2")
     site.wait_for_check()
-    site.shell("reshard drain trainer-2; ssh root@trainer-2 systemctl stop reshard; reshard remove-node trainer-2")
+    site.shell(
+        "reshard drain trainer-2; ssh root@trainer-2 systemctl stop reshard; reshard remove-node trainer-2"
+    )
     site.restore("trainer-2")
     until("it hears that it was removed", lambda: "was removed" in site.log("trainer-2"))
     assert "trainer-2" not in site.voters()
@@ -263,9 +299,14 @@ def all_lose_power_and_one_its_disk(site, load):
 
 
 @trial(may_fail=True, may_lose=True)
-def stores_are_lost_before_repair(site, load):
-    for host in HOSTS[5:10]:
+def both_copies_are_lost_before_repair(site, load):
+    def has_it(host):
+        return any(first_bytes() in path.read_bytes() for path in site.folder(host).glob("extents/*.extent"))
+
+    for host in list(filter(has_it, HOSTS)):
         site.lose_disk(host)
+    assert site.shell(f"reshard export {MODEL} ~/out --version 1 --timeout 5", check=False).returncode
+    until("status names it", lambda: "version 1 of" in site.shell("reshard status", check=False).stdout)
 
 
 def main(name):

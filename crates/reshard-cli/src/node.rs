@@ -9,7 +9,7 @@ use std::{
 
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
-use reshard_base::{Context, Error, NodeId, Result};
+use reshard_base::{Context, Error, Result};
 use reshard_net::{Role, Url};
 use reshard_node::{Ending, HttpConfig, NodeConfig};
 use serde::Deserialize;
@@ -23,9 +23,6 @@ pub struct NodeArgs {
     /// A TOML file of settings, named like the flags but with underscores
     #[arg(long, env = "RESHARD_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
-    /// The id that a voter takes if its folder has no log. Only `up` knows that no other node has it
-    #[arg(long, hide = true, value_name = "ID")]
-    voter_id: Option<NodeId>,
     #[command(flatten)]
     settings: Settings,
 }
@@ -76,6 +73,9 @@ struct Settings {
     /// Vote in the catalog
     #[arg(long, env = "RESHARD_VOTER", switch())]
     voter: Option<bool>,
+    /// The id that a voter takes if its folder has no log; that of the lost voter at this address
+    #[arg(long, env = "RESHARD_VOTER_ID", value_name = "ID")]
+    voter_id: Option<String>,
     /// Keep copies of versions
     #[arg(long, env = "RESHARD_STORE", switch())]
     store: Option<bool>,
@@ -134,7 +134,7 @@ pub fn node(args: NodeArgs, command: &[OsString]) -> Result<()> {
     let given = args.settings;
     let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
     output::start_logs("info,openraft=off", given.log_json.or(file.log_json).unwrap_or(false));
-    match reshard_node::run(merge(given, file, args.voter_id)?)? {
+    match reshard_node::run(merge(given, file)?)? {
         Ending::Stopped => Ok(()),
         // The process keeps its id, so whatever started it can still stop it.
         Ending::NeedsRestart => Err(Command::new(&command[0]).args(&command[1..]).exec())
@@ -152,7 +152,7 @@ fn parse_mode(text: &str) -> Result<u32> {
     mode.ok_or_else(|| Error::invalid(format!("--socket-mode takes three octal digits, not {text:?}")))
 }
 
-fn merge(given: Settings, file: Settings, voter_id: Option<NodeId>) -> Result<NodeConfig> {
+fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
     let Some(dir) = given.dir.clone().or(file.dir.clone()) else {
         return Err(Error::invalid("a node needs a folder: give --dir, $RESHARD_DIR or `dir` in --config"));
     };
@@ -176,7 +176,7 @@ fn merge(given: Settings, file: Settings, voter_id: Option<NodeId>) -> Result<No
         socket: given.socket.or(file.socket),
         socket_mode: given.socket_mode.or(file.socket_mode).as_deref().map(parse_mode).transpose()?,
         voter: given.voter.or(file.voter).unwrap_or(false),
-        voter_id,
+        voter_id: given.voter_id.or(file.voter_id).as_deref().map(str::parse).transpose()?,
         store: given.store.or(file.store).unwrap_or(false),
         relay: !given.no_relay.or(file.no_relay).unwrap_or(false),
         delta: !given.no_delta.or(file.no_delta).unwrap_or(false),

@@ -115,7 +115,7 @@ fn spawn(words: &[String], log: File) -> io::Result<Child> {
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
     // Budgets and log settings are inherited, but these would give every node the same identity.
-    for name in ["RESHARD_ADVERTISE", "RESHARD_CONFIG", "RESHARD_HTTP", "RESHARD_VOTER"] {
+    for name in ["RESHARD_ADVERTISE", "RESHARD_CONFIG", "RESHARD_HTTP", "RESHARD_VOTER", "RESHARD_VOTER_ID"] {
         command.env_remove(name);
     }
     let parent = getpid();
