@@ -47,17 +47,19 @@ fn conversation(group: u64) -> Vec<u8> {
             token,
             host,
             declaration,
+            attempt: Default::default(),
+            past: None,
         }));
     }
     requests.push(Request::Watch { model: model(), after: 0, seen: Some(Default::default()) });
     let layout = Layout::seal(&declarations()).unwrap();
     for rank in 0..2 {
         let placed = Placed { digest: Hash::of(&[]), holders: [NodeId(1), NodeId(2)] };
-        let closing =
-            Closing { options: Default::default(), durability: Default::default(), replica_sums: vec![] };
+        let closing = Closing::default();
         let extents = layout.extents_of(rank).map(|index| (index, placed)).collect();
         let publish = PublishId { group, sequence: 0 };
         requests.push(Request::Attend { group, rank, stores: Hash::of(&[]) });
+        requests.push(Request::Align { publish, rank, step: 1 });
         requests.push(Request::Receipt(Receipt { publish, rank, extents, closing: Some(closing) }));
     }
     let changes = [

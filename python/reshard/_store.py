@@ -215,7 +215,7 @@ class Store(ClosingAfterCommits):
             for reference in self._writers.keyrefs():
                 if (writer := reference()) is not None:
                     # All ranks leave before any is waited for, since one's commit may be waiting for another.
-                    writer.abandon("its store was closed")
+                    writer._native.stop("its store was closed")
                     closing.callback(lambda it: it.close(deadline.left()), writer)
 
     def _connect_arguments(self) -> dict[str, Any]:

@@ -24,7 +24,10 @@ class Commit:
         self._native = native
 
     def wait(self, timeout: float | None = None) -> int:
-        """Return the version's number once it is saved. After a `Timeout` it may still be: wait again."""
+        """Return the version's number once it is saved. After a `Timeout` it may still be: wait again.
+
+        A publish that was skipped, to let this rank catch up, raises `Conflict` and leaves the writer open.
+        """
         return self._native.wait(seconds(timeout, TRANSFER_TIMEOUT))
 
 
@@ -35,7 +38,7 @@ class Writer(ClosingAfterCommits):
         self._store = store  # Dropping the store would close this writer.
         self._native = native
         self._arrays = arrays
-        self._last: Commit | None = None
+        self._publishes = native.publishes()
 
     def publish(
         self,
@@ -51,7 +54,9 @@ class Writer(ClosingAfterCommits):
         """Wait for this rank's previous commit, copy the arrays, and return. They may then change again.
 
         Any failure, Ctrl-C included, ends the group, since this rank would be a step behind the others from
-        then on. All ranks then open a new writer.
+        then on. All ranks then open a new writer. They may hear of the failure one step apart: with `step`,
+        those that are behind skip publishes until they have caught up. Without it, ranks that may be apart
+        are refused.
 
         Args:
             shards: Other arrays with the same boxes, for this publish only.
@@ -63,7 +68,9 @@ class Writer(ClosingAfterCommits):
             timeout: Seconds to wait for the previous commit.
         """
         self._native.check_open()
+        before = self._publishes
         try:
+            self._publishes = before + 1
             deadline = Deadline(timeout, TRANSFER_TIMEOUT)
             arrays = self._arrays if shards is None else self._like_opened(shards)
             options = {
@@ -74,13 +81,11 @@ class Writer(ClosingAfterCommits):
                 "move_pin": bool(move_pin),
             }
             # Waiting here lets the arrays be checked just before they are copied.
-            if self._last is not None:
-                self._last.wait(deadline.left())
-            self._last = commit = Commit(self._native.publish(arrays, options, deadline.left()))
+            self._native.ready(deadline.left())
+            return Commit(self._native.publish(arrays, options, deadline.left()))
         except BaseException as error:
-            self.abandon(str(error) if isinstance(error, Error) else repr(error))
+            self._fail_publish(error, before)
             raise
-        return commit
 
     def rebind(self, shards: Iterable[Shard]) -> None:
         """Use other arrays with the same boxes from now on."""
@@ -88,17 +93,27 @@ class Writer(ClosingAfterCommits):
         self._arrays = self._like_opened(shards)
 
     def abandon(self, reason: str) -> None:
-        """End the group because this rank can't publish its next version. The other ranks see `reason`."""
-        self._native.abandon(str(reason)[:_MAX_REASON_CHARS].encode(errors="replace").decode())
+        """End the group in place of this rank's next publish. The other ranks see `reason`."""
+        self._native.abandon(_shorten(str(reason)))
 
     def close(self, timeout: float | None = None) -> None:
         """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet."""
         self._native.close(seconds(timeout, TRANSFER_TIMEOUT))
 
+    def _fail_publish(self, error: BaseException, before: int | None = None) -> None:
+        """End the group, and count the publish that followed `before` others. The default is a new one."""
+        before = self._publishes if before is None else before
+        self._publishes = before + 1
+        self._native.fail_publish(before, _shorten(str(error) if isinstance(error, Error) else repr(error)))
+
     def _like_opened(self, shards: Iterable[Shard]) -> _native.Arrays:
         arrays = examine(shards, writable=False)
         arrays.check_like(self._arrays)
         return arrays
+
+
+def _shorten(reason: str) -> str:
+    return reason[:_MAX_REASON_CHARS].encode(errors="replace").decode()
 
 
 def _encode(meta: Any) -> str | None:

@@ -50,7 +50,18 @@ async fn ask_data(url: &str, door: &Address, request: &DataRequest) -> Result<Da
 fn opening(model: String, world_size: u32) -> CatalogRequest {
     let declaration = Declaration::new(&[Shard::whole("w", DType::U8, &[1])], &[], 1).unwrap();
     let (run, host) = ("run".into(), "host".into());
-    CatalogRequest::Open(Opening { model, run, rank: 0, world_size, token: 1, host, declaration })
+    let (attempt, past) = Default::default();
+    CatalogRequest::Open(Opening {
+        model,
+        run,
+        rank: 0,
+        world_size,
+        token: 1,
+        host,
+        declaration,
+        attempt,
+        past,
+    })
 }
 
 fn heartbeat(id: NodeId, store: bool) -> CatalogRequest {
@@ -208,7 +219,7 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
 
     let long = || "n".repeat(MAX_NAME_BYTES + 1);
     let options = PublishOptions { meta: Some(" ".repeat(MAX_META_BYTES + 1)), ..Default::default() };
-    let closing = Some(Closing { options, durability: Durability::Disk, replica_sums: vec![] });
+    let closing = Some(Closing { options, durability: Durability::Disk, ..Default::default() });
     let publish = PublishId { group: info.version.publish.group - 1, sequence: 0 };
     for (request, limit) in [
         (opening(long(), 1), MAX_NAME_BYTES),

@@ -178,7 +178,7 @@ impl Layout {
         ExtentInfo { rank: rank as u32, offset, len: snapshot.extent_bytes.min(snapshot.bytes - offset) }
     }
 
-    /// Compares every rank's [`SnapshotPlan::replica_sums`](crate::SnapshotPlan::replica_sums).
+    /// Compares every rank's [`ReplicaSums::boxes`](crate::ReplicaSums::boxes), and names one that differs.
     pub fn check_replicas(&self, sums_by_rank: &[Vec<u32>]) -> Result<()> {
         let miscount =
             |rank| Error::invalid(format!("rank {rank} sent the wrong number of replica checksums"));
@@ -195,7 +195,9 @@ impl Layout {
                     if let Some(member) = next(rank)?.iter().zip(expected).position(|(a, b)| a != b) {
                         return Err(Error::invalid(format!(
                             "tensor {:?}: rank {first} and rank {rank} both give the box {:?}, with \
-                             different contents; if these are shards, give each its own offset",
+                             different contents, so nothing was committed. If these are shards, give each its \
+                             own offset. Buffers such as batch norm's under DDP differ by design: broadcast \
+                             them from one rank before publishing, or give them on one rank only",
                             self.name_of(Slot { class: number as u32, member: member as u32 }),
                             class.tiling.cell(replica.cell as usize)
                         )));

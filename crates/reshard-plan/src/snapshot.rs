@@ -1,26 +1,23 @@
 //! The writer's copy: from its arrays to its snapshot.
 
-use reshard_base::{Checksum, Error, Result};
+use reshard_base::{Error, Result};
 
 use crate::{
-    DType, Layout, Shard, Sources,
+    Layout, Shard, Sources,
     codec::OrderedMap,
     layout::Slot,
-    region::{self, Dims},
+    region::Dims,
+    replicas::{ReplicaSums, Replicas, Shared},
     shard,
     transfer::{self, Batch, Bundle, Direction, Forms, Member, Transfer},
 };
-
-/// Replicas are packed for their checksums through a buffer that stays in the cache.
-const SUM_BUFFER_BYTES: u64 = 128 << 10;
 
 /// How one rank's arrays become its snapshot: the bytes of its extents, end to end.
 #[derive(Debug)]
 pub struct SnapshotPlan {
     forms: Forms,
     bundles: Vec<Bundle>,
-    /// The shards that another rank holds too, in the order of class, cell and member.
-    replicas: Vec<(u32, DType)>,
+    replicas: Replicas,
     bytes: u64,
 }
 
@@ -39,15 +36,20 @@ impl SnapshotPlan {
         let Some(snapshot) = layout.snapshots.get(rank as usize) else {
             return Err(Error::invalid(format!("rank {rank} is outside world size {}", layout.world_size())));
         };
-        let (mut blocks, mut replicas, mut bytes) = (OrderedMap::<_, Vec<Member>>::default(), Vec::new(), 0);
+        let (mut blocks, mut replicas, mut bytes) =
+            (OrderedMap::<_, Vec<Member>>::default(), Replicas::default(), 0);
         for Located { class: number, cell, member, shard } in locate_all(layout, rank, shards)? {
             let class = layout.class(number);
-            if class.replica(cell).is_some() {
-                replicas.push((shard, class.dtype));
-            }
             let part = class.part_of(member);
-            if class.owners[class.block(cell, part)] == rank {
-                let position = member - class.members_of(part).start;
+            let block = class.block(cell, part);
+            let position = member - class.members_of(part).start;
+            let owned = class.owners[block] == rank;
+            if let Some(replica) = class.replica(cell) {
+                let packed =
+                    owned.then(|| class.offsets[block] + u64::from(position) * class.cell_bytes(cell));
+                replicas.push(number, replica, rank, Shared { shard, stored_dtype: class.dtype, packed });
+            }
+            if owned {
                 let key = (number, cell, part, shards[shard as usize].dtype);
                 blocks.entry(key).or_default().push(Member { position, shard });
                 bytes += class.cell_bytes(cell);
@@ -93,30 +95,9 @@ impl SnapshotPlan {
         Ok(())
     }
 
-    /// A checksum of each box that another rank holds too, for [`Layout::check_replicas`].
-    pub fn replica_sums(&self, sources: &Sources<'_>) -> Result<Vec<u32>> {
-        self.forms.check(&sources.0)?;
-        let mut transfer = Transfer::new(&self.forms, &sources.0, Direction::Pack);
-        let mut buffer = vec![0; SUM_BUFFER_BYTES as usize];
-        let sum = |&(shard, stored_dtype): &(u32, DType)| {
-            // The extra axis gives a scalar one to be split along.
-            let mut size = self.forms.get(shard).size.clone();
-            size.insert(0, 1);
-            let (elements, step) = (size.iter().product(), SUM_BUFFER_BYTES / stored_dtype.bytes());
-            let bundle =
-                Bundle { stored_dtype, members: vec![Member { position: 0, shard }], batches: vec![] };
-            let mut sum = Checksum::default();
-            for start in (0..elements).step_by(step as usize) {
-                region::split_range(&size, start..(start + step).min(elements), |origin, size| {
-                    let batch = Batch::dense(1, &origin[1..], &size[1..], stored_dtype, 0);
-                    // SAFETY: the box is part of the array, and has no more elements than the buffer holds.
-                    unsafe { transfer.run(&bundle, &batch, buffer.as_mut_ptr()) };
-                    sum.update(&buffer[..batch.cut.position_stride as usize]);
-                });
-            }
-            sum.finish() as u32
-        };
-        Ok(self.replicas.iter().map(sum).collect())
+    /// Checksums the boxes that other ranks hold too. `snapshot` is what [`Self::run`] made of `sources`.
+    pub fn replica_sums(&self, sources: &Sources<'_>, snapshot: &[u8]) -> Result<ReplicaSums> {
+        self.replicas.sums(&self.forms, sources, snapshot)
     }
 }
 

@@ -179,10 +179,14 @@ fn publish(random: &mut Rng, model: &Model, layout: &Layout) -> Vec<Vec<u8>> {
             // SAFETY: the arrays were made for these shards, and outlive the sources.
             false => unsafe { Sources::strided(arrays.iter_mut().map(Array::raw).collect()) },
         };
-        snapshots.push(common::snapshot(layout, rank, shards, &sources));
-        sums.push(SnapshotPlan::new(layout, rank, shards).unwrap().replica_sums(&sources).unwrap());
+        let snapshot = common::snapshot(layout, rank, shards, &sources);
+        sums.push(
+            SnapshotPlan::new(layout, rank, shards).unwrap().replica_sums(&sources, &snapshot).unwrap(),
+        );
+        snapshots.push(snapshot);
     }
-    layout.check_replicas(&sums).unwrap();
+    assert!(reshard_plan::ReplicaSums::agree(sums.iter().map(|sums| sums.balance)));
+    layout.check_replicas(&sums.into_iter().map(|sums| sums.boxes).collect::<Vec<_>>()).unwrap();
     snapshots
 }
 

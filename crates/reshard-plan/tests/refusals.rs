@@ -85,8 +85,11 @@ fn shards_passed_off_as_replicas_are_caught() {
         let (a, mut b) = (vec![1; 300_000], vec![2; 300_000]);
         b[299_999] = u8::from(rank == 2);
         let sources = Sources::contiguous([&a[..], &b]);
-        SnapshotPlan::new(&layout, rank, &shards).unwrap().replica_sums(&sources).unwrap()
+        let snapshot = common::snapshot(&layout, rank, &shards, &sources);
+        SnapshotPlan::new(&layout, rank, &shards).unwrap().replica_sums(&sources, &snapshot).unwrap()
     };
+    assert!(!reshard_plan::ReplicaSums::agree([0, 1, 2].map(|rank| sums(rank).balance)));
+    let sums = |rank| sums(rank).boxes;
     assert_refused(layout.check_replicas(&[0, 1, 2].map(sums)), &["\"b\"", "rank 0 and rank 2"]);
     assert_refused(layout.check_replicas(&[0, 1].map(sums)), &["rank 2", "number"]);
 }

@@ -1,6 +1,7 @@
 //! reshard's messages and state machines. Nothing here touches a socket, a disk or a clock: time is an
 //! argument, so the same code runs in a node and in a simulation.
 
+mod attempt;
 pub mod catalog;
 mod health;
 pub mod leader;
@@ -8,10 +9,12 @@ pub mod limits;
 pub mod message;
 pub mod placement;
 pub mod pull;
+pub mod rejoin;
 mod report;
 mod timeline;
 mod version;
 
+pub use attempt::Attempt;
 pub use report::*;
 pub use timeline::*;
 pub use version::*;

@@ -101,6 +101,10 @@ impl Store {
         Ok(Writer(self.handle.child("writer", Some(writer).into())))
     }
 
+    fn writer_would_continue(&self, model: &str, rank: u32, world_size: u32) -> PyResult<bool> {
+        Ok(reshard_client::Writer::would_continue(&*self.handle.get()?, model, rank, world_size))
+    }
+
     fn reader(&self, py: Python<'_>, model: &str, arrays: &Arrays, timeout: f64) -> PyResult<Reader> {
         let shards = arrays.shards.clone();
         let reader =

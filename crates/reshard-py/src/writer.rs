@@ -29,25 +29,33 @@ impl Writer {
         let (locked, _owners) = arrays.lock(py)?;
         let commit = self.0.call(py, async |writer| {
             let mut writer = writer.lock().await;
-            let writer = writer.as_mut().ok_or_else(|| Error::invalid("this writer is closed"))?;
+            let writer = writer.as_mut().ok_or_else(closed)?;
             writer.publish(locked.sources()?, options, seconds(timeout)).await
         })?;
         // A commit can be waited for after its writer and store are closed.
         Ok(Commit(Handle::new("commit", self.0.process, commit)))
     }
 
-    /// It never waits, so that it works in a call that was cancelled.
+    fn ready(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
+        self.0.call(py, async |writer| {
+            writer.lock().await.as_ref().ok_or_else(closed)?.ready(seconds(timeout)).await
+        })
+    }
+
+    fn publishes(&self, py: Python<'_>) -> PyResult<u64> {
+        self.0.call(py, async |writer| Ok(writer.lock().await.as_ref().ok_or_else(closed)?.publishes()))
+    }
+
     fn abandon(&self, reason: String) {
-        let Ok(writer) = self.0.get() else { return };
-        let abandon = move |writer: &mut Option<client::Writer>| {
-            if let Some(writer) = writer {
-                writer.abandon(&reason);
-            }
-        };
-        if let Ok(mut writer) = writer.try_lock() {
-            return abandon(&mut writer);
-        }
-        self.0.process.control.spawn(async move { abandon(&mut *writer.lock().await) });
+        self.end(move |writer| writer.abandon(&reason));
+    }
+
+    fn stop(&self, reason: String) {
+        self.end(move |writer| writer.stop(&reason));
+    }
+
+    fn fail_publish(&self, before: u64, reason: String) {
+        self.end(move |writer| writer.fail_publish(before, &reason));
     }
 
     fn close(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
@@ -65,6 +73,26 @@ impl Writer {
     fn check_open(&self) -> PyResult<()> {
         self.0.get().map(drop)
     }
+}
+
+impl Writer {
+    /// It never waits, so that it works in a call that was cancelled.
+    fn end(&self, end: impl FnOnce(&mut client::Writer) + Send + 'static) {
+        let Ok(writer) = self.0.get() else { return };
+        let end = move |writer: &mut Option<client::Writer>| {
+            if let Some(writer) = writer {
+                end(writer);
+            }
+        };
+        if let Ok(mut writer) = writer.try_lock() {
+            return end(&mut writer);
+        }
+        self.0.process.control.spawn(async move { end(&mut *writer.lock().await) });
+    }
+}
+
+fn closed() -> Error {
+    Error::invalid("this writer is closed")
 }
 
 #[pyclass(frozen, module = "reshard._native")]

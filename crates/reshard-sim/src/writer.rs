@@ -83,8 +83,10 @@ impl<'a> Rank<'a> {
             token: random(|random| random.u64(..)),
             host: world().machines[process.machine].host.clone(),
             declaration: Declaration::new(&launch.part(rank).shards(), &[], launch.world_size)?,
+            attempt: Default::default(),
+            past: None,
         });
-        let CatalogResponse::Opened(Opened { group, layout, turn, stores, durability }) =
+        let CatalogResponse::Opened(Opened { group, layout, turn, stores, durability, .. }) =
             ask(process, &opening).await?
         else {
             panic!("the answer doesn't fit an opening");
@@ -197,7 +199,7 @@ impl<'a> Rank<'a> {
             if redos == 0 {
                 judge::saving::rank_closes(id);
             }
-            let closing = Closing { options: options.clone(), durability, replica_sums: Vec::new() };
+            let closing = Closing { options: options.clone(), durability, ..Default::default() };
             match self.send_receipt(id, extents.iter().map(Extent::placed).collect(), Some(closing)).await? {
                 CatalogResponse::Committed { version, .. } => return Ok(version),
                 CatalogResponse::Redo { lost, durability: asked } => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reshard_client::{ConnectOptions, ErrorKind::*, PublishOptions, Sources, Store};
+use reshard_client::{Commit, ConnectOptions, ErrorKind::*, PublishOptions, Sources, Store};
 use reshard_net::PROTOCOL_VERSION;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -10,9 +10,38 @@ use tokio::{
 };
 
 use crate::{
-    common::{WAIT, assert_error},
+    common::{
+        WAIT, assert_error,
+        tensors::{cut, sources},
+    },
     rig::*,
 };
+
+async fn publish_step(ranks: &mut [Rank; 2], rank: usize, step: u64) -> Commit {
+    let options = PublishOptions { step: Some(step as i64), ..Default::default() };
+    let pieces = cut(&weights(step), &[(rank as u64, 2)]);
+    ranks[rank].writer.publish(&sources(&pieces), options, WAIT).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ranks_that_reopen_one_step_apart_meet_again_across_a_change_of_leader() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let orphan = publish_step(&mut ranks, 1, 1).await;
+    ranks[0].writer.abandon("out of memory");
+    assert_error(orphan.wait(WAIT).await, Conflict, &["out of memory"]);
+    let nothing = Sources::contiguous([]);
+    assert_error(ranks[1].writer.publish(&nothing, PublishOptions::default(), WAIT).await, Conflict, &[]);
+
+    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let ahead = publish_step(&mut ranks, 1, 3).await;
+    assert_error(publish_step(&mut ranks, 0, 2).await.wait(WAIT).await, Conflict, &["step 2 was skipped"]);
+    rig.stop(0, WAIT).await.unwrap();
+    rig.start(0).unwrap();
+    assert_eq!(publish_step(&mut ranks, 0, 3).await.wait(WAIT).await, Ok(1));
+    assert_eq!(ahead.wait(WAIT).await, Ok(1));
+    rig.check(1, &weights(3)).await;
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_ranks_publish_fails_and_the_trainer_carries_on() {
@@ -30,8 +59,15 @@ async fn one_ranks_publish_fails_and_the_trainer_carries_on() {
     assert_error(orphan.wait(WAIT).await, Conflict, &["rank 1 failed to publish"]);
     assert_eq!(rig.latest().await, Some(1));
 
+    // Rank 1 has tried three steps and rank 0 two, so only `step` can show that they are level again.
     let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
-    assert_eq!(commit(&mut ranks, &weights(3)).await, 2);
+    let refused = ranks[0].writer.publish(&short, PublishOptions::default(), WAIT).await;
+    assert_error(refused, InvalidArgument, &["different steps", "`step=`"]);
+    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let commits = [publish_step(&mut ranks, 0, 3).await, publish_step(&mut ranks, 1, 3).await];
+    for commit in commits {
+        assert_eq!(commit.wait(WAIT).await, Ok(2));
+    }
     rig.check(1, &weights(1)).await;
     rig.check(2, &weights(3)).await;
 }

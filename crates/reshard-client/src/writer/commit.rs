@@ -12,6 +12,7 @@ use reshard_proto::{
 };
 use tokio::{sync::watch, time::timeout as after};
 
+use super::history::Record;
 use crate::Store;
 
 /// How long a call that has timed out waits to learn which ranks are to blame.
@@ -49,18 +50,35 @@ impl Launch {
     }
 }
 
+/// What became of a publish.
+#[derive(Clone)]
+pub(super) enum Outcome {
+    Saved(u64),
+    /// The rank was behind the others. The group goes on.
+    Skipped(Error),
+    Failed(Error),
+}
+
 /// A publish on its way to becoming a version.
 #[derive(Clone)]
 pub struct Commit {
     launch: Launch,
-    outcome: watch::Receiver<Option<Result<u64>>>,
+    record: Arc<Record>,
+    /// Which of the writer's publishes it is, from 1.
+    number: u64,
+    outcome: watch::Receiver<Option<Outcome>>,
     /// Set once a caller has been told of a failure.
     seen: Arc<OnceLock<()>>,
 }
 
 impl Commit {
-    pub(super) fn new(launch: Launch, outcome: watch::Receiver<Option<Result<u64>>>) -> Self {
-        Self { launch, outcome, seen: Arc::default() }
+    pub(super) fn new(
+        launch: Launch,
+        record: Arc<Record>,
+        number: u64,
+        outcome: watch::Receiver<Option<Outcome>>,
+    ) -> Self {
+        Self { launch, record, number, outcome, seen: Arc::default() }
     }
 
     pub(super) fn failure_was_seen(&self) -> bool {
@@ -68,17 +86,40 @@ impl Commit {
     }
 
     /// Returns the version's number once it is saved. After a timeout the outcome is unknown: wait again.
+    ///
+    /// A publish that was skipped, to let this rank catch up, gives `Conflict` and leaves the writer open.
     pub async fn wait(&self, timeout: Duration) -> Result<u64> {
-        let what = "waiting for a commit, which may still happen: wait again";
-        let outcome = self.launch.within(timeout, what, async { Ok(self.outcome().await) }).await?;
-        outcome.inspect_err(|_| _ = self.seen.set(()))
+        match self.settle(timeout).await? {
+            Outcome::Saved(version) => Ok(version),
+            Outcome::Skipped(error) => {
+                _ = self.seen.set(());
+                let is_last = self.record.progress.lock().publishes() == self.number;
+                if let Some(vacancy) = self.record.vacancy.lock().as_mut() {
+                    vacancy.told |= is_last;
+                }
+                Err(error)
+            }
+            Outcome::Failed(error) => Err(error),
+        }
     }
 
-    pub(super) async fn outcome(&self) -> Result<u64> {
+    /// Waits for the outcome on the caller's behalf. Only a timeout is an error.
+    pub(super) async fn settle(&self, timeout: Duration) -> Result<Outcome> {
+        let what = "waiting for a commit, which may still happen: wait again";
+        self.record.progress.lock().begin_wait(self.number);
+        let outcome = self.launch.within(timeout, what, async { Ok(self.outcome().await) }).await?;
+        match outcome {
+            Outcome::Saved(_) | Outcome::Skipped(_) => self.record.progress.lock().end_wait(self.number),
+            Outcome::Failed(_) => _ = self.seen.set(()),
+        }
+        Ok(outcome)
+    }
+
+    pub(super) async fn outcome(&self) -> Outcome {
         let outcome =
             self.outcome.clone().wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
         outcome.unwrap_or_else(|| {
-            Err(Error::timeout("the client stopped before the commit's outcome was known"))
+            Outcome::Failed(Error::timeout("the client stopped before the commit's outcome was known"))
         })
     }
 }

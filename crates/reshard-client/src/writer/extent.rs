@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result};
+use reshard_base::{Context, ErrorKind, Hash, NodeId, Result};
 use reshard_net::{Address, Lane};
 use reshard_plan::delta;
 use reshard_proto::{
@@ -17,7 +17,11 @@ use reshard_proto::{
 };
 use tokio::time::sleep;
 
-use super::{rank::Rank, snapshots::Snapshot};
+use super::{
+    rank::Rank,
+    snapshots::Snapshot,
+    waiting::{Shortfall, Waiting},
+};
 use crate::engine::{PATIENCE, exchange};
 
 /// A version with fewer extents than this commits too soon for an early report to gain anything.
@@ -28,10 +32,6 @@ const SHUN_FOR: Duration = Duration::from_secs(10);
 const ROUND_PAUSE: Duration = Duration::from_millis(200);
 /// The most failed rounds that lengthen the patience.
 const MAX_PATIENT_ROUNDS: u32 = 6;
-/// How long an extent waits for two stores to be reachable before the publish fails.
-const UNREACHABLE_FOR: Duration = Duration::from_secs(120);
-/// How long it waits for full stores to free something.
-const FULL_FOR: Duration = Duration::from_secs(5);
 /// A third store is tried when an extent has taken this many times as long as the last publish's slowest.
 const SLOW_FACTOR: u32 = 3;
 /// But no sooner than this.
@@ -94,20 +94,15 @@ impl<'a> Extent<'a> {
 
     /// Adds stores to `holders` until there are two.
     pub async fn store(self, mut holders: Vec<StoreEntry>) -> Result<Stored> {
-        let began = Instant::now();
+        let (began, mut waiting) = (Instant::now(), Waiting::default());
         for round in 0.. {
-            let Err(error) =
+            let Err(shortfall) =
                 self.try_all_stores(&mut holders, PATIENCE * (1 + round.min(MAX_PATIENT_ROUNDS))).await
             else {
                 break;
             };
-            let limit = match error.kind {
-                ErrorKind::Full => FULL_FOR,
-                _ if error.is_transient() => UNREACHABLE_FOR,
-                _ => Duration::ZERO,
-            };
-            let error = error.context("can't store two copies on different hosts");
-            if began.elapsed() >= limit {
+            let error = shortfall.error();
+            if !waiting.goes_on(&shortfall, began.elapsed()) {
                 return Err(error);
             }
             self.shared.rank.engine.note(&error);
@@ -117,7 +112,11 @@ impl<'a> Extent<'a> {
     }
 
     /// Tries each store at most once. A slow one isn't cancelled but raced, since the delay may be ours.
-    async fn try_all_stores(&self, holders: &mut Vec<StoreEntry>, patience: Duration) -> Result<()> {
+    async fn try_all_stores(
+        &self,
+        holders: &mut Vec<StoreEntry>,
+        patience: Duration,
+    ) -> Result<(), Shortfall> {
         let rank = &self.shared.rank;
         let history = self.shared.history.as_ref();
         let mut slow_after =
@@ -141,11 +140,8 @@ impl<'a> Extent<'a> {
                 continue;
             };
             let Some((result, store)) = finished else {
-                let none = || Error::unavailable("the cluster needs stores on two hosts");
-                return Err(failed
-                    .into_values()
-                    .max_by_key(|error: &Error| !error.is_transient())
-                    .unwrap_or_else(none));
+                let holder = holders.first().map(|holder| holder.host.clone());
+                return Err(Shortfall { holder, failures: failed.into_values().collect() });
             };
             trying.retain(|other| *other != store);
             match result {
@@ -157,7 +153,7 @@ impl<'a> Extent<'a> {
                 }
                 Err(error) => {
                     rank.outlook.lock().failed.insert(store.peer.id, Instant::now());
-                    failed.insert(store.peer.id, error);
+                    failed.insert(store.peer.id, (store.host, error));
                 }
             }
         }

@@ -2,21 +2,24 @@
 //!
 //! [`Writer::publish`] copies the rank's boxes into one of its `snapshots`, and hands that to the `session`.
 //! There an `upload` gets each `extent` onto two stores, and the `rank`'s last receipt brings the outcome,
-//! which the caller's `commit` waits for.
+//! which the caller's `commit` waits for. The `history` keeps ranks in step when they open again.
 
 mod commit;
 mod extent;
+mod history;
 mod rank;
 mod session;
 mod snapshots;
 mod upload;
+mod waiting;
 
 use std::{sync::Arc, time::Duration};
 
 pub use commit::Commit;
-use commit::Launch;
+use commit::{Launch, Outcome};
+use history::Seat;
 use rank::Rank;
-use reshard_base::{Error, Result, random_u64};
+use reshard_base::{Error, Hash, Result, encode, random_u64};
 use reshard_plan::{Declaration, Shard, SnapshotPlan, Sources};
 use reshard_proto::{
     PublishOptions,
@@ -55,13 +58,18 @@ impl Default for WriterOptions {
 ///
 /// A publish that fails or is cancelled ends the group, since this rank would be a step behind the others
 /// from then on. Dropping the writer ends it too, once the last publish has its outcome.
+///
+/// Every rank then opens a new writer. They may have heard of the failure one step apart. If they give
+/// [`PublishOptions::step`], those that are behind skip publishes until they have caught up. If they don't, and
+/// may be apart, every publish is refused.
 pub struct Writer {
     launch: Launch,
     rank: Arc<Rank>,
     plan: SnapshotPlan,
     /// `None` once the group is over for this rank.
     jobs: Option<mpsc::Sender<Job>>,
-    session: JoinHandle<()>,
+    /// `None` if this writer took over another's session.
+    session: Option<JoinHandle<()>>,
     snapshots: Snapshots,
     last: Option<Commit>,
 }
@@ -79,17 +87,32 @@ impl Writer {
         check_rank(options.rank, options.world_size)?;
         let declaration = Declaration::new(&shards, &options.aliases, options.world_size)
             .map_err(|error| error.context(format!("rank {}", options.rank)))?;
-        let launch = Launch { store: store.clone(), model: model.to_owned(), run: options.run.clone() };
-        let what = format!("opening a writer of model {model:?}");
-        let rank =
-            Arc::new(launch.within(timeout, &what, Rank::join(store, model, &options, declaration)).await?);
-
-        // From here on the session tells the other ranks if this one fails.
-        let (jobs, receiver) = mpsc::channel(1);
-        let session = store.engine().farewells.spawn(session::run(rank.clone(), receiver));
+        let seat = Seat::new(store, model, options.rank, options.world_size);
+        let declared = Hash::of(&encode(&declaration));
+        let (rank, jobs, session) = match seat.take_over(declared) {
+            Some((rank, jobs)) => (rank, jobs, None),
+            None => {
+                let what = format!("opening a writer of model {model:?}");
+                let launch =
+                    Launch { store: store.clone(), model: model.to_owned(), run: options.run.clone() };
+                let join = Rank::join(store, model, &options, seat, (declaration, declared));
+                let rank = Arc::new(launch.within(timeout, &what, join).await?);
+                // From here on the session tells the other ranks if this one fails.
+                let (jobs, receiver) = mpsc::channel(1);
+                let session = store.engine().farewells.spawn(session::run(rank.clone(), receiver));
+                (rank, jobs, Some(session))
+            }
+        };
+        let launch = Launch { store: store.clone(), model: model.to_owned(), run: rank.record.run.clone() };
         let plan = SnapshotPlan::new(&rank.layout, options.rank, &shards)?;
         let snapshots = Snapshots::new(plan.bytes() as usize, store.engine().delta).await?;
         Ok(Self { launch, rank, plan, jobs: Some(jobs), session, snapshots, last: None })
+    }
+
+    /// Whether opening this rank now would continue in its old group, after a publish that was skipped. The
+    /// other ranks aren't opening then, so the caller must not wait for them.
+    pub fn would_continue(store: &Store, model: &str, rank: u32, world_size: u32) -> bool {
+        Seat::new(store, model, rank, world_size).vacant().is_some()
     }
 
     /// Waits for the previous commit, copies the arrays, and returns. The copy runs on this thread.
@@ -99,21 +122,35 @@ impl Writer {
         options: PublishOptions,
         timeout: Duration,
     ) -> Result<Commit> {
+        let number = self.rank.record.progress.lock().begin_publish();
         // Taken out until the job is sent, so that any other way out of this call ends the group.
         let jobs = self.jobs.take().ok_or_else(|| self.rank.ended())?;
         let first = self.last.is_none();
-        let (job, commit) =
-            self.next_job(sources, options, timeout).await.inspect_err(|error| self.rank.fail(error))?;
+        let (job, commit) = self
+            .next_job(number, sources, options, timeout)
+            .await
+            .inspect_err(|error| self.rank.fail(error))?;
         jobs.try_send(job).map_err(|_| self.rank.ended())?;
         if first {
             self.snapshots.prepare_second(commit.clone());
         }
         self.jobs = Some(jobs);
+        self.rank.record.progress.lock().note_sent();
         Ok(self.last.insert(commit).clone())
+    }
+
+    /// Waits for the previous commit, as [`Self::publish`] does first.
+    pub async fn ready(&self, timeout: Duration) -> Result<()> {
+        let Some(previous) = &self.last else { return Ok(()) };
+        match previous.settle(timeout).await? {
+            Outcome::Saved(_) | Outcome::Skipped(_) => Ok(()),
+            Outcome::Failed(error) => Err(error),
+        }
     }
 
     async fn next_job(
         &mut self,
+        number: u64,
         sources: &Sources<'_>,
         options: PublishOptions,
         timeout: Duration,
@@ -123,30 +160,50 @@ impl Writer {
             let parsed = serde_json::from_str::<serde_json::Value>(meta);
             parsed.map_err(|error| Error::invalid(format!("meta isn't JSON: {error}")))?;
         }
-        if let Some(previous) = &self.last {
-            previous.wait(timeout).await?;
-        }
+        self.ready(timeout).await?;
+        self.rank.record.progress.lock().check(&options)?;
         let snapshot = self.snapshots.take(|bytes| self.plan.run(sources, bytes))?;
-        let replica_sums = if self.last.is_none() { self.plan.replica_sums(sources)? } else { Vec::new() };
+        let replicas = self.plan.replica_sums(sources, &snapshot.bytes)?;
         let (outcome, receiver) = watch::channel(None);
-        Ok((Job { snapshot, options, replica_sums, outcome }, Commit::new(self.launch.clone(), receiver)))
+        let commit = Commit::new(self.launch.clone(), self.rank.record.clone(), number, receiver);
+        Ok((Job { snapshot, options, replicas, outcome }, commit))
     }
 
-    /// Ends the group because this rank can't publish its next version. `reason` is shown to the others.
+    /// Ends the group in place of this rank's next publish. `reason` is shown to the others.
     pub fn abandon(&mut self, reason: &str) {
+        self.rank.record.progress.lock().abandon();
+        self.stop(reason);
+    }
+
+    /// Ends the group between two publishes, without waiting as [`Self::close`] does.
+    pub fn stop(&mut self, reason: &str) {
         self.rank.fail(reason);
         self.jobs = None;
     }
 
+    /// How many publishes this rank has begun in its group.
+    pub fn publishes(&self) -> u64 {
+        self.rank.record.progress.lock().publishes()
+    }
+
+    /// For code that wraps [`Self::publish`]: ends the group because a publish failed, before or inside that
+    /// call. `before` is what [`Self::publishes`] gave as it began, so that it is counted exactly once.
+    pub fn fail_publish(&mut self, before: u64, reason: &str) {
+        self.rank.record.progress.lock().fail_publish(before + 1);
+        self.stop(reason);
+    }
+
     /// Waits for the last commit, and ends the group. It returns a failure that nobody has seen yet.
     pub async fn close(self, timeout: Duration) -> Result<()> {
-        let Self { jobs, session, last, .. } = self;
+        let Self { jobs, session, last, rank, .. } = self;
         drop(jobs);
         if let Some(commit) = last.filter(|commit| !commit.failure_was_seen()) {
             commit.wait(timeout).await?;
         }
         // If the catalog can't be told, it notices by itself.
-        _ = after(timeout, session).await;
+        if let Some(session) = session.filter(|_| !rank.record.is_vacant()) {
+            _ = after(timeout, session).await;
+        }
         Ok(())
     }
 }

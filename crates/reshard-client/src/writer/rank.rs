@@ -8,16 +8,20 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, NodeId, Result, checksum, random_u64};
+use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, checksum, random_u64};
 use reshard_net::Address;
 use reshard_plan::{Declaration, Layout};
 use reshard_proto::{
-    Durability, Placed, PublishId,
+    Attempt, Durability, Placed, PublishId,
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
     placement::Stores,
+    rejoin::Progress,
 };
 
-use super::WriterOptions;
+use super::{
+    WriterOptions,
+    history::{Record, Seat},
+};
 use crate::{Store, engine::Engine, expect, store::variable};
 
 /// What a rank knows of the stores.
@@ -41,6 +45,7 @@ pub(super) struct Rank {
     pub spread: u32,
     pub outlook: Mutex<Outlook>,
     pub group: u64,
+    pub record: Arc<Record>,
     /// Why this rank gave up. It completes "rank N ...".
     failure: OnceLock<String>,
     /// Why the group ended, as the catalog tells it.
@@ -53,7 +58,8 @@ impl Rank {
         store: &Store,
         model: &str,
         options: &WriterOptions,
-        declaration: Declaration,
+        seat: Seat,
+        (declaration, declared): (Declaration, Hash),
     ) -> Result<Self> {
         let node = match store.node() {
             Some(node) => node.identify().await.map(|stats| (stats, node.address.clone())),
@@ -69,8 +75,10 @@ impl Rank {
             token: random_u64(),
             host: host.clone(),
             declaration,
+            attempt: Attempt::of(variable, &host, options.world_size),
+            past: seat.past(&options.run),
         });
-        let Opened { group, layout, turn, stores, durability } =
+        let Opened { group, layout, turn, stores, durability, footing } =
             expect!(store.engine().call(&request).await?, CatalogResponse::Opened(opened) => opened)?;
         let layout = store.layout(layout).await.map_err(|error| match error.kind {
             // An open group keeps its layout.
@@ -89,6 +97,7 @@ impl Rank {
             spread: u32::from(checksum(model.as_bytes()) as u16),
             outlook: Mutex::new(Outlook { stores: Arc::new(stores), durability, failed: HashMap::new() }),
             group,
+            record: seat.record(&options.run, declared, Progress::new(group, footing)),
             failure: OnceLock::new(),
             ended: OnceLock::new(),
         })

@@ -4,20 +4,23 @@
 use std::{sync::Arc, time::Duration};
 
 use reshard_base::{Error, ErrorKind, Result};
+use reshard_plan::ReplicaSums;
 use reshard_proto::{
     PublishId, PublishOptions,
-    message::{CatalogResponse, Closing},
+    message::{CatalogRequest, CatalogResponse, Closing},
 };
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{mpsc, oneshot, watch},
     time::{sleep, timeout},
 };
 
-use super::{rank::Rank, snapshots::Snapshot, upload::Upload};
+use super::{commit::Outcome, history::Vacancy, rank::Rank, snapshots::Snapshot, upload::Upload};
 use crate::expect;
 
 /// How long a rank tries to tell the catalog that it has left.
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
+/// How long a session whose writer has closed after a skip waits for the next one.
+const SUCCESSOR_WITHIN: Duration = Duration::from_secs(5);
 /// How often a publish may be sent back to store extents again.
 const MAX_REDOS: u32 = 100;
 /// The pause before storing again, times the redos so far.
@@ -27,43 +30,113 @@ const PAUSE_PER_REDO: Duration = Duration::from_millis(20);
 pub(super) struct Job {
     pub snapshot: Snapshot,
     pub options: PublishOptions,
-    pub replica_sums: Vec<u32>,
-    pub outcome: watch::Sender<Option<Result<u64>>>,
+    pub replicas: ReplicaSums,
+    pub outcome: watch::Sender<Option<Outcome>>,
 }
 
-pub(super) async fn run(rank: Arc<Rank>, mut jobs: mpsc::Receiver<Job>) {
+/// The session's jobs. After a skip they may come from another writer: see [`Vacancy`].
+struct Inbox {
+    jobs: mpsc::Receiver<Job>,
+    successor: Option<oneshot::Receiver<mpsc::Receiver<Job>>>,
+}
+
+impl Inbox {
+    fn open_vacancy(&mut self, rank: &Arc<Rank>) {
+        let (successor, receiver) = oneshot::channel();
+        *rank.record.vacancy.lock() = Some(Vacancy { rank: Arc::downgrade(rank), told: false, successor });
+        self.successor = Some(receiver);
+    }
+
+    /// Gives `None` when the rank is done.
+    async fn next(&mut self, rank: &Rank) -> Option<Job> {
+        if let Some(mut successor) = self.successor.take() {
+            let jobs = tokio::select! {
+                biased;
+                jobs = &mut successor => jobs.ok(),
+                job = self.jobs.recv() => match job {
+                    Some(job) => return Some(job),
+                    None if rank.record.progress.lock().has_failed() => None,
+                    None => timeout(SUCCESSOR_WITHIN, successor).await.ok().and_then(Result::ok),
+                },
+            };
+            self.jobs = jobs?;
+        }
+        self.jobs.recv().await
+    }
+}
+
+pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
     let mut attending = std::pin::pin!(rank.attend());
-    let mut history = None;
-    for sequence in 0.. {
+    let (mut inbox, mut history) = (Inbox { jobs, successor: None }, None);
+    let mut publish = PublishId { group: rank.group, sequence: 0 };
+    loop {
         let job = tokio::select! {
             biased;
-            job = jobs.recv() => job,
+            job = inbox.next(&rank) => job,
             ended = &mut attending => {
-                jobs.close();
-                jobs.recv().await.inspect(|job| _ = job.outcome.send_replace(Some(Err(ended))));
+                inbox.jobs.close();
+                inbox.jobs.recv().await.inspect(|job| _ = job.outcome.send_replace(Some(Outcome::Failed(ended))));
                 return;
             }
         };
-        let Some(Job { snapshot, options, replica_sums, outcome }) = job else { break };
-        let publish = PublishId { group: rank.group, sequence };
+        let Some(Job { snapshot, options, replicas, outcome }) = job else { break };
+        let behind = tokio::select! {
+            behind = align(&rank, publish, options.step) => behind.unwrap_or_else(|error| Some(Outcome::Failed(error))),
+            ended = &mut attending => Some(Outcome::Failed(ended)),
+        };
+        if let Some(behind) = behind {
+            drop(snapshot);
+            let failed = matches!(behind, Outcome::Failed(_));
+            if let Outcome::Skipped(_) = behind {
+                inbox.open_vacancy(&rank);
+            }
+            outcome.send_replace(Some(behind));
+            if failed {
+                break;
+            }
+            continue;
+        }
         let mut upload = Upload::new(rank.clone(), publish, snapshot, history.take());
         let (result, ended) = tokio::select! {
-            result = commit(&rank, &mut upload, options, replica_sums) => (result, false),
+            result = commit(&rank, &mut upload, options, replicas) => (result, false),
             // The group may have ended just after this publish committed.
             _ = &mut attending => (final_outcome(&rank, publish).await, true),
         };
         // The snapshots are let go first, since the next publish reuses one as soon as it hears.
         history = Some(upload.into_history());
         let failed = result.is_err();
-        outcome.send_replace(Some(result.map_err(admit_doubt)));
+        if !failed {
+            rank.record.progress.lock().note_commit();
+        }
+        outcome.send_replace(Some(result.map_err(admit_doubt).map_or_else(Outcome::Failed, Outcome::Saved)));
         if ended {
             return;
         } else if failed {
             break;
         }
+        publish.sequence += 1;
     }
-    drop(jobs);
+    drop(inbox);
     _ = timeout(LEAVE_WITHIN, rank.leave()).await;
+}
+
+/// Waits until all ranks of a group that has reopened are at this step, or gives the outcome of being behind.
+async fn align(rank: &Rank, publish: PublishId, step: Option<i64>) -> Result<Option<Outcome>> {
+    let Some(step) = step.filter(|_| rank.record.progress.lock().must_align()) else { return Ok(None) };
+    let response = rank.engine.call(&CatalogRequest::Align { publish, rank: rank.rank, step }).await?;
+    let CatalogResponse::Behind { ahead, saved_as } = response else {
+        return expect!(response, CatalogResponse::Done => None);
+    };
+    rank.record.progress.lock().skip(step, ahead).inspect_err(|error| rank.fail(error))?;
+    if let Some(version) = saved_as {
+        return Ok(Some(Outcome::Saved(version)));
+    }
+    let skipped = Error::conflict(format!(
+        "step {step} was skipped, since another rank was at step {ahead} when the group reopened; \
+         the writer is still open, so go on to the next step"
+    ));
+    tracing::warn!("{skipped}");
+    Ok(Some(Outcome::Skipped(skipped)))
 }
 
 /// Stores the extents and waits for the commit. Any error but `Denied` means that it never will.
@@ -71,9 +144,11 @@ async fn commit(
     rank: &Rank,
     upload: &mut Upload,
     options: PublishOptions,
-    replica_sums: Vec<u32>,
+    replicas: ReplicaSums,
 ) -> Result<u64> {
     let mut closed_before = false;
+    // A rank without replicas has nothing to be asked for later.
+    let mut replica_sums = replicas.boxes.is_empty().then(Vec::new);
     let failure = 'storing: {
         for redos in 0..MAX_REDOS {
             let (extents, durability) = match upload.store_all().await {
@@ -81,12 +156,20 @@ async fn commit(
                 Err(error) => break 'storing error,
             };
             closed_before = true;
-            let closing =
-                Closing { options: options.clone(), durability, replica_sums: replica_sums.clone() };
+            let closing = Closing {
+                options: options.clone(),
+                durability,
+                replica_balance: replicas.balance,
+                replica_sums: replica_sums.clone(),
+            };
             let response = rank.send_receipt(upload.publish(), extents, Some(closing)).await?;
             if let CatalogResponse::Committed { version, durability } = response {
                 rank.outlook.lock().durability = durability;
                 return Ok(version);
+            }
+            if response == CatalogResponse::ReplicasDiffer {
+                replica_sums = Some(replicas.boxes.clone());
+                continue;
             }
             let (lost, durability) =
                 expect!(response, CatalogResponse::Redo { lost, durability } => (lost, durability))?;

@@ -9,7 +9,7 @@ use reshard_base::Result;
 use reshard_net::Memory;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::Commit;
+use super::{Commit, commit::Outcome};
 
 /// How long after its first commit a writer that is still open prepares its second buffer.
 const PREPARE_AFTER: Duration = Duration::from_millis(100);
@@ -58,7 +58,9 @@ impl Snapshots {
         }
         let (spare, len) = (Arc::downgrade(&self.spare), self.len);
         tokio::spawn(async move {
-            first.outcome().await.ok()?;
+            if let Outcome::Failed(_) = first.outcome().await {
+                return None;
+            }
             sleep(PREPARE_AFTER).await;
             spare.upgrade()?;
             let memory = spawn_blocking(move || touched(len)).await.ok()?.ok()?;

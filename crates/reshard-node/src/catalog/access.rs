@@ -22,7 +22,9 @@ impl CatalogServer {
             }
             Latest { .. } | Versions { .. } | Info { .. } | Models | Status | Timeline { .. } => Role::Reader,
             ByHash(_) | Answer(_) => Role::Reader,
-            Open(_) | Attend { .. } | Leave { .. } | Receipt(_) | Awaited { .. } => Role::Writer,
+            Open(_) | Attend { .. } | Leave { .. } | Align { .. } | Receipt(_) | Awaited { .. } => {
+                Role::Writer
+            }
             Change { change: Pin { .. } | MovePin { .. } | Unpin { .. }, .. } => Role::Writer,
             Change { .. } => Role::Admin,
             Heartbeat(beat) if beat.store || is_store(&beat.peer.id) => Role::Node,

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use reshard_base::{Error, Hash, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Durability, ExtentId, HoldId, Peer, Placed, PublishId, PublishOptions, Selector, Settings};
+use crate::{
+    Durability, ExtentId, HoldId, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
+    rejoin::Footing,
+};
 
 /// A change to the catalog. Add variants at the end: the encoding is positional.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +72,8 @@ pub struct NewGroup {
     pub extents: Vec<Range<u32>>,
     /// Each rank's [`Opened::turn`](crate::message::Opened::turn).
     pub turns: Vec<u32>,
+    /// Whether its ranks are in step.
+    pub footing: Footing,
 }
 
 impl NewGroup {

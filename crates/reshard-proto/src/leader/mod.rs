@@ -7,6 +7,7 @@
 //! The caller feeds [`Leader::handle`] every [`Event`] with the applied catalog, and carries out the
 //! [`Action`]s. If a proposal or a barrier fails, it drops the `Leader` and all its open calls.
 
+mod aligning;
 mod cohorts;
 mod holds;
 mod nodes;
@@ -215,6 +216,9 @@ impl State {
             Attend { group, rank, stores } => self.presence.attend(step, call, group, rank, stores)?,
             Leave { group, rank, reason } => {
                 step.propose(Pending::Reply(call), presence::end(group, rank, &reason))
+            }
+            Align { publish, rank, step: training_step } => {
+                self.publishes.align(step, call, publish, rank, training_step)?
             }
             Receipt(receipt) => {
                 self.timeline.note_receipt(step, &receipt);

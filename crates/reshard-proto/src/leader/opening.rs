@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Hash, Result};
 use reshard_plan::{Declaration, Layout, MAX_EXTENT_BYTES};
 
 use super::{Action, Call, Pending, Step, durability, nodes::Nodes};
@@ -16,6 +16,7 @@ use crate::{
     limits::{check_name, check_rank},
     message::{CatalogResponse, Opened, Opening},
     placement::Stores,
+    rejoin::Footing,
 };
 
 /// How long a group that all ranks have left is kept, so that the last to time out learns who never came.
@@ -41,6 +42,7 @@ impl SealJob {
             let count = extents_by_host.entry(&opening.host).or_default();
             std::mem::replace(count, *count + own.len() as u32)
         });
+        let pasts: Vec<_> = self.0.iter().map(|opening| opening.past.as_ref()).collect();
         let group = NewGroup {
             model: self.0[0].model.clone(),
             run: self.0[0].run.clone(),
@@ -49,6 +51,7 @@ impl SealJob {
             tokens: self.0.iter().map(|opening| opening.token).collect(),
             turns: turns.collect(),
             extents,
+            footing: Footing::of(&pasts),
         };
         Ok((group, layout.encode().into()))
     }
@@ -69,9 +72,31 @@ pub(super) struct Forming {
     /// The ranks that have arrived, even if they gave up since.
     seen: BTreeSet<u32>,
     last_attended: Time,
+    /// The highest restart count of each of the ranks' launchers.
+    restarts: BTreeMap<Hash, u64>,
 }
 
 impl Forming {
+    /// Refuses an opening from an earlier attempt than the ranks here, and sends away those of an earlier one.
+    fn keep_newest_attempt(&mut self, step: &mut Step, opening: &Opening) -> Result<()> {
+        if opening.attempt.is_older_than(&self.restarts) {
+            return Err(left_over(opening));
+        }
+        let mut restarted = false;
+        for (launcher, count) in &opening.attempt.restarts {
+            restarted |= self.restarts.insert(*launcher, *count).is_some_and(|before| before < *count);
+        }
+        if restarted {
+            let is_old =
+                |_: &u32, arrival: &mut Arrival| arrival.opening.attempt.is_older_than(&self.restarts);
+            for (rank, Arrival { opening, calls }) in self.arrivals.extract_if(.., is_old) {
+                self.seen.remove(&rank);
+                calls.into_iter().for_each(|call| step.reply(call, Err(left_over(&opening))));
+            }
+        }
+        Ok(())
+    }
+
     fn retry(&mut self, opening: &Opening) -> Option<&mut Arrival> {
         self.arrivals.get_mut(&opening.rank).filter(|arrival| arrival.opening.token == opening.token)
     }
@@ -106,8 +131,8 @@ impl Forming {
 
 #[derive(Debug, Default)]
 pub(super) struct Openings {
-    /// By model and run.
-    forming: BTreeMap<(String, String), Forming>,
+    /// By model, run and [`Attempt::launch`](crate::Attempt::launch).
+    forming: BTreeMap<(String, String, Option<Hash>), Forming>,
     /// The catalog's newest group at the last tick.
     newest_group: Option<u64>,
 }
@@ -136,10 +161,14 @@ impl Openings {
     }
 
     fn arrive(&mut self, step: &mut Step, call: Call, opening: Opening) -> Result<()> {
-        let (key, rank, world_size) =
-            ((opening.model.clone(), opening.run.clone()), opening.rank, opening.world_size);
+        let key = (opening.model.clone(), opening.run.clone(), opening.attempt.launch);
+        let (rank, world_size) = (opening.rank, opening.world_size);
         let mut forming =
             self.forming.remove(&key).filter(|forming| !forming.arrivals.is_empty()).unwrap_or_default();
+        if let Err(error) = forming.keep_newest_attempt(step, &opening) {
+            self.forming.insert(key, forming);
+            return Err(error);
+        }
         if let Some(other) = forming.arrivals.keys().next().filter(|_| forming.world_size != world_size) {
             let error = Error::invalid(format!(
                 "ranks disagree on the world size: rank {other} says {}, and rank {rank} says {world_size}",
@@ -203,7 +232,7 @@ impl Openings {
     }
 
     pub fn status(&self) -> impl Iterator<Item = GroupStatus> {
-        self.forming.iter().map(|((model, run), forming)| {
+        self.forming.iter().map(|((model, run, _), forming)| {
             let ranks = 0..forming.world_size;
             let mut waiting_for: Vec<u32> =
                 ranks.clone().filter(|rank| !forming.seen.contains(rank)).collect();
@@ -216,9 +245,23 @@ impl Openings {
     }
 }
 
+fn left_over(Opening { rank, run, .. }: &Opening) -> Error {
+    Error::conflict(format!(
+        "rank {rank} is left from an earlier attempt of its torchrun or Slurm job, whose restarted ranks are \
+         opening run {run:?}; end this process"
+    ))
+}
+
 fn opened(step: &Step, id: u64, rank: u32, stores: Stores) -> Result<CatalogResponse> {
     let sealed = &step.catalog.group(id)?.sealed;
     let (layout, turn) = (sealed.layout, sealed.turns[rank as usize]);
     let durability = durability(step.catalog, &sealed.model);
-    Ok(CatalogResponse::Opened(Opened { group: id, layout, turn, stores, durability }))
+    Ok(CatalogResponse::Opened(Opened {
+        group: id,
+        layout,
+        turn,
+        stores,
+        durability,
+        footing: sealed.footing,
+    }))
 }

@@ -92,7 +92,9 @@ impl Presence {
         let sealed = &step.catalog.groups[&id].sealed;
         // A late copy of an opening that has had its group says nothing of the rank's present one.
         let is_new = || step.catalog.group_with(opening.rank, opening.token).is_none();
-        if sealed.run == opening.run && (opening.rank as usize) < sealed.tokens.len() && is_new() {
+        // Nor does a process that may be left from an earlier attempt of the job.
+        let is_same = !opening.attempt.launched || opening.past.as_ref().is_some_and(|past| past.group == id);
+        if sealed.run == opening.run && (opening.rank as usize) < sealed.tokens.len() && is_same && is_new() {
             self.ranks(step, id, sealed.tokens.len())[opening.rank as usize].reopened.get_or_insert(step.now);
         }
     }

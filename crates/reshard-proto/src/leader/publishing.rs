@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::{Error, NodeId, Result};
-use reshard_plan::Layout;
+use reshard_plan::{Layout, ReplicaSums};
 
-use super::{Action, Call, Pending, Step, Ticket, durability};
+use super::{Action, Call, Pending, Step, Ticket, aligning::Alignment, durability};
 use crate::{
     Durability, Peer, Placed, PublishId, PublishOptions, Time,
     catalog::{Catalog, Command, Commit, NewGroup},
@@ -33,11 +33,18 @@ pub(super) struct OpenPublish {
     closings: BTreeMap<u32, Closing>,
     /// The ranks that wait for the outcome.
     calls: BTreeMap<Call, u32>,
+    alignment: Alignment,
 }
 
 impl OpenPublish {
     pub fn has_closed(&self, rank: u32) -> bool {
         self.closings.contains_key(&rank)
+    }
+
+    /// Whether the other ranks are waiting for this one.
+    pub fn awaits(&self, rank: u32) -> bool {
+        let waits_itself = !self.alignment.calls.is_empty() && self.alignment.is_ready(rank);
+        !self.has_closed(rank) && !waits_itself
     }
 
     fn durability(&self) -> Durability {
@@ -66,9 +73,11 @@ impl OpenPublish {
         if !matches!(self.phase, Phase::Collecting) || self.closings.len() < group.tokens.len() {
             return;
         }
-        if let Err(reason) = self.options().and_then(|_| self.check_replicas(catalog, id, group)) {
-            self.phase = Phase::Deciding;
-            return step.propose(Pending::Nothing, Command::EndGroup { group: id.group, reason });
+        if let Err(reason) = self.options() {
+            return self.abort(step, id, reason);
+        }
+        if !ReplicaSums::agree(self.closings.values().map(|closing| closing.replica_balance)) {
+            return self.blame_replicas(step, id, group);
         }
         let misplaced =
             self.extents.values().find(|placed| !catalog.are_apart(placed.holders)).map(|placed| {
@@ -149,12 +158,27 @@ impl OpenPublish {
         }
     }
 
-    fn check_replicas(&self, catalog: &Catalog, id: PublishId, group: &NewGroup) -> Result<()> {
-        if id.sequence > 0 || self.closings.values().all(|closing| closing.replica_sums.is_empty()) {
-            return Ok(());
-        }
-        let sums: Vec<_> = self.closings.values().map(|closing| closing.replica_sums.clone()).collect();
-        Layout::decode(&catalog.layouts[&group.layout])?.check_replicas(&sums)
+    /// Ends the group with an error that names the box whose replicas differ. That takes every box's checksum
+    /// and the layout, so only now are the ranks asked for the one, and is the other decoded.
+    fn blame_replicas(&mut self, step: &mut Step, id: PublishId, group: &NewGroup) {
+        let sums: Option<Vec<_>> =
+            self.closings.values().map(|closing| closing.replica_sums.clone()).collect();
+        let Some(sums) = sums else {
+            self.closings.retain(|_, closing| closing.replica_sums.is_some());
+            for (call, _) in self.calls.extract_if(.., |_, rank| !self.closings.contains_key(rank)) {
+                step.reply(call, Ok(CatalogResponse::ReplicasDiffer));
+            }
+            return;
+        };
+        let compared =
+            Layout::decode(&step.catalog.layouts[&group.layout]).and_then(|it| it.check_replicas(&sums));
+        let unnamed = || Error::invalid("the ranks' replicas differ, so nothing was committed");
+        self.abort(step, id, compared.err().unwrap_or_else(unnamed));
+    }
+
+    fn abort(&mut self, step: &mut Step, id: PublishId, reason: Error) {
+        self.phase = Phase::Deciding;
+        step.propose(Pending::Nothing, Command::EndGroup { group: id.group, reason });
     }
 }
 
@@ -169,13 +193,34 @@ impl Publishes {
         self.open.get(&PublishId { group, sequence: catalog.groups.get(&group)?.committed })
     }
 
+    pub fn align(
+        &mut self,
+        step: &mut Step,
+        call: Call,
+        id: PublishId,
+        rank: u32,
+        training_step: i64,
+    ) -> Result<()> {
+        if let Some(response) = outcome(step.catalog, id) {
+            step.reply(call, response);
+            return Ok(());
+        }
+        let group = &step.catalog.groups[&id.group].sealed;
+        check_rank(rank, group.tokens.len() as u32)?;
+        let publish = self.open.entry(id).or_default();
+        publish.alignment.ask(call, rank, training_step);
+        publish.alignment.answer(step, group, &publish.closings);
+        Ok(())
+    }
+
     pub fn receive(&mut self, step: &mut Step, call: Call, receipt: Receipt) -> Result<()> {
         let id = receipt.publish;
         if let Some(response) = outcome(step.catalog, id) {
             step.reply(call, response);
             return Ok(());
         }
-        check_receipt(&step.catalog.groups[&id.group].sealed, &receipt)?;
+        let group = &step.catalog.groups[&id.group].sealed;
+        check_receipt(group, &receipt)?;
         let publish = self.open.entry(id).or_default();
         let closing = receipt.closing.is_some();
         // A late partial receipt must not undo the closing one, and nothing changes a decided publish.
@@ -197,6 +242,7 @@ impl Publishes {
         }
         if closing {
             publish.calls.insert(call, receipt.rank);
+            publish.alignment.answer(step, group, &publish.closings);
         } else {
             step.reply(call, Ok(CatalogResponse::Done));
         }
@@ -236,7 +282,7 @@ impl Publishes {
     pub fn settle(&mut self, step: &mut Step) {
         self.open.retain(|id, publish| {
             let Some(response) = outcome(step.catalog, *id) else { return true };
-            for call in publish.calls.keys() {
+            for call in publish.calls.keys().chain(publish.alignment.calls.keys()) {
                 step.reply(*call, response.clone());
             }
             false
@@ -244,7 +290,10 @@ impl Publishes {
     }
 
     pub fn hangup(&mut self, call: Call) {
-        self.open.values_mut().for_each(|publish| _ = publish.calls.remove(&call));
+        for publish in self.open.values_mut() {
+            publish.calls.remove(&call);
+            publish.alignment.calls.remove(&call);
+        }
     }
 }
 

@@ -61,7 +61,7 @@ impl State {
         let open = catalog.groups.iter().filter(|(_, group)| group.ended.is_none()).map(|(id, group)| {
             let world_size = group.sealed.tokens.len() as u32;
             let publish = self.publishes.open_in(catalog, *id);
-            let awaited = |rank: &u32| publish.is_some_and(|publish| !publish.has_closed(*rank));
+            let awaited = |rank: &u32| publish.is_some_and(|publish| publish.awaits(*rank));
             GroupStatus {
                 model: group.sealed.model.clone(),
                 run: group.sealed.run.clone(),

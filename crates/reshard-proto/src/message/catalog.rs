@@ -8,8 +8,11 @@ use reshard_plan::Declaration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterStatus, Condition, Durability, HoldId, Manifest, ModelSummary, Peer, Placed, PublishId,
-    PublishOptions, Selector, Settings, SyncReport, Usage, VersionInfo, catalog::Change, placement::Stores,
+    Attempt, ClusterStatus, Condition, Durability, HoldId, Manifest, ModelSummary, Peer, Placed, PublishId,
+    PublishOptions, Selector, Settings, SyncReport, Usage, VersionInfo,
+    catalog::Change,
+    placement::Stores,
+    rejoin::{Footing, Past},
 };
 
 /// A request to the leader.
@@ -23,7 +26,10 @@ pub enum CatalogRequest {
     Attend { group: u64, rank: u32, stores: Hash },
     /// Ends a group. `reason` completes "rank N ...".
     Leave { group: u64, rank: u32, reason: String },
-    /// Reports stored extents. The closing one is answered with `Committed` or `Redo`.
+    /// Gives a rank's training step, before the first publish of a group that has reopened. Answered with
+    /// `Done` once all ranks are at that step, or with `Behind`.
+    Align { publish: PublishId, rank: u32, step: i64 },
+    /// Reports stored extents. The closing one is answered with `Committed`, `Redo` or `ReplicasDiffer`.
     Receipt(Receipt),
     /// Which ranks of a run the others are waiting for. Answered with `Numbers`.
     Awaited { model: String, run: String },
@@ -85,6 +91,13 @@ pub enum CatalogResponse {
         lost: Option<NodeId>,
         durability: Durability,
     },
+    /// The rank must close again, with its `replica_sums`.
+    ReplicasDiffer,
+    /// Another rank is at the step `ahead`. The asker's step may have been saved before it reopened.
+    Behind {
+        ahead: i64,
+        saved_as: Option<u64>,
+    },
     Resolved(Resolved),
     Lapsed(Vec<HoldId>),
     Announced(Announcement),
@@ -117,6 +130,10 @@ pub struct Opening {
     pub host: String,
     /// The rank's boxes.
     pub declaration: Declaration,
+    /// Which attempt of its job the rank belongs to.
+    pub attempt: Attempt,
+    /// Where it stood in its last group.
+    pub past: Option<Past>,
 }
 
 /// A rank's place in a sealed group.
@@ -132,6 +149,8 @@ pub struct Opened {
     pub stores: Stores,
     /// What the model asks for.
     pub durability: Durability,
+    /// Whether the ranks are in step.
+    pub footing: Footing,
 }
 
 /// Extents that a rank has stored twice.
@@ -148,14 +167,16 @@ pub struct Receipt {
 }
 
 /// The rest of a rank's last receipt.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Closing {
     /// What the caller gave.
     pub options: PublishOptions,
     /// How the extents were stored.
     pub durability: Durability,
-    /// On a group's first publish, the checksums of boxes that other ranks hold too.
-    pub replica_sums: Vec<u32>,
+    /// See [`ReplicaSums::balance`](reshard_plan::ReplicaSums::balance).
+    pub replica_balance: u64,
+    /// The checksums of the boxes that other ranks hold too, once the leader has asked for them.
+    pub replica_sums: Option<Vec<u32>>,
 }
 
 /// A version and where its bytes are.

@@ -20,6 +20,7 @@ pub fn open(run: &str, tokens: &[u64]) -> Command {
         tokens: tokens.to_vec(),
         extents: (0..tokens.len() as u32).map(|rank| rank.min(1)..1).collect(),
         turns: vec![0; tokens.len()],
+        footing: Default::default(),
     };
     Command::OpenGroup { group, layout: Bytes::copy_from_slice(run.as_bytes()) }
 }

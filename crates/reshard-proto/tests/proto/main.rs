@@ -5,5 +5,6 @@ mod catalog;
 mod commits;
 mod formats;
 mod groups;
+mod reopening;
 mod rig;
 mod upkeep;

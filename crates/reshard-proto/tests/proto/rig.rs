@@ -9,6 +9,7 @@ use reshard_proto::{
     catalog::{Catalog, Command},
     leader::{Action, Call, Clock, Event, Leader, TICK, Ticket},
     message::{CatalogRequest, CatalogResponse, Closing, Heartbeat, Inventory, Opening, Receipt},
+    rejoin::Progress,
 };
 
 pub const MODEL: &str = "m";
@@ -39,11 +40,18 @@ pub fn opening(run: &str, rank: u32, world_size: u32, token: u64) -> CatalogRequ
     let shard = Shard::part("w", DType::U8, &[world_size.into(), 8], &[rank.into(), 0], &[1, 8]);
     let declaration = Declaration::new(&[shard], &[], world_size).unwrap();
     let (model, run, host) = (MODEL.into(), run.into(), "host1".into());
-    CatalogRequest::Open(Opening { model, run, rank, world_size, token, host, declaration })
+    let (attempt, past) = Default::default();
+    CatalogRequest::Open(Opening { model, run, rank, world_size, token, host, declaration, attempt, past })
+}
+
+/// An opening of run "a" in a group of two, by a rank with this progress in its last group.
+pub fn reopening(rank: u32, token: u64, progress: &Progress) -> CatalogRequest {
+    let CatalogRequest::Open(opening) = opening("a", rank, 2, token) else { unreachable!() };
+    CatalogRequest::Open(Opening { past: progress.past(true), ..opening })
 }
 
 pub fn closing(publish: PublishId, rank: u32, holders: [u64; 2], options: PublishOptions) -> CatalogRequest {
-    let closing = Some(Closing { options, durability: Durability::Disk, replica_sums: Vec::new() });
+    let closing = Some(Closing { options, durability: Durability::Disk, ..Default::default() });
     CatalogRequest::Receipt(Receipt { publish, rank, extents: vec![(rank, placed(holders))], closing })
 }
 

@@ -6,6 +6,7 @@ use super as old;
 use crate::{
     PublishOptions, Selector, Settings, VersionInfo,
     catalog::{Catalog, Change, Command, Commit, Group, Hold, Model, NewGroup, Outcome, Store, Version},
+    rejoin::Footing,
 };
 
 impl From<old::Command> for Command {
@@ -55,7 +56,7 @@ impl From<old::Selector> for Selector {
 
 impl From<old::NewGroup> for NewGroup {
     fn from(old::NewGroup { model, run, layout, bytes, tokens, extents, turns }: old::NewGroup) -> Self {
-        Self { model, run, layout, bytes, tokens, extents, turns }
+        Self { model, run, layout, bytes, tokens, extents, turns, footing: Footing::Together }
     }
 }
 

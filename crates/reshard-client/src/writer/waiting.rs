@@ -1,0 +1,108 @@
+//! How long an extent waits for two stores, which depends on what keeps the best two from taking it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use reshard_base::{Error, ErrorKind};
+
+/// How long an extent waits for two stores to be reachable before the publish fails.
+const UNREACHABLE_FOR: Duration = Duration::from_secs(120);
+/// How long it waits for full stores to free something, once only that can help.
+const FULL_FOR: Duration = Duration::from_secs(5);
+
+/// A round in which every store was tried, and too few took the extent.
+pub(super) struct Shortfall {
+    /// The host that has a copy, if one does.
+    pub holder: Option<String>,
+    /// Each failed store's host and error.
+    pub failures: Vec<(String, Error)>,
+}
+
+impl Shortfall {
+    /// Whether there would be two copies if the stores with such errors recovered.
+    fn is_mended_by(&self, recovers: impl Fn(&Error) -> bool) -> bool {
+        let recovered = self.failures.iter().filter(|(_, error)| recovers(error)).map(|(host, _)| host);
+        recovered.chain(&self.holder).collect::<BTreeSet<_>>().len() >= 2
+    }
+
+    /// One failure of each kind. A lasting one leads, since an operator can act on it.
+    pub fn error(&self) -> Error {
+        let find = |transient| {
+            self.failures.iter().map(|(_, error)| error).find(|error| error.is_transient() == transient)
+        };
+        let error = match (find(false), find(true)) {
+            (Some(lasting), Some(passing)) => {
+                Error { kind: lasting.kind, message: format!("{}; {}", lasting.message, passing.message) }
+            }
+            (Some(error), None) | (None, Some(error)) => error.clone(),
+            (None, None) => Error::unavailable("the cluster needs stores on two hosts"),
+        };
+        error.context("can't store two copies on different hosts")
+    }
+}
+
+/// One extent's wait.
+#[derive(Default)]
+pub(super) struct Waiting {
+    /// Since when only a full store has been able to help.
+    full_since: Option<Duration>,
+}
+
+impl Waiting {
+    /// Whether to try again after a round that ended `elapsed` after the first began.
+    pub fn goes_on(&mut self, shortfall: &Shortfall, elapsed: Duration) -> bool {
+        // Without a refusal there may just be too few stores, and another may yet register.
+        let none_refused = shortfall.failures.iter().all(|(_, error)| error.is_transient());
+        if none_refused || shortfall.is_mended_by(Error::is_transient) {
+            self.full_since = None;
+            return elapsed < UNREACHABLE_FOR;
+        }
+        let full_since = *self.full_since.get_or_insert(elapsed);
+        let may_pass = |error: &Error| error.is_transient() || error.kind == ErrorKind::Full;
+        shortfall.is_mended_by(may_pass) && elapsed < UNREACHABLE_FOR.min(full_since + FULL_FOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ErrorKind::*;
+
+    use super::*;
+
+    /// Host "a" has a copy.
+    fn shortfall(failures: &[(&str, ErrorKind)]) -> Shortfall {
+        let failure = |&(host, kind): &(&str, _)| (host.into(), Error { kind, message: host.into() });
+        Shortfall { holder: Some("a".into()), failures: failures.iter().map(failure).collect() }
+    }
+
+    /// The second at which the wait ends, if each round from `start` on fails in this way.
+    fn gives_up(waiting: &mut Waiting, start: u64, failures: &[(&str, ErrorKind)]) -> Option<u64> {
+        (start..1000).find(|second| !waiting.goes_on(&shortfall(failures), Duration::from_secs(*second)))
+    }
+
+    #[test]
+    fn the_best_hope_sets_the_wait() {
+        for (failures, seconds) in [
+            (&[][..], 120),
+            (&[("b", Unavailable), ("c", Full)], 120),
+            (&[("b", Timeout), ("c", Denied)], 120),
+            (&[("b", Full), ("c", Denied)], 5),
+            (&[("a", Unavailable), ("c", Full)], 5),
+            (&[("b", Denied)], 0),
+        ] {
+            assert_eq!(gives_up(&mut Waiting::default(), 0, failures), Some(seconds), "{failures:?}");
+        }
+    }
+
+    #[test]
+    fn a_store_that_comes_back_full_has_time_to_free_something() {
+        let mut waiting = Waiting::default();
+        assert!(waiting.goes_on(&shortfall(&[("b", Unavailable)]), Duration::from_secs(9)));
+        assert_eq!(gives_up(&mut waiting, 10, &[("b", Full)]), Some(15));
+    }
+
+    #[test]
+    fn the_error_names_both_causes() {
+        let error = shortfall(&[("b", Unavailable), ("c", Full)]).error();
+        assert_eq!(error, Error::full("can't store two copies on different hosts: c; b"));
+    }
+}

@@ -1,0 +1,136 @@
+//! Checksums of the boxes that several ranks hold, of which only one rank's bytes are stored.
+
+use reshard_base::{Checksum, Hash, Result, checksum, encode};
+
+use crate::{
+    DType, Sources,
+    class::Replica,
+    region,
+    transfer::{Batch, Bundle, Direction, Forms, Member, Transfer},
+};
+
+/// A box that needs packing for its checksum goes through a buffer that stays in the cache.
+const SUM_BUFFER_BYTES: u64 = 128 << 10;
+
+/// One rank's checksums of the boxes that other ranks hold too.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReplicaSums {
+    /// All of them in one number, for [`Self::agree`].
+    ///
+    /// Each holder of a cell adds the hash of its checksums, except the first, which takes its own away once
+    /// for each of the others. So all ranks' numbers add up to zero if the replicas are equal, and telling
+    /// that takes no layout.
+    pub balance: u64,
+    /// One for each box, for [`Layout::check_replicas`](crate::Layout::check_replicas).
+    pub boxes: Vec<u32>,
+}
+
+impl ReplicaSums {
+    /// Whether all replicas are equal, given the balance of every rank.
+    pub fn agree(balances: impl IntoIterator<Item = u64>) -> bool {
+        balances.into_iter().fold(0, u64::wrapping_add) == 0
+    }
+}
+
+/// A shard that other ranks hold too.
+#[derive(Debug)]
+pub(crate) struct Shared {
+    pub shard: u32,
+    pub stored_dtype: DType,
+    /// Where it starts in the snapshot, if this rank stores it.
+    pub packed: Option<u64>,
+}
+
+/// One cell of every member of a class. Those boxes have the same holders.
+#[derive(Debug)]
+struct Cell {
+    /// The class, and the cell in it.
+    id: (u32, u32),
+    /// How often it counts in this rank's balance.
+    weight: i64,
+    shards: Vec<Shared>,
+}
+
+/// A rank's replicated boxes, in the order of class, cell and member.
+#[derive(Debug, Default)]
+pub(crate) struct Replicas(Vec<Cell>);
+
+impl Replicas {
+    pub fn push(&mut self, class: u32, replica: &Replica, rank: u32, shared: Shared) {
+        let id = (class, replica.cell);
+        match self.0.last_mut().filter(|cell| cell.id == id) {
+            Some(cell) => cell.shards.push(shared),
+            None => {
+                let weight = if replica.ranks[0] == rank { 1 - replica.ranks.len() as i64 } else { 1 };
+                self.0.push(Cell { id, weight, shards: vec![shared] });
+            }
+        }
+    }
+
+    pub fn sums(&self, forms: &Forms, sources: &Sources<'_>, snapshot: &[u8]) -> Result<ReplicaSums> {
+        let mut sums = ReplicaSums::default();
+        if self.0.is_empty() {
+            return Ok(sums);
+        }
+        forms.check(&sources.0)?;
+        let transfer = Transfer::new(forms, &sources.0, Direction::Pack);
+        let mut summer = Summer { forms, sources, snapshot, transfer, buffer: Vec::new() };
+        for cell in &self.0 {
+            let start = sums.boxes.len();
+            sums.boxes.extend(cell.shards.iter().map(|shared| summer.sum(shared) as u32));
+            // A CRC is linear, so differences in two places could cancel without a real hash.
+            let hash = Hash::of(&encode(&(cell.id, &sums.boxes[start..])));
+            let term = checksum(&encode(&hash)).wrapping_mul(cell.weight.cast_unsigned());
+            sums.balance = sums.balance.wrapping_add(term);
+        }
+        Ok(sums)
+    }
+}
+
+/// Checksums the stored form of boxes, from arrays that have passed [`Forms::check`].
+struct Summer<'a> {
+    forms: &'a Forms,
+    sources: &'a Sources<'a>,
+    snapshot: &'a [u8],
+    transfer: Transfer<'a>,
+    buffer: Vec<u8>,
+}
+
+impl Summer<'_> {
+    /// A box is copied only if its stored form exists nowhere yet.
+    fn sum(&mut self, &Shared { shard, stored_dtype, packed }: &Shared) -> u64 {
+        let form = self.forms.get(shard);
+        let len = (form.size.iter().product::<u64>() * stored_dtype.bytes()) as usize;
+        if let Some(start) = packed {
+            return checksum(&self.snapshot[start as usize..][..len]);
+        }
+        let (data, strides) = self.sources.0.get(shard);
+        let row_major = region::strides(&form.size, form.dtype.bytes());
+        let is_row_major =
+            |strides: &[isize]| strides.iter().copied().eq(row_major.iter().map(|&it| it as isize));
+        if form.dtype == stored_dtype && strides.is_none_or(is_row_major) {
+            // SAFETY: the array has this form and no gaps, so it is `len` bytes, which `sources` borrows.
+            return checksum(unsafe { std::slice::from_raw_parts(data, len) });
+        }
+        self.pack_and_sum(shard, stored_dtype)
+    }
+
+    fn pack_and_sum(&mut self, shard: u32, stored_dtype: DType) -> u64 {
+        self.buffer.resize(SUM_BUFFER_BYTES as usize, 0);
+        // The extra axis gives a scalar one to be split along.
+        let mut size = self.forms.get(shard).size.clone();
+        size.insert(0, 1);
+        let (elements, step) = (size.iter().product(), SUM_BUFFER_BYTES / stored_dtype.bytes());
+        let bundle = Bundle { stored_dtype, members: vec![Member { position: 0, shard }], batches: vec![] };
+        let mut sum = Checksum::default();
+        for start in (0..elements).step_by(step as usize) {
+            region::split_range(&size, start..(start + step).min(elements), |origin, size| {
+                let batch = Batch::dense(1, &origin[1..], &size[1..], stored_dtype, 0);
+                // SAFETY: the box is part of the array, and has no more elements than the buffer holds.
+                unsafe { self.transfer.run(&bundle, &batch, self.buffer.as_mut_ptr()) };
+                sum.update(&self.buffer[..batch.cut.position_stride as usize]);
+            });
+        }
+        sum.finish()
+    }
+}

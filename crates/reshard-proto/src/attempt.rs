@@ -1,0 +1,95 @@
+//! Telling a job's attempts apart by what torchrun and Slurm put in the environment. A restarted job usually
+//! keeps its run name, and a rank that is left from before must not complete the new ranks' group.
+
+use std::collections::BTreeMap;
+
+use reshard_base::{Hash, encode};
+use serde::{Deserialize, Serialize};
+
+/// Which attempt of its job a rank belongs to. The default is that of a rank without a launcher.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Whether torchrun or Slurm started the rank.
+    pub launched: bool,
+    /// What a launcher that started the whole group told all its ranks. Only ranks that agree on it gather.
+    pub launch: Option<Hash>,
+    /// How often each launcher has restarted its ranks. Of two ranks with one launcher, the older gives way.
+    pub restarts: BTreeMap<Hash, u64>,
+}
+
+impl Attempt {
+    /// Reads the environment of a rank on `host`. `variable` gives a variable's value.
+    pub fn of(variable: impl Fn(&str) -> Option<String>, host: &str, world_size: u32) -> Self {
+        let number = |name| variable(name)?.parse::<u64>().ok();
+        let values = |names: &[&str]| names.iter().map(|name| variable(name)).collect::<Vec<_>>();
+        let (world_size, mut launch, mut restarts) = (u64::from(world_size), Vec::new(), BTreeMap::new());
+
+        if let Some(count) = number("TORCHELASTIC_RESTART_COUNT") {
+            let agent = (host, values(&["TORCHELASTIC_RUN_ID", "GROUP_RANK", "MASTER_ADDR", "MASTER_PORT"]));
+            restarts.insert(Hash::of(&encode(&agent)), count);
+            if number("WORLD_SIZE").is_none_or(|started| started >= world_size) {
+                launch.extend(values(&["TORCHELASTIC_RUN_ID"]));
+                // Each node's agent counts only the failures that it saw itself, so their counts can differ.
+                if number("GROUP_WORLD_SIZE").is_none_or(|agents| agents == 1) {
+                    launch.push(Some(count.to_string()));
+                }
+            }
+        }
+
+        let job = Hash::of(&encode(&values(&["SLURM_JOB_ID"])));
+        restarts.insert(job, number("SLURM_RESTART_COUNT").unwrap_or(0));
+        // A group may span several steps, as when each node has an `srun` of its own.
+        let per_task = number("LOCAL_WORLD_SIZE").unwrap_or(1);
+        let started = number("SLURM_STEP_NUM_TASKS").map(|tasks| tasks.saturating_mul(per_task));
+        if variable("SLURM_STEP_ID").is_some() && started.is_none_or(|started| started == world_size) {
+            launch.extend(values(&["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"]));
+        }
+        let launched = values(&["TORCHELASTIC_RESTART_COUNT", "SLURM_JOB_ID"]).iter().any(Option::is_some);
+        Self { launched, launch: (!launch.is_empty()).then(|| Hash::of(&encode(&launch))), restarts }
+    }
+
+    /// Whether one of this rank's launchers has restarted since, going by the highest counts of other ranks.
+    pub fn is_older_than(&self, newest: &BTreeMap<Hash, u64>) -> bool {
+        self.restarts
+            .iter()
+            .any(|(launcher, count)| newest.get(launcher).is_some_and(|newest| newest > count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether two of four ranks on one host may gather, given their shared variables and their own.
+    fn gather(shared: &str, own: [&str; 2]) -> bool {
+        let [a, b] = own.map(|own| {
+            let pairs = || own.split(' ').chain(shared.split(' ')).filter_map(|pair| pair.split_once('='));
+            Attempt::of(|name| pairs().find(|pair| pair.0 == name).map(|pair| pair.1.into()), "host", 4)
+        });
+        a.launch == b.launch && !a.is_older_than(&b.restarts) && !b.is_older_than(&a.restarts)
+    }
+
+    #[test]
+    fn torchruns_attempts_are_parted() {
+        let restarted = ["TORCHELASTIC_RESTART_COUNT=0", "TORCHELASTIC_RESTART_COUNT=1"];
+        assert!(!gather("WORLD_SIZE=4 GROUP_WORLD_SIZE=1", restarted));
+        assert!(!gather("WORLD_SIZE=4 GROUP_WORLD_SIZE=2 GROUP_RANK=1", restarted));
+        let relaunched = ["TORCHELASTIC_RUN_ID=a", "TORCHELASTIC_RUN_ID=b"];
+        assert!(!gather("TORCHELASTIC_RESTART_COUNT=0 WORLD_SIZE=4", relaunched));
+        assert!(gather("TORCHELASTIC_RESTART_COUNT=0 WORLD_SIZE=2", relaunched));
+        let two_agents =
+            ["GROUP_RANK=0 TORCHELASTIC_RESTART_COUNT=0", "GROUP_RANK=1 TORCHELASTIC_RESTART_COUNT=1"];
+        assert!(gather("WORLD_SIZE=4 GROUP_WORLD_SIZE=2", two_agents));
+    }
+
+    #[test]
+    fn slurms_attempts_are_parted() {
+        assert!(!gather("SLURM_JOB_ID=7", ["", "SLURM_RESTART_COUNT=1"]));
+        assert!(gather("", ["SLURM_JOB_ID=7", "SLURM_JOB_ID=8 SLURM_RESTART_COUNT=1"]));
+        let two_steps = ["SLURM_STEP_ID=0", "SLURM_STEP_ID=1"];
+        assert!(!gather("SLURM_JOB_ID=7 SLURM_STEP_NUM_TASKS=4", two_steps));
+        assert!(!gather("SLURM_JOB_ID=7 SLURM_STEP_NUM_TASKS=2 LOCAL_WORLD_SIZE=2", two_steps));
+        assert!(gather("SLURM_JOB_ID=7 SLURM_STEP_NUM_TASKS=1", two_steps));
+        assert!(!gather("SLURM_STEP_ID=0 SLURM_STEP_NUM_TASKS=4", ["SLURM_JOB_ID=7", "SLURM_JOB_ID=8"]));
+    }
+}

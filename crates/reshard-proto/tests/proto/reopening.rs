@@ -1,0 +1,93 @@
+//! Ranks that open again after a failure, and ranks that are left from an earlier attempt.
+
+use reshard_base::ErrorKind::*;
+use reshard_proto::{
+    Attempt, PublishId, PublishOptions,
+    message::{CatalogRequest, CatalogResponse, Opening},
+    rejoin::{Footing, Progress},
+};
+
+use crate::rig::{FIRST, Rig, assert_refused, closing, opening, reopening};
+
+const REOPENED: PublishId = PublishId { group: 2, sequence: 0 };
+
+fn at(step: i64) -> PublishOptions {
+    PublishOptions { step: Some(step), ..Default::default() }
+}
+
+fn align(rank: u32, step: i64) -> CatalogRequest {
+    CatalogRequest::Align { publish: REOPENED, rank, step }
+}
+
+/// Step 10 is version 1. Rank 0 then failed at its first publish, and rank 1 at its second.
+fn reopened() -> Rig {
+    let mut rig = Rig::with_group(2);
+    (0..2).for_each(|rank| _ = rig.send(closing(FIRST, rank, [1, 2], at(10))));
+    rig.confirm_all();
+    for rank in 0..2 {
+        let mut progress = Progress::new(1, Footing::Together);
+        progress.fail_publish(u64::from(rank) + 1);
+        rig.send(reopening(rank, u64::from(rank) + 10, &progress));
+    }
+    assert_eq!(rig.catalog.groups[&2].sealed.footing, Footing::Apart);
+    rig
+}
+
+#[test]
+fn a_rank_that_is_behind_is_sent_on_until_it_is_level() {
+    let mut rig = reopened();
+    let behind = |saved_as| Ok(CatalogResponse::Behind { ahead: 12, saved_as });
+    let early = rig.send(align(0, 10));
+    assert_eq!(rig.reply(early), None);
+    let ahead = rig.send(align(1, 12));
+    assert_eq!(rig.reply(early), Some(behind(Some(1))));
+    assert_eq!(rig.ask(align(0, 11)), behind(None));
+    assert_eq!(rig.reply(ahead), None);
+    assert_eq!(rig.ask(align(0, 12)), Ok(CatalogResponse::Done));
+    assert_eq!(rig.reply(ahead), Some(Ok(CatalogResponse::Done)));
+}
+
+#[test]
+fn a_new_leader_takes_a_receipt_for_the_question_that_the_old_one_answered() {
+    let mut rig = reopened();
+    rig.change_leader();
+    let asking = rig.send(align(0, 12));
+    rig.send(closing(REOPENED, 1, [1, 2], at(12)));
+    assert_eq!(rig.reply(asking), Some(Ok(CatalogResponse::Done)));
+}
+
+#[test]
+fn a_rank_that_waits_to_be_level_hears_of_the_groups_end() {
+    let mut rig = reopened();
+    let asking = rig.send(align(0, 12));
+    rig.send(CatalogRequest::Leave { group: 2, rank: 1, reason: "has closed its writer".into() });
+    assert_refused(rig.reply(asking).unwrap(), Conflict, "rank 1 has closed");
+}
+
+fn requeued(count: u64, rank: u32) -> CatalogRequest {
+    let CatalogRequest::Open(opening) = opening("a", rank, 2, count * 2 + u64::from(rank)) else {
+        unreachable!()
+    };
+    let variable = |name: &str| match name {
+        "SLURM_JOB_ID" => Some("7".into()),
+        "SLURM_RESTART_COUNT" => Some(count.to_string()),
+        _ => None,
+    };
+    CatalogRequest::Open(Opening { attempt: Attempt::of(variable, "host1", 2), ..opening })
+}
+
+#[test]
+fn a_rank_from_an_earlier_attempt_neither_joins_nor_disturbs_the_restarted_ones() {
+    let mut rig = Rig::new();
+    let before = rig.send(requeued(0, 0));
+    rig.send(requeued(1, 1));
+    assert_refused(rig.reply(before).unwrap(), Conflict, "rank 0 is left from an earlier attempt");
+    assert_refused(rig.ask(requeued(0, 1)), Conflict, "rank 1 is left from an earlier attempt");
+    rig.send(requeued(1, 0));
+    assert_eq!(rig.catalog.groups[&1].sealed.tokens, [2, 3]);
+
+    rig.send(requeued(0, 1));
+    let waiting = rig.send(closing(FIRST, 0, [1, 2], at(1)));
+    rig.pass(20, &[]);
+    assert_eq!(rig.reply(waiting), None);
+}
