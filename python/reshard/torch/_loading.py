@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-import functools
 from collections import OrderedDict
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Hashable, Iterable
 from typing import Any
 
 import torch
@@ -17,47 +16,11 @@ from reshard import Error, Info, InvalidArgument, TensorInfo
 from . import _names
 from ._dtypes import dtype_of
 from ._keys import Keys, pair
-from ._state import Scan, state_dict_of, stem
+from ._modules import may_take_other_keys, state_dict_of
+from ._state import Scan, stem
 from ._values import assign, identity, is_packed
 
-#: A module that replaces one of these decides for itself what is saved or loaded.
-LOAD_METHODS = frozenset({"load_state_dict", "_load_from_state_dict"})
-METHODS = LOAD_METHODS | {"state_dict", "_save_to_state_dict", "get_extra_state", "set_extra_state"}
-#: The hooks and methods from here change no values. They reshard, rename, or take formats from before 1.0.
-TRANSPARENT_CODE = (
-    "torch.nn.modules.",
-    "torch.distributed.fsdp._fully_shard.",
-    "torch.distributed.algorithms._checkpoint.",
-)
-#: FSDP1's hooks gather and scatter, but take no keys that its state dict doesn't show.
-FSDP_CODE = "torch.distributed.fsdp."
 EXTRA_STATE_KEY = "_extra_state"
-#: A model has few classes of module, however many modules it has.
-CACHED_CLASSES = 1024
-
-
-def is_plain(root: Module) -> bool:
-    """Whether `load_state_dict` would only copy into the tensors that `state_dict` shows.
-
-    It runs on every call, so it does little for each module.
-    """
-    modules: list[Module | None] = [root]
-    for module in modules:
-        if module is None:
-            continue
-        own = module.__dict__
-        if _replaced_methods(type(module)) or not own.keys().isdisjoint(METHODS):
-            return False
-        if (
-            own["_state_dict_hooks"]
-            or own["_state_dict_pre_hooks"]
-            or own["_load_state_dict_pre_hooks"]
-            or own["_load_state_dict_post_hooks"]
-        ) and not all(_origin(hook).startswith(TRANSPARENT_CODE) for hook in _hooks(module)):
-            return False
-        if children := own["_modules"]:
-            modules += children.values()
-    return True
 
 
 class Loader:
@@ -129,7 +92,7 @@ class Loader:
     def _offer(self, unknown: Iterable[TensorInfo]) -> dict[str, TensorInfo]:
         """A load hook may rename or consume any key below its module. It gets them whole."""
         modules = self._module.named_modules(remove_duplicate=False)
-        prefixes = {_names.key_prefix(path) for path, module in modules if _may_take_other_keys(module)}
+        prefixes = {_names.key_prefix(path) for path, module in modules if may_take_other_keys(module)}
         spellings = [
             (prefix, spelled)
             for prefix in sorted(prefixes, key=len, reverse=True)
@@ -181,37 +144,3 @@ def _plain_for_packed(key: str, packed: torch.Tensor) -> torch.Tensor:
             "quantise it on loading; publish a model that is quantised alike, or fetch into a plain one"
         ) from error
     return torch.empty(packed.shape, dtype=packed.dtype, device="cpu")
-
-
-def _find_replaced_methods(kind: type) -> frozenset[str]:
-    return frozenset(it for it in METHODS if not _origin(getattr(kind, it)).startswith(TRANSPARENT_CODE))
-
-
-_replaced_methods: Callable[[type], frozenset[str]] = functools.lru_cache(CACHED_CLASSES)(
-    _find_replaced_methods
-)
-
-
-def _hooks(module: Module) -> list[Callable[..., Any]]:
-    return [
-        *module._state_dict_hooks.values(),
-        *module._state_dict_pre_hooks.values(),
-        *module._load_state_dict_pre_hooks.values(),
-        *module._load_state_dict_post_hooks.values(),
-    ]
-
-
-def _may_take_other_keys(module: Module) -> bool:
-    origins = map(_origin, module._load_state_dict_pre_hooks.values())
-    return not LOAD_METHODS.isdisjoint({*_replaced_methods(type(module)), *vars(module)}) or not all(
-        origin.startswith((*TRANSPARENT_CODE, FSDP_CODE)) for origin in origins
-    )
-
-
-def _origin(function: Any) -> str:
-    """The Python module whose code runs. `__module__` would not do, since decorators copy it."""
-    if isinstance(function, torch.nn.modules.module._WrappedHook):
-        function = function.hook
-    name: str = getattr(function, "__globals__", {}).get("__name__", "")
-    # A lazy module's hook gives its parameters their shapes.
-    return "" if name == torch.nn.modules.lazy.__name__ else name

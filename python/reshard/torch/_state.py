@@ -19,6 +19,7 @@ from torch.distributed.tensor._dtensor_spec import DTensorSpec
 from reshard import InvalidArgument
 
 from ._boxes import Box, Cut, cut_of
+from ._modules import plain_state_dict, state_dict_of
 from ._values import backing, identity, is_direct, is_packed, is_wrapper
 
 #: It stands between the key of a quantised tensor, its format, and the name of one of its parts.
@@ -75,7 +76,7 @@ class Scan:
         self.containers: list[torch.Tensor] = []
         #: Equal for two scans only if every tensor is the same memory, cut the same way.
         self.fingerprint: list[
-            tuple[str, _Place, Hashable, torch.Size, tuple[int, ...], torch.dtype, torch.device]
+            tuple[str, _Place, Hashable, torch.Size, tuple[int, ...], torch.dtype, torch.device | None]
         ] = []
         for name, value in state_dict.items():
             if type(value) in PLAIN_CLASSES:
@@ -91,7 +92,9 @@ class Scan:
 
     @classmethod
     def of(cls, found: Found) -> Scan:
-        return cls(state_dict_of(found), found) if isinstance(found, torch.nn.Module) else cls(found)
+        if not isinstance(found, torch.nn.Module):
+            return cls(found)
+        return cls(plain_state_dict(found) or state_dict_of(found), found)
 
     def _add_subclass(self, name: str, tensor: Any) -> None:
         if isinstance(tensor, ShardedTensor):
@@ -115,16 +118,23 @@ class Scan:
 
     def _add(self, name: str, tensor: torch.Tensor, place: _Place) -> None:
         address: Hashable
+        dtype = tensor.dtype
         try:
-            if type(tensor) not in PLAIN_CLASSES or tensor.is_neg() or tensor.is_conj():
+            if (
+                type(tensor) not in PLAIN_CLASSES
+                or tensor.is_neg()
+                or (dtype.is_complex and tensor.is_conj())
+            ):
                 tensor, address = self._locate(tensor)
             else:
                 address = tensor.data_ptr()
             strides = tensor.stride()
         except RuntimeError as error:
             raise InvalidArgument(f"tensor {name!r} is not a dense tensor with memory: {error}") from error
+        # A device object is slow to make and to compare.
+        device = None if tensor.is_cpu else tensor.device
         self.tensors.append(tensor)
-        self.fingerprint.append((name, place, address, tensor.shape, strides, tensor.dtype, tensor.device))
+        self.fingerprint.append((name, place, address, tensor.shape, strides, dtype, device))
 
     def _locate(self, tensor: torch.Tensor) -> tuple[torch.Tensor, Hashable]:
         if type(tensor) is AsyncCollectiveTensor:
@@ -170,14 +180,6 @@ def resolve(state: State) -> Found:
     raise InvalidArgument(
         f"expected a module, a state dict or a function that returns one, not {type(found).__name__}"
     )
-
-
-def state_dict_of(module: torch.nn.Module) -> Mapping[str, Any]:
-    with torch.no_grad():
-        if getattr(module.state_dict, "__func__", None) is not torch.nn.Module.state_dict:
-            return module.state_dict()
-        # Detaching a DTensor costs more than all the rest of a scan.
-        return module.state_dict(keep_vars=True)
 
 
 def stem(name: str) -> str:

@@ -11,7 +11,8 @@ from reshard._arguments import Deadline
 
 from ._binding import Binding, room_like, shards_of
 from ._keys import Keys, match
-from ._loading import Loader, is_plain
+from ._loading import Loader
+from ._modules import plain_state_dict
 from ._ownership import lasting
 from ._state import Found, Scan, State, resolve
 
@@ -24,7 +25,7 @@ class Look:
         self.offered: dict[str, str] = {}
         if not isinstance(found, torch.nn.Module):
             self.scan = Scan(found)
-        elif is_plain(found) and (scan := Scan.of(found)).all_direct:
+        elif (own := plain_state_dict(found)) is not None and (scan := Scan(own, found)).all_direct:
             self.scan = scan
         else:
             self.loader = Loader(found, strict)

@@ -1,0 +1,105 @@
+"""Which modules run code of their own when they are saved or loaded."""
+
+from __future__ import annotations
+
+import functools
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import torch
+from torch.nn import Module
+
+#: A module that replaces one of these decides for itself what is saved or loaded.
+LOAD_METHODS = frozenset({"load_state_dict", "_load_from_state_dict"})
+METHODS = LOAD_METHODS | {"state_dict", "_save_to_state_dict", "get_extra_state", "set_extra_state"}
+#: The hooks and methods from here change no values. They reshard, rename, or take formats from before 1.0.
+TRANSPARENT_CODE = (
+    "torch.nn.modules.",
+    "torch.distributed.fsdp._fully_shard.",
+    "torch.distributed.algorithms._checkpoint.",
+)
+#: FSDP1's hooks gather and scatter, but take no keys that its state dict doesn't show.
+FSDP_CODE = "torch.distributed.fsdp."
+#: A model has few classes of module, however many modules it has.
+CACHED_CLASSES = 1024
+
+
+def plain_state_dict(root: Module) -> Mapping[str, Any] | None:
+    """The module's state dict, if `load_state_dict` would do nothing but copy into its tensors.
+
+    It runs on every call, so one walk both checks the modules and gathers their tensors.
+    """
+    state: dict[str, torch.Tensor] = {}
+    hooked: list[Module] = []
+    if not _gather(root, "", state, hooked):
+        return None
+    if not all(_origin(hook).startswith(TRANSPARENT_CODE) for module in hooked for hook in _hooks(module)):
+        return None
+    return state_dict_of(root) if hooked else state
+
+
+def _gather(module: Module, prefix: str, state: dict[str, torch.Tensor], hooked: list[Module]) -> bool:
+    """Add a tree's tensors, and its modules that have hooks. It returns False at a replaced method."""
+    own = module.__dict__
+    if _replaced_methods(type(module)) or not own.keys().isdisjoint(METHODS):
+        return False
+    if (
+        own["_state_dict_hooks"]
+        or own["_state_dict_pre_hooks"]
+        or own["_load_state_dict_pre_hooks"]
+        or own["_load_state_dict_post_hooks"]
+    ):
+        hooked.append(module)
+    for name, parameter in own["_parameters"].items():
+        if parameter is not None:
+            state[prefix + name] = parameter
+    for name, buffer in own["_buffers"].items():
+        if buffer is not None and name not in own["_non_persistent_buffers_set"]:
+            state[prefix + name] = buffer
+    for name, child in own["_modules"].items():
+        if child is not None and not _gather(child, f"{prefix}{name}.", state, hooked):
+            return False
+    return True
+
+
+def state_dict_of(module: Module) -> Mapping[str, Any]:
+    with torch.no_grad():
+        if getattr(module.state_dict, "__func__", None) is not Module.state_dict:
+            return module.state_dict()
+        # Detaching a DTensor costs more than all the rest of a scan.
+        return module.state_dict(keep_vars=True)
+
+
+def may_take_other_keys(module: Module) -> bool:
+    """Whether loading may consume keys that the module's state dict doesn't show."""
+    if not LOAD_METHODS.isdisjoint({*_replaced_methods(type(module)), *vars(module)}):
+        return True
+    origins = map(_origin, module._load_state_dict_pre_hooks.values())
+    return not all(origin.startswith((*TRANSPARENT_CODE, FSDP_CODE)) for origin in origins)
+
+
+def _find_replaced(kind: type) -> frozenset[str]:
+    replaced = frozenset(it for it in METHODS if not _origin(getattr(kind, it)).startswith(TRANSPARENT_CODE))
+    # A scripted module keeps its tensors in C++.
+    return replaced | {"state_dict"} if issubclass(kind, torch.jit.ScriptModule) else replaced
+
+
+_replaced_methods: Callable[[type], frozenset[str]] = functools.lru_cache(CACHED_CLASSES)(_find_replaced)
+
+
+def _hooks(module: Module) -> list[Callable[..., Any]]:
+    return [
+        *module._state_dict_hooks.values(),
+        *module._state_dict_pre_hooks.values(),
+        *module._load_state_dict_pre_hooks.values(),
+        *module._load_state_dict_post_hooks.values(),
+    ]
+
+
+def _origin(function: Any) -> str:
+    """The Python module whose code runs. `__module__` would not do, since decorators copy it."""
+    if isinstance(function, torch.nn.modules.module._WrappedHook):
+        function = function.hook
+    name: str = getattr(function, "__globals__", {}).get("__name__", "")
+    # A lazy module's hook gives its parameters their shapes.
+    return "" if name == torch.nn.modules.lazy.__name__ else name
