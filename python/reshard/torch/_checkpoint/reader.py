@@ -206,7 +206,10 @@ class CheckpointReader(StorageReader):
         if item.type == LoadItemType.BYTE_IO:
             planner.load_bytes(item, io.BytesIO(items.bytes_of(_filled(room, staged))))
             return
-        target = planner.resolve_tensor(item).detach()
+        target = planner.resolve_tensor(item)
+        # A sparse or quantised tensor would not see all of a copy into its detached twin.
+        if items.is_dense(target):
+            target = target.detach()
         if room.name == name and _is_plain(target) and target.dtype == room.array.dtype:
             self._check_target(item, target, target.dtype)
             staged.copy([dataclasses.replace(room, array=target)])

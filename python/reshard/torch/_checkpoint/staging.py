@@ -43,16 +43,23 @@ class _Stager(StateDictStager):
         if isinstance(x, DTensor):
             local = self.copy(x._local_tensor, memo)
             return DTensor(local, x._spec, requires_grad=False)
-        if not isinstance(x, ShardedTensor):
-            if has_no_memory(x):
-                # The save refuses it by its full name, and on every rank.
-                return torch.empty_like(x, device="meta")
-            if is_wrapper(x) or not is_dense(x):
-                # Whatever torch's file back end can save survives this, with its class and attributes.
-                return torch.load(io.BytesIO(pickled(x)), map_location="cpu", weights_only=False)
-            if not is_direct(x):
-                return x.resolve_conj().resolve_neg().cpu()
+        if isinstance(x, ShardedTensor):
+            return self._copy_sharded(x, memo)
+        if has_no_memory(x):
+            # The save refuses it by its full name, and on every rank.
+            return torch.empty_like(x, device="meta")
+        if is_wrapper(x) or not is_dense(x):
+            # Whatever torch's file back end can save survives this, with its class and attributes.
+            return torch.load(io.BytesIO(pickled(x)), map_location="cpu", weights_only=False)
+        if not is_direct(x):
+            return x.resolve_conj().resolve_neg().cpu()
         return super()._offload_tensor(x, memo, non_blocking)  # type: ignore[no-untyped-call]
+
+    def _copy_sharded(self, tensor: ShardedTensor, memo: dict[int, Any]) -> ShardedTensor:
+        """Its constructors make collective calls, or refuse shards that have left their device."""
+        twin = ShardedTensor._make_wrapper_subclass(type(tensor), tensor.size(), dtype=tensor.dtype)
+        vars(twin).update(vars(tensor), _local_shards=self.copy(tensor.local_shards(), memo))
+        return twin
 
 
 class Announced:

@@ -21,6 +21,7 @@ from reshard import Error, InvalidArgument, Shard, Store, Writer
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 
 from .._team import Team, describe
+from . import pairing
 from .calls import done, team_beginning_in
 from .items import to_shards
 from .link import Link
@@ -79,7 +80,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     def __init__(self, store: Store, name: str, *, meta: Any = None, timeout: float | None = None) -> None:
         self.version: int | None = None
         self._link, self._name, self._meta, self._timeout = Link(store, timeout), name, meta, timeout
-        self._pending = _Pending()
+        self._model, self._pending = (self._link.cluster, name), _Pending()
 
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
         self._pending.set(None if checkpoint_id is None else os.fspath(checkpoint_id))
@@ -91,7 +92,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     def stage(self, state_dict: dict[str, Any]) -> dict[str, Any]:
         """Wait for this model's earlier save, and copy the state dict. `dcp.async_save` calls it."""
         self._pending.forget_a_failed_save()
-        pin, turn = self._pending.take(), self._new_turn()
+        pin, turn = self._pending.take(), Turn(self._model)
 
         def arrive(leaves_process: bool) -> None:
             turn.take_up(thread_ends_with_it=leaves_process or on_a_saving_thread())
@@ -102,9 +103,10 @@ class CheckpointWriter(StorageWriter, AsyncStager):
                 turn.wait(self._deadline(), for_all_models=True)
 
         try:
-            turn.wait(self._deadline(), for_all_models=False)
-            self.version = None
-            staged = snapshot(state_dict)
+            with pairing.missed_if_it_fails(self._model, pairing.UNKNOWN_ID):
+                turn.wait(self._deadline(), for_all_models=False)
+                self.version = None
+                staged = snapshot(state_dict)
         except BaseException:
             turn.drop()
             raise
@@ -167,19 +169,14 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         # A blocking save has no turn yet, and nor has one that another stager copied.
         turn = Turn.of_this_thread()
         if turn is None:
-            turn = self._new_turn()
+            turn = Turn(self._model)
             turn.take_up(thread_ends_with_it=on_a_saving_thread())
-        turn.wait(self._deadline(), for_all_models=team.size > 1)
-        saves = team.agree(lambda: (self._name, self._pending.pin), self._timeout)
-        names, pins = {name for name, _ in saves}, {pin for _, pin in saves if pin is not None}
-        if len(names) > 1 or len(pins) > 1:
-            raise InvalidArgument(
-                f"the ranks are not making the same save: they gave the models {sorted(names)} and the ids "
-                f"{sorted(pins)}; make the same saves in the same order on every rank"
-            )
-
-    def _new_turn(self) -> Turn:
-        return Turn((self._link.cluster, self._name))
+        if team.size == 1:
+            turn.wait(self._deadline(), for_all_models=False)
+            return
+        with pairing.missed_if_it_fails(self._model, self._pending.pin):
+            turn.wait(self._deadline(), for_all_models=True)
+            pairing.agree(team, self._model, self._name, self._pending.pin, self._timeout)
 
     def _deadline(self) -> Deadline:
         return Deadline(self._timeout, TRANSFER_TIMEOUT)
