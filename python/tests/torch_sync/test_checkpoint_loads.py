@@ -60,6 +60,18 @@ def test_a_checkpoint_that_goes_during_the_load_is_not_called_absent(store, mode
     assert type(failures_of(CheckpointReader(store, model), planner=Removing())[0]) is reshard.Unavailable
 
 
+def test_a_run_resumes_from_the_checkpoint_before_a_removed_one(store, model):
+    for step in (1, 2, 3):
+        dcp.save({"step": step}, storage_writer=CheckpointWriter(store, model))
+    reader, state = CheckpointReader(store, model), {"step": 0}
+    for removed in (3, 2):
+        store.remove(model, removed)
+        dcp.load(state, storage_reader=reader)
+        assert reader.exists() and state == {"step": removed - 1}
+    store.remove(model, 1)
+    assert not reader.exists()
+
+
 def load_what_each_rank_asks_for(store, model: str) -> float:
     absent = failures_of(CheckpointReader(store, model, 9 if dist.get_rank() == 5 else 1))
     assert {rank: type(error) for rank, error in absent.items()} == {5: reshard.NotFound}

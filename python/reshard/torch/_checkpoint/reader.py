@@ -19,6 +19,7 @@ from torch.distributed.checkpoint.storage import StorageReader
 from torch.futures import Future
 
 from reshard import Conflict, Held, Info, InvalidArgument, NotFound, Shard, Staged, Store, Unavailable
+from reshard._arguments import ASK_TIMEOUT, seconds
 
 from .._dtypes import dtype_of
 from .._values import assign, is_direct
@@ -55,7 +56,7 @@ class CheckpointReader(StorageReader):
     Args:
         store: From `reshard.connect`. A pickled reader connects anew, so its pickle has the credential.
         name: The model's name.
-        version: A number or a pin's name, by default the latest. A load's `checkpoint_id` replaces it, for
+        version: A number or a pin's name, by default the newest. A load's `checkpoint_id` replaces it, for
             later loads too.
         cast: Allow a target of another dtype than was saved.
         timeout: Seconds for each step that waits.
@@ -87,7 +88,7 @@ class CheckpointReader(StorageReader):
     def exists(self) -> bool:
         """Tell whether there is a checkpoint to load. If the cluster can't say, it raises."""
         try:
-            self._link.store().info(self._name, self._wanted, timeout=self._timeout)
+            self._hold().close()
         except NotFound:
             return False
         return True
@@ -112,7 +113,7 @@ class CheckpointReader(StorageReader):
     def read_metadata(self) -> Metadata:
         loading, self._loading, self._planned = self._loading, False, None
         try:
-            held = self._link.store().hold(self._name, self._wanted, timeout=self._timeout)
+            held = self._hold()
             with self._known_to_exist(held.version):
                 self._planned = held, items.read_metadata(held, self._timeout)
         except Exception as error:
@@ -163,6 +164,16 @@ class CheckpointReader(StorageReader):
                     self._load(item, room, staged, planner)
         self.version = version
         return done(None)
+
+    def _hold(self) -> Held:
+        store = self._link.store()
+        try:
+            return store.hold(self._name, self._wanted, timeout=self._timeout)
+        except NotFound:
+            if self._wanted is not None or not store.versions(self._name, timeout=self._timeout):
+                raise
+        # The latest was removed, and a run should resume from the one before it.
+        return store.hold(self._name, after=0, timeout=seconds(self._timeout, ASK_TIMEOUT))
 
     @contextmanager
     def _known_to_exist(self, version: int) -> Iterator[None]:
