@@ -131,7 +131,5 @@ class Site:
         self.start(host)
 
     def restore(self, host):
-        run(
-            f"ssh {host} 'systemctl stop reshard; rm -r /var/lib/reshard; mv /var/lib/backup /var/lib/reshard'"
-        )
+        run(f"ssh {host} 'systemctl stop reshard; cd /var/lib; rm -r reshard; mv backup reshard'")
         self.start(host)

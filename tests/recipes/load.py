@@ -86,7 +86,7 @@ class Load:
         until("the load carries on", lambda: len(self.pinned) > pins and self.reads > reads)
 
     def stalls(self, seconds):
-        """Whether nothing is committed for this long. A commit that was under way may still be acknowledged."""
+        """Whether nothing is committed for this long. One that was under way may still be acknowledged."""
         before = self.acknowledged
         time.sleep(seconds)
         return self.acknowledged <= before + 1

@@ -1,4 +1,4 @@
-"""Each recipe and caveat, and the fault that follows it. With no argument it lists them; see scripts/recipes."""
+"""Each recipe and caveat, and the fault that follows it. With no argument it lists them."""
 
 import os
 import re

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use crate::{
     Machine,
     disk::{Change, Records},
-    file::{DATABASE, FileDisk, Files, HEADER, WATERMARK},
+    file::{DATABASE, Failure, FileDisk, Files, HEADER, WATERMARK},
     machine::Applier,
     storage::Storage,
     types::{Batch, Entry, Id, LeaderId, LogId, Membership, Types, Vote},
@@ -192,6 +192,17 @@ fn a_short_or_missing_database_is_reported_and_a_torn_watermark_is_not() {
     }
     fs::write(sound.path().join(WATERMARK), [0xab; 16]).unwrap();
     assert_eq!(records(sound.path()).unwrap().len(), 2);
+}
+
+#[test]
+fn only_the_file_systems_own_word_for_damage_counts_as_damage() {
+    let is_damage = |number| matches!(std::io::Error::from_raw_os_error(number).into(), Failure::Damage(_));
+    // EPERM, EIO, ENOMEM, EACCES, ENFILE, EMFILE, ENOSPC, EROFS, ENOLCK, ESTALE and EDQUOT.
+    for number in [1, 5, 12, 13, 23, 24, 28, 30, 37, 116, 122] {
+        assert!(!is_damage(number), "error {number}");
+    }
+    // EBADMSG and EUCLEAN.
+    assert!(is_damage(74) && is_damage(117));
 }
 
 #[test]
