@@ -11,7 +11,7 @@ the benchmark at high priority. Differences under 0.3 s on `halvard` are noise. 
 
 ## Baseline and fast path
 
-The tag `baseline` is commit `ed3696f`: each reader pulls its own view from the stores after the commit, into fresh memory,
+The baseline is commit `ed3696f`: each reader pulls its own view from the stores after the commit, into fresh memory,
 with no stager, relay, pull-ahead or delta. I wrote both at once, and made the baseline by taking those parts out.
 
 `halvard` at 375 Mbit/s on an idle VM, alternately, three runs each, with the fast path at `71c6f50`. Each pair is the median

@@ -11,6 +11,7 @@ mod planning;
 mod rank;
 mod run;
 mod share;
+mod skip;
 mod text;
 mod topology;
 mod workload;
@@ -19,6 +20,7 @@ use std::ffi::OsString;
 
 pub use args::{BenchArgs, PlanArgs, WorkerArgs};
 use reshard_base::{Error, Result};
+pub use skip::skip;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs `reshard bench`. `program` is how to run the `reshard` command. Returns whether every read was right.

@@ -42,7 +42,7 @@ struct Site {
 
 impl Site {
     fn new() -> Option<Self> {
-        let fabric = Fabric::new(6, None).inspect_err(|error| eprintln!("skipped: {error}")).ok()?;
+        let fabric = Fabric::new(6, None).map_err(reshard_bench::skip).ok()?;
         let site = Self { nodes: Vec::new(), fabric, home: Home::new() };
         site.name_hosts([0, 1, 2]);
         Some(site)

@@ -14,13 +14,11 @@ from reshard.torch import CheckpointReader, CheckpointWriter, Part, Publisher, S
 from . import simulated_device
 from .ranks import noise, same_bits
 
-needs_cuda = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a CUDA device")
-
 #: Keeps a stream busy for about half a second, so that a copy which doesn't wait for it goes wrong.
 BUSY_CYCLES = 1_000_000_000
 
 
-@pytest.fixture(params=["simulated", pytest.param("cuda", marks=needs_cuda)])
+@pytest.fixture(params=["simulated", pytest.param("cuda", marks=pytest.mark.gpu)])
 def to_device(request, monkeypatch):
     if request.param == "cuda":
         return torch.Tensor.cuda
@@ -100,7 +98,7 @@ def test_checkpoints(store, model, to_device):
     assert all(same_bits(saved[name].cpu(), loaded[name].cpu()) for name in saved)
 
 
-@needs_cuda
+@pytest.mark.gpu
 def test_copies_are_ordered_after_the_current_stream(store, model):
     source, target = torch.zeros(1 << 20, device="cuda"), torch.zeros(1 << 20, device="cuda")
     publisher, subscriber = Publisher(store, model, {"w": source}), Subscriber(store, model, {"w": target})
@@ -118,7 +116,7 @@ def test_copies_are_ordered_after_the_current_stream(store, model):
         assert target.eq(value).all() and before.eq(value - 1).all()
 
 
-@needs_cuda
+@pytest.mark.gpu
 def test_fsdp2_over_nccl(store, model, tmp_path):
     dist.init_process_group("nccl", f"file://{tmp_path}/world", rank=0, world_size=1)
     try:

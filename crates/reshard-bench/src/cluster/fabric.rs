@@ -249,10 +249,8 @@ mod tests {
         let fabric = match Fabric::new(3, Some(100.0)) {
             Ok(fabric) => fabric,
             Err(error) => {
-                return assert!(
-                    error.message.contains("as root") || error.message.contains("iproute2"),
-                    "{error}"
-                );
+                assert!(error.message.contains("as root") || error.message.contains("iproute2"), "{error}");
+                return crate::skip(error);
             }
         };
         fabric.throttle(2, 0.1).unwrap();
