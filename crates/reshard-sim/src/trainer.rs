@@ -18,6 +18,12 @@ pub struct Launch {
     pub world_size: u32,
     pub steps: u64,
     by_rows: bool,
+    /// How often its ranks open a new writer after a failure, as the docs say.
+    pub recoveries: u32,
+    /// Whether they give `step`.
+    pub gives_steps: bool,
+    /// Whether they publish a failed step again.
+    pub retries: bool,
     /// The commits that its ranks were told of.
     pub acknowledgements: Cell<u64>,
 }
@@ -32,6 +38,9 @@ impl Launch {
             world_size: 1 + below(4) as u32,
             steps: 2 + below(10) as u64,
             by_rows: chance(0.7),
+            recoveries: if chance(0.5) { 3 } else { 0 },
+            gives_steps: chance(0.5),
+            retries: chance(0.3),
             acknowledgements: Cell::new(0),
         })
     }

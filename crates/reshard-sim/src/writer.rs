@@ -15,6 +15,7 @@ use reshard_proto::{
     Durability, ExtentId, Placed, PublishId, PublishOptions, Seal, Time,
     message::{Base, CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
     placement::{StoreEntry, Stores},
+    rejoin::{Past, Progress},
 };
 use tokio::time::{sleep, timeout};
 
@@ -46,6 +47,7 @@ struct Rank<'a> {
     stores: RefCell<Stores>,
     durability: Cell<Durability>,
     failed: RefCell<BTreeMap<NodeId, Time>>,
+    progress: RefCell<Progress>,
 }
 
 /// One extent of a snapshot, and the stores that have it.
@@ -63,18 +65,29 @@ impl Extent {
     }
 }
 
-/// Opens a writer, publishes the launch's steps, and leaves.
+/// Opens a writer, publishes the launch's steps, and leaves. After a failure it may open another.
 pub async fn run(process: &Process, launch: &Launch, rank: u32) -> Result<()> {
     sleep_ms(0..if mishap(0.2) { 4000 } else { 200 }).await;
-    let opened = timeout(OPEN_WITHIN, Rank::open(process, launch, rank)).await;
-    let rank = opened.map_err(|_| Error::timeout("opening"))??;
-    let result = rank.train(launch).await;
-    _ = timeout(LEAVE_WITHIN, rank.leave()).await;
-    result
+    let (mut next_step, mut past, mut recoveries, waits) = (0, None, 0, chance(0.5));
+    loop {
+        let opened = timeout(OPEN_WITHIN, Rank::open(process, launch, rank, past)).await;
+        let rank = opened.map_err(|_| Error::timeout("opening"))??;
+        let first_step = next_step;
+        let result = rank.train(launch, first_step, waits).await;
+        _ = timeout(LEAVE_WITHIN, rank.leave()).await;
+        next_step = first_step + rank.progress.borrow().publishes();
+        if result.is_ok() || recoveries == launch.recoveries || next_step >= launch.steps {
+            return result;
+        }
+        note("writer reopened", (launch.id, rank.rank, next_step));
+        next_step -= u64::from(launch.retries);
+        past = rank.progress.borrow().past(true);
+        recoveries += 1;
+    }
 }
 
 impl<'a> Rank<'a> {
-    async fn open(process: &'a Process, launch: &Launch, rank: u32) -> Result<Self> {
+    async fn open(process: &'a Process, launch: &Launch, rank: u32, past: Option<Past>) -> Result<Self> {
         let opening = CatalogRequest::Open(Opening {
             model: launch.model.into(),
             run: launch.run.clone(),
@@ -84,54 +97,102 @@ impl<'a> Rank<'a> {
             host: world().machines[process.machine].host.clone(),
             declaration: Declaration::new(&launch.part(rank).shards(), &[], launch.world_size)?,
             attempt: Default::default(),
-            past: None,
+            past,
         });
-        let CatalogResponse::Opened(Opened { group, layout, turn, stores, durability, .. }) =
+        let CatalogResponse::Opened(Opened { group, layout, turn, stores, durability, footing }) =
             ask(process, &opening).await?
         else {
             panic!("the answer doesn't fit an opening");
         };
         let layout = crate::reader::layout(process, layout).await?;
         let (stores, durability) = (RefCell::new(stores), Cell::new(durability));
-        Ok(Self { process, rank, group, turn, layout, stores, durability, failed: RefCell::default() })
+        let progress = RefCell::new(Progress::new(group, footing));
+        Ok(Self {
+            process,
+            rank,
+            group,
+            turn,
+            layout,
+            stores,
+            durability,
+            failed: RefCell::default(),
+            progress,
+        })
     }
 
-    async fn train(&self, launch: &Launch) -> Result<()> {
+    /// A rank that `waits` hears of a failure from its commit, and any other from its next publish.
+    async fn train(&self, launch: &Launch, first_step: u64, waits: bool) -> Result<()> {
         let (part, mut attending, mut extents) = (launch.part(self.rank), pin!(self.attend()), Vec::new());
         let plan = SnapshotPlan::new(&self.layout, self.rank, &part.shards())?;
-        for step in 0..launch.steps {
+        let mut publish = PublishId { group: self.group, sequence: 0 };
+        for step in first_step..launch.steps {
+            let number = self.progress.borrow_mut().begin_publish();
             tokio::select! {
                 biased;
                 ended = &mut attending => return Err(ended),
                 () = sleep_ms(0..if mishap(0.02) { 20_000 } else { 1200 }) => {}
             }
-            if mishap(0.01) {
-                return Err(Error::invalid("the trainer gave a wrong array"));
+            let content = Content { launch: launch.id, step };
+            let options = self.options(launch, content)?;
+            self.progress.borrow_mut().note_sent();
+            let heard = |error: Error| {
+                match waits {
+                    true => self.progress.borrow_mut().begin_wait(number),
+                    false => _ = self.progress.borrow_mut().begin_publish(),
+                }
+                error
+            };
+            let behind = tokio::select! {
+                biased;
+                behind = self.is_behind(publish, options.step) => behind,
+                ended = &mut attending => Err(ended),
+            };
+            if behind.map_err(heard)? {
+                continue;
             }
-            let (content, publish) =
-                (Content { launch: launch.id, step }, PublishId { group: self.group, sequence: step });
             let mut snapshot = vec![0; plan.bytes() as usize];
             plan.run(&Sources::contiguous([&content.bytes(&part)[..]]), &mut snapshot)?;
             extents = self.cut(publish, &snapshot, extents);
-            // Only one rank gives `meta`, so that comparing it can't hide a mix of launches.
-            let options = PublishOptions {
-                meta: (self.rank == 0).then(|| content.meta()),
-                pin: (self.rank == 0 && chance(0.03)).then(|| format!("kept{}-{step}", launch.id)),
-                ..Default::default()
-            };
             let (outcome, ended) = tokio::select! {
                 biased;
                 outcome = self.publish(publish, &mut extents, options) => (outcome, None),
                 ended = &mut attending => (self.final_outcome(publish).await, Some(ended)),
             };
             judge::told(launch.model, publish, content, &outcome);
-            outcome?;
+            outcome.map_err(heard)?;
+            self.progress.borrow_mut().note_commit();
             launch.acknowledgements.update(|count| count + 1);
             if let Some(ended) = ended {
+                self.progress.borrow_mut().begin_publish();
                 return Err(ended);
             }
+            publish.sequence += 1;
         }
         Ok(())
+    }
+
+    /// What the trainer gives to a publish, unless that is refused at once.
+    fn options(&self, launch: &Launch, content: Content) -> Result<PublishOptions> {
+        if mishap(0.01) {
+            return Err(Error::invalid("the trainer gave a wrong array"));
+        }
+        // Only one rank gives `meta`, so that comparing it can't hide a mix of launches.
+        let options = PublishOptions {
+            meta: (self.rank == 0).then(|| content.meta()),
+            pin: (self.rank == 0 && chance(0.03)).then(|| format!("kept{}-{}", launch.id, content.step)),
+            step: launch.gives_steps.then_some(content.step as i64),
+            ..Default::default()
+        };
+        self.progress.borrow().check(&options).inspect_err(|_| note("ranks apart", launch.id))?;
+        Ok(options)
+    }
+
+    async fn is_behind(&self, publish: PublishId, step: Option<i64>) -> Result<bool> {
+        let Some(step) = step.filter(|_| self.progress.borrow().must_align()) else { return Ok(false) };
+        let response = ask(self.process, &CatalogRequest::Align { publish, rank: self.rank, step }).await?;
+        let CatalogResponse::Behind { ahead, .. } = response else { return Ok(false) };
+        note("step skipped", (publish, self.rank, step));
+        self.progress.borrow_mut().skip(step, ahead).map(|()| true)
     }
 
     fn cut(&self, publish: PublishId, snapshot: &[u8], before: Vec<Extent>) -> Vec<Extent> {

@@ -2,29 +2,42 @@
 
 from __future__ import annotations
 
+import os
 import secrets
 from collections.abc import Callable, Hashable, Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
 
 from reshard import Commit, InvalidArgument, Store, Writer
-from reshard._arguments import refuse
+from reshard._arguments import refuse, text
 from reshard._closing import ClosingAfterCommits
 
 from . import _names
 from ._binding import Binding
 from ._dtypes import CASTABLE
 from ._state import Entry, Scan, State, resolve
-from ._team import Team, describe
+from ._team import Team
 from ._ties import agree_on_aliases
+
+
+class _Agreed(NamedTuple):
+    """What the ranks settled when they last made a Publisher for a model."""
+
+    run: str
+    aliases: dict[str, str]
+
+
+# By process id and model. A new Publisher keeps the run's name, so that the ranks' steps are compared.
+_agreed: dict[tuple[int, str], _Agreed] = {}
 
 
 class Publisher(ClosingAfterCommits):
     """Publishes a module or a state dict. Every rank of `group` makes one, and they open together.
 
-    After any failure, and to change the tensors' names, shapes or cuts, every rank makes a new one.
+    After any failure, and to change the tensors' names, shapes or cuts, every rank makes a new one. Give
+    `publish` a `step`, so that ranks which heard of the failure one step apart meet again.
 
     Args:
         store: From `reshard.connect`.
@@ -51,6 +64,8 @@ class Publisher(ClosingAfterCommits):
         self._binding: Binding | None = None
         team = Team(dist.group.WORLD if group is None and dist.is_initialized() else group)
 
+        key = (os.getpid(), text("the model's name", name))
+        last = _agreed.get(key)
         looks: list[tuple[Scan, dict[str, Entry]]] = []
 
         def prepare() -> str:
@@ -60,11 +75,19 @@ class Publisher(ClosingAfterCommits):
                 )
             scan = Scan.of(resolve(source))
             looks.append((scan, self._entries(scan)))
-            return secrets.token_hex(8)
+            return secrets.token_hex(8) if last is None else last.run
 
-        run = team.agree(prepare, timeout)[0]
-        scan, entries = looks.pop()
-        self._aliases = agree_on_aliases(team, {it: self._memory(it, entry) for it, entry in entries.items()})
+        if last is not None and store._native.writer_would_continue(name, team.rank, team.size):
+            # Only this rank has had an error, for a skipped publish. The others are in no collective.
+            run, self._aliases = prepare(), last.aliases
+            scan, entries = looks.pop()
+        else:
+            run = team.agree(prepare, timeout)[0]
+            scan, entries = looks.pop()
+            self._aliases = agree_on_aliases(
+                team, {it: self._memory(it, entry) for it, entry in entries.items()}
+            )
+        _agreed[key] = _Agreed(run, self._aliases)
         self._stored = [it for it in entries if it not in self._aliases]
         self._binding = binding = self._bind(scan, entries)
         self._placeholders = binding.placeholders()
@@ -101,7 +124,7 @@ class Publisher(ClosingAfterCommits):
             self._binding = binding
             binding.download(scan)
         except BaseException as error:
-            self._writer.abandon(describe(error))
+            self._writer._fail_publish(error)
             raise
         shards = None if lasts else binding.shards
         if not lasts:

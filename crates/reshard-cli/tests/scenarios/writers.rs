@@ -1,9 +1,9 @@
 //! Ranks that fail or die.
 
-use std::time::Duration;
+use std::{process::Stdio, time::Duration};
 
 use reshard_client::{Commit, ConnectOptions, ErrorKind::*, PublishOptions, Sources, Store};
-use reshard_net::PROTOCOL_VERSION;
+use reshard_net::{PROTOCOL_VERSION, Role};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpListener,
@@ -11,7 +11,7 @@ use tokio::{
 
 use crate::{
     common::{
-        WAIT, assert_error,
+        WAIT, assert_error, free_addresses,
         tensors::{cut, sources},
     },
     rig::*,
@@ -146,4 +146,42 @@ async fn a_rank_whose_cluster_is_upgraded_in_mid_publish_admits_that_it_may_comm
         }
     });
     assert_error(early.wait(WAIT).await, Denied, &["may have committed", "protocol version"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_third_store_doesnt_shorten_the_wait_for_one_that_restarts() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let [address] = free_addresses();
+    let _full = tokio::process::Command::new(env!("CARGO_BIN_EXE_reshard"))
+        .args([
+            "node",
+            "--store",
+            "--disk",
+            "1KiB",
+            "--host-id",
+            "full",
+            "--threads",
+            "2",
+            "--listen",
+            &address,
+        ])
+        .args(["--dir".as_ref(), rig.folder().join("full").as_os_str()])
+        .args(["--socket".as_ref(), rig.folder().join("full.sock").as_os_str()])
+        .env("RESHARD_URL", rig.url().unwrap().issue(Role::Node).unwrap().reveal())
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let stores =
+        async || rig.store.status(WAIT).await.unwrap().nodes.iter().filter(|node| node.store).count();
+    until("the full store has joined", async || stores().await == 3).await;
+    let mut rank = Rank::open(&rig.store, &weights(0), 0, 1).await;
+    rig.stop(1, WAIT).await.unwrap();
+
+    let commit = rank.publish(&weights(1), None).await;
+    // This is longer than the wait for a full store.
+    assert_error(commit.wait(Duration::from_secs(7)).await, Timeout, &["--disk"]);
+    rig.start(1).unwrap();
+    assert_eq!(commit.wait(WAIT).await, Ok(1));
+    rig.check(1, &weights(1)).await;
 }

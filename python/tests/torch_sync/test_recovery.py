@@ -1,0 +1,70 @@
+"""Trainers that make a new Publisher after a failure."""
+
+import pytest
+import torch
+import torch.distributed as dist
+
+import reshard
+from reshard.torch import Publisher
+
+from .ranks import WORLD
+
+STEPS = 9
+
+
+def train(store, model, gives_step, waiting, fault):
+    """Each rank has a tensor of its own, which holds the step. Returns the rank's errors."""
+    rank, errors = dist.get_rank(), []
+    state, broken = {f"rank{rank}": torch.zeros(1)}, []
+
+    def source():
+        if broken:
+            raise broken.pop()
+        return state
+
+    publisher = Publisher(store, model, source)
+    for step in range(1, STEPS + 1):
+        state[f"rank{rank}"].fill_(step)
+        failing = fault if (rank, step) == (0, 3) else None
+        broken += [MemoryError()] if failing == "source" else []
+        if failing:
+            dist.barrier()  # The others have sent this step, and so hear of the failure later.
+        try:
+            meta = float("nan") if failing == "meta" else None
+            commit = publisher.publish(step=step if gives_step else None, meta=meta)
+            if rank > 0 and step == 3:
+                dist.barrier()
+            if rank in waiting:
+                commit.wait()
+        except (reshard.Error, MemoryError) as error:
+            errors.append(str(error))
+            if not gives_step and len(errors) == 3:
+                return errors
+            publisher = Publisher(store, model, source)
+    publisher.close()
+    return errors
+
+
+def saved_steps(store, model):
+    saved = [
+        {store.get(model, f"rank{rank}", version).item() for rank in range(WORLD)}
+        for version in store.versions(model)
+    ]
+    assert all(len(steps) == 1 for steps in saved), saved
+    return [steps.pop() for steps in saved]
+
+
+@pytest.mark.parametrize(
+    ("gives_step", "waiting", "fault"),
+    [(True, (), "meta"), (True, (0,), "source"), (False, range(WORLD), "source")],
+)
+def test_the_loop_carries_on(ranks, store, model, gives_step, waiting, fault):
+    store.configure(model, retain=100)
+    ranks.run(train, model, gives_step, waiting, fault)
+    assert saved_steps(store, model)[-4:] == [6, 7, 8, 9]
+
+
+def test_ranks_that_are_apart_and_give_no_steps_are_all_told_what_to_do(ranks, store, model):
+    errors = ranks.run(train, model, False, (), "meta")
+    assert all("`step=`" in own[-1] for own in errors)
+    assert saved_steps(store, model) == [1, 2]
