@@ -1,12 +1,15 @@
-//! What every other crate shares: the error type, hashes and checksums, and the ids of nodes.
+//! What every other crate shares: the error type, hashes and checksums, the ids of nodes, and the stamps
+//! of the catalog.
 
 mod error;
 mod hash;
 mod id;
+mod stamp;
 
 pub use error::{Context, Error, ErrorKind, Result};
 pub use hash::{Checksum, Hash, checksum};
 pub use id::{NodeId, random_u64};
+pub use stamp::{Era, Line, Sighting, Stamp};
 
 /// Encodes a message or a stored record.
 pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {

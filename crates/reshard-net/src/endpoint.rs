@@ -3,7 +3,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 use reshard_base::{Context, Result};
 
 use crate::{
-    Address, Connection, Lane, Listener, MAX_CONNECTIONS, Traffic, Url,
+    Address, Connection, Lane, Listener, MAX_CONNECTIONS, Role, Traffic, Url, Voucher,
     connection::Side,
     credential::Grant,
     handshake,
@@ -94,6 +94,16 @@ impl Endpoint {
         let grant = Grant::from_status_token(text.trim()).ok_or(Refusal::NotGenuine);
         let checked = grant.and_then(|grant| self.0.trust.check(&grant));
         checked.map_err(|refusal| refusal.error("the status token"))
+    }
+
+    /// Signs a message that another process is to carry.
+    pub fn vouch(&self, message: &[u8]) -> Voucher {
+        Voucher::new(self.url().credential(), message)
+    }
+
+    /// The role and the credential id of the process that signed `message`, if a handshake would accept it.
+    pub fn check_voucher(&self, voucher: &Voucher, message: &[u8]) -> Result<(Role, u64)> {
+        voucher.check(&self.0.trust, message)
     }
 
     /// The bytes that all its TCP sockets have moved, TLS's overhead included.

@@ -28,6 +28,7 @@ mod testing;
 mod tls;
 mod trust;
 mod url;
+mod voucher;
 
 pub use address::{Address, Lane};
 pub use buffers::{Budget, Buffer, Pool};
@@ -44,3 +45,4 @@ pub use memory::{HUGE_PAGE_BYTES, Mapping, Memory};
 pub use role::Role;
 pub use socket::Traffic;
 pub use url::Url;
+pub use voucher::Voucher;

@@ -1,0 +1,40 @@
+//! Proof of who wrote a message, for a recipient that gets it from a third party.
+
+use reshard_base::{Result, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Role,
+    credential::{Credential, Grant, Signature},
+    trust::{Refusal, Trust},
+};
+
+/// A credential's signature on one message. Whoever carries the message can't alter it, or claim the role for
+/// another.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Voucher {
+    grant: Grant,
+    signature: Signature,
+}
+
+impl Voucher {
+    pub(crate) fn new(credential: &Credential, message: &[u8]) -> Self {
+        Self { grant: credential.grant, signature: credential.sign(&statement(message)) }
+    }
+
+    /// The signer's role and credential id.
+    pub(crate) fn check(&self, trust: &Trust, message: &[u8]) -> Result<(Role, u64)> {
+        let terms = self.grant.terms;
+        let signed = match terms.holder.signed(&statement(message), &self.signature) {
+            true => trust.check(&self.grant),
+            false => Err(Refusal::NotGenuine),
+        };
+        signed.map_err(|refusal| refusal.error("the credential of the request"))?;
+        Ok((terms.role, terms.credential_id()))
+    }
+}
+
+/// What is signed. No handshake and no status token accepts that signature.
+fn statement(message: &[u8]) -> Vec<u8> {
+    encode(&("reshard voucher", blake3::hash(message).as_bytes()))
+}
