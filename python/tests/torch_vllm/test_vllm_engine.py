@@ -1,4 +1,4 @@
-"""The adapter against vLLM's real loaders. Skipped unless vLLM is installed."""
+"""The adapter against vLLM's real loaders. `scripts/check` runs this in an environment that has vLLM."""
 
 import importlib.util
 import os
