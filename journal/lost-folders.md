@@ -78,9 +78,13 @@ the log's or the URL's counts as damaged. A store that doesn't vote has no secon
 Taking the id from the log opened a hole: a `catalog/` copied from another voter into a new folder would make its twin.
 That is refused unless the log lists the id at this node's address.
 
+## Bad inodes
+
+Clearing an inode with `debugfs` showed that such a file can't be read, renamed or replaced. A log then moves with its
+whole folder. `node.json` and `lock` can't, so each has a spare name that is used while the first is unusable.
+
 ## Limits
 
 - A digit of `format` that flips upwards reads as a later release's folder, and is refused.
-- A bad inode for `node.json` or `lock` can't be replaced without `fsck`, so that node stays down.
 - If all three voters stop in the moment between a new id's first entries and its promotion, its log must be moved
   away by hand before `--voter-id` applies.

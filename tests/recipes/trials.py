@@ -245,6 +245,23 @@ def a_voters_disk_fills_then_the_leader(site, load):
 
 
 @trial(voters=3)
+def bad_inodes_then_a_disk(site, load):
+    old = site.node_id("trainer-1")
+    site.shell("""ssh root@trainer-1 'set -e; systemctl stop reshard; cd /var/lib
+                  mkfs.ext4 -q -d reshard image 256M
+                  mount -o loop image reshard
+                       systemctl start reshard'""")
+    for file in ["catalog/log.redb", "catalog/log.mark", "node.json", "lock"]:
+        site.wait_for_check()
+        site.shell(f"""ssh root@trainer-1 'set -e; systemctl stop reshard; cd /var/lib; umount reshard
+                       debugfs -w -R "clri {file}" image; mount -o loop image reshard
+                       systemctl start reshard'""")
+    site.wait_for_check()
+    assert f"{old:016x}" in site.shell("reshard status").stdout
+    replace_disk(site, "trainer-2")
+
+
+@trial(voters=3)
 def an_old_backup_then_a_disk(site, load):
     site.back_up("trainer-1")
     load.advance()

@@ -7,6 +7,11 @@ use std::{
     path::Path,
 };
 
+use crate::is_damaged_metadata;
+
+/// Locked instead of a file with a bad inode, which can be neither opened nor removed.
+const SPARE_FILE: &str = "lock.spare";
+
 /// A folder's lock, which lasts until it is dropped or the process ends.
 ///
 /// NFS keeps a lock on a directory to the client that took it, and passes one on a file to the server if the file
@@ -43,5 +48,9 @@ impl FolderLock {
 fn open(dir: &Path) -> io::Result<(File, File)> {
     let mut options = File::options();
     options.read(true).write(true).create(true).truncate(false).mode(0o600);
-    Ok((File::open(dir)?, options.open(dir.join(FolderLock::FILE))?))
+    let file = match options.open(dir.join(FolderLock::FILE)) {
+        Err(error) if is_damaged_metadata(&error) => options.open(dir.join(SPARE_FILE)),
+        opened => opened,
+    };
+    Ok((File::open(dir)?, file?))
 }

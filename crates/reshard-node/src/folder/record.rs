@@ -5,15 +5,18 @@ use std::{
     fs::{self, File},
     io::{ErrorKind, Write},
     os::unix::fs::OpenOptionsExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use reshard_base::{Context, Error, NodeId, Result};
+use reshard_net::is_damaged_metadata;
 use serde::{Deserialize, Serialize};
 
 /// The version of the folder's format, which covers the catalog's commands and state too.
 pub(super) const FORMAT: u32 = 2;
 const FILE: &str = "node.json";
+/// Holds the record while [`FILE`] has a bad inode, and so can be neither read nor replaced.
+const SPARE: &str = "node.spare.json";
 const DRAFT: &str = "node.json.new";
 /// The last record that was found damaged.
 const DAMAGED: &str = "node.json.damaged";
@@ -47,7 +50,7 @@ impl Record {
 
     /// An error says nothing about the record itself: the system kept it from being read, or a later release wrote it.
     pub fn read(dir: &Path) -> Result<Found> {
-        let path = dir.join(FILE);
+        let path = path_in(dir);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Found::Missing),
             read => read.context(|| format!("cannot read {path:?}"))?,
@@ -64,7 +67,7 @@ impl Record {
 
     /// Makes the file in `dir` hold this record, and writes nothing if it does already.
     pub fn save(&self, dir: &Path) -> Result<()> {
-        let path = dir.join(FILE);
+        let path = path_in(dir);
         match Self::read(dir)? {
             Found::Sound(saved) if saved == *self => return Ok(()),
             Found::Damaged(error) => {
@@ -84,6 +87,11 @@ impl Record {
         };
         write().context(|| format!("cannot write {path:?}"))
     }
+}
+
+fn path_in(dir: &Path) -> PathBuf {
+    let is_unusable = fs::metadata(dir.join(FILE)).is_err_and(|error| is_damaged_metadata(&error));
+    dir.join(if is_unusable { SPARE } else { FILE })
 }
 
 /// Whether `saved` is what damage to one digit makes of the random id `true_id`. The record has no checksum, and
