@@ -116,22 +116,21 @@ def _is_extra(key: str) -> bool:
 def _blanks(state: dict[str, Any]) -> dict[str, Any]:
     """New tensors of the same forms, tied as these are. They take no memory until they are written."""
     made: dict[Hashable, torch.Tensor] = {}
-
-    def blank(tensor: Any, device: torch.device | None = None) -> torch.Tensor:
-        if isinstance(tensor, DTensor):
-            return DTensor(blank(tensor._local_tensor), tensor._spec, requires_grad=False)
-        if is_packed(tensor):
-            names, context = tensor.__tensor_flatten__()
-            # The wrapper may insist that its parts are on the device that it remembers.
-            inner = {name: blank(getattr(tensor, name), getattr(tensor, name).device) for name in names}
-            packed: torch.Tensor = tensor.__tensor_unflatten__(inner, context, tensor.shape, tensor.stride())
-            return packed
-        new = torch.empty(tensor.shape, dtype=tensor.dtype, device=device or "cpu")
-        return made.setdefault(identity(tensor), new)
-
     # A tensor that is made in inference mode would be of no use to a module that keeps it.
     with torch.inference_mode(False), torch.no_grad():
-        return {key: blank(tensor) for key, tensor in state.items()}
+        return {key: _blank(tensor, "cpu", made) for key, tensor in state.items()}
+
+
+def _blank(tensor: Any, device: torch.device | str, made: dict[Hashable, torch.Tensor]) -> torch.Tensor:
+    if isinstance(tensor, DTensor):
+        return DTensor(_blank(tensor._local_tensor, device, made), tensor._spec, requires_grad=False)
+    if is_packed(tensor):
+        names, context = tensor.__tensor_flatten__()
+        # The wrapper may insist that its parts are on the device that it remembers.
+        inner = {name: _blank(part := getattr(tensor, name), part.device, made) for name in names}
+        packed: torch.Tensor = tensor.__tensor_unflatten__(inner, context, tensor.shape, tensor.stride())
+        return packed
+    return made.setdefault(identity(tensor), torch.empty(tensor.shape, dtype=tensor.dtype, device=device))
 
 
 def _plain_for_packed(key: str, packed: torch.Tensor) -> torch.Tensor:

@@ -72,22 +72,25 @@ class Scan:
         #: Whether every tensor's memory is its values.
         self.all_direct = True
         self.tensors: list[torch.Tensor] = []
-        #: DTensors and quantised tensors, whose inner tensors are in `tensors`.
-        self.containers: list[torch.Tensor] = []
+        #: The tensors as they were given. Of a DTensor or a quantised one, `tensors` has what is inside.
+        self.given: list[torch.Tensor] = []
         #: Equal for two scans only if every tensor is the same memory, cut the same way.
         self.fingerprint: list[
             tuple[str, _Place, Hashable, torch.Size, tuple[int, ...], torch.dtype, torch.device | None]
         ] = []
         for name, value in state_dict.items():
             if type(value) in PLAIN_CLASSES:
+                self.given.append(value)
                 self._add(name, value, None)
             elif isinstance(value, DTensor):
-                self.containers.append(value)
+                self.given.append(value)
                 self._add(name, value._local_tensor, value._spec)
             elif isinstance(value, torch.Tensor):
+                self.given.append(value)
                 self._add_subclass(name, value)
             else:
                 for part in _parts(name, value):
+                    self.given.append(part.tensor)
                     self._add(name, part.tensor, (tuple(part.offset), tuple(part.shape)))
 
     @classmethod
@@ -108,7 +111,6 @@ class Scan:
             self._add(name, tensor, None)
             return
         self.all_direct = False
-        self.containers.append(tensor)
         parts, context = tensor.__tensor_flatten__()
         # The parts mean the same only to a tensor with the same settings, so those are in their names.
         settings = hashlib.sha256(repr(_portable(context)).encode()).hexdigest()[:FORMAT_DIGITS]

@@ -126,7 +126,7 @@ class Target:
             binding.upload(look.scan)
             if look.loader is None:
                 # Autograd, and caches of derived weights, go by this count to notice a change.
-                torch.autograd.graph.increment_version(look.scan.tensors + look.scan.containers)
+                torch.autograd.graph.increment_version(look.scan.given)
             else:
                 look.loader.load(self.keys)
             self.version = staged.version
