@@ -1,13 +1,14 @@
 //! Reading a node's extent files. It shares no code with the store but the checksum, and asks no process.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, Read},
     path::{Path, PathBuf},
 };
 
 use reshard_base::{Context, Error, Result, checksum};
+use reshard_client::VersionInfo;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,10 +16,10 @@ use crate::{
     record::{Clock, Event, Recorder},
 };
 
-const HEADER_BYTES: usize = 4096;
+pub const HEADER_BYTES: usize = 4096;
 const MAGIC: &[u8] = b"RSHDEXT\x01";
-const CHUNK_BYTES: usize = 1 << 20;
-/// A running store may move an extent to another file during one pass, but not again during the next.
+pub const CHUNK_BYTES: usize = 1 << 20;
+/// An extent may move to another file or node during one pass, but not again during the next.
 const PASSES: usize = 2;
 
 /// An extent whose header and bytes match their checksums.
@@ -28,6 +29,13 @@ pub struct Extent {
     pub publish: (u64, u64),
     pub index: u64,
     pub tally: u64,
+}
+
+impl Extent {
+    /// Whether this is one of that version's.
+    pub fn is_of(&self, version: &VersionInfo) -> bool {
+        self.publish == (version.publish.group, version.publish.sequence)
+    }
 }
 
 /// The extent files in a node's folder.
@@ -40,21 +48,28 @@ pub fn files(node: &Path) -> Result<Vec<PathBuf>> {
     }
 }
 
-/// The intact extents in a node's folder. The node may be running.
-pub fn list(node: &Path) -> Result<Vec<Extent>> {
-    let (mut extents, mut verified) = (BTreeSet::new(), BTreeSet::new());
+/// The intact extents in each of these nodes' folders, with their files. The nodes may be running.
+pub fn find(nodes: &[&Path]) -> Result<Vec<BTreeMap<Extent, PathBuf>>> {
+    let mut found = vec![(BTreeMap::new(), BTreeSet::new()); nodes.len()];
     for _ in 0..PASSES {
-        for path in files(node)? {
-            let Some((file, header)) = open(&path) else { continue };
-            if !verified.contains(&header)
-                && let Some(extent) = verify(file, &header)
-            {
-                extents.insert(extent);
-                verified.insert(header);
+        for (node, (extents, verified)) in nodes.iter().zip(&mut found) {
+            for path in files(node)? {
+                let Some((file, header)) = open(&path) else { continue };
+                if !verified.contains(&header)
+                    && let Some(extent) = verify(file, &header)
+                {
+                    extents.insert(extent, path);
+                    verified.insert(header);
+                }
             }
         }
     }
-    Ok(extents.into_iter().collect())
+    Ok(found.into_iter().map(|(extents, _)| extents).collect())
+}
+
+/// The intact extents in one node's folder.
+fn list(node: &Path) -> Result<Vec<Extent>> {
+    Ok(find(&[node])?.into_iter().flat_map(BTreeMap::into_keys).collect())
 }
 
 /// Runs `reshard chaos --list-extents`.

@@ -22,6 +22,8 @@ pub enum Model {
     Large,
     /// Kept in memory only, so overlapping faults may lose a version.
     Scratch,
+    /// Its ranks outlive their writer groups: they recover from a failed publish by opening again.
+    Adapter,
 }
 
 pub struct Spec {
@@ -71,7 +73,7 @@ pub struct Cut {
 }
 
 impl Model {
-    pub const ALL: [Self; 4] = [Self::Policy, Self::Value, Self::Large, Self::Scratch];
+    pub const ALL: [Self; 5] = [Self::Policy, Self::Value, Self::Large, Self::Scratch, Self::Adapter];
 
     pub fn spec(self) -> Spec {
         let (name, retain, durability, pause_ms, dense_every, rows) = match self {
@@ -79,6 +81,7 @@ impl Model {
             Self::Value => ("chaos-value", 1, Durability::Disk, 60, 1, 101),
             Self::Large => ("chaos-large", 4, Durability::Disk, 1200, 5, 4099),
             Self::Scratch => ("chaos-scratch", 2, Durability::Memory, 300, 7, 307),
+            Self::Adapter => ("chaos-adapter", 2, Durability::Disk, 250, 1, 53),
         };
         Spec { name, retain, durability, pause_ms, dense_every, rows }
     }

@@ -66,6 +66,9 @@ pub enum Event {
     Harm,
     /// All that was harmed has two copies again.
     Repaired,
+    /// A majority was forced. The survivor had every change that was made before this entry began. From then
+    /// until its end, the catalog may have forgotten any.
+    Forced,
     /// The intact extents on one node's disk.
     Listing {
         survey: String,
@@ -78,6 +81,10 @@ pub enum Event {
     Stall(String),
     /// Memory or disk didn't come back after every version was deleted.
     Leak(String),
+    /// A fault that leaves a copy of every byte has lost some.
+    Loss(String),
+    /// An error names the wrong cause, or advises destroying what is sound.
+    Misadvice(String),
 }
 
 /// A call on one model. One that changes something is written before it is made, in case its process dies.
@@ -117,6 +124,16 @@ pub enum Call {
     },
     /// A read failed, and had changed its destinations.
     Scribbled,
+    /// What a reader said that its arrays hold, and the version that its last successful read gave.
+    Claimed {
+        said: Option<u64>,
+        read: Option<u64>,
+    },
+    /// A read through a hold whose version had long been gone, by a client that had long been connected.
+    ReadLapsed {
+        version: u64,
+        result: Result<()>,
+    },
     /// The client held this version for the whole time, and was never cut off for long.
     Held(u64),
     Pinned {
@@ -165,6 +182,26 @@ pub enum FaultKind {
     PauseWriter,
     KillReader,
     PauseReader,
+    CutLink,
+    // The kinds from here on are drills.
+    BrokenLink,
+    CutHolders,
+    FlipBoth,
+    ReadOnlyLog,
+    Drain,
+    ReplaceVoter,
+    Regrow,
+    OldBackup,
+    OldBackupCut,
+    ForceMajority,
+    LoseUpFolder,
+}
+
+impl FaultKind {
+    /// Whether this is a drill: a series of steps that starts on a healthy cluster, and overlaps no other fault.
+    pub fn is_drill(self) -> bool {
+        self >= Self::BrokenLink
+    }
 }
 
 impl std::fmt::Display for FaultKind {

@@ -94,6 +94,10 @@ pub struct Cluster {
     spec: ClusterSpec,
     addresses: Vec<Addresses>,
     url: OnceLock<Url>,
+    /// The addresses that replace the URL's own, once [`Cluster::edit_urls`] has been called.
+    listed: Mutex<Option<Vec<String>>>,
+    /// For each host, what its node does from its next start on.
+    roles: Mutex<Vec<Option<Roles>>>,
     /// For each host, its node while that is meant to be running or paused.
     nodes: Mutex<Vec<Option<Process>>>,
     probe: Probe,
@@ -124,6 +128,8 @@ impl Cluster {
         Ok(Self {
             addresses: spec.network.addresses(spec.hosts.len())?,
             url: OnceLock::new(),
+            listed: Mutex::default(),
+            roles: Mutex::new(spec.hosts.iter().map(|host| host.node).collect()),
             nodes: Mutex::new(spec.hosts.iter().map(|_| None).collect()),
             probe: Probe::new(fabric.as_ref().map(|fabric| fabric.router().clone()))?,
             sockets: Scratch::new(&env::temp_dir(), false)?,
@@ -188,7 +194,29 @@ impl Cluster {
     }
 
     fn hosts_with(&self, wanted: impl Fn(Roles) -> bool + Copy) -> impl Iterator<Item = usize> {
-        (0..self.spec.hosts.len()).filter(move |&host| self.spec.hosts[host].node.is_some_and(wanted))
+        (0..self.spec.hosts.len()).filter(move |&host| self.roles.lock()[host].is_some_and(wanted))
+    }
+
+    /// The hosts whose nodes are started as voters.
+    pub fn voters(&self) -> Vec<usize> {
+        self.hosts_with(|roles| roles.voter).collect()
+    }
+
+    /// Sets what a node does from its next start on.
+    pub fn set_roles(&self, host: usize, roles: Roles) {
+        self.roles.lock()[host] = Some(roles);
+    }
+
+    /// Lists the present voters in the URL, for the administrator and for processes that start from now on.
+    pub fn edit_urls(&self) {
+        let addresses = self.voters().into_iter().map(|host| self.address(host).to_owned()).collect();
+        *self.listed.lock() = Some(addresses);
+        self.probe.disconnect();
+    }
+
+    fn edited_url(&self) -> Result<Url> {
+        let url = self.url()?;
+        Ok(self.listed.lock().clone().map_or_else(|| url.clone(), |addresses| url.with_addresses(addresses)))
     }
 
     /// The administrator's URL.
@@ -231,7 +259,7 @@ impl Cluster {
     pub fn command_on(&self, host: usize, program: &[OsString], role: Role) -> Result<Command> {
         let mut command = command(program)?;
         command
-            .env("RESHARD_URL", self.url()?.issue(role)?.reveal())
+            .env("RESHARD_URL", self.edited_url()?.issue(role)?.reveal())
             .env("RESHARD_SOCKET", self.socket(host));
         if let Some(fabric) = &self.fabric {
             fabric.host(host).confine(&mut command);
@@ -245,7 +273,7 @@ impl Cluster {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.probe.call(self.url()?, call).await
+        self.probe.call(&self.edited_url()?, call).await
     }
 
     /// A node's counters. Waits for a node that is still starting.
@@ -269,8 +297,9 @@ impl Cluster {
 
     /// Starts a node, on whatever its folder holds.
     pub fn start(&self, host: usize) -> Result<()> {
-        let (HostSpec { name, node }, mut nodes) = (&self.spec.hosts[host], self.nodes.lock());
-        let roles = node.ok_or_else(|| Error::invalid(format!("host {name} has no node")))?;
+        let (name, mut nodes) = (&self.spec.hosts[host].name, self.nodes.lock());
+        let roles =
+            self.roles.lock()[host].ok_or_else(|| Error::invalid(format!("host {name} has no node")))?;
         if nodes[host].is_some() {
             return Ok(());
         }

@@ -1,7 +1,8 @@
 //! An administrator's client that sits inside the cluster's network.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use reshard_base::{Error, Result};
 use reshard_client::{ConnectOptions, Store, Url};
 use tokio::{
@@ -17,7 +18,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A thread's sockets belong to its namespace, so the client gets a thread of its own.
 pub struct Probe {
     runtime: Option<Runtime>,
-    store: OnceCell<Store>,
+    store: Mutex<Arc<OnceCell<Store>>>,
 }
 
 impl Probe {
@@ -27,7 +28,12 @@ impl Probe {
             builder
                 .on_thread_start(move || namespace.enter().expect("whoever made a namespace can enter it"));
         }
-        Ok(Self { runtime: Some(builder.worker_threads(1).enable_all().build()?), store: OnceCell::new() })
+        Ok(Self { runtime: Some(builder.worker_threads(1).enable_all().build()?), store: Mutex::default() })
+    }
+
+    /// Makes the next call connect afresh, with the URL that it is given.
+    pub fn disconnect(&self) {
+        *self.store.lock() = Arc::default();
     }
 
     pub async fn call<T, F>(&self, url: &Url, call: impl FnOnce(Store) -> F) -> Result<T>
@@ -39,7 +45,8 @@ impl Probe {
             let options = ConnectOptions { url: Some(url.reveal()), no_node: true, ..Default::default() };
             self.run(Store::connect(options, CONNECT_TIMEOUT))
         };
-        self.run(call(self.store.get_or_try_init(connect).await?.clone())).await
+        let store = self.store.lock().clone();
+        self.run(call(store.get_or_try_init(connect).await?.clone())).await
     }
 
     async fn run<T: Send + 'static>(

@@ -4,7 +4,7 @@ use reshard_client::Selector;
 
 use super::{History, Judge};
 use crate::{
-    models::Stamp,
+    models::{Model, Stamp},
     record::{Call, Found},
     report::Rule,
 };
@@ -64,15 +64,26 @@ fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -
             && launch.opened.is_some_and(|opened| history.before(opened, publish.began))
     };
     let before = stamp.step.checked_sub(1).and_then(|step| history.publishes.get(&Stamp { step, ..stamp }));
+    // A commit that a forced majority lost may be refused, or made again, for the ranks that hadn't heard of it.
+    let first_known = publish.numbers.iter().map(|it| history.versions[it].first_seen.to).min();
+    let may_be_lost = first_known.is_some_and(|known| history.may_be_forgotten(publish.began, known));
+    // A forced majority skips the numbers that it may have lost.
+    let may_skip = publish.wanted.is_some()
+        || before
+            .is_some_and(|it| history.may_be_forgotten(it.began, history.versions[&number].first_seen.to));
+    // Ranks that recover go on after steps that failed.
+    let before = before.filter(|it| history.model != Model::Adapter || !it.numbers.is_empty());
     if !history.is_whole(stamp) {
         Some(format!("which only ranks {:?} began", publish.ranks))
-    } else if let Some(error) = publish.refused {
+    } else if let Some(error) = publish.refused.filter(|_| !may_be_lost) {
         Some(format!("and a rank was told that this failed: {:?}", error.message))
-    } else if publish.numbers.len() > 1 || publish.wanted.is_some_and(|wanted| wanted != number) {
+    } else if (publish.numbers.len() > 1 && !may_be_lost)
+        || publish.wanted.is_some_and(|wanted| wanted != number)
+    {
         Some(format!("which asked for {:?} and became {:?}", publish.wanted, publish.numbers))
     } else if before.is_some_and(|before| before.numbers.last().is_none_or(|it| *it >= number)) {
         Some("and the step before it is no earlier version".into())
-    } else if publish.wanted.is_none() && before.is_some_and(|it| !it.numbers.contains(&(number - 1))) {
+    } else if !may_skip && before.is_some_and(|it| !it.numbers.contains(&(number - 1))) {
         Some("and a number was skipped that nobody asked to skip".into())
     } else if history.launches.iter().any(is_fenced_by)
         || previous.is_some_and(|previous| history.fences(previous.launch, stamp.launch))

@@ -25,8 +25,15 @@ pub fn check_reads(judge: &mut Judge, history: &History) {
             Call::Read { version, regions, result: Ok(sums) } => {
                 reads.entry(*version).or_default().push((entry, regions, sums))
             }
-            Call::Scribbled => {
-                judge.blame(Rule::Bytes, model, entry, "a read failed, and changed its destinations")
+            Call::Scribbled => judge.blame(
+                Rule::Bytes,
+                model,
+                entry,
+                "a read failed or was cancelled, and changed its destinations",
+            ),
+            Call::Claimed { said, read } if said != read => {
+                let what = format!("the reader says that its arrays hold {said:?}, but they hold {read:?}");
+                judge.blame(Rule::Bytes, model, entry, what)
             }
             _ => {}
         }

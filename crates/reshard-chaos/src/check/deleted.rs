@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_client::Selector;
 
-use super::{History, Judge};
+use super::{History, Judge, forced::Lapse};
 use crate::{
-    record::{Call, Time},
+    record::{Call, Entry},
     report::Rule,
 };
 
@@ -20,16 +20,21 @@ enum Name<'a> {
 pub fn check(judge: &mut Judge, history: &History) {
     let gone = gone(history);
     for (entry, call) in &history.calls {
-        let is_back = |name: &Name| gone.get(name).is_some_and(|at| history.before(*at, entry.from));
+        let is_back = |name: &Name| {
+            gone.get(name).is_some_and(|proof| {
+                let is_undone = |lapse: &Lapse| lapse.overlaps(proof.from, proof.to) && lapse.to < entry.to;
+                history.before(proof.to, entry.from) && !history.lapses.iter().any(is_undone)
+            })
+        };
         if let Some(name) = shown_by(call).into_iter().find(is_back) {
-            let what = format!("{name:?} was gone at {:.3} s, and is back", judge.seconds(gone[&name]));
+            let what = format!("{name:?} was gone at {:.3} s, and is back", judge.seconds(gone[&name].to));
             judge.blame(Rule::Kept, history.model, entry, what);
         }
     }
 }
 
-/// When each was first known to be gone. Versions commit in order, so one that a list passes over is deleted.
-fn gone<'a>(history: &History<'a>) -> BTreeMap<Name<'a>, Time> {
+/// The call that first showed each to be gone. Versions commit in order, so one that a list passes over is deleted.
+fn gone<'a>(history: &History<'a>) -> BTreeMap<Name<'a>, &'a Entry> {
     let (mut left, mut gone) = (BTreeSet::from_iter(history.versions.keys().copied()), BTreeMap::new());
     for (entry, call) in &history.calls {
         let names = match call {
@@ -41,7 +46,7 @@ fn gone<'a>(history: &History<'a>) -> BTreeMap<Name<'a>, Time> {
             }
             _ => Vec::new(),
         };
-        names.into_iter().for_each(|name| _ = gone.entry(name).or_insert(entry.to));
+        names.into_iter().for_each(|name| _ = gone.entry(name).or_insert(*entry));
     }
     gone
 }

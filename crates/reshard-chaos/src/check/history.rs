@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::{Error, ErrorKind};
 
+use super::forced::{Lapse, lapses};
 use crate::{
     models::{Model, Stamp},
     record::{Call, Entry, Event, Found, Origin, Time},
@@ -46,6 +47,7 @@ pub struct Version<'a> {
 pub struct History<'a> {
     pub model: Model,
     pub skew: Time,
+    pub lapses: Vec<Lapse>,
     pub calls: Vec<(&'a Entry, &'a Call)>,
     pub launches: BTreeMap<u64, Launch<'a>>,
     pub publishes: BTreeMap<Stamp, Publish<'a>>,
@@ -59,7 +61,15 @@ impl<'a> History<'a> {
             _ => None,
         });
         let (launches, publishes, versions) = Default::default();
-        let mut history = Self { model, skew, calls: calls.clone().collect(), launches, publishes, versions };
+        let mut history = Self {
+            model,
+            skew,
+            lapses: lapses(entries),
+            calls: calls.clone().collect(),
+            launches,
+            publishes,
+            versions,
+        };
         calls.for_each(|(entry, call)| history.add(entry, call));
         history
     }
@@ -110,6 +120,17 @@ impl<'a> History<'a> {
         first.saturating_add(self.skew) < second
     }
 
+    /// Whether a forced majority may have lost a change that was made between these times.
+    pub fn may_be_forgotten(&self, from: Time, to: Time) -> bool {
+        self.lapses.iter().any(|lapse| lapse.overlaps(from, to))
+    }
+
+    /// The lapse in which this version may have committed, and so may have been lost.
+    pub fn lapse_of(&self, number: u64) -> Option<Lapse> {
+        let version = self.versions.get(&number)?;
+        self.lapses.iter().copied().find(|lapse| lapse.overlaps(version.began, version.first_seen.to))
+    }
+
     pub fn is_whole(&self, stamp: Stamp) -> bool {
         let size = self.launches.get(&stamp.launch).map(|launch| launch.world_size as usize);
         self.publishes.get(&stamp).is_some_and(|publish| size == Some(publish.ranks.len()))
@@ -118,7 +139,10 @@ impl<'a> History<'a> {
     /// Whether `newer` began to open after `older` had opened, and so fenced it by opening.
     pub fn fences(&self, newer: u64, older: u64) -> bool {
         let times = self.launches.get(&older).and_then(|older| older.opened).zip(self.launches.get(&newer));
-        times.is_some_and(|(opened, newer)| self.before(opened, newer.opening))
+        times.is_some_and(|(opened, newer)| {
+            self.before(opened, newer.opening)
+                && !self.may_be_forgotten(newer.opening, newer.opened.unwrap_or(newer.opening))
+        })
     }
 
     /// The publishes that may have committed with nobody hearing of it, after every version below `number`.

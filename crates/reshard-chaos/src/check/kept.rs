@@ -1,11 +1,14 @@
 //! A version exists for as long as it is retained, pinned or held.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use reshard_base::{Error, ErrorKind};
 use reshard_client::{Durability, Selector};
 
-use super::{History, Judge, order::latest_in};
+use super::{History, Judge, forced::Lapse, order::latest_in};
 use crate::{
     load::MAX_SILENCE,
     record::{Call, Entry, Time},
@@ -60,6 +63,15 @@ impl<'a> Keeping<'a> {
             why: HELD,
         }));
         claims.extend(retention(history, &removals));
+        for lapse in &history.lapses {
+            forget(history, *lapse, &mut claims);
+            for (version, during) in pins.values_mut().filter(|(_, during)| during.start > lapse.from) {
+                let stands = |claim: &Claim| (claim.version, &claim.during) == (*version, &*during);
+                if !claims.iter().any(stands) {
+                    during.end = during.end.min(lapse.to);
+                }
+            }
+        }
         claims.sort_by_key(|claim| claim.during.start);
         let reach = claims.iter().scan(Time::MIN, |end, claim| {
             *end = claim.during.end.max(*end);
@@ -100,10 +112,21 @@ impl<'a> Keeping<'a> {
             // The call holds what it resolves, unless it takes so long that its lease may end.
             Selector::Latest | Selector::After(_) => {
                 let first = self.history.versions.values().next()?.first_seen.to;
-                (self.history.before(first, entry.from) && entry.to - entry.from < MAX_SILENCE)
-                    .then_some("the latest")
+                (self.history.before(first, entry.from)
+                    && entry.to - entry.from < MAX_SILENCE
+                    && !self.latest_may_be_lost(entry))
+                .then_some("the latest")
             }
         }
+    }
+
+    /// Whether a majority has been forced, and no version has been known to commit since. The survivor's newest
+    /// may have been deleted in the lapse.
+    fn latest_may_be_lost(&self, entry: &Entry) -> bool {
+        self.history.lapses.iter().any(|lapse| {
+            let mut newer = self.history.versions.values().filter(|version| version.began > lapse.to);
+            lapse.to < entry.to && newer.next().is_none_or(|version| entry.from <= version.first_seen.to)
+        })
     }
 
     fn denies(&self, error: &Error) -> bool {
@@ -112,11 +135,34 @@ impl<'a> Keeping<'a> {
     }
 }
 
+/// Ends the claims that a forced majority may have broken: those that were made in its lapse, and all on the
+/// older versions that nothing kept throughout it, since those may have been lost or deleted.
+fn forget(history: &History, lapse: Lapse, claims: &mut [Claim]) {
+    let spans = |claim: &&Claim| claim.during.start < lapse.from && lapse.to < claim.during.end;
+    let kept: BTreeSet<_> = claims.iter().filter(spans).map(|claim| claim.version).collect();
+    for claim in claims {
+        let is_older = history.versions.get(&claim.version).is_some_and(|version| version.began <= lapse.to);
+        if lapse.overlaps(claim.during.start, claim.during.start)
+            || (is_older && !kept.contains(&claim.version))
+        {
+            claim.during.end = claim.during.end.min(lapse.to);
+        }
+    }
+}
+
 /// A version is retained until `retain` newer ones may have committed.
 fn retention(history: &History, removals: &BTreeMap<u64, Time>) -> Vec<Claim> {
     // Until each time, no number above its key had committed.
     let mut ceilings = BTreeMap::<u64, Time>::new();
-    let answers = history.calls.iter().filter_map(|(entry, call)| Some((latest_in(call)?, entry.from)));
+    let answers = history.calls.iter().filter_map(|(entry, call)| {
+        let latest = latest_in(call)?;
+        // After a forced majority, an older version may be the latest again although newer ones had committed.
+        let is_revived = |lapse: &Lapse| {
+            lapse.to < entry.to
+                && history.versions.get(&latest).is_none_or(|version| version.began <= lapse.to)
+        };
+        (!history.lapses.iter().any(is_revived)).then_some((latest, entry.from))
+    });
     let publishes =
         history.versions.iter().map(|(number, version)| (number.saturating_sub(1), version.began));
     let newest = history.versions.keys().last().copied().unwrap_or(0);
@@ -156,6 +202,10 @@ pub fn check(judge: &mut Judge, keeping: &Keeping) {
                 .throughout(entry.from, entry.to)
                 .find(|claim| claim.version == *version)
                 .map(|claim| format!("version {version} is {}, but: {:?}", claim.why, error.message)),
+            Call::ReadLapsed { version, result } => match result {
+                Err(error) if error.kind == ErrorKind::NotFound => None,
+                result => Some(format!("version {version} has long been gone, but its hold gave {result:?}")),
+            },
             _ => None,
         };
         flaw.into_iter().for_each(|flaw| judge.blame(Rule::Kept, keeping.history.model, entry, flaw));

@@ -3,6 +3,7 @@
 mod commits;
 mod contents;
 mod deleted;
+mod forced;
 mod history;
 mod kept;
 mod order;
@@ -54,8 +55,10 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
             Event::Crash(what) => judge.violation(Rule::Crash, entry.to, what.clone()),
             Event::Stall(what) => judge.violation(Rule::Progress, entry.from, what.clone()),
             Event::Leak(what) => judge.violation(Rule::Freed, entry.from, what.clone()),
+            Event::Loss(what) => judge.violation(Rule::Copies, entry.from, what.clone()),
+            Event::Misadvice(what) => judge.violation(Rule::Errors, entry.from, what.clone()),
             Event::Call(model, call) => check_error(&mut judge, *model, entry, call),
-            Event::Harm | Event::Repaired | Event::Listing { .. } => {}
+            Event::Harm | Event::Repaired | Event::Forced | Event::Listing { .. } => {}
         }
     }
     judge.report.fault_count = judge.report.faults.values().sum();

@@ -4,7 +4,7 @@
 //! with each commit before its readers. A history is linearizable exactly when no call ended before one that
 //! precedes it in that order began. That needs no search, so the verdict is never "unknown".
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use reshard_client::Selector;
 
@@ -69,7 +69,7 @@ pub fn check(judge: &mut Judge, history: &History) {
     });
     let (operations, entries): (Vec<_>, Vec<&Entry>) = commits.chain(reads).unzip();
     judge.report.checked.ordered_calls += operations.len() as u64;
-    for (earlier, later) in inversions(&operations, history.skew).into_iter().rev() {
+    for (later, earlier) in inversions_in_each_era(history, &operations) {
         let Operation { place: Place { version, is_read }, from, .. } = operations[later];
         let what = format!(
             "{} began at {:.3} s and gave version {version}, but {} had seen version {} at {:.3} s",
@@ -84,7 +84,27 @@ pub fn check(judge: &mut Judge, history: &History) {
     check_each_client(judge, history);
 }
 
-/// One client's calls follow each other, and each list is in order, whatever the clocks say.
+/// For each operation that is out of order, one that had ended before it with a higher place.
+///
+/// A forced majority ends an era. A version that it may have lost binds only the calls of its own era.
+fn inversions_in_each_era(history: &History, operations: &[Operation]) -> BTreeMap<usize, usize> {
+    let mut found = BTreeMap::new();
+    for era_ends in history.lapses.iter().map(|lapse| lapse.to).chain([Time::MAX]) {
+        let in_era = |operation: &Operation| {
+            let may_be_lost =
+                history.lapse_of(operation.place.version).is_some_and(|lapse| lapse.to < era_ends);
+            // An answer that never ends can still come too late, but can't make another seem so.
+            Operation { to: if may_be_lost { Time::MAX } else { operation.to }, ..*operation }
+        };
+        let pairs = inversions(&Vec::from_iter(operations.iter().map(in_era)), history.skew);
+        let ended_in_era = pairs.into_iter().filter(|(_, later)| operations[*later].to <= era_ends);
+        found.extend(ended_in_era.map(|(earlier, later)| (later, earlier)));
+    }
+    found
+}
+
+/// One client's calls follow each other, and each list is in order, whatever the clocks say, and even
+/// after a forced majority.
 fn check_each_client(judge: &mut Judge, history: &History) {
     let mut highest = HashMap::<&str, u64>::new();
     for (entry, call) in &history.calls {

@@ -97,6 +97,12 @@ impl Record {
         })
     }
 
+    /// A majority is forced, and may lose what happened between these times.
+    fn forced(mut self, from: Time, to: Time) -> Self {
+        self.0.push(Entry { who: "faults".into(), from, to, event: Event::Forced });
+        self
+    }
+
     fn broken_with_skew(mut self, skew: Time) -> Vec<Rule> {
         self.0.sort_by_key(|entry| entry.to);
         let rules = judge(&self.0, skew).violations.into_iter().map(|violation| violation.rule);
@@ -240,6 +246,58 @@ fn unfair_errors_crashes_stalls_and_leaks_are_violations() {
     let events = [Event::Leak as fn(String) -> Event, Event::Crash, Event::Stall];
     let record = events.iter().fold(Record::good(), |record, event| record.event(300, event(String::new())));
     assert_eq!(record.broken(), [Rule::Freed, Rule::Crash, Rule::Progress]);
+    assert_eq!(Record::good().event(300, Event::Loss(String::new())).broken(), [Rule::Copies]);
+    assert_eq!(Record::good().event(300, Event::Misadvice(String::new())).broken(), [Rule::Errors]);
+}
+
+#[test]
+fn a_reader_must_know_what_it_holds_and_a_lapsed_hold_must_say_so() {
+    let claimed = |said| Record::good().call(300, Call::Claimed { said, read: Some(2) }).broken();
+    assert_eq!(claimed(Some(2)), []);
+    assert_eq!(claimed(Some(1)), [Rule::Bytes]);
+    assert_eq!(claimed(None), [Rule::Bytes]);
+    let lapsed = |result| Record::good().call(300, Call::ReadLapsed { version: 1, result }).broken();
+    assert_eq!(lapsed(Err(Error::not_found("gone"))), []);
+    assert_eq!(lapsed(Err(Error::timeout("late"))), [Rule::Kept]);
+    assert_eq!(lapsed(Ok(())), [Rule::Kept]);
+}
+
+#[test]
+fn a_forced_majority_may_lose_only_the_commits_of_its_lapse() {
+    assert_eq!(Record::good().forced(190, 250).latest(300, 1).broken(), []);
+    assert_eq!(Record::good().forced(210, 250).latest(300, 1).broken(), [Rule::Order]);
+    assert_eq!(Record::good().forced(190, 250).latest(230, 1).broken(), [Rule::Order]);
+    assert_eq!(Record::good().forced(190, 250).call(300, Call::Latest(Ok(None))).broken(), [Rule::Order]);
+    let carried_on = || Record::good().forced(190, 250).open(300, 2).commit(310, stamp(2, 0), 9);
+    assert_eq!(carried_on().latest(400, 9).broken(), []);
+    assert_eq!(carried_on().latest(400, 1).broken(), [Rule::Order]);
+}
+
+#[test]
+fn a_forced_majority_may_skip_numbers_but_not_reuse_one_or_lower_a_clients_latest() {
+    let forced = || Record::good().forced(190, 250);
+    assert_eq!(forced().commit(300, stamp(1, 2), 9).broken(), []);
+    assert_eq!(forced().commit(300, stamp(1, 2), 9).commit(400, stamp(1, 3), 12).broken(), [Rule::Commits]);
+    assert_eq!(forced().open(300, 2).commit(310, stamp(2, 0), 2).broken(), [Rule::Commits]);
+    let mut record = forced().latest(230, 2).latest(300, 1);
+    record.0.iter_mut().for_each(|entry| entry.who = "one".into());
+    assert_eq!(record.broken(), [Rule::Order]);
+}
+
+#[test]
+fn a_forced_majority_may_undo_only_the_pins_and_deletions_of_its_lapse() {
+    let pinned = || Record::good().call(130, Call::Pinned { name: "p".into(), version: 1 });
+    for selector in [Selector::Pin("p".into()), Selector::Number(1)] {
+        assert_eq!(pinned().forced(120, 250).missing(300, selector.clone()).broken(), []);
+        assert_eq!(pinned().forced(120, 250).missing(230, selector.clone()).broken(), [Rule::Kept]);
+        assert_eq!(pinned().forced(140, 250).missing(300, selector).broken(), [Rule::Kept]);
+    }
+    let revived = |from| {
+        Record::good().call(230, Call::Removed(1)).forced(from, 250).call(300, Call::Versions(Ok(vec![1, 2])))
+    };
+    assert_eq!(revived(220).broken(), []);
+    assert_eq!(revived(240).broken(), [Rule::Kept]);
+    assert_eq!(Record::good().forced(210, 250).missing(300, Selector::Number(2)).broken(), [Rule::Kept]);
 }
 
 /// The definition of linearizability: some order of the calls fits both their times and a register that only grows.

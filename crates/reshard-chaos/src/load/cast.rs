@@ -8,6 +8,8 @@ pub const STORES: usize = 6;
 /// The hosts between the stores and this one only stage. This one has no node.
 pub const BARE_HOST: usize = 9;
 pub const HOSTS: usize = BARE_HOST + 1;
+/// The hosts of the keepers: one with a node and one without.
+pub const KEEPER_HOSTS: [usize; 2] = [BARE_HOST - 1, BARE_HOST];
 
 /// Every client but the trainers, as (host, part).
 pub fn cast() -> Vec<(usize, Part)> {
@@ -38,11 +40,15 @@ pub fn cast() -> Vec<(usize, Part)> {
         (third, Part::Holder(Value)),
         (1, Part::Holder(Policy)),
         (BARE_HOST, Part::Holder(Value)),
+        (first, Part::Reader(Adapter, rows(0, 1), Prompt)),
+        (third, Part::Reader(Policy, columns(0, 3), Impatient)),
+        (BARE_HOST, Part::Reader(Value, rows(0, 2), Impatient)),
         (first, Part::Curator(Policy)),
         (second, Part::Curator(Large)),
         (BARE_HOST, Part::Curator(Value)),
     ]);
+    cast.extend(KEEPER_HOSTS.map(|host| (host, Part::Keeper(Adapter))));
     // One beside each voter, so that a leader that is cut off still has someone to mislead.
-    cast.extend((0..5).chain([BARE_HOST]).map(|host| (host, Part::Poller)));
+    cast.extend((0..STORES).chain([BARE_HOST]).map(|host| (host, Part::Poller)));
     cast
 }

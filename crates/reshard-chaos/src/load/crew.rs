@@ -106,10 +106,12 @@ impl Launcher<'_> {
     fn relaunch(&mut self, trainer: &mut Trainer) -> Result<()> {
         let (model, launch, now) = (trainer.model, random_u64(), self.recorder.now());
         let old = std::mem::take(&mut trainer.ranks);
-        let same_run = !trainer.run.is_empty() && self.random.bool();
+        // Ranks that open again would fence the new launch, so they are ended, as a scheduler would end them.
+        let reopens = model == Model::Adapter;
+        let same_run = !trainer.run.is_empty() && self.random.bool() && !reopens;
         // A rank that is still opening under the same run name would rightly join the new launch's group.
         let has_opened = old.iter().all(|rank| self.has_succeeded_since(rank, trainer.launched));
-        trainer.zombies = old.into_iter().filter(|_| has_opened || !same_run).collect();
+        trainer.zombies = old.into_iter().filter(|_| !reopens && (has_opened || !same_run)).collect();
         if !same_run {
             trainer.run = super::fresh_run(launch);
         }
@@ -146,6 +148,7 @@ impl<'a> Crew<'a> {
             let what = match &part {
                 Part::Reader(model, _, habit) => format!("{model:?}-{habit:?}-reader"),
                 Part::Holder(model) => format!("{model:?}-holder"),
+                Part::Keeper(model) => format!("{model:?}-keeper"),
                 Part::Curator(model) => format!("{model:?}-curator"),
                 _ => "poller".into(),
             };
@@ -215,6 +218,11 @@ impl<'a> Crew<'a> {
         member.process.take_if(|_| kill);
         member.process.iter_mut().for_each(|process| process.signal(Signal::STOP));
         member.name.clone()
+    }
+
+    /// Kills half of the clients that don't train. They start again with the URL as it is now.
+    pub fn restart_half(&mut self) {
+        self.readers.iter_mut().step_by(2).for_each(|reader| reader.process = None);
     }
 
     /// Undoes [`Self::hit`].

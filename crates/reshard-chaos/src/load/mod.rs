@@ -3,8 +3,11 @@
 mod alone;
 mod cast;
 mod crew;
+mod impatient;
+mod keeper;
 mod rank;
 mod reader;
+mod recovering;
 mod visitors;
 
 use std::{
@@ -14,8 +17,9 @@ use std::{
 };
 
 pub use alone::alone;
-pub use cast::{BARE_HOST, HOSTS, STORES};
+pub use cast::{BARE_HOST, HOSTS, KEEPER_HOSTS, STORES};
 pub use crew::{Crew, TEND_EVERY};
+pub use keeper::RETAKEN_WITHIN;
 use reshard_base::{Result, checksum};
 use reshard_client::{ConnectOptions, Selector, Store, VersionInfo};
 use serde::{Deserialize, Serialize};
@@ -40,6 +44,7 @@ pub enum Part {
     Rank(rank::Rank),
     Reader(Model, Cut, reader::Habit),
     Holder(Model),
+    Keeper(Model),
     Poller,
     Curator(Model),
 }
@@ -117,14 +122,14 @@ impl Client {
         self.record(model, from, Call::Resolve { selector, result }).map(|()| outcome.ok())
     }
 
-    /// Reads into poisoned buffers, and records what they hold afterwards. Gives whether it succeeded.
+    /// Reads into poisoned buffers, and records what they hold afterwards. Gives how the read ended.
     async fn read(
         &self,
         model: Model,
         version: u64,
         regions: &[Region],
         call: impl AsyncFnOnce(&mut reshard_client::Destinations<'_>) -> Result<()>,
-    ) -> Result<bool> {
+    ) -> Result<Result<()>> {
         let mut buffers = model.buffers(regions);
         buffers.iter_mut().for_each(|buffer| buffer.fill(POISON));
         let from = self.now();
@@ -133,14 +138,15 @@ impl Client {
         if outcome.is_err() && buffers.iter().flatten().any(|byte| *byte != POISON) {
             self.record(model, from, Call::Scribbled)?;
         }
-        let result = outcome.map(|()| buffers.iter().map(|buffer| checksum(buffer)).collect());
-        let succeeded = result.is_ok();
-        self.record(model, from, Call::Read { version, regions: regions.to_vec(), result })
-            .map(|()| succeeded)
+        let result = outcome.clone().map(|()| buffers.iter().map(|buffer| checksum(buffer)).collect());
+        self.record(model, from, Call::Read { version, regions: regions.to_vec(), result }).map(|()| outcome)
     }
 
     async fn play(mut self, part: Part) -> Result<()> {
         match part {
+            Part::Rank(rank) if rank.model == Model::Adapter => self.train_and_recover(rank).await,
+            Part::Reader(model, cut, reader::Habit::Impatient) => self.fetch_and_cancel(model, cut).await,
+            Part::Keeper(model) => self.keep_through_cuts(model).await,
             Part::Rank(rank) => self.train(rank).await,
             Part::Reader(model, cut, habit) => self.follow(model, cut, habit).await,
             Part::Holder(model) => self.keep_holding(model).await,

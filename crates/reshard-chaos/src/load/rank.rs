@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshard_base::{ErrorKind, Result};
-use reshard_client::{Commit, Durability, PublishOptions, Sources, WriterOptions};
+use reshard_client::{Commit, Durability, PublishOptions, Sources, Writer, WriterOptions};
 use serde::{Deserialize, Serialize};
 
 use super::{Client, TIMEOUT};
@@ -16,7 +16,7 @@ const OPEN_WITHIN: Duration = Duration::from_secs(15);
 /// A rank carries on after its first failure, as a careless trainer would. That must not commit.
 const MAX_FAILURES: u32 = 2;
 /// The meta of a publish that is meant to be refused.
-const NOT_JSON: &str = "{";
+pub(super) const NOT_JSON: &str = "{";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rank {
@@ -28,15 +28,22 @@ pub struct Rank {
 }
 
 impl Client {
-    pub(super) async fn train(&mut self, Rank { model, launch, run, cut }: Rank) -> Result<()> {
+    /// Gives the rank's writer, unless it failed to open.
+    pub(super) async fn open(&self, job: &Rank) -> Result<Option<Writer>> {
+        let Rank { model, launch, run, cut } = job.clone();
         let (regions, rank, world_size) = (model.regions(cut), cut.piece, cut.pieces);
         let options = WriterOptions { rank, world_size, run: run.clone(), aliases: Vec::new() };
         let from = self.now();
         let opened = self.store.writer(model.name(), model.shards(&regions), options, OPEN_WITHIN).await;
         let result = opened.as_ref().map(drop).map_err(Clone::clone);
         self.record(model, from, Call::Open { launch, run, rank, world_size, result })?;
-        let Ok(mut writer) = opened else { return Ok(()) };
+        Ok(opened.ok())
+    }
 
+    pub(super) async fn train(&mut self, job: Rank) -> Result<()> {
+        let Some(mut writer) = self.open(&job).await? else { return Ok(()) };
+        let Rank { model, launch, cut, .. } = job;
+        let (regions, rank, world_size) = (model.regions(cut), cut.piece, cut.pieces);
         let (mut buffers, mut stamp, mut failures) = (model.buffers(&regions), Stamp { launch, step: 0 }, 0);
         while failures < MAX_FAILURES {
             regions.iter().zip(&mut buffers).for_each(|(region, buffer)| model.fill(stamp, region, buffer));
@@ -71,7 +78,7 @@ impl Client {
     }
 
     /// Gives whether the publish committed.
-    async fn await_outcome(
+    pub(super) async fn await_outcome(
         &self,
         model: Model,
         stamp: Stamp,

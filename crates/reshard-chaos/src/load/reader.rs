@@ -24,6 +24,8 @@ pub enum Habit {
     Lagging,
     /// Applies long after staging, while newer versions go by.
     Slow,
+    /// Fetches into the same arrays each time, and cancels most calls part of the way.
+    Impatient,
 }
 
 impl Client {
@@ -58,7 +60,7 @@ impl Client {
         }
         let selector = match habit {
             Habit::Prompt => Selector::After(last),
-            Habit::Skipping | Habit::Slow => Selector::Latest,
+            Habit::Skipping | Habit::Slow | Habit::Impatient => Selector::Latest,
             Habit::Lagging => {
                 let Some(latest) = self.latest(model).await? else { return Ok(None) };
                 Selector::Number(latest.saturating_sub(self.random.u64(..=u64::from(spec.retain))).max(1))
@@ -75,7 +77,7 @@ impl Client {
                 self.record(model, since, Call::Held(version))?;
             }
         }
-        if self.read(model, version, regions, async |into| staged.apply(into)).await? {
+        if self.read(model, version, regions, async |into| staged.apply(into)).await?.is_ok() {
             self.note_progress()?;
         }
         Ok(Some(version))

@@ -26,7 +26,7 @@ impl Client {
                 self.pause(300).await;
                 let asked = self.now();
                 let answered = self.versions(model).await?.is_some();
-                self.read_held(model, &held).await?;
+                _ = self.read_held(model, &held).await?;
                 if self.now() - heard > MAX_SILENCE {
                     // The lease may have run out. The last read still had to be right or an error.
                     break;
@@ -37,21 +37,21 @@ impl Client {
         }
     }
 
-    async fn hold(&self, model: Model, selector: Selector) -> Result<Option<Held>> {
+    pub(super) async fn hold(&self, model: Model, selector: Selector) -> Result<Option<Held>> {
         let hold = async |selector| self.store.hold(model.name(), selector, TIMEOUT).await;
         self.resolve(model, selector, hold, Held::version).await
     }
 
-    async fn read_held(&mut self, model: Model, held: &Held) -> Result<()> {
+    /// Gives how the read ended.
+    pub(super) async fn read_held(&mut self, model: Model, held: &Held) -> Result<Result<()>> {
         let regions = [model.random_region(&mut self.random)];
         let (version, shards) = (held.version().number, model.shards(&regions));
-        match self
-            .read(model, version, &regions, async |into| held.read(&shards, into, TIMEOUT).await)
-            .await?
-        {
-            true => self.note_progress(),
-            false => Ok(()),
+        let outcome =
+            self.read(model, version, &regions, async |into| held.read(&shards, into, TIMEOUT).await).await?;
+        if outcome.is_ok() {
+            self.note_progress()?;
         }
+        Ok(outcome)
     }
 
     /// Asks about every model, often.
@@ -103,23 +103,29 @@ impl Client {
             }
             let selector = pins.pop().map_or(Selector::Latest, Selector::Pin);
             if let Some(held) = self.hold(model, selector).await? {
-                self.read_held(model, &held).await?;
+                _ = self.read_held(model, &held).await?;
             }
             let Some((newest, older)) = versions.split_last() else { continue };
             if self.one_in(6) {
-                let (name, version) = (format!("pin-{:x}", reshard_base::random_u64()), newest.number);
-                let from = self.now();
-                if self.store.pin(model.name(), version, &name, TIMEOUT).await.is_ok() {
-                    self.record(model, from, Call::Pinned { name, version })?;
-                }
+                self.pin(model, newest.number).await?;
             } else if let Some(victim) = self.random.choice(older).filter(|_| self.one_in(6)) {
                 self.remove(model, victim.number).await?;
             }
         }
     }
 
+    /// Gives the new pin's name, if it was acknowledged.
+    pub(super) async fn pin(&self, model: Model, version: u64) -> Result<Option<String>> {
+        let (from, name) = (self.now(), format!("pin-{:x}", reshard_base::random_u64()));
+        if self.store.pin(model.name(), version, &name, TIMEOUT).await.is_err() {
+            return Ok(None);
+        }
+        self.record(model, from, Call::Pinned { name: name.clone(), version })?;
+        Ok(Some(name))
+    }
+
     /// Unpins, and then asks for the pin, which must be gone.
-    async fn unpin(&self, model: Model, name: String) -> Result<()> {
+    pub(super) async fn unpin(&self, model: Model, name: String) -> Result<()> {
         let from = self.now();
         self.record(model, from, Call::Unpinning(name.clone()))?;
         if self.store.unpin(model.name(), &name, TIMEOUT).await.is_ok() {

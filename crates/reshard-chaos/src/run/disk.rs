@@ -14,7 +14,7 @@ use std::{
 
 use reshard_base::{Context, Error, Result};
 use rustix::{
-    fs::{FallocateFlags, fallocate, fstatvfs, syncfs},
+    fs::{FallocateFlags, IFlags, fallocate, fstatvfs, ioctl_getflags, ioctl_setflags, syncfs},
     mount::{MountPropagationFlags, UnmountFlags, mount_change, unmount},
     thread::{UnshareFlags, unshare_unsafe},
 };
@@ -22,6 +22,7 @@ use rustix::{
 use super::tool;
 
 const DISK_BYTES: u64 = 256 << 20;
+pub const LOG: &str = "catalog/log.redb";
 const FILLER: &str = "filler";
 /// `EXT4_IOC_SHUTDOWN`, and its flag for writing neither the journal nor the data.
 const SHUTDOWN: u32 = 0x8004_587d;
@@ -39,7 +40,8 @@ pub fn make_mounts_private() -> Result<()> {
 /// A node's folder.
 pub struct Disk {
     pub dir: PathBuf,
-    backup: PathBuf,
+    /// Where the fault `roll-back` keeps a copy.
+    pub backup: PathBuf,
     /// The file that holds its file system, if it has one.
     image: Option<PathBuf>,
 }
@@ -126,19 +128,24 @@ impl Disk {
         self.settle()
     }
 
-    pub fn has_backup(&self) -> bool {
-        self.backup.exists()
+    /// Makes the catalog's log a file that even root can't open for writing, or undoes that.
+    pub fn set_log_immutable(&self, immutable: bool) -> Result<()> {
+        self.own_root()?;
+        let log = File::open(self.dir.join(LOG))?;
+        let mut flags = ioctl_getflags(&log).map_err(io::Error::from)?;
+        flags.set(IFlags::IMMUTABLE, immutable);
+        Ok(ioctl_setflags(&log, flags).map_err(io::Error::from)?)
     }
 
     /// The node must be paused or gone.
-    pub fn back_up(&self) -> Result<()> {
-        remove(&self.backup)?;
-        copy(&self.dir, &self.backup)
+    pub fn back_up(&self, to: &Path) -> Result<()> {
+        remove(to)?;
+        copy(&self.dir, to)
     }
 
-    pub fn roll_back(&self) -> Result<()> {
+    pub fn restore(&self, backup: &Path) -> Result<()> {
         self.wipe()?;
-        copy(&self.backup, &self.dir)?;
+        copy(backup, &self.dir)?;
         self.settle()
     }
 }
@@ -154,7 +161,7 @@ pub fn flip_bits(path: &Path, count: usize, random: &mut fastrand::Rng) {
     }
 }
 
-fn remove(path: &Path) -> Result<()> {
+pub fn remove(path: &Path) -> Result<()> {
     match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed.context(|| format!("cannot remove {path:?}")),

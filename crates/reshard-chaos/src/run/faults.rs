@@ -1,6 +1,7 @@
 //! Doing and undoing each kind of fault. One fault may undo another early, as a restart undoes a pause.
 
 use std::{
+    path::Path,
     thread::sleep,
     time::{Duration, Instant},
 };
@@ -10,7 +11,7 @@ use reshard_base::Result;
 
 use super::{
     Run, clock,
-    disk::flip_bits,
+    disk::{LOG, flip_bits},
     plan::Fault,
     testbed::{host_name, set_noise},
 };
@@ -58,6 +59,7 @@ impl Run<'_> {
                 self.cut_power(&Vec::from_iter(0..BARE_HOST))?;
             }
             Partition | OneWay => on = self.partition(host, kind == Partition, &mut random)?,
+            CutLink => on = self.cut_link(host, None, &mut random)?,
             Noise => set_noise(cluster.fabric()?, host, true)?,
             ClockJump => clock::set_offset(&cluster.socket(host), clock::random_offset(&mut random))?,
             KillWriter | PauseWriter | KillReader | PauseReader => {
@@ -65,6 +67,7 @@ impl Run<'_> {
                     (matches!(kind, KillWriter | PauseWriter), matches!(kind, KillWriter | KillReader));
                 on = self.crew.hit(writer, random.usize(..), kill);
             }
+            drill => unreachable!("{drill} is a drill"),
         }
         Ok(Active { kind, host, on, on_leader, since })
     }
@@ -83,33 +86,45 @@ impl Run<'_> {
                 cluster.start(host)?;
             }
             PowerCutAll => (0..BARE_HOST).try_for_each(|host| cluster.start(host))?,
-            Partition | OneWay => cluster.fabric()?.heal()?,
+            Partition | OneWay | CutLink => cluster.fabric()?.heal()?,
             Noise => set_noise(cluster.fabric()?, host, false)?,
             ClockJump => clock::set_offset(&cluster.socket(host), 0)?,
             KillWriter | PauseWriter | KillReader | PauseReader => self.crew.release(&on),
+            drill => unreachable!("{drill} is a drill"),
         }
         self.recorder.write(since, Event::Fault { kind, on, on_leader })
     }
 
     /// A third of the faults that hit one node go to the leader. Also gives whether this one does.
     fn pick_host(&self, kind: FaultKind, random: &mut Rng) -> (usize, bool) {
-        let host = random.usize(match kind {
-            FlipLog => ..self.bed.voters,
-            Wipe | RollBack | FlipExtents | FillDisk | PowerCut => ..STORES,
-            Partition | OneWay | Noise => ..HOSTS,
-            _ => ..BARE_HOST,
-        });
+        let host = match kind {
+            FlipLog | CutLink => self.any_voter(random),
+            Wipe | RollBack | FlipExtents | FillDisk | PowerCut => random.usize(..STORES),
+            Partition | OneWay | Noise => random.usize(..HOSTS),
+            _ => random.usize(..BARE_HOST),
+        };
         let hits_one_node =
             !matches!(kind, PowerCutAll | KillWriter | PauseWriter | KillReader | PauseReader);
         let leader = (random.u32(..3) == 0 && hits_one_node).then(|| self.bed.find_leader()).flatten();
         (leader.unwrap_or(host), leader.is_some())
     }
 
+    pub(super) fn any_voter(&self, random: &mut Rng) -> usize {
+        random.choice(self.bed.cluster.voters()).expect("a cluster has a voter")
+    }
+
+    /// Breaks the link between a voter and one other host, which is drawn unless it is given.
+    pub(super) fn cut_link(&self, voter: usize, other: Option<usize>, random: &mut Rng) -> Result<String> {
+        let other = other.unwrap_or_else(|| (voter + random.usize(1..HOSTS)) % HOSTS);
+        self.bed.separate(&[voter], &[other])?;
+        Ok(format!("{} and {}", host_name(voter), host_name(other)))
+    }
+
     fn answers(&self, host: usize) -> bool {
         self.bed.runtime.block_on(self.bed.cluster.stats(host, ANSWER_WITHIN)).is_ok()
     }
 
-    fn stop(&self, host: usize) -> Result<()> {
+    pub(super) fn stop(&self, host: usize) -> Result<()> {
         let (cluster, from) = (&self.bed.cluster, self.recorder.now());
         // One that is still starting doesn't handle the signal yet.
         if !self.answers(host) || self.was_just_full(host) || self.damaged_logs.contains(&host) {
@@ -121,17 +136,23 @@ impl Run<'_> {
         }
     }
 
+    /// Copies a node's folder as a snapshot of its disk would.
+    pub(super) fn back_up(&self, host: usize, to: &Path) -> Result<()> {
+        self.bed.cluster.pause(host);
+        sleep(FREEZE);
+        self.bed.disks[host].back_up(to)?;
+        self.bed.cluster.resume(host);
+        Ok(())
+    }
+
     fn damage(&mut self, kind: FaultKind, host: usize, random: &mut Rng) -> Result<()> {
         let (cluster, disk) = (&self.bed.cluster, &self.bed.disks[host]);
         if kind == FlipLog {
             self.damaged_logs.insert(host);
         }
         // A backup that was kept may be from before a wipe, and so from a member that has been replaced.
-        if kind == RollBack && (!disk.has_backup() || random.bool()) {
-            cluster.pause(host);
-            sleep(FREEZE);
-            disk.back_up()?;
-            cluster.resume(host);
+        if kind == RollBack && (!disk.backup.exists() || random.bool()) {
+            self.back_up(host, &disk.backup)?;
             (0..random.u32(10..50)).try_for_each(|_| self.tend())?;
         }
         self.harm(|_| {
@@ -145,9 +166,9 @@ impl Run<'_> {
             cluster.kill(host);
             match kind {
                 Wipe => disk.wipe(),
-                RollBack => disk.roll_back(),
+                RollBack => disk.restore(&disk.backup),
                 _ => {
-                    flip_bits(&disk.dir.join("catalog/log.redb"), LOG_BITS_FLIPPED, random);
+                    flip_bits(&disk.dir.join(LOG), LOG_BITS_FLIPPED, random);
                     Ok(())
                 }
             }

@@ -2,6 +2,7 @@
 
 mod clock;
 mod disk;
+mod drills;
 mod faults;
 mod plan;
 mod recovery;
@@ -17,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use plan::{Planner, Round};
+use plan::{Fault, Planner, Round};
 use reshard_base::{Context, Error, Result};
 use reshard_bench::cluster::Scratch;
 use reshard_net::Role;
@@ -45,6 +46,12 @@ struct Run<'a> {
     last_full: BTreeMap<usize, Instant>,
     /// Hosts whose catalog logs were damaged. A voter may stop there, and is then wiped, as its error advises.
     damaged_logs: BTreeSet<usize>,
+    /// A host whose node is meant to refuse to start, and the last line of its log once it has.
+    refusing: Option<usize>,
+    refusal: Option<String>,
+    /// How to run the `reshard` command.
+    program: &'a [OsString],
+    backups: drills::Backups,
     surveys: u64,
     slowest_recovery: Duration,
 }
@@ -86,6 +93,10 @@ fn play(args: &ChaosArgs, seed: u64, program: &[OsString], folder: &Path, out: &
         full: BTreeSet::new(),
         last_full: BTreeMap::new(),
         damaged_logs: BTreeSet::new(),
+        refusing: None,
+        refusal: None,
+        program,
+        backups: Default::default(),
         surveys: 0,
         slowest_recovery: Duration::ZERO,
     };
@@ -109,7 +120,16 @@ impl Run<'_> {
             if round.recover_first && !self.recover()? {
                 return Ok(());
             }
-            self.play_round(&round)?;
+            match round.faults.as_slice() {
+                [Fault { kind, seed, .. }] if kind.is_drill() => {
+                    let started = Instant::now();
+                    if !self.drill(*kind, *seed)? {
+                        return Ok(());
+                    }
+                    planner.note_drill(started.elapsed());
+                }
+                _ => self.play_round(&round)?,
+            }
             let is_last = began.elapsed() >= length;
             if (round.then_recover || is_last) && !self.recover()? {
                 return Ok(());
@@ -157,8 +177,11 @@ impl Run<'_> {
                 |host: &usize| error.message.starts_with(&format!("the node on {} ", host_name(*host)));
             let host = (0..BARE_HOST).find(is_named).ok_or_else(|| error.clone())?;
             cluster.kill(host);
-            let blames_disk = error.message.lines().last().is_some_and(|line| line.contains("(os error 28)"));
-            if blames_disk && self.was_just_full(host) {
+            let last_line = error.message.lines().last().unwrap_or_default();
+            if self.refusing == Some(host) {
+                self.refusal = Some(last_line.trim().to_owned());
+                continue;
+            } else if last_line.contains("(os error 28)") && self.was_just_full(host) {
                 if self.full.contains(&host) {
                     continue;
                 }
@@ -186,14 +209,15 @@ impl Run<'_> {
     /// Records what is on each store's disk.
     fn survey(&mut self) -> Result<Vec<Vec<extents::Extent>>> {
         self.surveys += 1;
-        let list = |(host, disk): (usize, &disk::Disk)| {
-            let (from, extents) = (self.recorder.now(), extents::list(&disk.dir)?);
+        let from = self.recorder.now();
+        let list = |(host, found): (usize, BTreeMap<_, _>)| {
+            let extents = Vec::from_iter(found.into_keys());
             let (survey, node) = (self.surveys.to_string(), host_name(host));
             self.recorder
                 .write(from, Event::Listing { survey, node, extents: extents.clone() })
                 .map(|()| extents)
         };
-        self.bed.disks.iter().enumerate().map(list).collect()
+        self.bed.find_extents()?.into_iter().enumerate().map(list).collect()
     }
 }
 

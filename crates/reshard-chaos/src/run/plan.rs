@@ -1,6 +1,6 @@
 //! Drawing faults from the seed, within what the promises cover.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::ValueEnum;
 use reshard_base::{Error, Result};
@@ -13,6 +13,8 @@ const MAX_OVERLAPPING: usize = 4;
 const LONG_MS: std::ops::Range<u64> = 21_000..36_000;
 const SHORT_MS: std::ops::Range<u64> = 100..5000;
 const START_MS: std::ops::Range<u64> = 0..2500;
+/// Among other faults, no drill starts with less time left than this.
+const DRILL_NEEDS: Duration = Duration::from_secs(60);
 
 pub struct Fault {
     pub kind: FaultKind,
@@ -37,6 +39,11 @@ pub struct Planner {
     kinds: Vec<FaultKind>,
     /// Kinds are dealt like cards, so that even a short run has many of them.
     deck: Vec<FaultKind>,
+    drills: Vec<FaultKind>,
+    drill_deck: Vec<FaultKind>,
+    /// Drills get half of the time since the run began.
+    drilled: Duration,
+    began: Instant,
     voters: usize,
 }
 
@@ -59,11 +66,41 @@ impl Planner {
         if let Some((kind, why)) = wanted.iter().find_map(|kind| bed.skipped.get_key_value(kind)) {
             return Err(Error::invalid(format!("this machine can't do the fault {kind}: {why}")));
         }
-        Ok(Self { random: fastrand::Rng::with_seed(seed), kinds, deck: Vec::new(), voters: bed.voters })
+        let (drills, kinds) = kinds.into_iter().partition(|kind| kind.is_drill());
+        Ok(Self {
+            random: fastrand::Rng::with_seed(seed),
+            kinds,
+            deck: Vec::new(),
+            drills,
+            drill_deck: Vec::new(),
+            drilled: Duration::ZERO,
+            began: Instant::now(),
+            voters: bed.voters,
+        })
+    }
+
+    pub fn note_drill(&mut self, took: Duration) {
+        self.drilled += took;
+    }
+
+    fn next_drill(&mut self, time_left: Duration) -> Option<Fault> {
+        let is_due = time_left > DRILL_NEEDS && 2 * self.drilled < self.began.elapsed();
+        if !is_due && !self.kinds.is_empty() {
+            return None;
+        }
+        if self.drill_deck.is_empty() {
+            self.drill_deck = self.drills.clone();
+            self.random.shuffle(&mut self.drill_deck);
+        }
+        let kind = self.drill_deck.pop()?;
+        Some(Fault { kind, starts: Duration::ZERO, ends: Duration::ZERO, seed: self.random.u64(..) })
     }
 
     /// No long fault is drawn that would outlast `time_left`.
     pub fn next_round(&mut self, time_left: Duration) -> Round {
+        if let Some(drill) = self.next_drill(time_left) {
+            return Round { faults: vec![drill], recover_first: true, then_recover: true };
+        }
         let mut faults: Vec<Fault> = Vec::new();
         let is_long = self.random.u32(..12) == 0 && time_left > Duration::from_millis(LONG_MS.end);
         for _ in 0..self.random.usize(1..=MAX_OVERLAPPING) {

@@ -15,7 +15,7 @@ use crate::{
     record::Event,
 };
 
-const ASK_WITHIN: Duration = Duration::from_secs(3);
+pub(super) const ASK_WITHIN: Duration = Duration::from_secs(3);
 /// The pause between two looks, in calls of `tend`.
 const TENDS_PER_LOOK: usize = 6;
 /// A voter that lacks more entries than this hasn't caught up.
@@ -44,10 +44,11 @@ impl Run<'_> {
         Ok(recovered)
     }
 
-    fn wait_for(
+    /// Waits until `check` passes, and gives whether it did in time. Otherwise it records a `failure`.
+    pub(super) fn wait_for(
         &mut self,
         failure: fn(String) -> Event,
-        check: impl Fn(&mut Self) -> Result<()>,
+        mut check: impl FnMut(&mut Self) -> Result<()>,
     ) -> Result<bool> {
         let (began, since) = (Instant::now(), self.recorder.now());
         loop {
@@ -55,7 +56,7 @@ impl Run<'_> {
             match check(self) {
                 Ok(()) => return Ok(true),
                 Err(error) if began.elapsed() > RECOVER_WITHIN => {
-                    let what = format!("after {} s without a fault, {error}", RECOVER_WITHIN.as_secs());
+                    let what = format!("after {} s, {error}", RECOVER_WITHIN.as_secs());
                     return self.recorder.write(since, failure(what)).map(|()| false);
                 }
                 Err(_) => {}
@@ -64,15 +65,16 @@ impl Run<'_> {
     }
 
     /// Every node that runs is alive in the catalog's eyes, under its present id, and every voter has caught up.
-    fn check_members(&self) -> Result<()> {
+    pub(super) fn check_members(&self) -> Result<()> {
         let status = self.bed.admin(|store| async move { store.status(ASK_WITHIN).await })?;
+        let voters = self.bed.cluster.voters();
         for host in 0..BARE_HOST {
             let id = self.bed.runtime.block_on(self.bed.cluster.stats(host, ASK_WITHIN))?.id;
             let voter = status.voters.iter().find(|voter| voter.id == id && voter.voting);
             let votes =
                 voter.is_some_and(|voter| voter.leader || voter.behind.is_some_and(|it| it <= MAX_BEHIND));
             if !status.nodes.iter().any(|node| node.id == id && node.alive)
-                || (host < self.bed.voters && !votes)
+                || (voters.contains(&host) && !votes)
             {
                 return Err(Error::timeout(format!(
                     "{} ({id}) hasn't caught up: {:?}",
@@ -82,7 +84,7 @@ impl Run<'_> {
             }
         }
         match status.extents_with_one_copy + status.extents_with_no_copy {
-            _ if status.voters.len() > self.bed.voters => {
+            _ if status.voters.len() > voters.len() => {
                 Err(Error::timeout(format!("a replaced voter is still a member: {:?}", status.voters)))
             }
             0 => Ok(()),
@@ -91,7 +93,7 @@ impl Run<'_> {
     }
 
     /// Both holders of each extent really have it. The catalog can't know of damage that no scrub has found yet.
-    fn check_copies(&mut self) -> Result<()> {
+    pub(super) fn check_copies(&mut self) -> Result<()> {
         let before = self.bed.admin(describe_versions)?;
         let disks = self.survey()?;
         let after = self.bed.admin(describe_versions)?;
@@ -100,7 +102,7 @@ impl Run<'_> {
             let publish = (version.publish.group, version.publish.sequence);
             for extent in manifest.located() {
                 let is_it =
-                    |found: &extents::Extent| (found.publish, found.index) == (publish, extent.index.into());
+                    |found: &extents::Extent| found.is_of(version) && found.index == u64::from(extent.index);
                 let has = |holder: &String| {
                     self.bed.host_at(holder).is_some_and(|host| disks[host].iter().any(is_it))
                 };
@@ -115,10 +117,36 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Waits until retention has deleted what the clients held. Then removes every model, and waits until the
+    /// No store has a copy that repair or a drain has moved away. With no writer left, no file is a spare.
+    fn check_moved_copies(&self) -> Result<()> {
+        let (infos, disks) = (self.bed.admin(describe_versions)?, self.bed.find_extents()?);
+        for Info { version, manifest, .. } in &infos {
+            for extent in manifest.located() {
+                let is_it =
+                    |found: &extents::Extent| found.is_of(version) && found.index == u64::from(extent.index);
+                let is_stray = |host: &usize| {
+                    !extent.holders.iter().any(|holder| holder == self.bed.cluster.address(*host))
+                        && disks[*host].keys().any(is_it)
+                };
+                if let Some(host) = (0..disks.len()).find(is_stray) {
+                    return Err(Error::full(format!(
+                        "{} keeps a third copy of extent {} of version {}, whose holders are {:?}",
+                        host_name(host),
+                        extent.index,
+                        version.number,
+                        extent.holders
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until retention has deleted what the clients held, and moved copies are gone. Then removes every model, and waits until the
     /// nodes have given back all that they took.
     pub(super) fn delete_everything(&mut self) -> Result<()> {
         self.wait_for(Event::Leak, |run| run.bed.admin(check_retention))?;
+        self.wait_for(Event::Leak, |run| run.check_moved_copies())?;
         let freed = |run: &mut Self| {
             run.bed.admin(remove_models)?;
             (0..BARE_HOST).try_for_each(|host| {
@@ -157,7 +185,7 @@ impl Run<'_> {
 }
 
 /// The versions that should be on the disks.
-async fn describe_versions(store: Store) -> Result<Vec<Info>> {
+pub(super) async fn describe_versions(store: Store) -> Result<Vec<Info>> {
     let mut infos = Vec::new();
     for model in store.models(ASK_WITHIN).await? {
         for version in model.versions.iter().filter(|version| version.durability == Durability::Disk) {

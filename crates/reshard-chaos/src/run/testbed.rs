@@ -1,6 +1,12 @@
 //! A cluster on this machine, with all the means of breaking it that the machine offers.
 
-use std::{collections::BTreeMap, ffi::OsString, path::Path, process::Command, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ffi::OsString,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
 
 use futures::{FutureExt, future::select_all};
 use reshard_base::Result;
@@ -16,6 +22,7 @@ use super::{
     tool,
 };
 use crate::{
+    extents::{self, Extent},
     load::{self, BARE_HOST, HOSTS, STORES, TEND_EVERY},
     record::FaultKind::{self, *},
 };
@@ -34,6 +41,7 @@ pub struct Testbed {
     pub runtime: Runtime,
     /// The stores' folders.
     pub disks: Vec<Disk>,
+    /// How many nodes vote, except during a drill.
     pub voters: usize,
     pub skipped: BTreeMap<FaultKind, String>,
 }
@@ -54,10 +62,11 @@ impl Testbed {
         };
         // First, so that every thread that is started later shares the mounts.
         let trial = disk::make_mounts_private().and_then(|()| try_file_system(folder));
-        let own_disks = allows(&[FillDisk, PowerCut, PowerCutAll], trial);
+        let own_disks = allows(&[FillDisk, PowerCut, PowerCutAll, ReadOnlyLog], trial);
         let fabric = Fabric::new(1, None);
         allows(&[Noise], fabric.as_ref().map_err(Clone::clone).and_then(|fabric| set_noise(fabric, 0, true)));
-        let namespaces = allows(&[Partition, OneWay], fabric.map(drop));
+        let namespaces =
+            allows(&[Partition, OneWay, CutLink, BrokenLink, CutHolders, OldBackupCut], fabric.map(drop));
         let wrapper = clock::wrapper(folder);
         allows(&[ClockJump], wrapper.clone().map(drop));
 
@@ -106,8 +115,25 @@ impl Testbed {
             }
             host
         };
-        let first = select_all((0..self.voters).map(|host| leads(host).boxed_local()));
+        let first = select_all(self.cluster.voters().into_iter().map(|host| leads(host).boxed_local()));
         self.runtime.block_on(async { timeout(FIND_LEADER_WITHIN, first).await.ok().map(|(host, ..)| host) })
+    }
+
+    /// The intact extents on each store's disk, with their files.
+    pub fn find_extents(&self) -> Result<Vec<BTreeMap<Extent, PathBuf>>> {
+        extents::find(&Vec::from_iter(self.disks.iter().map(|disk| disk.dir.as_path())))
+    }
+
+    /// Drops all packets between the two sets of hosts, until the fabric is healed.
+    pub fn separate(&self, these: &[usize], those: &[usize]) -> Result<()> {
+        let fabric = self.cluster.fabric()?;
+        fabric.block(these, those)?;
+        fabric.block(those, these)
+    }
+
+    /// Drops all packets between these hosts and the rest.
+    pub fn cut_off(&self, side: &[usize]) -> Result<()> {
+        self.separate(side, &Vec::from_iter((0..HOSTS).filter(|host| !side.contains(host))))
     }
 
     pub fn host_at(&self, address: &str) -> Option<usize> {

@@ -1,0 +1,46 @@
+//! Links that stay broken for longer than a lease.
+
+use std::time::{Duration, Instant};
+
+use fastrand::Rng;
+use reshard_base::Error;
+
+use super::{Run, Step};
+use crate::{
+    load::{KEEPER_HOSTS, RETAKEN_WITHIN},
+    record::Event,
+};
+
+/// The documented lease of a hold is 30 s.
+const OUTLASTS_LEASE: Duration = Duration::from_secs(35);
+/// Long enough that no call which began before a cut counts as a success after it.
+const CUT_TAKES_EFFECT: Duration = Duration::from_secs(2);
+/// How long the keepers get to check their holds, beyond the time that the holds get.
+const KEEPERS_NEED: Duration = Duration::from_secs(10);
+
+impl Run<'_> {
+    /// Breaks one link to the leader. Every client must go on working, and every hold must last.
+    pub(super) fn work_around_a_link(&mut self, random: &mut Rng) -> Step<String> {
+        let find = |run: &mut Self| run.bed.find_leader().ok_or_else(|| Error::timeout("no voter leads"));
+        let leader = self.require(Event::Stall, "with no fault", find)?;
+        let keeper = random.choice(KEEPER_HOSTS).filter(|_| random.bool());
+        let (began, link) = (Instant::now(), self.cut_link(leader, keeper, random)?);
+        self.pass(CUT_TAKES_EFFECT)?;
+        self.require_progress(&format!("with only the link between {link} broken"))?;
+        if keeper.is_some() {
+            self.pass(OUTLASTS_LEASE.saturating_sub(began.elapsed()))?;
+        }
+        self.bed.cluster.fabric()?.heal()?;
+        Ok(link)
+    }
+
+    /// Lets the keepers' leases end, and then gives them the calm in which to see what became of their holds.
+    pub(super) fn cut_holders(&mut self) -> Step<String> {
+        self.bed.cut_off(&KEEPER_HOSTS)?;
+        self.pass(OUTLASTS_LEASE)?;
+        self.bed.cluster.fabric()?.heal()?;
+        self.require_progress("after the heal")?;
+        self.pass(Duration::from_nanos(RETAKEN_WITHIN as u64) + KEEPERS_NEED)?;
+        Ok(format!("hosts {KEEPER_HOSTS:?}"))
+    }
+}
