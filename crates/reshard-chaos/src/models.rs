@@ -111,7 +111,10 @@ impl Model {
             edge(cut.piece)..edge(cut.piece + 1)
         };
         let region = |(tensor, Tensor { rows, columns, .. })| match cut.by_columns >> tensor & 1 {
-            _ if tensor == REPLICATED => Region { tensor, rows: 0..rows, columns: 0..columns },
+            // Replicas that differ would reveal ranks that are out of step.
+            _ if tensor == REPLICATED && self != Self::Adapter => {
+                Region { tensor, rows: 0..rows, columns: 0..columns }
+            }
             0 => Region { tensor, rows: piece(rows), columns: 0..columns },
             _ => Region { tensor, rows: 0..rows, columns: piece(columns) },
         };

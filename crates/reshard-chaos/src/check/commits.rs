@@ -75,7 +75,7 @@ fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -
     let before = before.filter(|it| history.model != Model::Adapter || !it.numbers.is_empty());
     if !history.is_whole(stamp) {
         Some(format!("which only ranks {:?} began", publish.ranks))
-    } else if let Some(error) = publish.refused.filter(|_| !may_be_lost) {
+    } else if let Some(error) = publish.refusals.values().next().filter(|_| !may_be_lost) {
         Some(format!("and a rank was told that this failed: {:?}", error.message))
     } else if (publish.numbers.len() > 1 && !may_be_lost)
         || publish.wanted.is_some_and(|wanted| wanted != number)

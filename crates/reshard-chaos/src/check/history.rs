@@ -27,8 +27,8 @@ pub struct Publish<'a> {
     pub first_began: Option<Time>,
     pub wanted: Option<u64>,
     pub pin: Option<&'a str>,
-    /// Some rank was told that it will never commit.
-    pub refused: Option<&'a Error>,
+    /// The ranks that were told that it will never commit, and haven't begun it again, by their processes.
+    pub refusals: BTreeMap<&'a str, &'a Error>,
     /// The numbers that it was acknowledged or seen as.
     pub numbers: BTreeSet<u64>,
 }
@@ -86,6 +86,7 @@ impl<'a> History<'a> {
             Call::Publishing { stamp, rank, version, pin } => {
                 let publish = self.publishes.entry(*stamp).or_default();
                 publish.ranks.insert(*rank);
+                publish.refusals.remove(entry.who.as_str());
                 publish.began = publish.began.max(entry.from);
                 publish.first_began.get_or_insert(entry.from);
                 publish.wanted = publish.wanted.or(*version);
@@ -93,7 +94,7 @@ impl<'a> History<'a> {
             }
             Call::Published { stamp, result: Ok(version) } => self.saw(entry, *version, Some(*stamp)),
             Call::Published { stamp, result: Err(error) } if error.kind != ErrorKind::Timeout => {
-                self.publishes.entry(*stamp).or_default().refused = Some(error);
+                self.publishes.entry(*stamp).or_default().refusals.insert(&entry.who, error);
             }
             Call::Latest(Ok(Some(version))) => self.saw(entry, *version, None),
             Call::Versions(Ok(versions)) => {
@@ -131,6 +132,15 @@ impl<'a> History<'a> {
         self.lapses.iter().copied().find(|lapse| lapse.overlaps(version.began, version.first_seen.to))
     }
 
+    /// Whether a majority had been forced during this call, and no version was known to have committed since.
+    /// Until one has, the survivor's newest is the latest, and may have been deleted in the lapse.
+    pub fn awaits_commit_since_forced(&self, entry: &Entry) -> bool {
+        self.lapses.iter().filter(|lapse| lapse.to < entry.to).any(|lapse| {
+            let first = self.versions.values().find(|version| version.began > lapse.to);
+            first.is_none_or(|version| entry.from <= version.first_seen.to)
+        })
+    }
+
     pub fn is_whole(&self, stamp: Stamp) -> bool {
         let size = self.launches.get(&stamp.launch).map(|launch| launch.world_size as usize);
         self.publishes.get(&stamp).is_some_and(|publish| size == Some(publish.ranks.len()))
@@ -150,7 +160,7 @@ impl<'a> History<'a> {
         let previous = self.versions.range(..number).rev().find_map(|(_, version)| version.claims.first());
         self.publishes.iter().map(|(stamp, publish)| (*stamp, publish)).filter(move |(stamp, publish)| {
             publish.numbers.is_empty()
-                && publish.refused.is_none()
+                && publish.refusals.is_empty()
                 && self.is_whole(*stamp)
                 && previous.is_none_or(|previous| !self.fences(previous.launch, stamp.launch))
         })

@@ -114,19 +114,10 @@ impl<'a> Keeping<'a> {
                 let first = self.history.versions.values().next()?.first_seen.to;
                 (self.history.before(first, entry.from)
                     && entry.to - entry.from < MAX_SILENCE
-                    && !self.latest_may_be_lost(entry))
+                    && !self.history.awaits_commit_since_forced(entry))
                 .then_some("the latest")
             }
         }
-    }
-
-    /// Whether a majority has been forced, and no version has been known to commit since. The survivor's newest
-    /// may have been deleted in the lapse.
-    fn latest_may_be_lost(&self, entry: &Entry) -> bool {
-        self.history.lapses.iter().any(|lapse| {
-            let mut newer = self.history.versions.values().filter(|version| version.began > lapse.to);
-            lapse.to < entry.to && newer.next().is_none_or(|version| entry.from <= version.first_seen.to)
-        })
     }
 
     fn denies(&self, error: &Error) -> bool {

@@ -3,6 +3,7 @@
 mod commits;
 mod contents;
 mod deleted;
+mod errors;
 mod forced;
 mod history;
 mod kept;
@@ -12,11 +13,10 @@ mod tests;
 
 use history::History;
 use kept::Keeping;
-use reshard_base::{Error, ErrorKind};
 
 use crate::{
     models::Model,
-    record::{Call, Entry, Event, SECOND, Time},
+    record::{Entry, Event, SECOND, Time},
     report::{Report, Rule, Violation},
 };
 
@@ -57,8 +57,7 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
             Event::Leak(what) => judge.violation(Rule::Freed, entry.from, what.clone()),
             Event::Loss(what) => judge.violation(Rule::Copies, entry.from, what.clone()),
             Event::Misadvice(what) => judge.violation(Rule::Errors, entry.from, what.clone()),
-            Event::Call(model, call) => check_error(&mut judge, *model, entry, call),
-            Event::Harm | Event::Repaired | Event::Forced | Event::Listing { .. } => {}
+            Event::Call(..) | Event::Harm | Event::Repaired | Event::Forced | Event::Listing { .. } => {}
         }
     }
     judge.report.fault_count = judge.report.faults.values().sum();
@@ -66,6 +65,7 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
     for model in Model::ALL {
         let mut history = History::new(model, entries, skew);
         commits::check(&mut judge, &mut history);
+        errors::check(&mut judge, &history);
         order::check(&mut judge, &history);
         let keeping = Keeping::new(&history);
         kept::check(&mut judge, &keeping);
@@ -78,36 +78,4 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
     }
     judge.report.violations.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     judge.report
-}
-
-fn error_of(call: &Call) -> Option<&Error> {
-    match call {
-        Call::Open { result: Err(error), .. }
-        | Call::Published { result: Err(error), .. }
-        | Call::Latest(Err(error))
-        | Call::Versions(Err(error))
-        | Call::Resolve { result: Err(error), .. }
-        | Call::Read { result: Err(error), .. } => Some(error),
-        _ => None,
-    }
-}
-
-/// A fault may delay or refuse a call, but must not tell a caller that did nothing wrong to fix its call.
-fn check_error(judge: &mut Judge, model: Model, entry: &Entry, call: &Call) {
-    let Some(error) = error_of(call) else { return };
-    judge.report.checked.failed_calls += 1;
-    let is_fair = match (error.kind, call) {
-        (ErrorKind::Unavailable | ErrorKind::Timeout | ErrorKind::Full, _) => true,
-        (ErrorKind::NotFound, Call::Resolve { .. } | Call::Read { .. }) => true,
-        (ErrorKind::Conflict, Call::Open { .. } | Call::Published { .. }) => true,
-        // Under a run name that is used again, a dead rank's opening may still be waiting, with another cut.
-        (ErrorKind::InvalidArgument, Call::Open { launch, run, .. }) => {
-            *run != crate::load::fresh_run(*launch)
-        }
-        (ErrorKind::InvalidArgument, Call::Published { .. }) => error.message.contains("meta isn't JSON"),
-        _ => false,
-    };
-    if !is_fair {
-        judge.blame(Rule::Errors, model, entry, format_args!("{:?}: {:?}", error.kind, error.message));
-    }
 }

@@ -115,7 +115,10 @@ fn check_each_client(judge: &mut Judge, history: &History) {
         }
         let Some(version) = latest_in(call) else { continue };
         let seen = highest.entry(&entry.who).or_default();
-        if version < *seen {
+        // A list says what exists, so it rightly lacks a version that a forced majority has lost.
+        let lacks_lost = matches!(call, Call::Versions(_))
+            && history.lapse_of(*seen).is_some_and(|lapse| lapse.to < entry.to);
+        if version < *seen && !lacks_lost {
             judge.blame(
                 Rule::Order,
                 history.model,

@@ -300,6 +300,16 @@ fn a_forced_majority_may_undo_only_the_pins_and_deletions_of_its_lapse() {
     assert_eq!(Record::good().forced(210, 250).missing(300, Selector::Number(2)).broken(), [Rule::Kept]);
 }
 
+#[test]
+fn a_lower_latest_is_refused_only_until_the_first_commit_after_a_forced_majority() {
+    let refused = |record: Record, at| record.call(at, Call::Latest(Err(Error::conflict("lower")))).broken();
+    let forced = || Record::good().forced(190, 250).commit(400, stamp(1, 2), 9);
+    assert_eq!(refused(Record::good(), 300), [Rule::Errors]);
+    assert_eq!(refused(forced(), 230), [Rule::Errors]);
+    assert_eq!(refused(forced(), 300), []);
+    assert_eq!(refused(forced(), 500), [Rule::Errors]);
+}
+
 /// The definition of linearizability: some order of the calls fits both their times and a register that only grows.
 fn some_order_fits(left: &[Operation], latest: u64) -> bool {
     left.is_empty()

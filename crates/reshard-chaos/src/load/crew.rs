@@ -12,7 +12,7 @@ use reshard_base::{Error, Result, random_u64};
 use reshard_bench::cluster::Process;
 use rustix::process::Signal;
 
-use super::{BARE_HOST, Job, Part, STORES, cast::cast, progress_file, rank::Rank};
+use super::{BARE_HOST, Job, Manner, Part, STORES, cast::cast, progress_file, rank::Rank};
 use crate::{
     args::Share,
     models::{Cut, Model},
@@ -45,6 +45,7 @@ struct Trainer {
     ranks: Vec<Member>,
     /// The launch before, left running until it learns that it was fenced.
     zombies: Vec<Member>,
+    launches: u64,
     launched: Time,
     /// When it is launched again although nothing is wrong.
     preempted: Time,
@@ -104,7 +105,11 @@ impl Launcher<'_> {
     }
 
     fn relaunch(&mut self, trainer: &mut Trainer) -> Result<()> {
-        let (model, launch, now) = (trainer.model, random_u64(), self.recorder.now());
+        // The manners take turns, so that even a short run has them all.
+        let manners = Manner::ALL.len() as u64;
+        let launch = random_u64() / manners * manners + trainer.launches % manners;
+        let (model, now) = (trainer.model, self.recorder.now());
+        trainer.launches += 1;
         let old = std::mem::take(&mut trainer.ranks);
         // Ranks that open again would fence the new launch, so they are ended, as a scheduler would end them.
         let reopens = model == Model::Adapter;
@@ -116,8 +121,11 @@ impl Launcher<'_> {
             trainer.run = super::fresh_run(launch);
         }
         if trainer.cut.pieces == 0 || self.random.bool() {
-            trainer.cut =
-                Cut { by_columns: self.random.u8(..), piece: 0, pieces: self.random.u32(1..=MAX_RANKS) };
+            trainer.cut = Cut {
+                by_columns: self.random.u8(..),
+                piece: 0,
+                pieces: self.random.u32(1 + u32::from(reopens)..=MAX_RANKS),
+            };
         }
         for piece in 0..trainer.cut.pieces {
             let rank = Rank { model, launch, run: trainer.run.clone(), cut: Cut { piece, ..trainer.cut } };
@@ -162,6 +170,7 @@ impl<'a> Crew<'a> {
             cut: Cut { by_columns: 0, piece: 0, pieces: 0 },
             ranks: Vec::new(),
             zombies: Vec::new(),
+            launches: 0,
             launched: 0,
             preempted: 0,
             failed: Some(0),

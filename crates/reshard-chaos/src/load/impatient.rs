@@ -51,7 +51,7 @@ impl Client {
             } else if sums != before {
                 self.record(model, from, Call::Scribbled)?;
             }
-            self.record(model, from, Call::Claimed { said: read, read })?;
+            self.record(model, from, Call::Claimed { said: reader.version(), read })?;
         }
     }
 

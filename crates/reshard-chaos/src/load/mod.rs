@@ -20,6 +20,7 @@ pub use alone::alone;
 pub use cast::{BARE_HOST, HOSTS, KEEPER_HOSTS, STORES};
 pub use crew::{Crew, TEND_EVERY};
 pub use keeper::RETAKEN_WITHIN;
+pub use recovering::Manner;
 use reshard_base::{Result, checksum};
 use reshard_client::{ConnectOptions, Selector, Store, VersionInfo};
 use serde::{Deserialize, Serialize};

@@ -17,26 +17,43 @@ use crate::{
 
 /// One publish in this many is made to fail, on each rank.
 const FAIL_ONE_IN: u32 = 25;
-/// And one in this many is skipped.
-const SKIP_ONE_IN: u32 = 100;
+/// A careless rank skips one publish in this many.
+const SKIP_ONE_IN: u32 = 40;
 /// After this many failures with no commit between them, the rank ends and its trainer is launched again.
-const MAX_FAILURES_IN_A_ROW: u32 = 4;
+const MAX_FAILURES_IN_A_ROW: u32 = 6;
 
-/// Half of the launches give `step`.
-fn gives_step(launch: u64) -> bool {
-    launch.is_multiple_of(2)
+/// How the ranks of one launch publish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Manner {
+    /// They give no `step`.
+    Plain,
+    /// They give `step`, and go on with the next one after a failure.
+    Stepped,
+    /// They give `step`, and publish a step again if its call failed.
+    Retrying,
+    /// They give `step`, and now and then one skips a publish in silence.
+    Careless,
+}
+
+impl Manner {
+    pub const ALL: [Self; 4] = [Self::Plain, Self::Stepped, Self::Retrying, Self::Careless];
+
+    /// A launch's number tells its manner, so that the record needn't.
+    pub fn of(launch: u64) -> Self {
+        Self::ALL[(launch % Self::ALL.len() as u64) as usize]
+    }
 }
 
 impl Client {
     pub(super) async fn train_and_recover(&mut self, job: Rank) -> Result<()> {
         let (model, rank, regions) = (job.model, job.cut.piece, job.model.regions(job.cut));
         let Some(mut writer) = self.open(&job).await? else { return Ok(()) };
-        let (mut buffers, mut failures) = (model.buffers(&regions), 0);
+        let (manner, mut buffers) = (Manner::of(job.launch), model.buffers(&regions));
+        let (mut steps, mut retry, mut failures) = (0.., None, 0);
         let mut unheard: Option<(Stamp, Time, Commit)> = None;
-        for step in 0.. {
+        while let Some(step) = retry.take().or_else(|| steps.next()) {
             self.pause(model.spec().pause_ms).await;
-            // Only `step` can reveal a publish that is skipped in silence.
-            if gives_step(job.launch) && self.one_in(SKIP_ONE_IN) {
+            if manner == Manner::Careless && self.one_in(SKIP_ONE_IN) {
                 continue;
             }
             let stamp = Stamp { launch: job.launch, step };
@@ -51,19 +68,22 @@ impl Client {
                 self.note_progress()?;
                 failures = 0;
             }
-            match published {
-                Ok(commit) => unheard = Some((stamp, from, commit)),
-                Err(error) => {
-                    self.await_outcome(model, stamp, from, Err(error)).await?;
-                    failures += 1;
-                    drop(writer);
-                    if failures == MAX_FAILURES_IN_A_ROW {
-                        break;
-                    }
-                    let Some(next) = self.open(&job).await? else { break };
-                    writer = next;
+            let error = match published {
+                Ok(commit) => {
+                    unheard = Some((stamp, from, commit));
+                    continue;
                 }
+                Err(error) => error,
+            };
+            self.await_outcome(model, stamp, from, Err(error)).await?;
+            drop(writer);
+            failures += 1;
+            if failures == MAX_FAILURES_IN_A_ROW {
+                break;
             }
+            let Some(next) = self.open(&job).await? else { break };
+            writer = next;
+            retry = (manner == Manner::Retrying).then_some(step);
         }
         Ok(())
     }
@@ -74,10 +94,7 @@ impl Client {
             true => Some(NOT_JSON.into()),
             false => serde_json::to_string(&stamp).ok().filter(|_| rank == 0),
         };
-        PublishOptions {
-            meta,
-            step: gives_step(stamp.launch).then_some(stamp.step.into()),
-            ..Default::default()
-        }
+        let step = (Manner::of(stamp.launch) != Manner::Plain).then_some(stamp.step.into());
+        PublishOptions { meta, step, ..Default::default() }
     }
 }

@@ -127,7 +127,7 @@ impl Run<'_> {
     pub(super) fn stop(&self, host: usize) -> Result<()> {
         let (cluster, from) = (&self.bed.cluster, self.recorder.now());
         // One that is still starting doesn't handle the signal yet.
-        if !self.answers(host) || self.was_just_full(host) || self.damaged_logs.contains(&host) {
+        if !self.answers(host) || self.was_just_full(host) {
             cluster.kill(host);
         }
         match self.bed.runtime.block_on(cluster.stop(host, STOP_WITHIN)) {
@@ -147,9 +147,6 @@ impl Run<'_> {
 
     fn damage(&mut self, kind: FaultKind, host: usize, random: &mut Rng) -> Result<()> {
         let (cluster, disk) = (&self.bed.cluster, &self.bed.disks[host]);
-        if kind == FlipLog {
-            self.damaged_logs.insert(host);
-        }
         // A backup that was kept may be from before a wipe, and so from a member that has been replaced.
         if kind == RollBack && (!disk.backup.exists() || random.bool()) {
             self.back_up(host, &disk.backup)?;

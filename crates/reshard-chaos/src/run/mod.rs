@@ -44,8 +44,6 @@ struct Run<'a> {
     full: BTreeSet<usize>,
     /// When each of the others last was.
     last_full: BTreeMap<usize, Instant>,
-    /// Hosts whose catalog logs were damaged. A voter may stop there, and is then wiped, as its error advises.
-    damaged_logs: BTreeSet<usize>,
     /// A host whose node is meant to refuse to start, and the last line of its log once it has.
     refusing: Option<usize>,
     refusal: Option<String>,
@@ -92,7 +90,6 @@ fn play(args: &ChaosArgs, seed: u64, program: &[OsString], folder: &Path, out: &
         crew: Crew::new(&recorder, out, seed, Share { index: 0, count: 1 }, command_on)?,
         full: BTreeSet::new(),
         last_full: BTreeMap::new(),
-        damaged_logs: BTreeSet::new(),
         refusing: None,
         refusal: None,
         program,
@@ -185,8 +182,6 @@ impl Run<'_> {
                 if self.full.contains(&host) {
                     continue;
                 }
-            } else if self.damaged_logs.remove(&host) {
-                self.harm(|run| run.bed.disks[host].wipe())?;
             } else {
                 self.recorder.write(self.recorder.now(), Event::Crash(error.message))?;
             }

@@ -36,7 +36,6 @@ impl Run<'_> {
             run.check_copies()
         })?;
         self.crew.calm = false;
-        self.damaged_logs.clear();
         self.slowest_recovery = self.slowest_recovery.max(began.elapsed());
         if recovered {
             self.recorder.write(since, Event::Repaired)?;

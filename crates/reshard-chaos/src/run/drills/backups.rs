@@ -24,7 +24,7 @@ struct Backup {
     id: Option<NodeId>,
     /// Its voter was the only one.
     is_sole: bool,
-    /// Its seat has been removed since, or a majority has been forced. Such a voter needs an operator.
+    /// Its seat has been removed since, or a majority was forced without it. Such a voter needs an operator.
     is_unseated: bool,
 }
 
@@ -47,8 +47,11 @@ impl Backups {
         self.0.iter_mut().filter(|backup| backup.id == Some(id)).for_each(|backup| backup.is_unseated = true);
     }
 
-    pub(super) fn note_forced(&mut self) {
-        self.0.iter_mut().for_each(|backup| backup.is_unseated = true);
+    pub(super) fn note_forced(&mut self, survivor: NodeId) {
+        self.0
+            .iter_mut()
+            .filter(|backup| backup.id != Some(survivor))
+            .for_each(|backup| backup.is_unseated = true);
     }
 }
 

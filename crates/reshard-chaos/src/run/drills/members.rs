@@ -132,7 +132,7 @@ impl Run<'_> {
         self.recorder.write(lapse_began, Event::Forced)?;
 
         self.operate(&["force-majority", "--dir", &self.bed.disks[survivor].dir.to_string_lossy()])?;
-        self.backups.note_forced();
+        self.backups.note_forced(survivor_id);
         self.keep_sole_backup(survivor)?;
         cluster.start(survivor)?;
         for host in &left_out {

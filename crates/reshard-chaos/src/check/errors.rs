@@ -1,0 +1,62 @@
+//! A fault may delay or refuse a call, but must not tell a caller that did nothing wrong to fix its call.
+
+use reshard_base::{Error, ErrorKind};
+
+use super::{History, Judge};
+use crate::{
+    load::{Manner, fresh_run},
+    models::Model,
+    record::{Call, Entry},
+    report::Rule,
+};
+
+pub fn check(judge: &mut Judge, history: &History) {
+    for (entry, call) in &history.calls {
+        let Some(error) = error_of(call) else { continue };
+        judge.report.checked.failed_calls += 1;
+        if !is_fair(history, entry, call, error) {
+            judge.blame(
+                Rule::Errors,
+                history.model,
+                entry,
+                format_args!("{:?}: {:?}", error.kind, error.message),
+            );
+        }
+    }
+}
+
+fn error_of(call: &Call) -> Option<&Error> {
+    match call {
+        Call::Open { result: Err(error), .. }
+        | Call::Published { result: Err(error), .. }
+        | Call::Latest(Err(error))
+        | Call::Versions(Err(error))
+        | Call::Resolve { result: Err(error), .. }
+        | Call::Read { result: Err(error), .. } => Some(error),
+        _ => None,
+    }
+}
+
+fn is_fair(history: &History, entry: &Entry, call: &Call, error: &Error) -> bool {
+    match (error.kind, call) {
+        (ErrorKind::Unavailable | ErrorKind::Timeout | ErrorKind::Full, _) => true,
+        (ErrorKind::NotFound, Call::Resolve { .. } | Call::Read { .. }) => true,
+        (ErrorKind::Conflict, Call::Open { .. } | Call::Published { .. }) => true,
+        // A client that has seen a version which a forced majority lost is refused the lower one.
+        (ErrorKind::Conflict, Call::Latest(_) | Call::Versions(_) | Call::Resolve { .. }) => {
+            history.awaits_commit_since_forced(entry)
+        }
+        // Under a run name that is used again, a dead rank's opening may still be waiting, with another cut.
+        (ErrorKind::InvalidArgument, Call::Open { launch, run, .. }) => *run != fresh_run(*launch),
+        (ErrorKind::InvalidArgument, Call::Published { stamp, .. }) => {
+            // Ranks that give `step` and skip nothing must be put back in step, so they get no such error.
+            let out_of_step = match (history.model, Manner::of(stamp.launch)) {
+                (Model::Adapter, Manner::Plain) => error.message.contains("`step=`"),
+                (Model::Adapter, Manner::Careless) => error.message.contains("disagree on `step`"),
+                _ => false,
+            };
+            out_of_step || error.message.contains("meta isn't JSON")
+        }
+        _ => false,
+    }
+}
