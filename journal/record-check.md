@@ -6,7 +6,72 @@ The promises are about what clients are told and what is on the disks, so a test
 We needed one checker for a local run and for a real cluster, written without the product's code. All figures here
 are from a 32-core machine that other builds kept at a load of 15 to 350.
 
+## The promises, and the rule for each
+
+The list was made afresh from the README, the pages under `docs/` and the faults that directed tests had found in
+a release in which 30 minutes of random faults had found none. "Gap" marks what no rule or no fault reached then.
+
+| Promise | Rule | Reached by |
+|---|---|---|
+| An acknowledged version is synced on two hosts, and survives one loss or a power cut of all | `copies` | `wipe`, `power-cut`, `power-cut-all` |
+| Repair brings a copy back by itself, also under load | `progress`, within 90 s | `wipe`, `roll-back`, `flip-extents` |
+| No last copy of a chunk is deleted | `copies`, `kept` | Gap: `flip-both` |
+| A commit that was refused never happens; one that timed out may | `commits` | Every fault |
+| A read gives one version's bytes | `bytes` | Every read |
+| A read that fails leaves the arrays alone | `bytes` | Every read that fails |
+| So does a cancelled read, and `reader.version` is right | `bytes` | Gap: the impatient readers |
+| No version mixes launches | `commits`, `bytes` | Relaunches beside the old launch |
+| Not even with a rank left from an earlier attempt under the same run name | The same | Gap: the load had killed such ranks |
+| No version mixes steps after the documented recovery, or after a skip with `step=` | The same | Gap: the recovering trainer |
+| Ranks that give `step=` get back in step; others are told how to | `errors`, `progress` | Gap: the same trainer |
+| `latest` only grows, and commits are linearizable | `order` | Every fault |
+| Also when a backup of a sole voter is restored, cut off or not | `order`, `kept`, `copies` | Gap: `old-backup`, `old-backup-cut` |
+| No number names two contents, and no client's `latest` falls, after `force-majority` | `commits`, `order` | Gap: `force-majority` |
+| `force-majority` loses only what the survivor lacked | `kept`, `order`, `copies` | Gap: the same |
+| A fenced group commits nothing | `commits` | Relaunches |
+| A fault delays or refuses, and blames no caller | `errors`, `crash` | Every fault |
+| Work resumes once a fault is over | `progress` | Every fault |
+| One broken link stops nobody | `progress`, during the fault | Gap: `broken-link`, `cut-link` |
+| Changes of members work under load, and running processes learn of them | All, and `progress` during a crash | Gap: `replace-voter`, `regrow` |
+| A true one-voter cluster restarts by itself | `progress` | Gap: `regrow` |
+| A voter with an old, empty or damaged log catches up by itself | `order`, `progress` | `wipe`, `roll-back`, `flip-log` |
+| A sound log is never called damaged | `errors` | Gap: `read-only-log` |
+| `reshard up` survives one lost folder | `progress`, `copies` | Gap: `lose-up-folder` |
+| A retained, pinned or held version stays; a deleted one stays deleted | `kept` | Holders and curators |
+| A lapsed hold is taken again, or says that its version is gone | `kept` | Gap: the keepers, `cut-holders` |
+| Space comes back | `freed` | The end of each run |
+| Also that of copies that repair or `drain` moved | `freed` | Gap: `drain`. Removing every model had hidden them. |
+
+These are still outside chaos:
+
+| Promise | Why | Checked instead by |
+|---|---|---|
+| A Python call that is cancelled or gets Ctrl-C has written nothing, or returns | The clients are in Rust, where cancelling is dropping a future | The Python tests |
+| Two builds agree on a plan's byte order | A run has one build | Golden files |
+| `after=` after `rm` of the newest version | The order rule takes the end of a list for the latest, so curators spare the newest | Tests of the catalog |
+| A refused `import` fences nobody; `export` mixes no versions | The load uses no files | The commands' tests |
+| Bad inodes, locks across NFS clients, containers on one kernel | They need other mounts and hosts | Scenarios and the commands' tests |
+| `status --check` fails when repair or the scrub is overdue | Chaos bounds repair, but doesn't judge that warning | Scenarios |
+| Pins that move | The rule for pins relies on each name being used once | Tests of the catalog |
+| No call *fails* during a change of members | Chaos allows timeouts and refusals at any time | `scripts/recipes`, the test of rolling restarts |
+| Credentials, TLS, budgets and speed | They are no promises about faults | Their own tests, and the benchmark |
+
 ## Choices
+
+**Recipes are drills, and overlap no other fault.** A recipe has many steps, each of which waits for the cluster, and a
+random fault in the middle of one soon passes what is promised: three voters of which one is leaving and one is down.
+So a drill starts on a healthy cluster, under the same load and checker. Drills get half of a long run's time. They
+share the cluster with the random faults before and after them, so a backup may be restored many changes later.
+
+**A forced majority has a lapse with two known ends.** Excusing everything before `force-majority` would have let it
+lose anything. The drill notes the time, waits until the survivor lacks no entry, and only then lets it fall behind.
+Only changes from that time until the old voters are gone may be forgotten. The voters that will be lost are drained
+first, so no byte is lost with them, and a version that was pinned or held throughout must still be there. A number
+that names two contents, and a client whose own `latest` falls, are never excused.
+
+**A keeper has two holds, and a pin under one.** With a retention of two versions and a trainer that runs on, any version
+is deleted as soon as its hold lapses, and "taken again" would never be tested. The pin keeps one version through the cut. It is
+removed 15 s after the catalog is back in reach, and from then on only the hold can keep that version.
 
 **Clients record checksums, and the checker makes the bytes again.** The alternative was for readers to compare in
 place and record a verdict. That trusts the version's `meta`, and `get` returns none. Every word is a function of its

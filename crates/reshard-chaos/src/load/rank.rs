@@ -23,6 +23,8 @@ pub struct Rank {
     pub model: Model,
     pub launch: u64,
     pub run: String,
+    /// Its launcher's count of restarts, if it has one.
+    pub restarts: Option<u32>,
     /// Its piece is its rank.
     pub cut: Cut,
 }
@@ -30,7 +32,7 @@ pub struct Rank {
 impl Client {
     /// Gives the rank's writer, unless it failed to open.
     pub(super) async fn open(&self, job: &Rank) -> Result<Option<Writer>> {
-        let Rank { model, launch, run, cut } = job.clone();
+        let Rank { model, launch, run, cut, .. } = job.clone();
         let (regions, rank, world_size) = (model.regions(cut), cut.piece, cut.pieces);
         let options = WriterOptions { rank, world_size, run: run.clone(), aliases: Vec::new() };
         let from = self.now();
