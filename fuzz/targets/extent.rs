@@ -16,8 +16,7 @@ mod direct;
 #[allow(dead_code, reason = "nothing is written here")]
 #[path = "../../crates/reshard-node/src/store/file.rs"]
 mod file;
-#[allow(dead_code, reason = "only `file` uses it")]
-#[path = "../../crates/reshard-node/src/folder.rs"]
+#[path = "../../crates/reshard-node/src/folder/create.rs"]
 mod folder;
 
 const HEADER_BYTES: usize = 4096;

@@ -35,12 +35,11 @@ impl Harm {
     fn inflict(self, dir: &Path) {
         let (log, record) = (dir.join("catalog/log.redb"), dir.join("node.json"));
         match self {
-            Deleted => fs::remove_dir_all(dir).unwrap(),
-            Emptied => {
-                for path in fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()) {
-                    if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }.unwrap();
-                }
-            }
+            // A running node may add a file meanwhile.
+            Deleted => eventually("the folder is deleted", || fs::remove_dir_all(dir).is_ok()),
+            Emptied => eventually("the folder is emptied", || {
+                Command::new("find").arg(dir).args(["-mindepth", "1", "-delete"]).status().unwrap().success()
+            }),
             LogDamaged => {
                 let mut bytes = fs::read(&log).unwrap();
                 bytes[4096..].iter_mut().step_by(61).for_each(|byte| *byte ^= 1);
@@ -188,6 +187,9 @@ fn sole_voter() -> (Home, Vec<String>) {
 
 #[test]
 fn a_sound_log_that_cannot_be_opened_is_not_called_damaged() {
+    if !common::can_unshare() {
+        return;
+    }
     let (home, args) = sole_voter();
     let names = || Vec::from_iter(contents(&home.path("n")).into_keys());
     let before = names();

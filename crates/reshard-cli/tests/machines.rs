@@ -33,6 +33,9 @@ fn a_folder_in_use_is_refused_on_another_nfs_client() {
 
 #[test]
 fn containers_with_their_own_boot_ids_are_one_host() {
+    if !common::can_unshare() {
+        return;
+    }
     let (cluster, addresses) = (Cluster::start(), free_addresses::<3>());
     let start = |(index, address): (usize, &String)| {
         // The first runs on the machine itself. The others get what LXC and systemd-nspawn give a container.

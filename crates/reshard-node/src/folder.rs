@@ -1,17 +1,16 @@
 //! A node's folder: its identity, and a lock so that only one process uses it.
 
+mod create;
 mod record;
 mod watch;
 
 use std::{
     collections::BTreeSet,
-    fs::{DirBuilder, File},
-    io::ErrorKind,
-    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
+pub(crate) use create::create_dir;
 use parking_lot::Mutex;
 use record::{FORMAT, Found, Record, is_garbled};
 use reshard_base::{Context, Error, NodeId, Result, random_u64};
@@ -173,16 +172,5 @@ fn lock(dir: &Path) -> Result<FolderLock> {
             return Err(Error::conflict(format!("another node is using the folder {dir:?}")));
         }
         std::thread::sleep(LOCK_POLL);
-    }
-}
-
-/// Creates a private folder and its parents, so that they survive a loss of power.
-pub(crate) fn create_dir(dir: &Path) -> std::io::Result<()> {
-    let dir = std::path::absolute(dir)?;
-    let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) else { return Ok(()) };
-    create_dir(parent)?;
-    match DirBuilder::new().mode(0o700).create(&dir) {
-        Err(error) if error.kind() != ErrorKind::AlreadyExists || !dir.is_dir() => Err(error),
-        _ => File::open(parent)?.sync_all(),
     }
 }

@@ -123,6 +123,16 @@ pub fn free_addresses<const N: usize>() -> [String; N] {
     [(); N].map(|()| free.next().unwrap()).map(|listener| listener.local_addr().unwrap().to_string())
 }
 
+/// Whether this user may mount in namespaces of their own. If not, the calling test is reported as skipped.
+#[track_caller]
+pub fn can_unshare() -> bool {
+    let ran = Ran::of(Command::new("unshare").args(["--map-root-user", "--mount", "true"]));
+    if ran.code != Some(0) {
+        reshard_bench::skip(&ran.stderr);
+    }
+    ran.code == Some(0)
+}
+
 pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
