@@ -1,10 +1,13 @@
-"""Whether a target function returns memory that anyone will look at again."""
+"""Whether a target is memory that anyone will look at again."""
 
 from __future__ import annotations
 
 import gc
 import itertools
 import weakref
+from collections import Counter, OrderedDict
+from collections.abc import Iterable
+from typing import Any
 
 import torch
 
@@ -31,6 +34,35 @@ def lasting(state: State, found: Found) -> Found:
                 "then filled through load_state_dict"
             )
     return resolve(state)
+
+
+def refuse_orphans(holder: list[State], shards: Iterable[torch.Tensor]) -> None:
+    """Refuse copies in a module's state dict that only the subscriber has, as in `model.state_dict()`.
+
+    `holder` has the subscriber's one reference to the target, and `shards` are its views of the tensors.
+    """
+    if not isinstance(holder[0], OrderedDict) or not hasattr(holder[0], "_metadata"):
+        return
+    given = weakref.ref(holder[0])
+    tensors = {key: weakref.ref(it) for key, it in holder[0].items() if type(it) is torch.Tensor}
+    ours: Any = OrderedDict((key, it.detach() if key in tensors else it) for key, it in holder[0].items())
+    ours._metadata = holder[0]._metadata
+    holder[0] = ours
+    if (state := given()) is not None:
+        holder[0] = state
+        return
+    ours.update({key: it for key, reference in tensors.items() if (it := reference()) is not None})
+    storages = {key: ours[key].untyped_storage() for key, it in tensors.items() if it() is None}
+    uses = Counter(
+        it.untyped_storage()._cdata for it in itertools.chain((ours[key] for key in storages), shards)
+    )
+    for key, storage in storages.items():
+        # The storage's Python object is one more use.
+        if storage.nbytes() and torch._C._storage_Use_Count(storage._cdata) <= uses[storage._cdata] + 1:
+            raise InvalidArgument(
+                f"tensor {key!r}: the state dict has a copy that nothing else keeps, so filling it would "
+                "change no model; pass the module itself, which is then filled through load_state_dict"
+            )
 
 
 def _memory(found: Found) -> list[tuple[str, object]]:

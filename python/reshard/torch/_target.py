@@ -13,7 +13,7 @@ from ._binding import Binding, room_like, shards_of
 from ._keys import Keys, match
 from ._loading import Loader
 from ._modules import plain_state_dict
-from ._ownership import lasting
+from ._ownership import lasting, refuse_orphans
 from ._state import Found, Scan, State, resolve
 
 
@@ -44,7 +44,10 @@ class Target:
     def __init__(
         self, store: Store, model: str, state: State, cast: Callable[[str], bool], strict: bool
     ) -> None:
-        self._store, self._model, self._state, self._cast, self._strict = store, model, state, cast, strict
+        self._store, self._model, self._cast, self._strict = store, model, cast, strict
+        #: The one reference to the target. Until the constructor has returned, its caller has another.
+        self._holder = [state]
+        self._owner_checked = False
         #: The version that the tensors hold, or None if there is none or they hold only part of one.
         self.version: int | None = None
         self._open: tuple[Reader, Binding] | None = None
@@ -57,10 +60,13 @@ class Target:
     def look(self) -> Look:
         """Notice tensors that were replaced. If their boxes changed too, this closes staged versions."""
         _, binding = self._opened()
-        found = resolve(self._state)
+        if not self._owner_checked:
+            refuse_orphans(self._holder, (shard.array for shard in binding.shards))
+            self._owner_checked = True
+        found = resolve(self._holder[0])
         look = Look(found, self._strict, self._matched)
         if look.loader is not None or look.scan.fingerprint != binding.fingerprint:
-            if (kept := lasting(self._state, found)) is not found:
+            if (kept := lasting(self._holder[0], found)) is not found:
                 look = Look(kept, self._strict, self._matched)
             self._bind(look, self._matched)
         return look

@@ -137,6 +137,29 @@ def test_a_target_function_that_returns_copies_is_refused(store, model, target):
             call()
 
 
+def test_copies_in_a_state_dict_are_filled_only_if_the_caller_keeps_them(store, model):
+    trainer, worker = traits.Halves(), traits.Halves()
+    publish(store, model, trainer)
+    subscriber = Subscriber(store, model, worker.state_dict())
+    for _ in range(2):
+        with pytest.raises(reshard.InvalidArgument, match=r"'left'.*copy.*pass the module"):
+            subscriber.fetch()
+    state = worker.state_dict()
+    Subscriber(store, model, state).fetch()
+    worker.load_state_dict(state)
+    assert same_bits(worker(X), trainer(X))
+
+
+@pytest.mark.parametrize("keep_vars", [False, True])
+@pytest.mark.parametrize("kind", [*traits.PLAIN, "cache"])
+def test_a_state_dict_of_the_modules_own_tensors_need_not_be_kept(store, model, kind, keep_vars):
+    trainer, worker = (traits.LAYERS[kind]().eval() for _ in range(2))
+    subscriber = Subscriber(store, model, worker.state_dict(keep_vars=keep_vars))
+    worker(X)
+    subscriber.fetch(publish(store, model, trainer))
+    assert same_bits(worker(X), trainer(X))
+
+
 def test_a_target_function_may_keep_the_new_tensors_that_it_makes(store, model):
     latest = {}
 
