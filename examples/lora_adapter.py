@@ -34,7 +34,7 @@ def train(base_pin: str) -> float:
             gradient = inputs.T @ (inputs @ (base + down @ up) - targets) / targets.size
             down -= 2 * gradient @ up.T
             up -= 2 * down.T @ gradient
-            writer.publish(meta={"step": step, "base": base_pin})
+            writer.publish(step=step, meta={"base": base_pin})
     return loss(base, down, up)
 
 
@@ -50,7 +50,7 @@ def serve() -> float:
             if staged.meta["base"] != loaded:
                 loaded = staged.meta["base"]
                 base_reader.fetch(loaded)
-            version, step = staged.apply(), staged.meta["step"]
+            version, step = staged.apply(), staged.info.step
         print(f"step {step}: {staged.info.nbytes} bytes of adapter, loss {loss(weights, down, up):.3f}")
     return loss(weights, down, up)
 

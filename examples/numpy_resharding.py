@@ -25,7 +25,7 @@ def train(rank: int) -> None:
     with store.writer("matrix", [shard], rank=rank, world_size=TRAINERS, run=launch) as writer:
         for step in range(1, STEPS + 1):
             weights += 1
-            writer.publish(meta={"step": step})
+            writer.publish(step=step)
 
 
 def serve(rank: int) -> None:
@@ -35,7 +35,7 @@ def serve(rank: int) -> None:
     with store.reader("matrix", [reshard.Shard("w", weights, offset=(0, rank * columns))]) as reader:
         while step < STEPS:
             with reader.stage(after=version, timeout=60) as staged:
-                version, step = staged.apply(), staged.meta["step"]
+                version, step = staged.apply(), staged.info.step
             assert np.array_equal(weights, START[:, rank * columns : (rank + 1) * columns] + step)
             print(f"worker {rank} has version {version}, from step {step}\n", end="")
 

@@ -68,3 +68,27 @@ def test_ranks_that_are_apart_and_give_no_steps_are_all_told_what_to_do(ranks, s
     errors = ranks.run(train, model, False, (), "meta")
     assert all("`step=`" in own[-1] for own in errors)
     assert saved_steps(store, model) == [1, 2]
+
+
+def train_in_lockstep(store, model):
+    """The loop that the docs give for ranks that run collectives."""
+    rank = dist.get_rank()
+    state = {f"rank{rank}": torch.zeros(1)}
+    publisher = Publisher(store, model, state)
+    for step in range(1, STEPS + 1):
+        state[f"rank{rank}"].fill_(step)
+        failed = torch.zeros(1)
+        try:
+            publisher.publish(step=step, meta=float("nan") if (rank, step) == (0, 3) else None)
+        except reshard.Error:
+            failed += 1
+        dist.all_reduce(failed)
+        if failed:
+            publisher = Publisher(store, model, state)
+    publisher.close()
+
+
+def test_ranks_that_agree_to_reopen_lose_only_the_failed_step(ranks, store, model):
+    store.configure(model, retain=100)
+    ranks.run(train_in_lockstep, model)
+    assert saved_steps(store, model) == [1, 2, 4, 5, 6, 7, 8, 9]

@@ -86,6 +86,10 @@ impl Seat {
         record
     }
 
+    pub fn forget(&self) {
+        RECORDS.lock().retain(|record| record.seat != *self);
+    }
+
     /// The last writer in this seat, if its session waits for a successor.
     pub fn vacant(&self) -> Option<Arc<Record>> {
         let last = RECORDS.lock().iter().rfind(|record| record.seat == *self).cloned();

@@ -115,6 +115,11 @@ impl Writer {
         Seat::new(store, model, rank, world_size).vacant().is_some()
     }
 
+    /// Forgets this rank's earlier writers, for a caller whose ranks have just made sure that they are in step.
+    pub fn forget_past(store: &Store, model: &str, rank: u32, world_size: u32) {
+        Seat::new(store, model, rank, world_size).forget();
+    }
+
     /// Waits for the previous commit, copies the arrays, and returns. The copy runs on this thread.
     pub async fn publish(
         &mut self,

@@ -183,6 +183,9 @@ class CheckpointWriter(StorageWriter, AsyncStager):
 
     def _open(self, shards: list[Shard], seat: _Seat) -> Writer:
         rank, world_size, run = seat
-        return self._link.store().writer(
+        store = self._link.store()
+        # The ranks have planned this save together, so it doesn't matter how they left an earlier one.
+        store._native.forget_writers(self._name, rank, world_size)
+        return store.writer(
             self._name, shards, rank=rank, world_size=world_size, run=run, timeout=self._timeout
         )
