@@ -25,7 +25,8 @@ fn conversation(group: u64) -> Vec<u8> {
         let (peer, host) = (Peer { id: NodeId(id), address: format!("a:{id}") }, id.to_string());
         let (inventory, cohorts) = (Some(Default::default()), [(Hash::of(&[]), None)].into());
         let staging = (PublishId { group, sequence: 0 }, 0, Default::default());
-        let (usage, condition) = (Default::default(), Condition { unready: false, stagings: vec![staging] });
+        let (usage, condition) =
+            (Default::default(), Condition { stagings: vec![staging], ..Default::default() });
         requests.push(Request::Heartbeat(Heartbeat {
             peer,
             host,

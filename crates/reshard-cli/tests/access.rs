@@ -149,7 +149,17 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
     let for_nodes = [
         DataRequest::Confirm { store: holder, publish, extents: vec![], durability },
         DataRequest::ReadExtent { id, digest: extent.digest },
-        DataRequest::Repair { store: holder, publish, extent, durability },
+        DataRequest::Survey { id, digest: extent.digest },
+        DataRequest::ReadChunk { seal: Seal::of(id, b"x"), chunk: 0 },
+        DataRequest::Repair {
+            store: holder,
+            order: reshard_proto::salvage::RepairOrder {
+                id,
+                digest: extent.digest,
+                durability,
+                sources: extent.holders.into(),
+            },
+        },
     ];
     let put = [DataRequest::Put {
         store: holder,

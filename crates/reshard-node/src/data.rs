@@ -57,7 +57,9 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
     use DataRequest::*;
     match &request {
         Put { .. } => require(connection, Role::Writer)?,
-        Confirm { .. } | Repair { .. } | ReadExtent { .. } => require(connection, Role::Node)?,
+        Confirm { .. } | Repair { .. } | ReadExtent { .. } | Survey { .. } | ReadChunk { .. } => {
+            require(connection, Role::Node)?
+        }
         Register { .. } | Hold { .. } if !connection.is_local() => {
             return Err(Error::invalid("a node stages only for the clients on its Unix socket").into());
         }
@@ -80,12 +82,13 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             store(node, Some(id))?.confirm(publish, &extents, durability)?;
             reply(connection, DataResponse::Done, &[]).await
         }
-        Repair { store: id, publish, extent, durability } => {
-            working(connection, store(node, Some(id))?.repair(&node.engine, publish, &extent, durability))
-                .await?;
+        Repair { store: id, order } => {
+            working(connection, store(node, Some(id))?.repair(&node.engine, &order)).await?;
             reply(connection, DataResponse::Done, &[]).await
         }
         ReadExtent { id, digest } => store(node, None)?.send_extent(connection, id, digest).await,
+        Survey { id, digest } => store(node, None)?.send_remains(connection, id, digest).await,
+        ReadChunk { seal, chunk } => store(node, None)?.send_chunk(connection, seal, chunk).await,
         Cut { id, name, gather, base } => store(node, None)?.cut(connection, id, name, &gather, base).await,
         Relay(relay) => node.stager.relay(connection, relay).await,
         Register { model, view } => node.stager.register(connection, &model, view).await,

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use reshard_base::Result;
 use reshard_client::expect;
 use reshard_proto::{
-    Condition,
+    Condition, Generation,
     limits::HEARTBEAT,
     message::{CatalogRequest, CatalogResponse, Heartbeat},
 };
@@ -55,7 +55,7 @@ impl Pulse {
 #[derive(Default)]
 struct Sent {
     /// The generation of the inventory that the leader has.
-    inventory: Option<u64>,
+    inventory: Option<Generation>,
     /// How many revocations the leader last listed, and when.
     revoked: Option<(usize, Instant)>,
     changed: Option<Instant>,
@@ -89,7 +89,8 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     let cohorts: BTreeMap<_, _> =
         node.stager.cohorts().into_iter().filter(|_| !node.pulse.is_stopping()).collect();
     let inventory = node.store.as_ref().and_then(|store| store.inventory_since(sent.inventory));
-    let (generation, inventory) = inventory.unzip();
+    let generation = inventory.as_ref().map(|inventory| inventory.generation);
+    let scrub_overdue = node.store.as_ref().is_some_and(|store| store.is_scrub_overdue());
     let epochs = cohorts.iter().map(|(key, cohort)| {
         let cohort = cohort.borrow();
         (*key, (!cohort.members.is_empty()).then_some(cohort.epoch))
@@ -106,7 +107,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             .filter(|(_, listed)| listed.elapsed() < REVOCATIONS_EVERY)
             .map_or(0, |(count, _)| count),
         usage: node.usage(),
-        condition: Condition { unready, stagings: stagings.clone() },
+        condition: Condition { unready, scrub_overdue, stagings: stagings.clone() },
     };
     let response = node.engine.call(&CatalogRequest::Heartbeat(heartbeat)).await?;
     let guidance = expect!(response, CatalogResponse::Guidance(guidance) => guidance)?;
@@ -125,7 +126,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     let lists = cohorts.values().map(|cohort| cohort.borrow().members.clone());
     node.engine.set_couriers(lists.max_by_key(Vec::len).unwrap_or_default());
     if let Some(store) = &node.store {
-        store.follow(guidance.free, guidance.open_groups);
+        store.follow(guidance.free, guidance.surplus, guidance.open_groups);
     }
     if let Some(revoked) = guidance.revoked {
         // Counted only once they are saved, so that the leader sends them again after a failed write.

@@ -1,6 +1,9 @@
 //! Judging a [`ClusterStatus`], for the command, the page and the metrics alike.
 
-use crate::{ClusterStatus, GroupPhase, NodeStatus, SourceKey, StagingReport, StagingState};
+use crate::{
+    ClusterStatus, GroupPhase, NodeStatus, SourceKey, StagingReport, StagingState,
+    limits::REPAIR_OVERDUE_AFTER,
+};
 
 /// A voter this many entries behind has stopped following, whereas a few are always on their way.
 const MAX_LAG_ENTRIES: u64 = 100;
@@ -28,6 +31,10 @@ impl ClusterStatus {
         problems.extend(
             unreadable.map(|(model, number)| format!("version {number} of model {model:?} can't be read")),
         );
+        if self.repairs_overdue > 0 {
+            let (count, seconds) = (self.repairs_overdue, REPAIR_OVERDUE_AFTER.as_secs());
+            problems.push(format!("repair is overdue: {count} extents have waited for over {seconds} s"));
+        }
         let mut usable = self.nodes.iter().filter(|node| node.store && node.alive && !node.draining);
         if !usable.next().is_some_and(|first| usable.any(|other| other.host != first.host)) {
             problems.push("nothing can be published until stores are up on two hosts".into());
@@ -36,6 +43,9 @@ impl ClusterStatus {
             problems.extend(
                 store.trouble().map(|what| format!("store {} at {} is {what}", store.id, store.address)),
             );
+        }
+        for store in self.nodes.iter().filter(|node| node.alive && node.scrub_overdue) {
+            problems.push(format!("the scrub of store {} at {} is overdue", store.id, store.address));
         }
         for voter in &self.voters {
             let lags = !voter.voting || voter.behind.is_some_and(|behind| behind > MAX_LAG_ENTRIES);

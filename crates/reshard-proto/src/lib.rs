@@ -4,6 +4,7 @@
 mod attempt;
 pub mod catalog;
 mod health;
+mod inventory;
 pub mod leader;
 pub mod limits;
 pub mod message;
@@ -11,10 +12,12 @@ pub mod placement;
 pub mod pull;
 pub mod rejoin;
 mod report;
+pub mod salvage;
 mod timeline;
 mod version;
 
 pub use attempt::Attempt;
+pub use inventory::*;
 pub use report::*;
 pub use timeline::*;
 pub use version::*;

@@ -17,6 +17,8 @@ pub const MAX_VERSION: u64 = i64::MAX as u64;
 pub const HOLD_LEASE: Duration = Duration::from_secs(30);
 /// How often a hold is renewed.
 pub const HOLD_RENEWAL: Duration = Duration::from_secs(3);
+/// How long an extent may wait for repair before the cluster's status says so.
+pub const REPAIR_OVERDUE_AFTER: Duration = Duration::from_secs(60);
 /// How often a node reports to the leader.
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
 

@@ -35,6 +35,8 @@ pub struct ClusterStatus {
     pub unreadable: Vec<(String, u64)>,
     /// Copies that repair is making now.
     pub repairs_running: u64,
+    /// Extents that have waited too long for repair.
+    pub repairs_overdue: u64,
     /// Held versions.
     pub holds: Vec<HoldStatus>,
     /// Writer groups that are opening or open.
@@ -90,6 +92,8 @@ pub struct NodeStatus {
     pub ready: bool,
     /// Whether its extents are being moved away.
     pub draining: bool,
+    /// Whether its scrub has fallen far behind, so that damage may go unnoticed.
+    pub scrub_overdue: bool,
     /// The extents that versions and open publishes expect it to hold.
     pub extents: u64,
     /// What it last reported.
@@ -176,7 +180,7 @@ pub struct NodeStats {
     pub relay_sent_bytes: u64,
     /// Extent bytes that it copied for repair.
     pub repaired_bytes: u64,
-    /// Stored copies found damaged, and dropped.
+    /// Stored copies found damaged, and put in quarantine.
     pub damaged_extents: u64,
     /// Pulls that were cancelled because their source fell behind.
     pub cancelled_pulls: u64,

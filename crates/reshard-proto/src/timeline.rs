@@ -73,6 +73,8 @@ pub struct StagingReport {
 pub struct Condition {
     /// The node is stopping, or its voter is still recovering.
     pub unready: bool,
+    /// Its store's scrub has fallen far behind.
+    pub scrub_overdue: bool,
     /// The stagings that the leader doesn't know the end of, each with the milliseconds since readers asked.
     pub stagings: Vec<(PublishId, u64, StagingReport)>,
 }
@@ -142,11 +144,11 @@ mod tests {
             relay_bytes: bytes,
             ..Default::default()
         };
-        let size = |stagings| encode(&Condition { unready: false, stagings }).len();
-        assert_eq!(size(vec![]), 2);
-        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging.clone())]), 31);
+        let size = |stagings| encode(&Condition { stagings, ..Default::default() }).len();
+        assert_eq!(size(vec![]), 3);
+        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging.clone())]), 32);
         staging.sources =
             vec![SourceShare { key: SourceKey::of("a:1"), bytes: bytes / 128, failed: 0 }; MAX_SOURCES];
-        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging)]), 1312);
+        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging)]), 1313);
     }
 }

@@ -42,6 +42,7 @@ pub async fn inject() {
             13 => fill(store),
             14..17 => upset_rank(),
             17 if chance(0.5) => cut_all_power(),
+            17 if may_destroy() => lose_headers(),
             18.. => _ = world.background.spawn(upset_leader()),
             _ => {}
         }
@@ -114,6 +115,18 @@ fn cut_all_power() {
     note("all lose power", ());
     (0..world().machines.len()).for_each(crash);
     saving::excuse_memory();
+}
+
+/// All stores come back from a loss of power with some headers damaged, so an extent may have no header left.
+fn lose_headers() {
+    cut_all_power();
+    for (index, machine) in world().machines.iter().enumerate() {
+        let hit: Vec<_> = machine.disk.borrow_mut().copies.extract_if(.., |_, _| chance(0.4)).collect();
+        for (_, copy) in hit {
+            saving::copy_lost(index, &copy);
+            machine.disk.borrow_mut().nameless.push(copy);
+        }
+    }
 }
 
 fn damage(index: usize) {

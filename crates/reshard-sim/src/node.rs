@@ -8,7 +8,7 @@ use std::{
 
 use reshard_base::NodeId;
 use reshard_proto::{
-    Peer, Usage,
+    Generation, Peer, Usage,
     limits::HEARTBEAT,
     message::{CatalogRequest, CatalogResponse, Heartbeat},
 };
@@ -76,10 +76,10 @@ async fn keep_reporting(node: Rc<Node>) {
 }
 
 /// `reported` is the generation of the inventory that the leader has.
-async fn report(node: &Node, reported: &Cell<Option<u64>>) {
+async fn report(node: &Node, reported: &Cell<Option<Generation>>) {
     let machine = node.process.machine;
-    let changed = node.store.as_ref().and_then(|store| store.inventory_since(reported.get()));
-    let (generation, inventory) = changed.unzip();
+    let inventory = node.store.as_ref().and_then(|store| store.inventory_since(reported.get()));
+    let generation = inventory.as_ref().map(|inventory| inventory.generation);
     let cohorts = node
         .stager
         .iter()
@@ -98,7 +98,7 @@ async fn report(node: &Node, reported: &Cell<Option<u64>>) {
         panic!("the leader refused a heartbeat");
     };
     reported.set(generation.or(reported.get()).filter(|_| !guidance.send_inventory));
-    node.store.as_ref().inspect(|store| store.free(&guidance.free));
+    node.store.as_ref().inspect(|store| store.free(&guidance.free, guidance.surplus));
     for (stager, cohort) in node.stager.iter().zip(guidance.cohorts.into_values()) {
         stager.cohort.replace(Some(cohort));
     }

@@ -11,7 +11,7 @@ use std::{
 use reshard_base::{Error, Hash, Result};
 use reshard_plan::{ApplyPlan, Demand, Destinations, Layout, View};
 use reshard_proto::{
-    HoldId, PublishId, Selector,
+    ExtentId, HoldId, PublishId, Selector,
     limits::{HOLD_LEASE, HOLD_RENEWAL},
     message::{CatalogRequest, CatalogResponse, Cohort, Cursor, Resolved},
     pull::LossCheck,
@@ -191,8 +191,14 @@ impl Stager {
         loop {
             let lacking = staging.next_stuck().await;
             let current = self.resolve(Selector::Number(resolved.version.number), hold).await?.manifest;
-            let lost = || Error::not_found("the version is lost");
-            staging.locate(loss.next_round(current, lacking).ok_or_else(lost)?);
+            let keeps_lacking = loss.next_round(&current, lacking.is_some());
+            if let Some(index) = lacking.filter(|_| keeps_lacking) {
+                let question = CatalogRequest::IsLost(ExtentId { publish: resolved.version.publish, index });
+                if ask(&self.process, &question).await? == CatalogResponse::Lost(true) {
+                    return Err(Error::not_found("the version is lost"));
+                }
+            }
+            staging.locate(&current);
             sleep_ms(500..501).await;
         }
     }

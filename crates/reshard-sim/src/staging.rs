@@ -40,8 +40,8 @@ pub struct Staging {
     filled: RefCell<BTreeMap<u32, Filled>>,
     /// How often each parcel's whole route has failed.
     failures: RefCell<BTreeMap<u32, u32>>,
-    /// News of a stuck parcel: whether both holders lack its extent.
-    stuck: Cell<Option<bool>>,
+    /// News of a stuck parcel, with its extent if both holders lack that.
+    stuck: Cell<Option<Option<u32>>>,
     halted: Cell<bool>,
     wants: Cell<usize>,
     changed: Notify,
@@ -86,9 +86,9 @@ impl Staging {
         until(25, || self.is_complete()).await;
     }
 
-    pub async fn next_stuck(&self) -> bool {
+    pub async fn next_stuck(&self) -> Option<u32> {
         until(50, || self.stuck.get().is_some()).await;
-        self.stuck.take() == Some(true)
+        self.stuck.take().flatten()
     }
 
     pub fn want(self: &Rc<Self>, manifest: &Manifest) -> Want {
@@ -142,7 +142,7 @@ impl Staging {
                         note("parcel stuck", (stager.process.machine, self.publish, parcel, lacking));
                         *self.failures.borrow_mut().entry(parcel).or_default() += 1;
                         if !self.halted.replace(self.halted.get() || lacking) {
-                            self.stuck.set(Some(lacking));
+                            self.stuck.set(Some(lacking.then(|| self.plan.parcel(parcel).extent)));
                         }
                     }
                 }

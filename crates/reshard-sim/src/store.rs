@@ -1,12 +1,13 @@
 //! A store and its disk.
 
-use std::{cell::Cell, collections::BTreeMap, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use reshard_base::{Error, Hash, NodeId, Result};
 use reshard_plan::Gather;
 use reshard_proto::{
-    Durability, ExtentId, Located, PublishId, Seal,
-    message::{Base, Inventory, ParcelName},
+    Discard, Durability, ExtentId, Generation, Inventory, Ledger, PublishId, Seal,
+    message::{Base, ParcelName},
+    salvage::RepairOrder,
 };
 
 use crate::{
@@ -14,7 +15,7 @@ use crate::{
     network::{Payload, call},
     node::Node,
     process::Process,
-    world::{note, sleep_ms, world},
+    world::{note, random, sleep_ms, world},
 };
 
 #[derive(Clone)]
@@ -38,25 +39,35 @@ impl Copy {
 pub struct Disk {
     pub id: NodeId,
     pub copies: BTreeMap<ExtentId, Copy>,
+    /// The copies in which damage was found. An extent here has one chunk, so they have nothing left to give.
+    pub quarantine: BTreeMap<ExtentId, Copy>,
+    /// The copies whose headers are damaged. Only repair can tell which extents they are.
+    pub nameless: Vec<Copy>,
     pub snapshot: Option<Vec<u8>>,
     pub full: bool,
 }
 
 impl Disk {
     pub fn new(id: NodeId) -> Self {
-        Self { id, copies: BTreeMap::new(), snapshot: None, full: false }
+        Self {
+            id,
+            copies: BTreeMap::new(),
+            quarantine: BTreeMap::new(),
+            nameless: Vec::new(),
+            snapshot: None,
+            full: false,
+        }
     }
 }
 
 pub struct Store {
     process: Rc<Process>,
-    /// Grows with every change to its copies.
-    generation: Cell<u64>,
+    ledger: RefCell<Ledger>,
 }
 
 impl Store {
     pub fn new(process: Rc<Process>) -> Self {
-        Self { process, generation: Cell::new(0) }
+        Self { process, ledger: RefCell::new(Ledger::new(random(|random| random.u64(..)))) }
     }
 
     /// The node's store, if it is the one that the caller means. A wiped node has a new id.
@@ -70,29 +81,48 @@ impl Store {
     }
 
     fn edit<T>(&self, work: impl FnOnce(&mut Disk) -> T) -> T {
-        self.generation.set(self.generation.get() + 1);
+        self.ledger.borrow_mut().note_change();
         self.disk(work)
     }
 
-    pub fn inventory_since(&self, known: Option<u64>) -> Option<(u64, Inventory)> {
-        (known != Some(self.generation.get())).then(|| {
-            let mut inventory = Inventory::new();
-            for id in self.disk(|disk| disk.copies.keys().copied().collect::<Vec<_>>()) {
-                inventory.entry(id.publish).or_default().insert(id.index);
-            }
-            (self.generation.get(), inventory)
+    pub fn inventory_since(&self, known: Option<Generation>) -> Option<Inventory> {
+        let generation = self.ledger.borrow().generation();
+        (known != Some(generation)).then(|| {
+            self.disk(|disk| Inventory {
+                generation,
+                sound: disk.copies.keys().copied().collect(),
+                damaged: disk.quarantine.keys().copied().collect(),
+                nameless: !disk.nameless.is_empty(),
+            })
         })
     }
 
-    pub fn free(&self, publishes: &[PublishId]) {
+    pub fn free(&self, publishes: &[PublishId], surplus: Discard) {
         for publish in publishes {
             note("publish freed", (self.process.machine, publish));
             judge::deletion::freed(*publish);
-            self.edit(|disk| disk.copies.retain(|id, _| id.publish != *publish));
+            self.edit(|disk| {
+                disk.copies.retain(|id, _| id.publish != *publish);
+                disk.quarantine.retain(|id, _| id.publish != *publish);
+            });
+        }
+        let ordered = surplus.extents.len();
+        let surplus = self.ledger.borrow().admit(surplus);
+        if surplus.extents.len() < ordered {
+            note("late discard refused", self.process.machine);
+        }
+        for id in surplus.extents {
+            note("surplus freed", (self.process.machine, id));
+            judge::saving::discarded(self.disk(|disk| disk.id), id);
+            self.edit(|disk| (disk.copies.remove(&id), disk.quarantine.remove(&id)));
+        }
+        if surplus.nameless {
+            note("nameless files freed", self.process.machine);
+            self.edit(|disk| disk.nameless.clear());
         }
     }
 
-    /// Verifies what it reads, and drops a copy that is damaged.
+    /// Verifies what it reads, and puts a copy that is damaged in quarantine.
     fn read(&self, id: ExtentId, digest: Hash) -> Result<Copy> {
         let lacking = || Error::not_found(format!("this store doesn't have {id}"));
         let copy = self.disk(|disk| {
@@ -104,7 +134,10 @@ impl Store {
         if !copy.is_intact() {
             note("damage found", (self.process.machine, id));
             judge::saving::copy_lost(self.process.machine, &copy);
-            self.edit(|disk| disk.copies.remove(&id));
+            self.edit(|disk| {
+                disk.copies.remove(&id);
+                disk.quarantine.insert(id, copy);
+            });
             return Err(lacking());
         }
         Ok(copy)
@@ -152,6 +185,7 @@ impl Store {
             Some(first) if first.digest != copy.digest => Err(Error::conflict("the store has other bytes")),
             Some(_) if durability == Durability::Memory => Ok(()),
             _ => {
+                disk.quarantine.remove(&copy.seal.id);
                 disk.copies.insert(copy.seal.id, copy);
                 Ok(())
             }
@@ -167,20 +201,35 @@ impl Store {
         all.then_some(()).ok_or_else(|| Error::unavailable("the store can't vouch for an extent"))
     }
 
-    pub async fn repair(&self, publish: PublishId, extent: &Located, durability: Durability) -> Result<()> {
-        let (id, digest) = (ExtentId { publish, index: extent.index }, extent.digest);
+    pub async fn repair(&self, order: &RepairOrder) -> Result<()> {
+        let RepairOrder { id, digest, durability, .. } = *order;
+        self.ledger.borrow_mut().note_repair(id);
         if self.has(id, digest, durability) {
             return Ok(());
         }
-        for holder in &extent.holders {
-            let read = async move |node: Rc<Node>| Self::meant(&node, node.id)?.read(id, digest);
-            if let Ok(copy) = call(&self.process, holder, read).await {
-                let bytes = Payload::Full(copy.bytes).receive(None);
-                let saved = self.save(copy.seal, bytes, durability).await;
-                return saved.inspect(|()| note("copy repaired", (self.process.machine, id)));
+        let mut failure = Error::not_found("no source has the extent");
+        for source in &order.sources {
+            let read = async move |node: Rc<Node>| Self::meant(&node, node.id)?.salvage(id, digest);
+            match call(&self.process, source, read).await {
+                Ok(copy) => {
+                    let bytes = Payload::Full(copy.bytes).receive(None);
+                    let saved = self.save(copy.seal, bytes, durability).await;
+                    return saved.inspect(|()| note("copy repaired", (self.process.machine, id)));
+                }
+                Err(error) if error.is_transient() => failure = Error::conflict("a source didn't answer"),
+                Err(_) => {}
             }
         }
-        Err(Error::not_found("no holder gave the extent"))
+        Err(failure)
+    }
+
+    /// The extent, from a sound copy or from a file that has lost only its header.
+    fn salvage(&self, id: ExtentId, digest: Hash) -> Result<Copy> {
+        self.read(id, digest).or_else(|error| {
+            let is_it = |copy: &&Copy| copy.digest == digest && copy.is_intact();
+            let found = self.disk(|disk| disk.nameless.iter().find(is_it).cloned());
+            found.inspect(|_| note("nameless file recognised", (self.process.machine, id))).ok_or(error)
+        })
     }
 
     /// A parcel and its checksum.

@@ -164,10 +164,9 @@ async fn perform(process: &Process, term: u64, action: Action) -> Option<Event> 
             };
             Event::Answered(ticket, call(process, &store.address, confirm).await)
         }
-        Action::Repair { ticket, store, publish, extent, durability } => {
-            let repair = async move |node: Rc<Node>| {
-                store::Store::meant(&node, store.id)?.repair(publish, &extent, durability).await
-            };
+        Action::Repair { ticket, store, order } => {
+            let repair =
+                async move |node: Rc<Node>| store::Store::meant(&node, store.id)?.repair(&order).await;
             Event::Answered(ticket, call(process, &store.address, repair).await)
         }
     })

@@ -5,13 +5,16 @@ mod common;
 
 mod budgets;
 mod couriers;
+mod damage;
 mod deltas;
 mod edges;
+mod ext4;
 mod lapses;
 mod order;
 mod readers;
 mod rig;
 mod stored;
 mod stores;
+mod surplus;
 mod voters;
 mod writers;

@@ -9,8 +9,8 @@ use reshard_base::{Error, Hash, Result};
 use reshard_net::Buffer;
 use reshard_plan::{Demand, Plan};
 use reshard_proto::{
-    HoldId, Located, Manifest, PublishId,
-    message::{ParcelName, Resolved},
+    ExtentId, HoldId, Located, Manifest, PublishId,
+    message::{CatalogRequest, CatalogResponse, ParcelName, Resolved},
     pull::LossCheck,
 };
 use tokio::sync::{mpsc, oneshot, watch};
@@ -184,13 +184,16 @@ impl Staging {
                 Progress::Complete => std::future::pending().await,
             };
             let current = self.engine.resolve_again(model, number, hold).await?.manifest;
-            let lost = || {
-                let extent = lacking.expect("only an extent that is lacking counts as lost");
-                Error::not_found(format!(
-                    "version {number} of model {model:?} is lost: neither holder has extent {extent}"
-                ))
-            };
-            self.locate(loss.next_round(current, lacking.is_some()).ok_or_else(lost)?);
+            let keeps_lacking = loss.next_round(&current, lacking.is_some());
+            if let Some(index) = lacking.filter(|_| keeps_lacking) {
+                let question = CatalogRequest::IsLost(ExtentId { publish: self.slots.publish, index });
+                if self.engine.call(&question).await? == CatalogResponse::Lost(true) {
+                    return Err(Error::not_found(format!(
+                        "version {number} of model {model:?} is lost: no store has all of extent {index}"
+                    )));
+                }
+            }
+            self.locate(&current);
             tokio::time::sleep(REFRESH_EVERY).await;
         }
     }

@@ -21,7 +21,7 @@ impl CatalogServer {
                 Role::Reader
             }
             Latest { .. } | Versions { .. } | Info { .. } | Models | Status | Timeline { .. } => Role::Reader,
-            ByHash(_) | Answer(_) => Role::Reader,
+            ByHash(_) | Answer(_) | IsLost(_) => Role::Reader,
             Open(_) | Attend { .. } | Leave { .. } | Align { .. } | Receipt(_) | Awaited { .. } => {
                 Role::Writer
             }

@@ -134,11 +134,9 @@ impl<'a> Term<'a> {
                 store.address,
                 DataRequest::Confirm { store: store.id, publish, extents, durability },
             ),
-            Action::Repair { ticket, store, publish, extent, durability } => self.ask(
-                ticket,
-                store.address,
-                DataRequest::Repair { store: store.id, publish, extent, durability },
-            ),
+            Action::Repair { ticket, store, order } => {
+                self.ask(ticket, store.address, DataRequest::Repair { store: store.id, order })
+            }
         })
     }
 

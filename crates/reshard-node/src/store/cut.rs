@@ -10,7 +10,7 @@ use reshard_proto::{
     message::{Base, DataResponse, ParcelName, delta_limit},
 };
 
-use super::{Copy, Store, read::Span};
+use super::{ExtentCopy, Store, read::Span};
 use crate::{
     data::{Served, reply, working},
     outlet::Payload,
@@ -89,8 +89,8 @@ impl Store {
         gather: &Gather,
         base: Option<Base>,
     ) -> Served {
-        self.note_busy();
-        let copy = self.find(id, name.digest)?;
+        self.traffic.note();
+        let copy = self.find_readable(id, name.digest)?;
         let len = gather.check(u64::from(copy.seal.len))? as usize;
         if let Some(delta) = base.and_then(|base| self.deltas.lock().find(name, base, gather)) {
             return self.outlet.send(connection, delta.sum, Payload::Delta(&delta.bytes)).await;
@@ -135,14 +135,14 @@ impl Store {
 
     /// Frees the buffers for packing if the store is idle.
     pub(super) fn trim_scratch(&self) {
-        if self.last_busy.lock().elapsed() > SCRATCH_KEPT_FOR {
+        if self.traffic.quiet_for() > SCRATCH_KEPT_FOR {
             self.scratch.keep_spares(|_| false);
         }
     }
 
     async fn base_span(
         self: &Arc<Self>,
-        copy: &Copy,
+        copy: &ExtentCopy,
         base: Option<Base>,
         gather: &Gather,
     ) -> Option<(Base, Span)> {
@@ -159,8 +159,8 @@ impl Store {
         id: ExtentId,
         digest: Hash,
     ) -> Served {
-        let copy = self.find(id, digest)?;
-        let bytes = working(connection, self.read_whole(&copy)).await?;
+        let copy = self.find_readable(id, digest)?;
+        let bytes = working(connection, async { Ok(self.read_whole(&copy).await?) }).await?;
         reply(connection, DataResponse::Extent(copy.seal.clone()), &bytes).await
     }
 }

@@ -1,20 +1,11 @@
-//! Extent files. Each holds one extent behind a header that says which, so there is no index to keep in step.
-//!
-//! | Bytes | Contents |
-//! |---|---|
-//! | 0..8 | The checksum of bytes 8..4096 |
-//! | 8..16 | `RSHDEXT` and the format's version, one byte |
-//! | 16..4096 | The extent's [`Seal`], then zeros |
-//! | 4096.. | The extent |
+//! Extent files: their space, their reuse, and reading them with checks.
 //!
 //! Files are overwritten, because a new file also needs its blocks and its name synced. A write that a crash
-//! tears fails its checksums, and was never acknowledged.
+//! tears fails its checksums, and was never acknowledged. A file goes only once it is freed, however damaged it is.
 
 use std::{
-    fs::{self, File},
     io,
     ops::Range,
-    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -24,21 +15,17 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Context, Error, ErrorKind, Result, checksum, decode, encode, random_u64};
+use reshard_base::{Context, Error, Result, checksum};
 use reshard_net::{Budget, Memory, Pool};
-use reshard_plan::CHUNK_BYTES;
-use reshard_proto::Seal;
-use rustix::{
-    fs::{Advice, fadvise, fstatvfs},
-    io::Errno,
+use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES};
+use reshard_proto::{Seal, salvage::Outline};
+
+use super::{
+    disk::{Disk, Reader},
+    fault::Fault,
+    header::{HEADER_BYTES, Header, Label},
 };
 
-use super::direct::write_from_start;
-
-const HEADER_BYTES: usize = 4096;
-const MAGIC: &[u8; 7] = b"RSHDEXT";
-const FORMAT: u8 = 1;
-const SUFFIX: &str = "extent";
 /// The most that is left free on the disk, so that the catalog's log can still be written.
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 
@@ -50,18 +37,24 @@ struct Slot {
     since: Instant,
 }
 
-/// The extents that were on the disk at the start.
-type Found = Vec<(Seal, ExtentFile)>;
+/// A file that was on the disk at the start.
+pub(super) enum Found {
+    /// Its header and its length are right. Its chunks aren't checked yet.
+    Extent { seal: Seal, file: ExtentFile },
+    /// Its header is right, and it is too short.
+    Truncated { seal: Seal, file: ExtentFile },
+    /// Its header is wrong or unreadable. `claim` is what stands in the seal's place.
+    Nameless { claim: Option<Seal>, file: ExtentFile, why: String },
+}
 
-/// The folder of extent files.
+/// The store's files.
 pub(super) struct Files {
-    dir: PathBuf,
-    handle: File,
+    disk: Disk,
     budget: Arc<Budget>,
     spares: Mutex<Vec<Slot>>,
     /// Buffers to read through. The allocator would keep one for every thread that has ever read.
     chunks: Arc<Pool>,
-    /// Bytes that were on the disk at the start and don't fit the budget.
+    /// Bytes that don't fit the budget: they were on the disk at the start, or they replace a damaged file.
     overdraft: Mutex<u64>,
 }
 
@@ -70,68 +63,86 @@ pub(super) struct ExtentFile {
     slot: Option<Slot>,
     files: Arc<Files>,
     freed: AtomicBool,
-    damaged: AtomicBool,
+    reusable: AtomicBool,
 }
 
 impl Files {
-    /// Opens the folder, and lists the extents in it. Their bytes aren't checked yet.
-    pub fn open(dir: &Path, budget: Arc<Budget>) -> Result<(Arc<Self>, Found)> {
-        crate::folder::create_dir(dir)?;
-        let (handle, spares, overdraft) = (File::open(dir)?, Mutex::default(), Mutex::default());
+    /// Opens the folder, and lists the files in it.
+    pub fn open(dir: &Path, budget: Arc<Budget>) -> Result<(Arc<Self>, Vec<Found>)> {
+        let (disk, spares, overdraft) = (Disk::open(dir)?, Mutex::default(), Mutex::default());
         let chunks = Pool::new(Budget::new("the buffers for reading", u64::MAX), false);
-        let files = Arc::new(Self { dir: dir.to_owned(), handle, budget, spares, chunks, overdraft });
-        let mut extents = Vec::new();
-        for entry in fs::read_dir(dir)? {
-            let path = entry?.path();
-            if path.extension().is_none_or(|suffix| suffix != SUFFIX) {
-                continue;
-            }
-            let header = match read_header(&path) {
-                // The file stays, in case the disk reads it at the next start. Repair makes another copy.
-                Err(error) if is_bad_sector(&error) => {
-                    tracing::warn!(%error, ?path, "an extent file can't be read, and is passed over");
-                    continue;
+        let files = Arc::new(Self { disk, budget, spares, chunks, overdraft });
+        let mut found = Vec::new();
+        for path in files.disk.list()? {
+            match path.map_err(|error| Fault::of_file(format!("listing {dir:?}"), error)) {
+                Ok(path) => found.extend(files.adopt(path)?),
+                Err(Fault::Damaged(why)) => {
+                    tracing::error!(why, "the folder is damaged, and hides some extents")
                 }
-                header => header.context(|| format!("reading {path:?}"))?,
-            };
-            let Some(seal) = header else {
-                fs::remove_file(&path)?;
-                continue;
-            };
-            let slot = Slot { path, len: seal.len as usize, since: Instant::now() };
-            if files.budget.claim(slot.bytes()).is_err() {
-                *files.overdraft.lock() += slot.bytes();
+                Err(fault) => return Err(fault.into()),
             }
-            extents.push((seal, files.hold(slot)));
         }
-        Ok((files, extents))
+        Ok((files, found))
+    }
+
+    /// Takes charge of a file that was there at the start. A spare is deleted.
+    fn adopt(self: &Arc<Self>, path: PathBuf) -> Result<Option<Found>> {
+        let mut len = 0;
+        let header = self.disk.read(&path).and_then(|file| {
+            len = file.len()?.saturating_sub(HEADER_BYTES as u64).min(MAX_EXTENT_BYTES as u64) as usize;
+            read_header(&file)
+        });
+        let (label, why) = match header.map_err(|error| unreadable(&path, error)) {
+            Ok(header) => {
+                let label = header.label().context(|| format!("reading {path:?}"))?;
+                (label, format!("the header of {path:?} is wrong"))
+            }
+            Err(Fault::Damaged(why)) => (Label::Damaged(None), why),
+            Err(fault) => return Err(fault.into()),
+        };
+        let hold = |len| {
+            let slot = Slot { path: path.clone(), len, since: Instant::now() };
+            if self.budget.claim(slot.bytes()).is_err() {
+                *self.overdraft.lock() += slot.bytes();
+            }
+            self.hold(slot)
+        };
+        Ok(match label {
+            Label::Extent(seal) if len < seal.len as usize => {
+                Some(Found::Truncated { file: hold(seal.len as usize), seal })
+            }
+            Label::Extent(seal) => Some(Found::Extent { file: hold(seal.len as usize), seal }),
+            Label::Damaged(claim) => Some(Found::Nameless { claim, file: hold(len), why }),
+            Label::Spare => {
+                self.remove(&path);
+                None
+            }
+        })
     }
 
     pub fn used(&self) -> u64 {
         self.budget.used() + *self.overdraft.lock()
     }
 
-    /// Writes an extent, and returns once it would survive a loss of power.
-    pub fn write(self: &Arc<Self>, seal: &Seal, bytes: &[u8]) -> Result<ExtentFile> {
+    /// Writes an extent, and returns once it would survive a loss of power. It may take `credit_bytes` more than
+    /// the store may keep, for a caller that frees as much once it has written.
+    pub fn write(self: &Arc<Self>, seal: &Seal, bytes: &[u8], credit_bytes: u64) -> Result<ExtentFile> {
         let spare = {
             let mut spares = self.spares.lock();
             spares.iter().rposition(|spare| spare.len == bytes.len()).map(|at| spares.remove(at))
         };
         let new = spare.is_none();
-        let slot = spare.map_or_else(|| self.claim_or_make_room(bytes.len()), Ok)?;
-        let write = |file: &File| write_from_start(file, [&header(seal).0, bytes]);
-        self.fill(slot, new, write).map(|slot| self.hold(slot))
+        let slot = spare.map_or_else(|| self.claim_or_make_room(bytes.len(), credit_bytes), Ok)?;
+        self.fill(slot, new, &Header::of_extent(seal), bytes).map(|slot| self.hold(slot))
     }
 
     /// Makes a spare file with its blocks already written.
     pub fn prepare(&self, len: usize) -> Result<()> {
-        let slot = self.claim(len)?;
         // Pages that are only read cost no memory.
-        let write = |file: &File| {
-            let zeros = Memory::private(len).map_err(io::Error::other)?;
-            write_from_start(file, [&Header([0; HEADER_BYTES]).0, &zeros])
-        };
-        self.fill(slot, true, write).map(|slot| self.spares.lock().push(slot))
+        let zeros = Memory::private(len)?;
+        let slot = self.fill(self.claim(len, 0)?, true, &Header::of_spare(), &zeros)?;
+        self.spares.lock().push(slot);
+        Ok(())
     }
 
     /// Deletes the spares that `keep` refuses, by their length and how long they have been spare.
@@ -142,14 +153,12 @@ impl Files {
     }
 
     /// A file whose write or sync has failed is never used again: the kernel may have dropped its pages.
-    fn fill(&self, slot: Slot, new: bool, write: impl FnOnce(&File) -> io::Result<()>) -> Result<Slot> {
-        let filled =
-            File::options().write(true).create_new(new).mode(0o600).open(&slot.path).and_then(|file| {
-                write(&file)?;
-                file.sync_data()?;
-                if new { self.handle.sync_all() } else { Ok(()) }
-            });
-        match filled.context(|| format!("writing {:?}", slot.path)) {
+    fn fill(&self, slot: Slot, new: bool, header: &Header, bytes: &[u8]) -> Result<Slot> {
+        match self
+            .disk
+            .write(&slot.path, new, [&header.0, bytes])
+            .context(|| format!("writing {:?}", slot.path))
+        {
             Ok(()) => Ok(slot),
             Err(error) => {
                 self.delete(slot);
@@ -158,36 +167,49 @@ impl Files {
         }
     }
 
-    fn claim_or_make_room(&self, len: usize) -> Result<Slot> {
-        self.claim(len).or_else(|_| {
+    fn claim_or_make_room(&self, len: usize, credit_bytes: u64) -> Result<Slot> {
+        self.claim(len, 0).or_else(|_| {
             self.keep_spares(|_, _| false);
-            self.claim(len)
+            self.claim(len, credit_bytes)
         })
     }
 
-    fn claim(&self, len: usize) -> Result<Slot> {
-        let path = self.dir.join(format!("{:016x}.{SUFFIX}", random_u64()));
-        let slot = Slot { path, len, since: Instant::now() };
-        let disk = fstatvfs(&self.handle).map_err(io::Error::from)?;
-        let reserve = (disk.f_blocks * disk.f_frsize / 32).min(MAX_RESERVE_BYTES);
-        if disk.f_bavail * disk.f_frsize < slot.bytes() + reserve {
-            return Err(Error::full(format!("the disk of {:?} is full", self.dir)));
+    fn claim(&self, len: usize, credit_bytes: u64) -> Result<Slot> {
+        let slot = Slot { path: self.disk.new_path(), len, since: Instant::now() };
+        let space = self.disk.space()?;
+        let reserve = (space.total_bytes / 32).min(MAX_RESERVE_BYTES);
+        if space.free_bytes + credit_bytes.min(reserve / 2) < slot.bytes() + reserve {
+            return Err(Error::full(format!("the disk of {:?} is full", self.disk.dir())));
         }
-        self.budget.claim(slot.bytes()).map(|()| slot)
+        if let Err(error) = self.budget.claim(slot.bytes()) {
+            let mut overdraft = self.overdraft.lock();
+            if *overdraft + slot.bytes() > credit_bytes {
+                return Err(error);
+            }
+            *overdraft += slot.bytes();
+        }
+        Ok(slot)
     }
 
     fn delete(&self, slot: Slot) {
-        if let Err(error) = fs::remove_file(&slot.path) {
-            tracing::debug!(%error, path = ?slot.path, "can't delete an extent file");
-        }
+        self.remove(&slot.path);
         let mut overdraft = self.overdraft.lock();
         let repaid = slot.bytes().min(*overdraft);
         *overdraft -= repaid;
         self.budget.give_back(slot.bytes() - repaid);
     }
 
+    fn remove(&self, path: &Path) {
+        match self.disk.remove(path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                tracing::warn!(%error, ?path, "can't delete an extent file; the file system may need a check");
+            }
+            _ => {}
+        }
+    }
+
     fn hold(self: &Arc<Self>, slot: Slot) -> ExtentFile {
-        ExtentFile { slot: Some(slot), files: self.clone(), freed: false.into(), damaged: false.into() }
+        ExtentFile { slot: Some(slot), files: self.clone(), freed: false.into(), reusable: true.into() }
     }
 }
 
@@ -198,54 +220,84 @@ impl Slot {
 }
 
 impl ExtentFile {
-    fn path(&self) -> &Path {
-        &self.slot.as_ref().expect("present until dropped").path
+    fn slot(&self) -> &Slot {
+        self.slot.as_ref().expect("present until dropped")
     }
 
-    /// Fills `bytes` with the whole extent, checked. [`ErrorKind::NotFound`] means that the copy is damaged.
-    pub fn read(&self, seal: &Seal, bytes: &mut [u8]) -> Result<()> {
-        self.checked(|| read_chunks(&File::open(self.path())?, seal, 0, bytes))
+    pub fn path(&self) -> &Path {
+        &self.slot().path
     }
 
-    /// Shows `visit` each chunk that `span` touches, checked, with its offset. It fails as [`Self::read`] does.
-    pub fn scan(&self, seal: &Seal, span: Range<usize>, mut visit: impl FnMut(&[u8], usize)) -> Result<()> {
+    /// What it takes of the budget.
+    pub fn bytes(&self) -> u64 {
+        self.slot().bytes()
+    }
+
+    /// Fills `bytes` with the extent's chunks from `first_chunk` on, checked.
+    pub fn read(&self, seal: &Seal, first_chunk: usize, bytes: &mut [u8]) -> Result<(), Fault> {
+        self.with_reader(|file| read_chunks(file, seal, first_chunk, bytes))
+    }
+
+    /// Shows `visit` each chunk that `span` touches, checked, with its offset.
+    pub fn scan(
+        &self,
+        seal: &Seal,
+        span: Range<usize>,
+        mut visit: impl FnMut(&[u8], usize),
+    ) -> Result<(), Fault> {
         let mut buffer = self.files.chunks.take(CHUNK_BYTES)?;
-        self.checked(|| {
-            let file = File::open(self.path())?;
+        self.with_reader(|file| {
             for index in span.start / CHUNK_BYTES..span.end.div_ceil(CHUNK_BYTES) {
                 let start = index * CHUNK_BYTES;
                 let chunk = &mut buffer[..CHUNK_BYTES.min(seal.len as usize - start)];
-                read_chunks(&file, seal, index, chunk)?;
+                read_chunks(file, seal, index, chunk)?;
                 visit(chunk, start);
             }
             Ok(())
         })
     }
 
-    /// Syncs the whole file, which a process that crashed may have left unsynced, and checks it on the disk.
-    pub fn verify(&self, seal: &Seal) -> Result<()> {
-        self.checked(|| {
-            let file = File::open(self.path())?;
-            file.sync_data()?;
-            self.files.handle.sync_all()?;
-            fadvise(&file, 0, None, Advice::DontNeed)?;
-            if read_header(self.path())?.as_ref() != Some(seal) {
-                return Err(io::ErrorKind::InvalidData.into());
+    /// Syncs the file and its name, which a process that crashed may have left unsynced.
+    pub fn sync(&self) -> Result<(), Fault> {
+        self.with_reader(Reader::sync)?;
+        Ok(self.files.disk.sync_names().context(|| format!("syncing {:?}", self.files.disk.dir()))?)
+    }
+
+    /// Checks the whole file on the disk.
+    pub fn verify(&self, seal: &Seal) -> Result<(), Fault> {
+        self.with_reader(|file| {
+            file.forget_cache()?;
+            match read_header(file)?.label() {
+                Ok(Label::Extent(found)) if found == *seal => Ok(()),
+                _ => Err(io::Error::other("its header is wrong")),
             }
-            Ok(())
         })?;
         self.scan(seal, 0..seal.len as usize, |_, _| {})
     }
 
-    fn checked<T>(&self, read: impl FnOnce() -> io::Result<T>) -> Result<T> {
-        use io::ErrorKind::*;
-        read().map_err(|error| {
-            let damaged =
-                is_bad_sector(&error) || matches!(error.kind(), InvalidData | UnexpectedEof | NotFound);
-            self.damaged.fetch_or(damaged, Relaxed);
-            let kind = if damaged { ErrorKind::NotFound } else { ErrorKind::Unavailable };
-            Error { kind, message: format!("reading {:?}: {error}", self.path()) }
-        })
+    /// Checksums the chunks as they are, for a file that has no seal to check them against.
+    pub fn outline(&self) -> Result<Outline> {
+        let (len, mut buffer) = (self.slot().len, self.files.chunks.take(CHUNK_BYTES)?);
+        let mut sums = Vec::new();
+        for start in (0..len).step_by(CHUNK_BYTES) {
+            let chunk = &mut buffer[..CHUNK_BYTES.min(len - start)];
+            sums.push(match self.with_reader(|file| file.read_at(chunk, HEADER_BYTES + start)) {
+                Ok(()) => Some(checksum(chunk)),
+                Err(Fault::Damaged(_)) => None,
+                Err(fault) => return Err(fault.into()),
+            });
+        }
+        Ok(Outline { len: len as u32, sums })
+    }
+
+    fn with_reader<T>(&self, read: impl FnOnce(&Reader) -> io::Result<T>) -> Result<T, Fault> {
+        let result = self.files.disk.read(self.path()).and_then(|file| read(&file));
+        result.map_err(|error| unreadable(self.path(), error))
+    }
+
+    /// Keeps the file from ever holding another extent, since its blocks may be bad.
+    pub fn distrust(&self) {
+        self.reusable.store(false, Relaxed);
     }
 
     /// Lets the file be reused. Its header stays until then, so a restart may list the extent once more,
@@ -257,52 +309,30 @@ impl ExtentFile {
 
 impl Drop for ExtentFile {
     fn drop(&mut self) {
-        match self.slot.take() {
-            Some(slot) if *self.damaged.get_mut() => self.files.delete(slot),
-            Some(slot) if *self.freed.get_mut() => {
-                self.files.spares.lock().push(Slot { since: Instant::now(), ..slot })
-            }
-            _ => {}
+        let Some(slot) = self.slot.take().filter(|_| *self.freed.get_mut()) else { return };
+        match *self.reusable.get_mut() {
+            true => self.files.spares.lock().push(Slot { since: Instant::now(), ..slot }),
+            false => self.files.delete(slot),
         }
     }
 }
 
-fn is_bad_sector(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
+fn unreadable(path: &Path, error: io::Error) -> Fault {
+    Fault::of_file(format!("reading {path:?}"), error)
 }
 
-/// Aligned, so that the disk can take it straight from memory.
-#[repr(align(4096))]
-struct Header([u8; HEADER_BYTES]);
-
-fn header(seal: &Seal) -> Header {
-    let (mut header, fields) = ([0; HEADER_BYTES], [&MAGIC[..], &[FORMAT], &encode(seal)].concat());
-    header[8..][..fields.len()].copy_from_slice(&fields);
-    let sum = checksum(&header[8..]);
-    header[..8].copy_from_slice(&sum.to_le_bytes());
-    Header(header)
+/// A file that ends within its header may still have the seal, so zeros stand in for the rest.
+fn read_header(file: &Reader) -> io::Result<Header> {
+    let mut header = Header([0; HEADER_BYTES]);
+    let len = file.len()?.min(HEADER_BYTES as u64) as usize;
+    file.read_at(&mut header.0[..len], 0)?;
+    Ok(header)
 }
 
-/// `None` for a spare, and for a header that is torn or damaged.
-fn read_header(path: &Path) -> io::Result<Option<Seal>> {
-    let mut header = [0; HEADER_BYTES];
-    match File::open(path)?.read_exact_at(&mut header, 0) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
-        read => read?,
-    }
-    if header[..8] != checksum(&header[8..]).to_le_bytes() || !header[8..].starts_with(MAGIC) {
-        return Ok(None);
-    }
-    match header[15] {
-        FORMAT => decode(&header[16..], "an extent's header").map(Some).map_err(io::Error::other),
-        format => Err(io::Error::other(format!("it has format {format}, and this release reads {FORMAT}"))),
-    }
-}
-
-fn read_chunks(file: &File, seal: &Seal, first: usize, bytes: &mut [u8]) -> io::Result<()> {
-    file.read_exact_at(bytes, (HEADER_BYTES + first * CHUNK_BYTES) as u64)?;
+fn read_chunks(file: &Reader, seal: &Seal, first: usize, bytes: &mut [u8]) -> io::Result<()> {
+    file.read_at(bytes, HEADER_BYTES + first * CHUNK_BYTES)?;
     match seal.matches(first, bytes) {
         true => Ok(()),
-        false => Err(io::Error::new(io::ErrorKind::InvalidData, "a chunk's checksum is wrong")),
+        false => Err(io::Error::other("a chunk's checksum is wrong")),
     }
 }

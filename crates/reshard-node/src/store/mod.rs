@@ -1,33 +1,42 @@
 //! The extent store: every extent on disk, and the newest in memory too.
 //!
 //! It knows nothing of tensors or versions. It takes extents, cuts parcels by the strides that a reader
-//! sends, and frees a publish only when the catalog says that a committed entry has ended it.
+//! sends, and frees an extent only on the catalog's word.
 
 mod admission;
 mod cut;
 mod direct;
+mod disk;
+mod fault;
 mod file;
+mod header;
+mod index;
+mod mend;
 mod read;
 mod receive;
+mod remains;
+mod scrub;
+mod share;
 #[cfg(test)]
 mod tests;
 mod upkeep;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     path::Path,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    time::Instant,
 };
 
+use fault::Fault;
 use file::{ExtentFile, Files};
+use index::{ExtentCopy, Index};
 use parking_lot::Mutex;
-use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result};
-use reshard_net::{Budget, Buffer, Pool};
-use reshard_proto::{Durability, ExtentId, NodeStats, PublishId, Seal, message::Inventory};
+use reshard_base::{Context, Error, Hash, NodeId, Result};
+use reshard_net::{Budget, Pool};
+use reshard_proto::{Discard, Durability, ExtentId, Generation, Inventory, NodeStats, PublishId, Seal};
 use tokio::sync::{Semaphore, watch};
 
 use crate::outlet::Outlet;
@@ -35,57 +44,10 @@ use crate::outlet::Outlet;
 /// How many parcels are packed or read from the disk at a time, which bounds their scratch memory.
 const CUTS_AT_ONCE: usize = 32;
 
-/// This store's copy of one extent.
-struct Copy {
-    seal: Seal,
-    digest: Hash,
-    memory: Mutex<Option<Arc<Buffer>>>,
-    file: OnceLock<ExtentFile>,
-    /// Whether this process has written or verified it. Only then does it count towards a commit.
-    checked: AtomicBool,
-    scrub: Mutex<upkeep::Scrub>,
-    reads: tokio::sync::Mutex<read::Reads>,
-}
-
-impl Copy {
-    fn new(seal: Seal, memory: Option<Arc<Buffer>>, file: Option<ExtentFile>) -> Arc<Self> {
-        Arc::new(Self {
-            digest: seal.digest(),
-            seal,
-            checked: memory.is_some().into(),
-            scrub: Mutex::new(upkeep::Scrub::new(memory.is_some())),
-            reads: Default::default(),
-            memory: Mutex::new(memory),
-            file: file.map_or_else(OnceLock::new, OnceLock::from),
-        })
-    }
-
-    fn is_as_durable_as(&self, durability: Durability) -> bool {
-        durability == Durability::Memory || self.file.get().is_some()
-    }
-
-    /// Lets go of the memory, if the disk has the extent too.
-    fn uncache(&self) -> bool {
-        self.file.get().is_some() && self.memory.lock().take().is_some()
-    }
-
-    fn free(&self) {
-        self.file.get().inspect(|file| file.free());
-    }
-}
-
-#[derive(Default)]
-struct Index {
-    copies: BTreeMap<ExtentId, Arc<Copy>>,
-    /// Grows with every change.
-    generation: u64,
-}
-
 #[derive(Default)]
 struct Counters {
     stored: AtomicU64,
     repaired: AtomicU64,
-    damaged: AtomicU64,
 }
 
 pub(crate) struct Store {
@@ -101,8 +63,9 @@ pub(crate) struct Store {
     cuts: Semaphore,
     reading: read::Permits,
     deltas: Mutex<cut::Deltas>,
-    /// When it last took an extent or cut a parcel. Background work waits for a lull.
-    last_busy: Mutex<Instant>,
+    traffic: share::Traffic,
+    repair_share: share::Share,
+    scrub_deadline: scrub::Deadline,
     open_groups: watch::Sender<BTreeSet<u64>>,
     stopping: AtomicBool,
     outlet: Outlet,
@@ -112,18 +75,10 @@ pub(crate) struct Store {
 impl Store {
     /// Lists the extents on the disk, and starts the background work.
     pub fn open(id: NodeId, dir: &Path, memory: Arc<Budget>, disk: Arc<Budget>) -> Result<Arc<Self>> {
-        let (files, extents) = Files::open(dir, disk).context(|| format!("the store's folder {dir:?}"))?;
-        let mut index = Index::default();
-        for (seal, file) in extents {
-            // A crash can leave an extent twice, and one of the two torn.
-            if index.copies.contains_key(&seal.id) && file.verify(&seal).is_err() {
-                continue;
-            }
-            index.copies.insert(seal.id, Copy::new(seal, None, Some(file))).inspect(|other| other.free());
-        }
+        let (files, found) = Files::open(dir, disk).context(|| format!("the store's folder {dir:?}"))?;
         let store = Arc::new(Self {
             id,
-            index: Mutex::new(index),
+            index: Mutex::new(Index::new(found)),
             files,
             pool: Pool::new(memory.clone(), false),
             memory,
@@ -133,7 +88,9 @@ impl Store {
             cuts: Semaphore::new(CUTS_AT_ONCE),
             reading: Default::default(),
             deltas: Mutex::default(),
-            last_busy: Mutex::new(Instant::now()),
+            traffic: share::Traffic::new(),
+            repair_share: mend::repair_share(),
+            scrub_deadline: Default::default(),
             open_groups: watch::Sender::default(),
             stopping: false.into(),
             outlet: Outlet::of_store(),
@@ -153,30 +110,26 @@ impl Store {
         stats.stored_bytes = self.counters.stored.load(Relaxed);
         stats.store_sent_bytes = self.outlet.sent_bytes();
         stats.repaired_bytes = self.counters.repaired.load(Relaxed);
-        stats.damaged_extents = self.counters.damaged.load(Relaxed);
+        stats.damaged_extents = self.index.lock().damage_found();
     }
 
-    /// What it has, with the generation of that, unless that is `known`.
-    pub fn inventory_since(&self, known: Option<u64>) -> Option<(u64, Inventory)> {
-        let index = self.index.lock();
-        (known != Some(index.generation)).then(|| {
-            let mut inventory = Inventory::new();
-            for id in index.copies.keys() {
-                inventory.entry(id.publish).or_default().insert(id.index);
-            }
-            (index.generation, inventory)
-        })
+    /// Whether the scrub has fallen far behind its guaranteed pace.
+    pub fn is_scrub_overdue(&self) -> bool {
+        self.scrub_deadline.has_passed()
     }
 
-    /// Frees the publishes that the catalog has ended, and notes which groups may publish again.
-    pub fn follow(&self, dead: Vec<PublishId>, open_groups: BTreeSet<u64>) {
+    /// What it has, unless the generation of that is `known`.
+    pub fn inventory_since(&self, known: Option<Generation>) -> Option<Inventory> {
+        self.index.lock().inventory_since(known)
+    }
+
+    /// Frees the publishes that the catalog has ended and the copies that it doesn't need, and notes which groups
+    /// may publish again.
+    pub fn follow(&self, dead: Vec<PublishId>, surplus: Discard, open_groups: BTreeSet<u64>) {
         self.trim_scratch();
         let mut index = self.index.lock();
-        for publish in dead {
-            let extents = ExtentId { publish, index: 0 }..=ExtentId { publish, index: u32::MAX };
-            index.copies.extract_if(extents, |_, _| true).for_each(|(_, copy)| copy.free());
-            index.generation += 1;
-        }
+        dead.into_iter().for_each(|publish| index.free_publish(publish));
+        index.discard(surplus);
         self.open_groups.send_replace(open_groups);
     }
 
@@ -202,7 +155,7 @@ impl Store {
         self.blocking(|store| {
             for copy in store.copies().into_iter().filter(|copy| copy.file.get().is_none()) {
                 let Some(memory) = copy.memory.lock().clone() else { continue };
-                match store.files.write(&copy.seal, &memory) {
+                match store.files.write(&copy.seal, &memory, 0) {
                     Ok(file) => drop(copy.file.set(file)),
                     Err(error) => tracing::warn!(%error, "can't save {}", copy.seal.id),
                 }
@@ -218,65 +171,63 @@ impl Store {
         }
     }
 
-    fn copies(&self) -> Vec<Arc<Copy>> {
-        self.index.lock().copies.values().cloned().collect()
+    fn copies(&self) -> Vec<Arc<ExtentCopy>> {
+        self.index.lock().all_sound().cloned().collect()
     }
 
-    /// Only bytes that match the digest are ever served.
-    fn find(&self, id: ExtentId, digest: Hash) -> Result<Arc<Copy>> {
-        let copy = self.index.lock().copies.get(&id).filter(|copy| copy.digest == digest).cloned();
-        copy.ok_or_else(|| Error::not_found(format!("store {} doesn't have {id}", self.id)))
+    /// The sound copy. Only bytes that match the digest are ever served.
+    fn find(&self, id: ExtentId, digest: Hash) -> Result<Arc<ExtentCopy>, Fault> {
+        let copy = self.index.lock().sound(id).filter(|copy| copy.digest == digest).cloned();
+        copy.ok_or_else(|| self.absent(id))
     }
 
-    /// Adds a copy, unless one that is as good came first. A copy that was acknowledged is never replaced by
-    /// other bytes, or by a less durable one.
-    fn insert(&self, copy: Arc<Copy>) -> Result<()> {
-        let mut index = self.index.lock();
-        if let Some(first) = index.copies.get(&copy.seal.id) {
-            if first.digest != copy.digest {
-                copy.free();
-                return Err(Error::conflict(format!(
-                    "store {} has other bytes as {}",
-                    self.id, copy.seal.id
-                )));
-            }
-            if copy.file.get().is_none() {
-                return Ok(());
-            }
-        }
-        index.generation += 1;
-        index.copies.insert(copy.seal.id, copy).inspect(|replaced| replaced.free());
-        Ok(())
+    /// The sound copy, or else one in quarantine, which may still have the chunks that a read needs.
+    fn find_readable(&self, id: ExtentId, digest: Hash) -> Result<Arc<ExtentCopy>, Fault> {
+        let copy = self.index.lock().candidates(id, digest).next().cloned();
+        copy.ok_or_else(|| self.absent(id))
     }
 
-    async fn verify(self: &Arc<Self>, copy: &Arc<Copy>) -> Result<()> {
-        self.on_disk(copy, |file, seal| file.verify(seal))
-            .await
-            .inspect(|()| copy.checked.store(true, Relaxed))
+    fn absent(&self, id: ExtentId) -> Fault {
+        Fault::Absent(format!("store {} doesn't have {id}", self.id))
     }
 
-    /// Runs `work` on a copy's file. A copy that turns out to be damaged is dropped, so that it is repaired.
-    async fn on_disk<T: Send + 'static>(
-        self: &Arc<Self>,
-        copy: &Arc<Copy>,
-        work: impl FnOnce(&ExtentFile, &Seal) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
+    /// Reads a copy back from the disk. One that an earlier process wrote is synced first.
+    async fn verify(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
         let copy = copy.clone();
         self.blocking(move |store| {
-            let result =
-                work(copy.file.get().expect("a copy that isn't in memory is on the disk"), &copy.seal);
-            if let Some(error) = result.as_ref().err().filter(|error| error.kind == ErrorKind::NotFound) {
-                let mut index = store.index.lock();
-                if index.copies.get(&copy.seal.id).is_some_and(|listed| Arc::ptr_eq(listed, &copy)) {
-                    tracing::warn!(%error, "{} is damaged, and is dropped", copy.seal.id);
-                    index.copies.remove(&copy.seal.id);
-                    index.generation += 1;
-                    store.counters.damaged.fetch_add(1, Relaxed);
-                }
+            if !copy.checked.load(Relaxed) {
+                store.with_file(&copy, |file, _| file.sync())?;
             }
-            result
+            store.with_file(&copy, |file, seal| file.verify(seal))?;
+            copy.checked.store(true, Relaxed);
+            store.index.lock().free_replaced_by(&copy);
+            Ok(())
         })
         .await
+    }
+
+    /// [`Self::with_file`] on another thread.
+    async fn on_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        copy: &Arc<ExtentCopy>,
+        work: impl FnOnce(&ExtentFile, &Seal) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let copy = copy.clone();
+        self.blocking(move |store| store.with_file(&copy, work)).await
+    }
+
+    /// Runs `work` on a copy's file. A copy that turns out to be damaged goes into quarantine.
+    fn with_file<T>(
+        &self,
+        copy: &Arc<ExtentCopy>,
+        work: impl FnOnce(&ExtentFile, &Seal) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        let file = copy.file.get().ok_or_else(|| self.absent(copy.seal.id))?;
+        let result = work(file, &copy.seal);
+        if let Err(Fault::Damaged(why)) = &result {
+            self.index.lock().quarantine(copy, why);
+        }
+        result
     }
 
     /// Runs `work` to its end on another thread, even if the caller is cancelled.
@@ -291,9 +242,5 @@ impl Store {
             // The process is exiting.
             Err(_) => std::future::pending().await,
         }
-    }
-
-    fn note_busy(&self) {
-        *self.last_busy.lock() = Instant::now();
     }
 }

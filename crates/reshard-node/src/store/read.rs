@@ -6,7 +6,7 @@
 
 use std::{
     ops::Deref,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -15,7 +15,7 @@ use reshard_net::{Buffer, Memory};
 use reshard_plan::{CHUNK_BYTES, Gather};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::{Copy, Store};
+use super::{ExtentCopy, Store, fault::Fault};
 
 /// How many whole extents may be in memory beyond the budget, for repair or as the bases of deltas.
 const EXTENTS_OVER_BUDGET: usize = 2;
@@ -75,7 +75,11 @@ impl Deref for Whole {
 
 impl Store {
     /// Gets a parcel's bytes, checked if they come from the disk.
-    pub(super) async fn read(self: &Arc<Self>, copy: &Arc<Copy>, gather: &Gather) -> Result<Span> {
+    pub(super) async fn read(
+        self: &Arc<Self>,
+        copy: &Arc<ExtentCopy>,
+        gather: &Gather,
+    ) -> Result<Span, Fault> {
         let span = gather.span();
         if let Some(memory) =
             self.cached(copy, span.end.div_ceil(CHUNK_BYTES) - span.start / CHUNK_BYTES).await?
@@ -93,20 +97,24 @@ impl Store {
     }
 
     /// Gets a whole extent, checked if it comes from the disk.
-    pub(super) async fn read_whole(self: &Arc<Self>, copy: &Arc<Copy>) -> Result<Whole> {
+    pub(super) async fn read_whole(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<Whole, Fault> {
         if let Some(memory) = self.cached(copy, copy.seal.sums.len()).await? {
             return Ok(Whole::Memory(memory));
         }
         let permit = self.reading.extents.clone().acquire_owned().await.expect("it is never closed");
         self.on_disk(copy, move |file, seal| {
             let mut bytes = Memory::private(seal.len as usize)?;
-            file.read(seal, &mut bytes).map(|()| Whole::OverBudget { bytes, _permit: permit })
+            file.read(seal, 0, &mut bytes).map(|()| Whole::OverBudget { bytes, _permit: permit })
         })
         .await
     }
 
     /// The copy's memory, loaded if this read of `chunks` makes that worthwhile. Loading evicts no extent.
-    async fn cached(self: &Arc<Self>, copy: &Arc<Copy>, chunks: usize) -> Result<Option<Arc<Buffer>>> {
+    async fn cached(
+        self: &Arc<Self>,
+        copy: &Arc<ExtentCopy>,
+        chunks: usize,
+    ) -> Result<Option<Arc<Buffer>>, Fault> {
         // Held while it loads, so that reads which come together wait for one load.
         let mut reads = copy.reads.lock().await;
         if let Some(memory) = copy.memory.lock().clone() {
@@ -114,13 +122,17 @@ impl Store {
             return Ok(Some(memory));
         }
         *reads = Reads { chunks: reads.chunks + chunks, last: Some(Instant::now()) };
-        let worthwhile = reads.chunks * LOAD_AT_ONE_IN >= copy.seal.sums.len();
+        let worthwhile =
+            reads.chunks * LOAD_AT_ONE_IN >= copy.seal.sums.len() && !copy.quarantined.load(Relaxed);
         let Some(Ok(mut buffer)) = worthwhile.then(|| self.pool.take(copy.seal.len as usize)) else {
             return Ok(None);
         };
-        let loaded =
-            self.on_disk(copy, move |file, seal| file.read(seal, &mut buffer).map(|()| buffer)).await?;
-        Ok(Some(copy.memory.lock().insert(Arc::new(loaded)).clone()))
+        match self.on_disk(copy, move |file, seal| file.read(seal, 0, &mut buffer).map(|()| buffer)).await {
+            Ok(loaded) => Ok(Some(copy.memory.lock().insert(Arc::new(loaded)).clone())),
+            // The damage may be in chunks that this read doesn't need.
+            Err(Fault::Damaged(_)) => Ok(None),
+            Err(fault) => Err(fault),
+        }
     }
 
     /// Lets go of the loaded extents that nobody reads any more.

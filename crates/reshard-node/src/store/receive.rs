@@ -1,24 +1,20 @@
-//! Taking extents in: from a writer, or from another store for repair.
+//! Taking extents in from writers, and finding memory for them.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use reshard_base::{Error, ErrorKind, Hash, Result, checksum};
-use reshard_client::{
-    engine::{Engine, PATIENCE, exchange},
-    expect,
-};
+use reshard_base::{Error, Hash, Result, checksum};
 use reshard_net::{Buffer, Connection};
 use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES, delta};
 use reshard_proto::{
-    Durability, ExtentId, Located, PublishId, Seal,
-    message::{Base, Body, DataRequest, DataResponse, delta_limit},
+    Durability, ExtentId, PublishId, Seal,
+    message::{Base, Body, DataResponse, delta_limit},
 };
 use tokio::time::{Instant, sleep};
 
-use super::{Copy, Store, read::Whole};
+use super::{ExtentCopy, Store, read::Whole};
 use crate::data::{Failure, Served, reply, working};
 
 /// How long an extent waits for memory that no arriving extent has. Readers may be about to let go of some.
@@ -27,16 +23,14 @@ const WAIT_FOR_MEMORY: Duration = Duration::from_secs(2);
 const WAIT_BEHIND_ARRIVALS: Duration = Duration::from_secs(120);
 /// How often it looks again.
 const MEMORY_POLL: Duration = Duration::from_millis(5);
-/// How long repair gives way to live traffic, for each extent.
-const REPAIR_YIELDS_FOR: Duration = Duration::from_secs(2);
 /// How many of a group's publishes stay in memory: the newest, and the base of its deltas.
 pub(super) const PUBLISHES_CACHED: u64 = 2;
 
 /// The memory of an extent that isn't saved yet.
 pub(super) struct Arrival {
-    buffer: Buffer,
+    pub buffer: Buffer,
     /// A clone of [`Store::arrivals`].
-    _counted: Arc<()>,
+    pub _counted: Arc<()>,
 }
 
 impl Store {
@@ -49,13 +43,13 @@ impl Store {
         durability: Durability,
         base: Option<Base>,
     ) -> Served {
-        self.note_busy();
+        self.traffic.note();
         if !working(connection, self.has(seal.id, seal.digest(), durability)).await? {
             let arrival = self.take_body(connection, turn, &seal, base).await?;
             let len = u64::from(seal.len);
             working(connection, self.save(seal, arrival, durability)).await?;
             self.counters.stored.fetch_add(len, Relaxed);
-            self.note_busy();
+            self.traffic.note();
         }
         reply(connection, DataResponse::Done, &[]).await
     }
@@ -104,58 +98,6 @@ impl Store {
         self.read_whole(&copy).await.ok().filter(|_| copy.seal.len == seal.len)
     }
 
-    /// Copies an extent from whichever holder gives it.
-    pub async fn repair(
-        self: &Arc<Self>,
-        engine: &Engine,
-        publish: PublishId,
-        extent: &Located,
-        durability: Durability,
-    ) -> Result<()> {
-        let id = ExtentId { publish, index: extent.index };
-        // This copy is about to be relied on, so one that was lying around is checked again.
-        self.find(id, extent.digest)
-            .ok()
-            .filter(|copy| copy.file.get().is_some())
-            .inspect(|copy| copy.checked.store(false, Relaxed));
-        if self.has(id, extent.digest, durability).await? {
-            return Ok(());
-        }
-        self.lull(REPAIR_YIELDS_FOR).await;
-        let [first, second] = &extent.holders;
-        let (seal, arrival) = match self.fetch(engine, first, id, extent.digest).await {
-            Ok(fetched) => fetched,
-            Err(error) if !error.is_transient() && error.kind != ErrorKind::NotFound => {
-                return Err(error);
-            }
-            Err(error) => self
-                .fetch(engine, second, id, extent.digest)
-                .await
-                .map_err(|_| Error::not_found(error.message))?,
-        };
-        self.counters.repaired.fetch_add(u64::from(seal.len), Relaxed);
-        self.save(seal, arrival, durability).await
-    }
-
-    async fn fetch(
-        &self,
-        engine: &Engine,
-        holder: &str,
-        id: ExtentId,
-        digest: Hash,
-    ) -> Result<(Seal, Arrival)> {
-        let mut connection = engine.connect(holder, 2 * PATIENCE).await?;
-        let response = exchange(&mut connection, &DataRequest::ReadExtent { id, digest }).await?;
-        let seal = expect!(response, DataResponse::Extent(seal) => seal)?;
-        if seal.digest() != digest {
-            return Err(Error::unavailable(format!("{holder} sent another extent than {id}")));
-        }
-        let mut arrival = self.buffer_for(&seal).await?;
-        let sums = read_chunks(&mut connection, &mut arrival.buffer).await?;
-        connection.recycle();
-        check_arrival(&seal, &sums).map(|()| (seal, arrival))
-    }
-
     /// Whether it has the extent already, as durably as asked.
     async fn has(self: &Arc<Self>, id: ExtentId, digest: Hash, durability: Durability) -> Result<bool> {
         self.check_running()?;
@@ -170,14 +112,10 @@ impl Store {
     /// Memory for an extent: that of the same extent two publishes ago, a spare, or the oldest cached one's.
     pub(super) async fn buffer_for(&self, seal: &Seal) -> Result<Arrival> {
         let (ExtentId { publish, index }, len) = (seal.id, seal.len as usize);
-        if !(1..=MAX_EXTENT_BYTES).contains(&len) || seal.sums.len() != len.div_ceil(CHUNK_BYTES) {
-            return Err(Error::invalid(format!(
-                "an extent has 1 to {MAX_EXTENT_BYTES} bytes, and a checksum for each chunk"
-            )));
-        }
+        check_shape(seal)?;
         if let Some(sequence) = publish.sequence.checked_sub(PUBLISHES_CACHED) {
             let old = ExtentId { publish: PublishId { sequence, ..publish }, index };
-            self.index.lock().copies.get(&old).map(|copy| copy.uncache());
+            self.index.lock().sound(old).map(|copy| copy.uncache());
         }
         let began = Instant::now();
         let mut give_up = began + WAIT_FOR_MEMORY;
@@ -187,7 +125,7 @@ impl Store {
             }
             match self.pool.take(len) {
                 Ok(buffer) => return Ok(Arrival { buffer, _counted: self.arrivals.clone() }),
-                Err(_) if self.index.lock().copies.values().any(|copy| copy.uncache()) => {}
+                Err(_) if self.index.lock().evict_one() => {}
                 Err(error) if Instant::now() > give_up => return Err(error),
                 Err(_) => sleep(MEMORY_POLL).await,
             }
@@ -201,21 +139,21 @@ impl Store {
         durability: Durability,
     ) -> Result<()> {
         if durability == Durability::Memory {
-            self.insert(Copy::new(seal, Some(Arc::new(arrival.buffer)), None))?;
+            self.index.lock().insert(ExtentCopy::new(seal, Some(Arc::new(arrival.buffer)), None))?;
             // If the store began to stop meanwhile, this copy may not be saved with the rest.
             return self.check_running();
         }
         self.blocking(move |store| {
             let Arrival { buffer, _counted } = arrival;
-            let file = store.files.write(&seal, &buffer)?;
-            store.insert(Copy::new(seal, Some(Arc::new(buffer)), Some(file)))
+            let file = store.files.write(&seal, &buffer, 0)?;
+            store.index.lock().insert(ExtentCopy::new(seal, Some(Arc::new(buffer)), Some(file)))
         })
         .await
     }
 }
 
 /// Fills the buffer, and checksums each chunk while it is still in the cache.
-async fn read_chunks(connection: &mut Connection, buffer: &mut [u8]) -> Result<Vec<u64>> {
+pub(super) async fn read_chunks(connection: &mut Connection, buffer: &mut [u8]) -> Result<Vec<u64>> {
     let mut sums = Vec::new();
     for chunk in buffer.chunks_mut(CHUNK_BYTES) {
         connection.read_payload(chunk).await?;
@@ -224,7 +162,18 @@ async fn read_chunks(connection: &mut Connection, buffer: &mut [u8]) -> Result<V
     Ok(sums)
 }
 
-fn check_arrival(seal: &Seal, sums: &[u64]) -> Result<()> {
+/// Checks a seal that a peer has sent.
+pub(super) fn check_shape(seal: &Seal) -> Result<()> {
+    let len = seal.len as usize;
+    if !(1..=MAX_EXTENT_BYTES).contains(&len) || seal.sums.len() != len.div_ceil(CHUNK_BYTES) {
+        return Err(Error::invalid(format!(
+            "an extent has 1 to {MAX_EXTENT_BYTES} bytes, and a checksum for each chunk"
+        )));
+    }
+    Ok(())
+}
+
+pub(super) fn check_arrival(seal: &Seal, sums: &[u64]) -> Result<()> {
     match seal.sums == sums {
         true => Ok(()),
         false => Err(Error::unavailable(format!("{} was damaged on its way", seal.id))),

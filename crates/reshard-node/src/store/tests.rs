@@ -2,6 +2,7 @@
 
 use std::{os::unix::fs::symlink, time::Duration};
 
+use reshard_base::ErrorKind;
 use tokio::time::sleep;
 
 use super::*;
@@ -49,6 +50,6 @@ async fn a_bad_sector_under_one_header_costs_only_that_extent() {
     take_in(&open(dir.path()).unwrap(), 0, Duration::ZERO, Durability::Disk).await.unwrap();
     // Reading the start of this file fails with EIO.
     symlink("/proc/self/mem", dir.path().join("bad.extent")).unwrap();
-    let (_, inventory) = open(dir.path()).unwrap().inventory_since(None).unwrap();
-    assert_eq!(inventory, [(PublishId::default(), [0].into())].into());
+    let inventory = open(dir.path()).unwrap().inventory_since(None).unwrap();
+    assert_eq!((Vec::from_iter(inventory.sound.iter()), inventory.nameless), (vec![seal(0).id], true));
 }

@@ -1,54 +1,18 @@
-//! A store's background work: keeping the spares that the next publishes need, and scrubbing the disk.
+//! Keeping the spare files and buffers that the next publishes need.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use reshard_base::Result;
-use tokio::time::sleep;
 
 use super::{Store, receive::PUBLISHES_CACHED};
 
-/// How long the store must have been idle for background work to run.
-const LULL: Duration = Duration::from_millis(150);
 /// How long a freed file is kept beyond those that the next publish needs. Frees come with heartbeats, so a
 /// group that publishes more often than that needs several at once.
 const SURPLUS_LASTS: Duration = Duration::from_secs(2);
-/// How long after it was written a copy is first scrubbed. Each later gap is twice the last.
-const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(30);
-/// The longest gap between scrubs of one copy.
-const MAX_SCRUB_GAP: Duration = Duration::from_secs(6 * 3600);
-/// How fast the scrub reads.
-const SCRUB_BYTES_PER_S: f64 = 64e6;
-/// How long the scrub gives way to live traffic, for each copy.
-const SCRUB_YIELDS_FOR: Duration = Duration::from_secs(1);
-/// How often it looks for copies that are due.
-const SCRUB_POLL: Duration = Duration::from_secs(1);
-
-/// When a copy is scrubbed next.
-pub(super) struct Scrub {
-    due: Instant,
-    gap: Duration,
-}
-
-impl Scrub {
-    /// A copy that was found on the disk is due at once.
-    pub fn new(just_written: bool) -> Self {
-        let wait = if just_written { FIRST_SCRUB_AFTER } else { Duration::ZERO };
-        Self { due: Instant::now() + wait, gap: FIRST_SCRUB_AFTER }
-    }
-
-    fn take_if_due(&mut self) -> bool {
-        let due = self.due <= Instant::now();
-        if due {
-            self.gap = (2 * self.gap).min(MAX_SCRUB_GAP);
-            self.due = Instant::now() + self.gap;
-        }
-        due
-    }
-}
 
 /// How many spares of each length are wanted.
 #[derive(Default)]
@@ -70,18 +34,6 @@ impl Wanted {
 }
 
 impl Store {
-    /// Waits until the store is idle, but no longer than `at_most`.
-    pub(super) async fn lull(&self, at_most: Duration) {
-        let began = Instant::now();
-        while !self.is_idle() && began.elapsed() < at_most {
-            sleep(LULL / 2).await;
-        }
-    }
-
-    fn is_idle(&self) -> bool {
-        self.last_busy.lock().elapsed() >= LULL
-    }
-
     /// After each heartbeat, frees the spares that no open group will use and prepares those that one will.
     pub(super) async fn keep_spares(self: Arc<Self>) {
         let mut open_groups = self.open_groups.subscribe();
@@ -100,9 +52,9 @@ impl Store {
             .keep_spares(|len, age| files.take(len) || (age < SURPLUS_LASTS && files.0.contains_key(&len)));
         buffers
             .lens()
-            .take_while(|_| self.is_idle())
+            .take_while(|_| self.traffic.is_idle())
             .try_for_each(|len| self.pool.prepare(len).map(|touch| touch()))?;
-        files.lens().take_while(|_| self.is_idle()).try_for_each(|len| self.files.prepare(len))
+        files.lens().take_while(|_| self.traffic.is_idle()).try_for_each(|len| self.files.prepare(len))
     }
 
     /// A group's next publish will bring the same extents as its newest did.
@@ -126,24 +78,5 @@ impl Store {
             }
         }
         (buffers, files)
-    }
-
-    /// Reads every file back from the disk now and then, so that damage is repaired before it is needed.
-    pub(super) async fn scrub(self: Arc<Self>) {
-        loop {
-            sleep(SCRUB_POLL).await;
-            let on_disk = self.copies().into_iter().filter(|copy| copy.file.get().is_some());
-            let due = on_disk.filter(|copy| copy.scrub.lock().take_if_due());
-            // Weak, so that a long pass doesn't keep deleted extents.
-            for copy in due.map(|copy| Arc::downgrade(&copy)).collect::<Vec<_>>() {
-                self.lull(SCRUB_YIELDS_FOR).await;
-                let Some(copy) = copy.upgrade() else { continue };
-                // A damaged copy is dropped and logged where it is found.
-                _ = self.verify(&copy).await;
-                let pause = Duration::from_secs_f64(f64::from(copy.seal.len) / SCRUB_BYTES_PER_S);
-                drop(copy);
-                sleep(pause).await;
-            }
-        }
     }
 }

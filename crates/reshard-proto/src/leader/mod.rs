@@ -16,6 +16,7 @@ mod presence;
 mod publishing;
 mod repair;
 mod status;
+mod surplus;
 mod timeline;
 mod watchers;
 
@@ -27,10 +28,11 @@ pub use opening::SealJob;
 use reshard_base::{Error, Hash, NodeId, Result};
 
 use crate::{
-    Durability, ExtentId, HoldId, Located, Peer, PublishId, Time,
+    Durability, ExtentId, HoldId, Peer, PublishId, Time,
     catalog::{self, Catalog, Command, NewGroup, Outcome},
     limits::check_name,
     message::{CatalogRequest, CatalogResponse},
+    salvage::RepairOrder,
 };
 
 /// How often the caller sends [`Event::Tick`].
@@ -83,8 +85,8 @@ pub enum Action {
         extents: Vec<(u32, Hash)>,
         durability: Durability,
     },
-    /// Have exactly this store copy the extent, then send [`Event::Answered`].
-    Repair { ticket: Ticket, store: Peer, publish: PublishId, extent: Located, durability: Durability },
+    /// Have exactly this store check or make its copy of the extent, then send [`Event::Answered`].
+    Repair { ticket: Ticket, store: Peer, order: RepairOrder },
 }
 
 /// The moment of an event.
@@ -110,6 +112,8 @@ enum Pending {
     Commit(PublishId),
     Repair(ExtentId),
     Move(ExtentId),
+    Check(ExtentId),
+    Surplus,
 }
 
 /// Actions on their way out, and those still to be reported on.
@@ -162,6 +166,7 @@ struct State {
     watchers: watchers::Watchers,
     holds: holds::Holds,
     repair: repair::Repair,
+    surplus: surplus::Surplus,
     timeline: timeline::Timeline,
 }
 
@@ -176,6 +181,7 @@ impl Leader {
             watchers: watchers::Watchers::new(term),
             holds: Default::default(),
             repair: Default::default(),
+            surplus: Default::default(),
             timeline: Default::default(),
         };
         Self { outbox: Outbox::default(), state }
@@ -259,7 +265,9 @@ impl State {
                 check_name("host", &heartbeat.host)?;
                 check_name("node address", &heartbeat.peer.address)?;
                 self.timeline.note_heartbeat(step, &heartbeat);
-                let guidance = self.nodes.heartbeat(step, heartbeat)?;
+                let node = heartbeat.peer.id;
+                let mut guidance = self.nodes.heartbeat(step, heartbeat)?;
+                guidance.surplus = self.surplus.take_order(step, &self.nodes, &self.repair, node);
                 step.reply(call, Ok(CatalogResponse::Guidance(guidance)));
             }
             ByHash(_) | Answer(_) => {
@@ -269,7 +277,14 @@ impl State {
             Layout(hash) if step.catalog.layouts.contains_key(&hash) => {
                 step.reply(call, self.read(step, &request));
             }
-            Layout(_) | Awaited { .. } | Latest { .. } | Versions { .. } | Info { .. } | Models | Status => {
+            Layout(_)
+            | Awaited { .. }
+            | Latest { .. }
+            | Versions { .. }
+            | Info { .. }
+            | IsLost(_)
+            | Models
+            | Status => {
                 step.start(Pending::Read(call, Box::new(request)), Action::Barrier);
             }
         }
@@ -303,6 +318,7 @@ impl State {
                 let models = catalog.models.values().filter(|model| !model.removed);
                 CatalogResponse::Models(models.map(|model| model.summary()).collect())
             }
+            IsLost(extent) => CatalogResponse::Lost(self.repair.is_beyond_repair(step, &self.nodes, *extent)),
             Status => CatalogResponse::Status(self.status(step)),
             _ => unreachable!("not a read"),
         })
@@ -348,6 +364,10 @@ impl State {
                 self.repair.copied(step, &self.nodes, extent, result)
             }
             (Pending::Move(extent), _) => self.repair.finished(step, &self.nodes, extent),
+            (Pending::Check(extent), Event::Answered(_, result)) => {
+                self.surplus.answered(step, &self.nodes, extent, result)
+            }
+            (Pending::Surplus, _) => self.surplus.approve(),
             (pending, event) => unreachable!("{event:?} doesn't report on {pending:?}"),
         }
         if applied {
@@ -371,6 +391,7 @@ impl State {
         self.watchers.answer(step, &self.publishes);
         self.holds.tick(step);
         self.repair.tick(step, &self.nodes);
+        self.surplus.tick(step, &self.nodes, &self.publishes);
     }
 }
 

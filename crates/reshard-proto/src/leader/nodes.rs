@@ -9,9 +9,9 @@ use reshard_base::{Error, Hash, NodeId, Result};
 
 use super::{Pending, Step, cohorts::Cohorts};
 use crate::{
-    ExtentId, Peer, PublishId, Time, Usage,
+    ExtentId, Inventory, Peer, PublishId, Time, Usage,
     catalog::{Change, Command},
-    message::{Cohort, Guidance, Heartbeat, Inventory},
+    message::{Cohort, Guidance, Heartbeat},
     placement::{StoreEntry, Stores},
 };
 
@@ -29,12 +29,29 @@ const INVENTORY_LASTS: Duration = Duration::from_secs(15);
 /// A node that is silent for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
 
+/// What a store has of an extent, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Has {
+    Sound,
+    Damaged,
+    /// Files without a header, of which one may be the extent.
+    Nameless,
+}
+
+/// A store that repair may get some of an extent from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Source {
+    pub store: NodeId,
+    pub has: Has,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Node {
     pub address: String,
     pub host: String,
     pub usage: Usage,
     pub unready: bool,
+    pub scrub_overdue: bool,
     /// Whether it runs as a store now. A store's folder may be started again without `--store`.
     pub store: bool,
     heard: Time,
@@ -69,6 +86,7 @@ impl Nodes {
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
         (node.heard, node.usage, node.cohorts) = (step.now, beat.usage, cohorts);
         (node.unready, node.store) = (beat.condition.unready, beat.store);
+        node.scrub_overdue = beat.condition.scrub_overdue;
         if beat.store {
             node.heard_as_store = Some(step.now);
         }
@@ -86,12 +104,13 @@ impl Nodes {
                 Command::RegisterStore { peer: beat.peer.clone(), host: beat.host },
             );
         }
-        let publishes = node.inventory.iter().flat_map(Inventory::keys);
+        let publishes = node.inventory.as_ref().map(Inventory::publishes).unwrap_or_default();
         let is_open = |group: &u64| catalog.groups.get(group).is_some_and(|group| group.ended.is_none());
         Ok(Guidance {
             send_inventory: beat.store && outdated,
-            free: publishes.clone().copied().filter(|publish| catalog.is_dead(*publish)).collect(),
-            open_groups: publishes.map(|publish| publish.group).filter(is_open).collect(),
+            free: publishes.iter().copied().filter(|publish| catalog.is_dead(*publish)).collect(),
+            surplus: Default::default(),
+            open_groups: publishes.iter().map(|publish| publish.group).filter(is_open).collect(),
             cohorts: self.changed_cohorts(step, beat.peer.id, beat.cohorts),
             revoked: (catalog.revoked.len() > beat.revoked).then(|| catalog.revoked.clone()),
         })
@@ -180,14 +199,43 @@ impl Nodes {
     /// Whether the store's last inventory is without this extent.
     pub fn lacks(&self, id: NodeId, extent: ExtentId) -> bool {
         let inventory = self.heard.get(&id).and_then(|node| node.inventory.as_ref());
-        inventory.filter(|_| !self.committed.contains_key(&extent.publish)).is_some_and(|has| {
-            !has.get(&extent.publish).is_some_and(|indices| indices.contains(&extent.index))
-        })
+        inventory
+            .filter(|_| !self.committed.contains_key(&extent.publish))
+            .is_some_and(|has| !has.sound.contains(extent))
     }
 
     /// Whether this copy can be read now.
     pub fn serves(&self, step: &Step, id: NodeId, extent: ExtentId) -> bool {
         self.is_storing(step, id) && !self.lacks(id, extent)
+    }
+
+    /// The last inventory of a store that runs.
+    pub fn inventory(&self, step: &Step, id: NodeId) -> Option<&Inventory> {
+        self.heard.get(&id).filter(|_| self.is_storing(step, id))?.inventory.as_ref()
+    }
+
+    /// Whether every store has either told this leader what it has, or had the time to.
+    pub fn have_all_reported(&self, step: &Step) -> bool {
+        let mut stores = step.catalog.stores.keys();
+        stores.all(|id| self.inventory(step, *id).is_some() || self.silence(step, *id) > DEAD_AFTER)
+    }
+
+    /// The running stores that may have some of an extent, best first. A copy that has moved away counts too.
+    pub fn sources(&self, step: &Step, extent: ExtentId, holders: [NodeId; 2]) -> Vec<Source> {
+        let others = step.catalog.stores.keys().copied().filter(|id| !holders.contains(id));
+        let source = |store| {
+            let has = match self.inventory(step, store) {
+                _ if holders.contains(&store) && self.serves(step, store, extent) => Has::Sound,
+                Some(inventory) if inventory.sound.contains(extent) => Has::Sound,
+                Some(inventory) if inventory.damaged.contains(extent) => Has::Damaged,
+                Some(inventory) if inventory.nameless => Has::Nameless,
+                _ => return None,
+            };
+            Some(Source { store, has })
+        };
+        let mut sources: Vec<_> = holders.into_iter().chain(others).filter_map(source).collect();
+        sources.sort_by_key(|source| source.has);
+        sources
     }
 
     /// The stores for writers. A new leader gives them time to report before it calls them dead.

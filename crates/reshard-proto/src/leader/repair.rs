@@ -9,10 +9,15 @@ use std::{
 
 use reshard_base::{ErrorKind, NodeId, Result};
 
-use super::{Action, Pending, Step, nodes::Nodes};
+use super::{
+    Action, Pending, Step,
+    nodes::{Has, Nodes, Source},
+};
 use crate::{
-    ExtentId, Located, Peer, Time,
+    ExtentId, Peer, Placed, Time,
     catalog::{Change, Command},
+    limits::REPAIR_OVERDUE_AFTER,
+    salvage::RepairOrder,
 };
 
 /// How often manifests are compared with the stores' inventories.
@@ -21,11 +26,34 @@ const SCAN_EVERY: Duration = Duration::from_secs(1);
 const COPIES_PER_STORE: usize = 2;
 /// How long a store, or an extent, rests after a copy has failed.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(3);
+/// How long the same damaged files are left alone after they have failed to make up their extent.
+const REST_AFTER_LOSS: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct Job {
     from: NodeId,
     to: NodeId,
+    sources: Vec<Source>,
+}
+
+/// Why a holder's copy must be made again. The most urgent reason comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    /// The holder runs, and has no sound copy.
+    Missing,
+    /// The holder has been silent for too long.
+    Lost,
+    /// The holder is on the host of the other copy.
+    SameHost,
+    /// The holder is being drained.
+    Draining,
+}
+
+/// An attempt that found a chunk in none of the damaged files.
+#[derive(Debug)]
+struct Loss {
+    sources: Vec<Source>,
+    when: Time,
 }
 
 #[derive(Debug, Default)]
@@ -33,11 +61,15 @@ pub(super) struct Repair {
     next_scan: Time,
     /// Copies that the last scan missed. An inventory trails a commit, so one miss means nothing.
     missed: BTreeSet<(ExtentId, NodeId)>,
-    /// For each extent, a holder whose copy must be made again.
-    wanted: BTreeMap<ExtentId, NodeId>,
+    /// The copies that must be made again, and haven't been begun since the last scan.
+    wanted: BTreeSet<(Need, ExtentId, NodeId)>,
+    /// Since when each extent has needed repair without a break, and its most urgent need.
+    waiting: BTreeMap<ExtentId, (Time, Need)>,
+    last_success: Time,
     running: BTreeMap<ExtentId, Job>,
     resting_stores: BTreeMap<NodeId, Time>,
     resting_extents: BTreeMap<ExtentId, Time>,
+    losses: BTreeMap<ExtentId, Loss>,
     /// Extents by store, to pick the emptiest.
     load: BTreeMap<NodeId, usize>,
 }
@@ -45,6 +77,27 @@ pub(super) struct Repair {
 impl Repair {
     pub fn running(&self) -> usize {
         self.running.len()
+    }
+
+    pub fn is_copying(&self, extent: ExtentId) -> bool {
+        self.running.contains_key(&extent)
+    }
+
+    /// How many extents have waited too long. A drain puts nothing at risk, so it may take long while it moves.
+    pub fn overdue(&self, now: Time) -> usize {
+        let counts_from = |&(since, need): &(Time, Need)| match need {
+            Need::Draining => since.max(self.last_success),
+            _ => since,
+        };
+        self.waiting.values().filter(|waiting| now > counts_from(waiting) + REPAIR_OVERDUE_AFTER).count()
+    }
+
+    /// Whether nothing that the running stores have can make up the extent.
+    pub fn is_beyond_repair(&self, step: &Step, nodes: &Nodes, extent: ExtentId) -> bool {
+        let Some(placed) = placement(step, extent) else { return true };
+        let sources = nodes.sources(step, extent, placed.holders);
+        let have_failed = self.losses.get(&extent).is_some_and(|loss| loss.sources == sources);
+        nodes.have_all_reported(step) && (sources.is_empty() || have_failed)
     }
 
     pub fn tick(&mut self, step: &mut Step, nodes: &Nodes) {
@@ -65,18 +118,24 @@ impl Repair {
         for (extent, placed) in catalog.extents() {
             // A store can come back on the host of the other copy.
             if !catalog.are_apart(placed.holders) {
-                self.wanted.insert(extent, placed.holders[1]);
+                self.wanted.insert((Need::SameHost, extent, placed.holders[1]));
             }
             for holder in placed.holders {
                 *self.load.entry(holder).or_default() += 1;
-                let missed = nodes.lacks(holder, extent) && self.missed.insert((extent, holder));
-                if lost.contains(&holder) || (missed && missed_before.contains(&(extent, holder))) {
-                    self.wanted.insert(extent, holder);
+                let missed = nodes.lacks(holder, extent);
+                if missed {
+                    self.missed.insert((extent, holder));
+                }
+                if lost.contains(&holder) {
+                    self.wanted.insert((Need::Lost, extent, holder));
+                } else if missed && missed_before.contains(&(extent, holder)) {
+                    self.wanted.insert((Need::Missing, extent, holder));
                 } else if catalog.stores.get(&holder).is_some_and(|store| store.draining) {
-                    self.wanted.entry(extent).or_insert(holder);
+                    self.wanted.insert((Need::Draining, extent, holder));
                 }
             }
         }
+        self.note_waiting(step.now);
         let emptied =
             lost.into_iter().filter(|id| !self.load.contains_key(id) && nodes.is_replaced(step, **id));
         for id in emptied.collect::<Vec<_>>() {
@@ -84,6 +143,15 @@ impl Repair {
             let removal = Command::Change { request, change: Change::RemoveNode(*id) };
             step.propose(Pending::RemoveNode(*id, None), removal);
         }
+    }
+
+    fn note_waiting(&mut self, now: Time) {
+        let before = std::mem::take(&mut self.waiting);
+        for &(need, extent, _) in &self.wanted {
+            let since = before.get(&extent).map_or(now, |(since, _)| *since);
+            self.waiting.entry(extent).or_insert((since, need));
+        }
+        self.losses.retain(|extent, _| self.waiting.contains_key(extent));
     }
 
     fn start_copies(&mut self, step: &mut Step, nodes: &Nodes) {
@@ -95,7 +163,7 @@ impl Repair {
         let mut room: BTreeMap<NodeId, usize> =
             usable.map(|(id, _)| (*id, COPIES_PER_STORE - busy(id))).collect();
         let mut wanted = std::mem::take(&mut self.wanted);
-        wanted.retain(|&extent, &mut from| {
+        wanted.retain(|&(_, extent, from)| {
             let idle = !self.running.contains_key(&extent) && !self.resting_extents.contains_key(&extent);
             !(idle && self.start_copy(step, nodes, &mut room, extent, from).is_some())
         });
@@ -111,8 +179,7 @@ impl Repair {
         from: NodeId,
     ) -> Option<()> {
         let catalog = step.catalog;
-        let version = catalog.version_of(extent.publish)?;
-        let placed = version.extents[extent.index as usize];
+        let placed = placement(step, extent)?;
         let kept = placed.holders[1 - placed.holders.iter().position(|holder| *holder == from)?];
         // A holder that runs gets its own copy back. Otherwise the emptiest store takes its place.
         let to = match room.get(&from).filter(|_| catalog.are_apart(placed.holders)) {
@@ -122,34 +189,36 @@ impl Repair {
                 *open.map(|(id, _)| id).min_by_key(|id| self.load.get(id))?
             }
         };
-        placed.holders.iter().find(|holder| nodes.serves(step, **holder, extent))?;
+        let sources = nodes.sources(step, extent, placed.holders);
+        let just_failed = |loss: &Loss| loss.sources == sources && step.now < loss.when + REST_AFTER_LOSS;
+        if sources.is_empty() || self.losses.get(&extent).is_some_and(just_failed) {
+            return None;
+        }
         *room.get_mut(&to)? -= 1;
         *self.load.entry(to).or_default() += 1;
-        self.running.insert(extent, Job { from, to });
-        let store = Peer { id: to, address: catalog.address(to) };
-        let holders = [kept, from].map(|holder| catalog.address(holder));
-        let located = Located { index: extent.index, digest: placed.digest, holders };
-        let (publish, durability) = (extent.publish, version.info.durability);
-        step.start(Pending::Repair(extent), |ticket| Action::Repair {
-            ticket,
-            store,
-            publish,
-            extent: located,
-            durability,
-        });
+        order_copy(step, Pending::Repair(extent), to, extent, &sources);
+        self.running.insert(extent, Job { from, to, sources });
         Some(())
     }
 
     pub fn copied(&mut self, step: &mut Step, nodes: &Nodes, extent: ExtentId, result: Result<()>) {
-        let Job { from, to } = self.running[&extent];
+        let Job { from, to, ref sources } = self.running[&extent];
         let until = step.now + REST_AFTER_FAILURE;
-        match result {
-            Ok(()) if from != to => {
-                return step.propose(Pending::Move(extent), Command::Move { extent, from, to });
+        match result.map_err(|error| error.kind) {
+            Ok(()) => {
+                self.last_success = step.now;
+                self.losses.remove(&extent);
+                if from != to {
+                    return step.propose(Pending::Move(extent), Command::Move { extent, from, to });
+                }
+                self.missed.remove(&(extent, from));
             }
-            Ok(()) => self.missed.retain(|missed| *missed != (extent, from)),
-            // The sources had no good copy, which isn't the store's fault.
-            Err(error) if error.kind == ErrorKind::NotFound => _ = self.resting_extents.insert(extent, until),
+            // With a sound source the inventories were out of date, so the failure proves nothing.
+            Err(ErrorKind::NotFound) if sources.iter().all(|source| source.has != Has::Sound) => {
+                self.losses.insert(extent, Loss { sources: sources.clone(), when: step.now });
+            }
+            // The sources didn't give the extent, which isn't the store's fault.
+            Err(ErrorKind::NotFound | ErrorKind::Conflict) => _ = self.resting_extents.insert(extent, until),
             Err(_) => _ = self.resting_stores.insert(to, until),
         }
         self.finished(step, nodes, extent);
@@ -157,7 +226,26 @@ impl Repair {
 
     pub fn finished(&mut self, step: &mut Step, nodes: &Nodes, extent: ExtentId) {
         self.running.remove(&extent);
-        self.wanted.remove(&extent);
+        self.wanted.retain(|(_, wanted, _)| *wanted != extent);
         self.start_copies(step, nodes);
     }
+}
+
+/// Where the manifest puts an extent, if its version exists.
+pub(super) fn placement(step: &Step, extent: ExtentId) -> Option<Placed> {
+    step.catalog.version_of(extent.publish)?.extents.get(extent.index as usize).copied()
+}
+
+/// Has `to` make sure of its copy of an extent of a version that exists.
+pub(super) fn order_copy(step: &mut Step, pending: Pending, to: NodeId, id: ExtentId, sources: &[Source]) {
+    let catalog = step.catalog;
+    let version = catalog.version_of(id.publish).expect("the caller has looked it up");
+    let order = RepairOrder {
+        id,
+        digest: version.extents[id.index as usize].digest,
+        durability: version.info.durability,
+        sources: sources.iter().map(|source| catalog.address(source.store)).collect(),
+    };
+    let store = Peer { id: to, address: catalog.address(to) };
+    step.start(pending, |ticket| Action::Repair { ticket, store, order });
 }

@@ -13,6 +13,8 @@ impl State {
         let mut by_store = BTreeMap::<_, u64>::new();
         for (extent, placed) in catalog.extents() {
             let copies = placed.holders.iter().filter(|id| self.nodes.serves(step, **id, extent)).count();
+            // Two copies on one host survive no more than one does.
+            let copies = if catalog.are_apart(placed.holders) { copies } else { copies.min(1) };
             by_copies[copies] += 1;
             if copies == 0 {
                 unreadable.extend(catalog.name_of(extent.publish));
@@ -37,6 +39,7 @@ impl State {
                 alive: self.nodes.is_alive(step, *id),
                 ready: heard.is_some_and(|node| !node.unready),
                 draining: store.is_some_and(|store| store.draining),
+                scrub_overdue: heard.is_some_and(|node| node.scrub_overdue),
                 extents: by_store.get(id).copied().unwrap_or(0),
                 usage: heard.map(|node| node.usage).unwrap_or_default(),
             })
@@ -50,6 +53,7 @@ impl State {
             extents_with_no_copy: by_copies[0],
             unreadable: unreadable.into_iter().cloned().collect(),
             repairs_running: self.repair.running() as u64,
+            repairs_overdue: self.repair.overdue(step.now) as u64,
             holds: holds(catalog),
             groups: self.groups(catalog).collect(),
             revoked: catalog.revoked.iter().copied().collect(),

@@ -8,8 +8,9 @@ use reshard_plan::Declaration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, ClusterStatus, Condition, Durability, HoldId, Manifest, ModelSummary, Peer, Placed, PublishId,
-    PublishOptions, Selector, Settings, SyncReport, Usage, VersionInfo,
+    Attempt, ClusterStatus, Condition, Discard, Durability, ExtentId, HoldId, Inventory, Manifest,
+    ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings, SyncReport, Usage,
+    VersionInfo,
     catalog::Change,
     placement::Stores,
     rejoin::{Footing, Past},
@@ -53,6 +54,8 @@ pub enum CatalogRequest {
     Versions { model: String },
     /// Answered with `Resolved`, but takes no hold and doesn't wait.
     Info { model: String, selector: Selector },
+    /// Answered with `Lost`: whether repair has given up on an extent that its holders couldn't give.
+    IsLost(ExtentId),
     /// Answered with `Models`.
     Models,
     /// Answered with `Status`.
@@ -104,6 +107,7 @@ pub enum CatalogResponse {
     Upcoming(Hash),
     Layout(Bytes),
     Numbers(Vec<u64>),
+    Lost(bool),
     Models(Vec<ModelSummary>),
     Status(ClusterStatus),
     Settings(Settings),
@@ -212,9 +216,6 @@ pub struct Announcement {
     pub manifest: Manifest,
 }
 
-/// The extents that a store really has.
-pub type Inventory = BTreeMap<PublishId, BTreeSet<u32>>;
-
 /// A node's report.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -243,6 +244,8 @@ pub struct Guidance {
     pub send_inventory: bool,
     /// Publishes that a committed entry has aborted or deleted.
     pub free: Vec<PublishId>,
+    /// What it has of live versions, and no manifest needs.
+    pub surplus: Discard,
     /// The writer groups in its inventory that may publish again.
     pub open_groups: BTreeSet<u64>,
     /// The cohorts whose lists have changed.

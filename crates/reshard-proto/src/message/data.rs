@@ -5,7 +5,10 @@ use reshard_base::{Checksum, Hash, NodeId, encode};
 use reshard_plan::{Demand, Gather};
 use serde::{Deserialize, Serialize};
 
-use crate::{Durability, ExtentId, HoldId, Located, NodeStats, PublishId, Seal, Selector, VersionInfo};
+use crate::{
+    Durability, ExtentId, HoldId, Located, NodeStats, PublishId, Seal, Selector, VersionInfo,
+    salvage::{Remains, RepairOrder},
+};
 
 /// A request to a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,8 +27,14 @@ pub enum DataRequest {
     Put { store: NodeId, turn: u32, seal: Seal, durability: Durability, base: Option<Base> },
     /// Answered with `Done` if the node is this store and has all these extents, checked since it started.
     Confirm { store: NodeId, publish: PublishId, extents: Vec<(u32, Hash)>, durability: Durability },
-    /// Has this store copy an extent from its holders. Answered with `Done`.
-    Repair { store: NodeId, publish: PublishId, extent: Located, durability: Durability },
+    /// Has this store read its copy back, or make one. Answered with `Done`. `NotFound` means that every source
+    /// answered and part of the extent is in none, and `Conflict` that a source which may have it didn't answer.
+    /// Any other error is this store's own.
+    Repair { store: NodeId, order: RepairOrder },
+    /// Answered with `Remains`.
+    Survey { id: ExtentId, digest: Hash },
+    /// Answered with `Done`, then one chunk of the extent, from any file that has it right.
+    ReadChunk { seal: Seal, chunk: u32 },
     /// Answered with `Extent`, then its bytes.
     ReadExtent { id: ExtentId, digest: Hash },
     /// Has a store cut a parcel. Answered with `Parcel`, then its bytes.
@@ -61,6 +70,7 @@ pub enum DataResponse {
         delta: bool,
     },
     Extent(Seal),
+    Remains(Remains),
     /// `sum` is [`ParcelName::checksum`] of the whole parcel, also when a delta follows.
     Parcel {
         sum: u64,

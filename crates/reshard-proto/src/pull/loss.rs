@@ -2,8 +2,8 @@
 
 use crate::Manifest;
 
-/// How often both holders of an extent must lack it, with the manifest unchanged, before it counts as lost.
-const LOST_AFTER_ROUNDS: u32 = 4;
+/// How often both holders of an extent must lack it, with the manifest unchanged, before the leader is asked.
+const ASK_AFTER_ROUNDS: u32 = 4;
 
 /// Follows a version's manifest while a staging is stuck.
 #[derive(Debug)]
@@ -18,11 +18,11 @@ impl LossCheck {
         Self { manifest, rounds: 0 }
     }
 
-    /// Takes the catalog's manifest after a parcel got stuck, and whether both holders lacked its extent. Gives
-    /// the manifest to try next, or nothing if the extent is lost.
-    pub fn next_round(&mut self, current: Manifest, lacking: bool) -> Option<&Manifest> {
-        self.rounds = if current == self.manifest { self.rounds + u32::from(lacking) } else { 0 };
-        self.manifest = current;
-        (self.rounds < LOST_AFTER_ROUNDS).then_some(&self.manifest)
+    /// Takes the catalog's manifest after a parcel got stuck, and whether both holders lacked its extent. Tells
+    /// whether to ask the leader if the extent is lost. Only the leader knows whether repair can still make it up.
+    pub fn next_round(&mut self, current: &Manifest, lacking: bool) -> bool {
+        self.rounds = if *current == self.manifest { self.rounds + u32::from(lacking) } else { 0 };
+        self.manifest.clone_from(current);
+        self.rounds >= ASK_AFTER_ROUNDS
     }
 }

@@ -138,8 +138,7 @@ fn an_extent_is_lost_only_if_its_holders_keep_lacking_it_and_repair_moves_nothin
     let before = Manifest::default();
     let moved = Manifest { stores: vec![Peer { id: NodeId(1), address: "s2".into() }], ..before.clone() };
     let mut check = LossCheck::new(before.clone());
-    let mut tries = |manifest: &Manifest, lacking| {
-        (0..10).take_while(|_| check.next_round(manifest.clone(), lacking) == Some(manifest)).count()
-    };
+    let mut tries =
+        |manifest: &Manifest, lacking| (0..10).take_while(|_| !check.next_round(manifest, lacking)).count();
     assert_eq!([tries(&before, false), tries(&before, true), tries(&moved, true)], [10, 3, 4]);
 }

@@ -7,4 +7,5 @@ mod formats;
 mod groups;
 mod reopening;
 mod rig;
+mod surplus;
 mod upkeep;

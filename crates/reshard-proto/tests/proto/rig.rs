@@ -5,10 +5,10 @@ use std::{collections::VecDeque, time::Duration};
 use reshard_base::{Error, ErrorKind, Hash, NodeId, Result};
 use reshard_plan::{DType, Declaration, Shard};
 use reshard_proto::{
-    Durability, Peer, Placed, PublishId, PublishOptions, Time,
+    Durability, Inventory, Peer, Placed, PublishId, PublishOptions, Time,
     catalog::{Catalog, Command},
     leader::{Action, Call, Clock, Event, Leader, TICK, Ticket},
-    message::{CatalogRequest, CatalogResponse, Closing, Heartbeat, Inventory, Opening, Receipt},
+    message::{CatalogRequest, CatalogResponse, Closing, Heartbeat, Opening, Receipt},
     rejoin::Progress,
 };
 

@@ -2,19 +2,20 @@
 
 use reshard_base::{Error, NodeId};
 use reshard_proto::{
-    HoldId, Selector,
+    ExtentId, HoldId, Inventory, Selector,
     catalog::Change,
-    message::{CatalogRequest, CatalogResponse, Guidance, Inventory},
+    message::{CatalogRequest, CatalogResponse, Guidance},
 };
 
 use crate::rig::{FIRST, MODEL, Rig, heartbeat, placed};
 
 /// The heartbeat of a store that has the first publish's extent, or nothing.
-fn report(store: u64, has_it: bool) -> CatalogRequest {
-    heartbeat(store, store, Some(Inventory::from_iter(has_it.then(|| (FIRST, [0].into())))))
+pub fn report(store: u64, has_it: bool) -> CatalogRequest {
+    let sound = has_it.then_some(ExtentId { publish: FIRST, index: 0 }).into_iter().collect();
+    heartbeat(store, store, Some(Inventory { sound, ..Default::default() }))
 }
 
-fn guidance(rig: &mut Rig, heartbeat: CatalogRequest) -> Guidance {
+pub fn guidance(rig: &mut Rig, heartbeat: CatalogRequest) -> Guidance {
     let Ok(CatalogResponse::Guidance(guidance)) = rig.ask(heartbeat) else { panic!("no guidance") };
     guidance
 }

@@ -10,7 +10,10 @@ use reshard_proto::{
     message::CatalogRequest,
 };
 
-use crate::world::{note, now, world};
+use crate::{
+    store::Disk,
+    world::{note, now, world},
+};
 
 struct Lease {
     /// When a leader last heard of it.
@@ -109,6 +112,18 @@ pub fn freed(publish: PublishId) {
     world.judge.deletion.borrow_mut().freed.insert(publish);
 }
 
+/// A file that no manifest needs. What is left of an extent that is lost may stay as long as its version.
+fn garbage(catalog: &Catalog, disk: &Disk) -> Option<String> {
+    let extents: BTreeMap<_, _> = catalog.extents().collect();
+    let is_lost =
+        |id| extents.get(id).is_some_and(|placed| super::saving::good_hosts(*id, placed).is_empty());
+    let is_held = |id| extents.get(id).is_some_and(|placed| placed.holders.contains(&disk.id));
+    let mut unneeded = disk.copies.keys().filter(|id| !is_held(*id)).chain(disk.quarantine.keys());
+    let nameless = !disk.nameless.is_empty() && !extents.keys().any(is_lost);
+    (unneeded.find(|id| !is_lost(*id)).map(|id| format!("{id} is never freed on {}", disk.id)))
+        .or(nameless.then(|| format!("the nameless files of {} are never freed", disk.id)))
+}
+
 /// Once everyone has left: what is still kept for no reason.
 pub(super) fn leftover(catalog: &Catalog) -> Option<String> {
     let world = world();
@@ -120,14 +135,11 @@ pub(super) fn leftover(catalog: &Catalog) -> Option<String> {
         !newest.take(model.settings.retain as usize).any(|retained| retained == number)
             && !record.pins.iter().any(|((model, _), pinned)| model == *name && *pinned == number)
     });
-    let (publishes, layouts): (BTreeSet<_>, BTreeSet<_>) =
-        super::versions(catalog).map(|(_, version)| (version.info.publish, version.info.layout)).unzip();
-    let garbage = world.machines.iter().find_map(|machine| {
-        machine.disk.borrow().copies.keys().copied().find(|id| !publishes.contains(&id.publish))
-    });
+    let layouts: BTreeSet<_> = super::versions(catalog).map(|(_, version)| version.info.layout).collect();
+    let garbage = world.machines.iter().find_map(|machine| garbage(catalog, &machine.disk.borrow()));
     let layout = catalog.layouts.keys().find(|layout| !layouts.contains(layout));
     (catalog.holds.keys().next().map(|hold| format!("{hold:?} never ends")))
         .or(unkept.map(|(model, version)| format!("version {} of {model:?} stays", version.info.number)))
-        .or(garbage.map(|id| format!("{id} is never freed")))
+        .or(garbage)
         .or(layout.map(|layout| format!("layout {layout} stays")))
 }

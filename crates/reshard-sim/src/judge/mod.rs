@@ -126,6 +126,7 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
         Command::OpenGroup { group, .. } => note("entry", ("open", &group.run, &group.tokens, outcome)),
         _ => note("entry", (command, outcome)),
     }
+    saving::applied(before, command, after);
     reading::applied(command, outcome);
     deletion::applied(command, outcome);
     for (model, version) in versions(after).filter(|(model, new)| !has(before, model, new.info.number)) {

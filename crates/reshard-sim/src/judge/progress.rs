@@ -67,8 +67,10 @@ async fn copies_return() {
     let world = world();
     eventually(Promise::Progress, async || {
         let log = world.log.borrow();
-        let single = log.catalog.extents().find(|(id, placed)| saving::good_hosts(*id, placed).len() == 1);
-        single.map(|(id, placed)| format!("{id} stays at one copy: {placed:?}"))
+        let mut extents = log.catalog.extents();
+        let short = extents
+            .find(|(id, placed)| saving::good_hosts(*id, placed).len() < 2 && saving::is_recoverable(placed));
+        short.map(|(id, placed)| format!("{id} stays short of copies: {placed:?}"))
     })
     .await;
     eventually(Promise::Recovery, async || match ask(&Process::new(0), &CatalogRequest::Status).await {

@@ -6,7 +6,10 @@ use std::{
 };
 
 use reshard_base::NodeId;
-use reshard_proto::{Durability, ExtentId, Placed, PublishId, Time, catalog::Version};
+use reshard_proto::{
+    Durability, ExtentId, Placed, PublishId, Time,
+    catalog::{Catalog, Command, Version},
+};
 
 use crate::{
     store::Copy,
@@ -30,6 +33,8 @@ pub(super) struct Record {
     /// Publishes that have met more failures than they are promised to survive.
     excused: BTreeSet<PublishId>,
     all_excused: bool,
+    /// When each copy that repair has moved last left its manifest.
+    moved: BTreeMap<(ExtentId, NodeId), Time>,
 }
 
 /// A fault took this copy.
@@ -78,6 +83,48 @@ pub fn good_hosts(id: ExtentId, placed: &Placed) -> BTreeSet<String> {
     placed.holders.iter().filter_map(|holder| host_with(*holder, id, is_good)).collect()
 }
 
+/// Whether any store has the right bytes, if only in a file without a header or in a copy that has moved.
+pub fn is_recoverable(placed: &Placed) -> bool {
+    world().machines.iter().any(|machine| {
+        let disk = machine.disk.borrow();
+        disk.copies
+            .values()
+            .chain(&disk.nameless)
+            .any(|copy| copy.digest == placed.digest && copy.is_intact())
+    })
+}
+
+fn survives_without_header(placed: &Placed) -> bool {
+    let is_good = |copy: &Copy| copy.digest == placed.digest && copy.is_intact();
+    world().machines.iter().any(|machine| machine.disk.borrow().nameless.iter().any(is_good))
+}
+
+fn holders(catalog: &Catalog, id: ExtentId) -> Option<[NodeId; 2]> {
+    Some(catalog.version_of(id.publish)?.extents[id.index as usize].holders)
+}
+
+pub(super) fn applied(before: &Catalog, command: &Command, after: &Catalog) {
+    if let Command::Move { extent, from, .. } = *command
+        && holders(before, extent) != holders(after, extent)
+    {
+        world().judge.saving.borrow_mut().moved.insert((extent, from), now());
+    }
+}
+
+/// A store frees a copy of a version that lives on. Each holder must have had a good one since the copy moved.
+pub fn discarded(store: NodeId, id: ExtentId) {
+    let world = world();
+    let (log, record) = (world.log.borrow(), world.judge.saving.borrow());
+    let Some(holders) = holders(&log.catalog, id) else { return };
+    require!(Saving, !holders.contains(&store), "{store} freed {id}, which it holds");
+    let moved = record.moved.get(&(id, store)).copied().unwrap_or_default();
+    for holder in holders {
+        let is_good = host_with(holder, id, Copy::is_intact).is_some();
+        let was_good = record.losses.get(&(id, holder)).is_some_and(|loss| loss.time >= moved);
+        require!(Saving, is_good || was_good, "{store} freed {id}, though {holder} had no good copy");
+    }
+}
+
 /// A copy may be missing only if it went after all ranks were done: that is the one crash to survive.
 pub(super) fn committed(version: &Version, asked: Durability) {
     let (world, publish, durability) = (world(), version.info.publish, version.info.durability);
@@ -107,6 +154,7 @@ pub(super) fn check_survival() {
     let (log, record) = (world.log.borrow(), world.judge.saving.borrow());
     for (id, placed) in log.catalog.extents() {
         let excused = record.all_excused || record.excused.contains(&id.publish);
-        require!(Saving, excused || !good_hosts(id, placed).is_empty(), "{id} has no good copy left");
+        let survives = !good_hosts(id, placed).is_empty() || survives_without_header(placed);
+        require!(Saving, excused || survives, "{id} has no good copy left");
     }
 }

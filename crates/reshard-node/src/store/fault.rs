@@ -1,0 +1,73 @@
+//! Why a store can't give an extent's bytes.
+
+use std::io;
+
+use reshard_base::Error;
+use rustix::io::Errno;
+
+use crate::data::Failure;
+
+#[derive(Debug)]
+pub(super) enum Fault {
+    /// The store has no such bytes.
+    Absent(String),
+    /// The store has a file for them, which is wrong or which the disk can't read.
+    Damaged(String),
+    /// Another store may have them, and didn't answer.
+    Unreachable(String),
+    /// This process lacks something, such as memory or descriptors. It says nothing about the bytes.
+    Failed(Error),
+}
+
+impl Fault {
+    /// Sorts an error from reading one file.
+    ///
+    /// File systems report damage in many ways: ext4 alone has `EIO`, `EBADMSG` and `EUCLEAN`, and a wrong bit in an
+    /// inode can give almost any other. Quarantine destroys nothing, so it is the safe side to err on.
+    pub fn of_file(what: String, error: io::Error) -> Self {
+        match Errno::from_io_error(&error) {
+            Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::INTR | Errno::AGAIN) => {
+                Self::Failed(Error::from(error).context(what))
+            }
+            _ => Self::Damaged(format!("{what}: {error}")),
+        }
+    }
+}
+
+impl From<Error> for Fault {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// Peers are told only what to do next: to look elsewhere, or that the sources of a repair are at fault.
+impl From<Fault> for Error {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Absent(why) | Fault::Damaged(why) => Self::not_found(why),
+            Fault::Unreachable(why) => Self::conflict(why),
+            Fault::Failed(error) => error,
+        }
+    }
+}
+
+impl From<Fault> for Failure {
+    fn from(fault: Fault) -> Self {
+        Self::Refused(fault.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bad_inode_is_damage_and_a_lack_of_descriptors_is_not() {
+        let is_damage =
+            |errno: Errno| matches!(Fault::of_file("a file".into(), errno.into()), Fault::Damaged(_));
+        assert!(
+            [Errno::IO, Errno::BADMSG, Errno::UCLEAN, Errno::STALE, Errno::NOENT].into_iter().all(is_damage)
+        );
+        assert!(![Errno::MFILE, Errno::NFILE, Errno::NOMEM].into_iter().any(is_damage));
+    }
+}

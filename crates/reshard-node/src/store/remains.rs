@@ -1,0 +1,97 @@
+//! Giving repair what is left of an extent: its seal, and single chunks from any file that still has them.
+
+use std::sync::Arc;
+
+use reshard_base::{Error, Hash, Result};
+use reshard_net::Connection;
+use reshard_plan::CHUNK_BYTES;
+use reshard_proto::{
+    ExtentId, Seal,
+    message::DataResponse,
+    salvage::{MAX_OUTLINES, Remains},
+};
+
+use super::{Store, fault::Fault, receive::check_shape};
+use crate::data::{Served, reply, working};
+
+impl Store {
+    /// Sends what this store knows of an extent.
+    pub async fn send_remains(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        id: ExtentId,
+        digest: Hash,
+    ) -> Served {
+        let remains = working(connection, self.blocking(move |store| store.remains(id, digest))).await?;
+        reply(connection, DataResponse::Remains(remains), &[]).await
+    }
+
+    fn remains(&self, id: ExtentId, digest: Hash) -> Result<Remains> {
+        if let Ok(copy) = self.find_readable(id, digest) {
+            return Ok(Remains::Seal(copy.seal.clone()));
+        }
+        let files = self.index.lock().nameless();
+        let mut claims = files.iter().filter_map(|file| file.claim.as_ref());
+        if let Some(seal) = claims.find(|claim| claim.id == id && claim.digest() == digest) {
+            return Ok(Remains::Seal(seal.clone()));
+        }
+        let mut outlines = Vec::new();
+        for file in files {
+            let outline = file.outline()?;
+            if let Some(seal) = outline.seal(id, digest) {
+                return Ok(Remains::Seal(seal));
+            }
+            outlines.push(outline);
+        }
+        // Short files are the least likely to help, since an extent of one chunk can't be pieced together.
+        outlines.sort_by_key(|outline| std::cmp::Reverse(outline.len));
+        outlines.truncate(MAX_OUTLINES);
+        Ok(Remains::Nameless(outlines))
+    }
+
+    /// Sends one chunk, from whichever file has it right.
+    pub async fn send_chunk(self: &Arc<Self>, connection: &mut Connection, seal: Seal, chunk: u32) -> Served {
+        check_shape(&seal)?;
+        if chunk as usize >= seal.sums.len() {
+            return Err(Error::invalid(format!("{} has no chunk {chunk}", seal.id)).into());
+        }
+        let read = self.blocking(move |store| Ok(store.find_chunk(&seal, chunk as usize)?));
+        let bytes = working(connection, read).await?;
+        reply(connection, DataResponse::Done, &bytes).await
+    }
+
+    fn find_chunk(&self, seal: &Seal, chunk: usize) -> Result<Vec<u8>, Fault> {
+        let range = chunk * CHUNK_BYTES..(seal.len as usize).min((chunk + 1) * CHUNK_BYTES);
+        let mut bytes = vec![0; range.len()];
+        let copies: Vec<_> = self.index.lock().candidates(seal.id, seal.digest()).cloned().collect();
+        for copy in copies {
+            if let Some(memory) = copy.memory.lock().clone() {
+                return Ok(memory[range].to_vec());
+            }
+            if was_found(self.with_file(&copy, |file, seal| file.read(seal, chunk, &mut bytes)))? {
+                return Ok(bytes);
+            }
+        }
+        let files = self.index.lock().nameless();
+        for nameless in files {
+            let sums = nameless.outline()?.sums;
+            // A file with bytes added to its end has a wrong checksum for a last chunk that is right.
+            let may_have_it =
+                sums.get(chunk).is_some_and(|sum| sum.is_none_or(|sum| sum == seal.sums[chunk]))
+                    || nameless.claim.as_ref() == Some(seal);
+            if may_have_it && was_found(nameless.file.read(seal, chunk, &mut bytes))? {
+                return Ok(bytes);
+            }
+        }
+        Err(Fault::Absent(format!("store {} has no good chunk {chunk} of {}", self.id, seal.id)))
+    }
+}
+
+/// A failure that says nothing about the file stays one, so that no chunk is given up for lost because of it.
+fn was_found(read: Result<(), Fault>) -> Result<bool> {
+    match read {
+        Ok(()) => Ok(true),
+        Err(Fault::Failed(error)) => Err(error),
+        Err(_) => Ok(false),
+    }
+}

@@ -1,0 +1,82 @@
+//! How background work gives way to live traffic without ever being starved by it.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+/// How long the store must have had no traffic to count as idle.
+const LULL: Duration = Duration::from_millis(150);
+
+/// When the store last took an extent or cut a parcel.
+pub(super) struct Traffic(Mutex<Instant>);
+
+impl Traffic {
+    pub fn new() -> Self {
+        Self(Mutex::new(Instant::now()))
+    }
+
+    pub fn note(&self) {
+        *self.0.lock() = Instant::now();
+    }
+
+    pub fn quiet_for(&self) -> Duration {
+        self.0.lock().elapsed()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.quiet_for() >= LULL
+    }
+}
+
+/// A guaranteed part of the time. After each piece of work, the next waits in proportion, and only for a busy store.
+pub(super) struct Share {
+    one_in: u32,
+    longest_wait: Duration,
+    next_turn: Mutex<Instant>,
+}
+
+impl Share {
+    /// The work gets at least one part in `one_in` of the time.
+    pub fn new(one_in: u32, longest_wait: Duration) -> Self {
+        Self { one_in, longest_wait, next_turn: Mutex::new(Instant::now()) }
+    }
+
+    /// Waits for the turn of `work`, and runs it.
+    pub async fn run<T>(&self, traffic: &Traffic, work: impl Future<Output = T>) -> T {
+        let turn = *self.next_turn.lock();
+        while !traffic.is_idle() && Instant::now() < turn {
+            sleep((turn - Instant::now()).min(LULL / 2)).await;
+        }
+        let began = Instant::now();
+        let result = work.await;
+        *self.next_turn.lock() =
+            Instant::now() + (began.elapsed() * (self.one_in - 1)).min(self.longest_wait);
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long 100 pieces of work of 10 ms each take.
+    async fn time_work(busy: bool) -> Duration {
+        let (traffic, share) = (Traffic::new(), Share::new(4, Duration::from_secs(2)));
+        sleep(LULL).await;
+        let began = Instant::now();
+        for _ in 0..100 {
+            if busy {
+                traffic.note();
+            }
+            share.run(&traffic, async { sleep(Duration::from_millis(10)).await }).await;
+        }
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_gets_its_share_of_a_busy_store_and_all_of_an_idle_one() {
+        assert_eq!(time_work(true).await, Duration::from_millis(3970));
+        assert_eq!(time_work(false).await, Duration::from_secs(1));
+    }
+}

@@ -1,0 +1,158 @@
+//! What a store has, and the fence that makes it safe to tell a store to let go of some of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ExtentId, PublishId};
+
+/// How many repairs a [`Ledger`] remembers one by one.
+const REPAIRS_REMEMBERED: usize = 4096;
+
+/// A set of extents, grouped by publish so that it is short on the wire.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtentSet(BTreeMap<PublishId, BTreeSet<u32>>);
+
+impl ExtentSet {
+    /// Whether the extent is in the set.
+    pub fn contains(&self, id: ExtentId) -> bool {
+        self.0.get(&id.publish).is_some_and(|indices| indices.contains(&id.index))
+    }
+
+    /// The extents, in order.
+    pub fn iter(&self) -> impl Iterator<Item = ExtentId> {
+        self.0
+            .iter()
+            .flat_map(|(&publish, indices)| indices.iter().map(move |&index| ExtentId { publish, index }))
+    }
+}
+
+impl FromIterator<ExtentId> for ExtentSet {
+    fn from_iter<I: IntoIterator<Item = ExtentId>>(ids: I) -> Self {
+        let mut set = Self::default();
+        for id in ids {
+            set.0.entry(id.publish).or_default().insert(id.index);
+        }
+        set
+    }
+}
+
+/// A moment in the life of one store's process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    process: u64,
+    changes: u64,
+}
+
+/// What a store really has.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// When the list was made.
+    pub generation: Generation,
+    /// The copies in which no damage has been found.
+    pub sound: ExtentSet,
+    /// The extents of which it has a copy in quarantine.
+    pub damaged: ExtentSet,
+    /// Whether it has files in quarantine whose headers don't say which extent they hold.
+    pub nameless: bool,
+}
+
+impl Inventory {
+    /// The publishes of which it has anything.
+    pub fn publishes(&self) -> BTreeSet<PublishId> {
+        self.sound.0.keys().chain(self.damaged.0.keys()).copied().collect()
+    }
+}
+
+/// Tells a store to free what no manifest needs, although the versions live on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Discard {
+    /// The inventory on which the leader decided this.
+    pub generation: Generation,
+    /// The extents that have two checked copies on other stores.
+    pub extents: Vec<ExtentId>,
+    /// Whether its nameless files go too.
+    pub nameless: bool,
+}
+
+/// Counts a store's changes, and refuses a [`Discard`] that a repair has overtaken.
+///
+/// A store becomes a holder of a committed extent only by answering a repair. So a discard is safe, however late it
+/// comes and whoever leads by then, if the store was asked for no repair of that extent after the inventory.
+#[derive(Debug)]
+pub struct Ledger {
+    now: Generation,
+    /// The change at which each extent's last repair began.
+    repairs: BTreeMap<ExtentId, u64>,
+    /// The change up to which repairs have been forgotten.
+    forgotten: u64,
+}
+
+impl Ledger {
+    /// Starts the ledger of a process. `process` is random.
+    pub fn new(process: u64) -> Self {
+        Self { now: Generation { process, changes: 0 }, repairs: BTreeMap::new(), forgotten: 0 }
+    }
+
+    /// The generation of an inventory that is made now.
+    pub fn generation(&self) -> Generation {
+        self.now
+    }
+
+    /// Notes that the store's contents have changed.
+    pub fn note_change(&mut self) {
+        self.now.changes += 1;
+    }
+
+    /// Notes that a leader may come to rely on this copy. Call it before looking for the copy.
+    pub fn note_repair(&mut self, id: ExtentId) {
+        if self.repairs.len() >= REPAIRS_REMEMBERED {
+            self.repairs.clear();
+            self.forgotten = self.now.changes;
+        }
+        self.note_change();
+        self.repairs.insert(id, self.now.changes);
+    }
+
+    /// The part of the order that is still safe to carry out.
+    pub fn admit(&self, mut discard: Discard) -> Discard {
+        let Generation { process, changes } = discard.generation;
+        if process != self.now.process || changes < self.forgotten {
+            return Discard::default();
+        }
+        discard.extents.retain(|id| self.repairs.get(id).is_none_or(|began| *began <= changes));
+        discard
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(index: u32) -> ExtentId {
+        ExtentId { publish: PublishId::default(), index }
+    }
+
+    fn order(ledger: &Ledger) -> Discard {
+        Discard { generation: ledger.generation(), extents: vec![id(0), id(1)], nameless: true }
+    }
+
+    #[test]
+    fn a_late_order_spares_the_copy_that_has_moved_back() {
+        let mut ledger = Ledger::new(1);
+        ledger.note_repair(id(0));
+        let late = order(&ledger);
+        ledger.note_repair(id(1));
+        assert_eq!(ledger.admit(late).extents, [id(0)]);
+        assert_eq!(ledger.admit(order(&ledger)), order(&ledger));
+    }
+
+    #[test]
+    fn an_order_is_refused_where_repairs_may_have_been_forgotten() {
+        let mut ledger = Ledger::new(1);
+        let late = order(&ledger);
+        assert_eq!(Ledger::new(2).admit(late.clone()), Discard::default());
+        (0..=REPAIRS_REMEMBERED as u32).for_each(|index| ledger.note_repair(id(index)));
+        assert_eq!(ledger.admit(late), Discard::default());
+    }
+}

@@ -1,0 +1,201 @@
+//! Freeing what stores keep of live versions although no manifest names it: copies that repair or a drain has
+//! moved, a writer's third copies, and files that have lost their headers.
+//!
+//! | Step | What it rules out |
+//! |---|---|
+//! | Both holders read their copies back. | The surplus copy is the only good one. A damaged holder is mended from it. |
+//! | An entry passes through the log. | This leader is deposed, or an earlier leader's move is still on its way. |
+//! | The order is checked again as it is handed out. | The copy has moved back, or a repair is moving it back. |
+//! | The store checks the order against its [`Ledger`](crate::Ledger). | The order was overtaken by a later repair. |
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use reshard_base::{NodeId, Result};
+
+use super::{
+    Pending, Step,
+    nodes::Nodes,
+    publishing::Publishes,
+    repair::{Repair, order_copy, placement},
+};
+use crate::{Discard, ExtentId, Generation, Inventory, Time, catalog::Command};
+
+/// How often the stores' inventories are searched for surplus.
+const SCAN_EVERY: Duration = Duration::from_secs(1);
+/// How long a surplus copy is left alone, for the readers that are pulling by an older manifest.
+const GRACE: Duration = Duration::from_secs(2);
+/// How long the holders' checks stay good enough to free a copy on. After that, the work starts again.
+const CHECK_LASTS: Duration = Duration::from_secs(5);
+/// The most extents whose holders are reading them back at a time.
+const CHECKS_AT_ONCE: usize = 8;
+
+/// The reading back of one extent by its holders.
+#[derive(Debug)]
+struct Check {
+    holders: [NodeId; 2],
+    unanswered: usize,
+    /// When the first holder answered.
+    since: Option<Time>,
+    failed: bool,
+}
+
+/// What one store may be told to free.
+#[derive(Debug, Default)]
+struct Plan {
+    generation: Generation,
+    extents: Vec<ExtentId>,
+    nameless: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Surplus {
+    next_scan: Time,
+    /// The extents that some store has a surplus copy of, each with the time of its next check.
+    due: BTreeMap<ExtentId, Time>,
+    /// The extents whose check was due at the last scan, and hasn't begun.
+    queue: Vec<ExtentId>,
+    checking: BTreeMap<ExtentId, Check>,
+    /// The holders that have passed a check, and when.
+    checked: BTreeMap<ExtentId, ([NodeId; 2], Time)>,
+    /// For each store with nameless files, the extents that it lacked when it first reported them.
+    suspects: BTreeMap<NodeId, Vec<ExtentId>>,
+    /// The plans that wait for their entry to pass through the log.
+    proposed: Option<BTreeMap<NodeId, Plan>>,
+    /// The plans that wait for their stores' heartbeats.
+    approved: BTreeMap<NodeId, Plan>,
+}
+
+impl Surplus {
+    pub fn tick(&mut self, step: &mut Step, nodes: &Nodes, publishes: &Publishes) {
+        if step.now < self.next_scan {
+            return;
+        }
+        self.next_scan = step.now + SCAN_EVERY;
+        self.checked.retain(|_, (_, when)| step.now <= *when + CHECK_LASTS);
+        self.suspects.retain(|id, _| nodes.inventory(step, *id).is_some_and(|inventory| inventory.nameless));
+        let (mut due, mut plans) = (BTreeMap::new(), BTreeMap::new());
+        for &store in step.catalog.stores.keys() {
+            let Some(inventory) = nodes.inventory(step, store) else { continue };
+            let mut extents = surplus_of(step, store, inventory);
+            for extent in &extents {
+                due.insert(*extent, self.due.get(extent).copied().unwrap_or(step.now + GRACE));
+            }
+            extents.retain(|extent| self.checked.contains_key(extent));
+            if inventory.nameless {
+                self.suspects.entry(store).or_insert_with(|| missing(step, publishes, store, inventory));
+            }
+            let nameless = self.may_free_nameless(step, nodes, store);
+            if nameless || !extents.is_empty() {
+                plans.insert(store, Plan { generation: inventory.generation, extents, nameless });
+            }
+        }
+        self.queue = due.iter().filter(|(_, due)| **due <= step.now).map(|(extent, _)| *extent).collect();
+        self.due = due;
+        if !plans.is_empty() && self.proposed.is_none() {
+            self.proposed = Some(plans);
+            // Releasing no hold changes nothing. Unlike a barrier, it comes after every entry that is on its way.
+            step.propose(Pending::Surplus, Command::Release(Vec::new()));
+        }
+        self.start_checks(step, nodes);
+    }
+
+    fn start_checks(&mut self, step: &mut Step, nodes: &Nodes) {
+        while self.checking.len() < CHECKS_AT_ONCE
+            && let Some(extent) = self.queue.pop()
+        {
+            let Some(holders) = serving_holders(step, nodes, extent) else { continue };
+            if !self.checking.contains_key(&extent) {
+                self.checking.insert(extent, Check { holders, unanswered: 2, since: None, failed: false });
+                for holder in holders {
+                    let sources = nodes.sources(step, extent, holders);
+                    order_copy(step, Pending::Check(extent), holder, extent, &sources);
+                }
+            }
+        }
+    }
+
+    /// Takes a holder's answer to a check.
+    pub fn answered(&mut self, step: &mut Step, nodes: &Nodes, extent: ExtentId, result: Result<()>) {
+        let check = self.checking.get_mut(&extent).expect("a check stays until both holders have answered");
+        let since = *check.since.get_or_insert(step.now);
+        check.failed |= result.is_err();
+        check.unanswered -= 1;
+        if check.unanswered > 0 {
+            return;
+        }
+        if !check.failed {
+            self.checked.insert(extent, (check.holders, since));
+        }
+        self.checking.remove(&extent);
+        self.queue.retain(|queued| *queued != extent);
+        self.due.entry(extent).and_modify(|due| *due = step.now + CHECK_LASTS);
+        self.start_checks(step, nodes);
+    }
+
+    /// The entry has passed through the log.
+    pub fn approve(&mut self) {
+        self.approved = self.proposed.take().unwrap_or_default();
+    }
+
+    /// What the store whose heartbeat is being answered may free.
+    pub fn take_order(&mut self, step: &Step, nodes: &Nodes, repair: &Repair, store: NodeId) -> Discard {
+        let Some(Plan { generation, mut extents, nameless }) = self.approved.remove(&store) else {
+            return Discard::default();
+        };
+        extents.retain(|extent| {
+            let holders = serving_holders(step, nodes, *extent).filter(|holders| !holders.contains(&store));
+            let checked = self.checked.get(extent).map(|(holders, _)| *holders);
+            holders.is_some() && holders == checked && !repair.is_copying(*extent)
+        });
+        Discard { generation, extents, nameless: nameless && self.may_free_nameless(step, nodes, store) }
+    }
+
+    /// A nameless file may hold any extent, so it stays while repair could have a use for it.
+    fn may_free_nameless(&self, step: &Step, nodes: &Nodes, store: NodeId) -> bool {
+        let (Some(suspects), Some(inventory)) = (self.suspects.get(&store), nodes.inventory(step, store))
+        else {
+            return false;
+        };
+        let is_settled = |extent: &ExtentId| {
+            inventory.sound.contains(*extent)
+                || step.catalog.is_dead(extent.publish)
+                || serving_holders(step, nodes, *extent).is_some_and(|holders| !holders.contains(&store))
+        };
+        suspects.iter().all(is_settled)
+            && step.catalog.extents().all(|(extent, placed)| {
+                let serves = |holder: &NodeId| nodes.serves(step, *holder, extent);
+                placed.holders.iter().any(serves) && (serves(&store) || !placed.holders.contains(&store))
+            })
+    }
+}
+
+/// The extents of versions of which the store has a copy, sound or damaged, without being a holder.
+fn surplus_of(step: &Step, store: NodeId, inventory: &Inventory) -> Vec<ExtentId> {
+    let is_surplus =
+        |extent: &ExtentId| placement(step, *extent).is_some_and(|placed| !placed.holders.contains(&store));
+    let extents: BTreeSet<_> =
+        inventory.sound.iter().chain(inventory.damaged.iter()).filter(is_surplus).collect();
+    extents.into_iter().collect()
+}
+
+/// The extents that versions and open publishes expect the store to have, and that it lacks.
+fn missing(step: &Step, publishes: &Publishes, store: NodeId, inventory: &Inventory) -> Vec<ExtentId> {
+    let catalog = step.catalog;
+    let open = catalog.groups.iter().flat_map(|(&group, state)| {
+        let publish = crate::PublishId { group, sequence: state.committed };
+        let extents = publishes.open_in(catalog, group).into_iter().flat_map(|open| &open.extents);
+        extents.map(move |(&index, placed)| (ExtentId { publish, index }, placed))
+    });
+    let expected = catalog.extents().chain(open).filter(|(_, placed)| placed.holders.contains(&store));
+    expected.map(|(extent, _)| extent).filter(|extent| !inventory.sound.contains(*extent)).collect()
+}
+
+/// The extent's holders, if both can be read now and are on different hosts.
+fn serving_holders(step: &Step, nodes: &Nodes, extent: ExtentId) -> Option<[NodeId; 2]> {
+    let holders = placement(step, extent)?.holders;
+    let serve = holders.iter().all(|holder| nodes.serves(step, *holder, extent));
+    (serve && step.catalog.are_apart(holders)).then_some(holders)
+}
