@@ -17,6 +17,7 @@ from reshard._closing import ClosingAfterCommits
 from . import _names
 from ._binding import Binding
 from ._dtypes import CASTABLE
+from ._modules import plain_state_dict
 from ._state import Entry, Scan, State, resolve
 from ._team import Team
 from ._ties import agree_on_aliases
@@ -91,7 +92,7 @@ class Publisher(ClosingAfterCommits):
         self._stored = [it for it in entries if it not in self._aliases]
         self._binding = binding = self._bind(scan, entries)
         self._placeholders = binding.placeholders()
-        if binding.borrows:
+        if binding.borrows and _may_copy(source):
             binding.let_go()
         self._writer: Writer = store.writer(
             name,
@@ -110,6 +111,7 @@ class Publisher(ClosingAfterCommits):
         version: int | None = None,
         meta: Any = None,
         pin: str | None = None,
+        move_pin: bool = False,
         timeout: float | None = None,
     ) -> Commit:
         """Copy this rank's tensors and return; they may then change again. It makes no collective call.
@@ -123,13 +125,15 @@ class Publisher(ClosingAfterCommits):
             binding, lasts = self._follow(scan, self._binding)
             self._binding = binding
             binding.download(scan)
+            shards = None if lasts else binding.shards
+            if not lasts:
+                binding.let_go()
         except BaseException as error:
             self._writer._fail_publish(error)
             raise
-        shards = None if lasts else binding.shards
-        if not lasts:
-            binding.let_go()
-        return self._writer.publish(shards, step=step, version=version, meta=meta, pin=pin, timeout=timeout)
+        return self._writer.publish(
+            shards, step=step, version=version, meta=meta, pin=pin, move_pin=move_pin, timeout=timeout
+        )
 
     def close(self, timeout: float | None = None) -> None:
         """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet."""
@@ -185,6 +189,13 @@ class Publisher(ClosingAfterCommits):
         if callable(self._store_as):
             return self._store_as(name)
         return self._store_as if dtype in CASTABLE else None
+
+
+def _may_copy(source: State) -> bool:
+    """Whether looking at the source runs code that could make tensors."""
+    if isinstance(source, torch.nn.Module):
+        return plain_state_dict(source) is None
+    return not isinstance(source, dict)
 
 
 def _refuse_changes(names: Iterable[str]) -> None:
