@@ -44,6 +44,22 @@ fn wait_for_sync(cluster: &Cluster, model: &str, reported: impl Fn(&[Value]) -> 
 }
 
 #[test]
+fn every_node_shows_its_version() {
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+    let (cluster, address, token) = start();
+    let nodes = cluster.nodes.len();
+    let status = cluster.json(&["status"]);
+    let versions: Vec<_> = status["nodes"].as_array().unwrap().iter().map(|node| &node["version"]).collect();
+    assert_eq!(versions, vec![VERSION; nodes]);
+    let text = cluster.run(&["status"]).ok();
+    assert_eq!(text.lines().filter(|line| line.trim_end().ends_with(VERSION)).count(), nodes, "{text}");
+    let (_, page) = get(&address, "/", &bearer(&token));
+    assert_eq!(page.matches(&format!("<td>{VERSION}</td>")).count(), nodes, "{page}");
+    let (_, scrape) = get(&address, "/metrics", &bearer(&token));
+    assert_eq!(metric(&scrape, &format!("reshard_build_info{{version=\"{VERSION}\"}}")), 1.0);
+}
+
+#[test]
 fn only_a_live_status_token_opens_the_page_and_the_metrics() {
     let (cluster, address, token) = start();
     let addresses = cluster.url.split_once('@').unwrap().1;

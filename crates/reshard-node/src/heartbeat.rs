@@ -107,7 +107,12 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             .filter(|(_, listed)| listed.elapsed() < REVOCATIONS_EVERY)
             .map_or(0, |(count, _)| count),
         usage: node.usage(),
-        condition: Condition { unready, scrub_overdue, stagings: stagings.clone() },
+        condition: Condition {
+            version: env!("CARGO_PKG_VERSION").into(),
+            unready,
+            scrub_overdue,
+            stagings: stagings.clone(),
+        },
     };
     let response = node.engine.call(&CatalogRequest::Heartbeat(heartbeat)).await?;
     let guidance = expect!(response, CatalogResponse::Guidance(guidance) => guidance)?;

@@ -84,6 +84,8 @@ pub struct NodeStatus {
     pub address: String,
     /// Its failure domain.
     pub host: String,
+    /// The release of reshard that it runs, unless this leader hasn't heard from it.
+    pub version: Option<String>,
     /// Whether it is a store. Every node stages.
     pub store: bool,
     /// Whether the leader has heard from it lately.

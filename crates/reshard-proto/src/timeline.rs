@@ -71,6 +71,8 @@ pub struct StagingReport {
 /// What a heartbeat tells operators. Nothing that is decided depends on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
+    /// The release of reshard that the node runs.
+    pub version: String,
     /// The node is stopping, or its voter is still recovering.
     pub unready: bool,
     /// Its store's scrub has fallen far behind.
@@ -144,11 +146,12 @@ mod tests {
             relay_bytes: bytes,
             ..Default::default()
         };
-        let size = |stagings| encode(&Condition { stagings, ..Default::default() }).len();
-        assert_eq!(size(vec![]), 3);
-        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging.clone())]), 32);
+        let size =
+            |stagings| encode(&Condition { version: "0.3.0".into(), stagings, ..Default::default() }).len();
+        assert_eq!(size(vec![]), 9);
+        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging.clone())]), 38);
         staging.sources =
             vec![SourceShare { key: SourceKey::of("a:1"), bytes: bytes / 128, failed: 0 }; MAX_SOURCES];
-        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging)]), 1313);
+        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging)]), 1319);
     }
 }

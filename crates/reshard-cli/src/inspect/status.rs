@@ -74,10 +74,11 @@ fn nodes_table(status: &ClusterStatus) -> String {
             output::size(node.usage.disk_bytes),
             output::size(node.usage.store_memory_bytes.saturating_add(node.usage.stage_memory_bytes)),
             node.usage.readers.to_string(),
+            node.version.as_deref().unwrap_or("unknown").into(),
         ]
     });
     output::headed(
-        ["NODE", "ADDRESS", "HOST", "ROLES", "STATE", "EXTENTS", "DISK", "MEMORY", "READERS"],
+        ["NODE", "ADDRESS", "HOST", "ROLES", "STATE", "EXTENTS", "DISK", "MEMORY", "READERS", "VERSION"],
         rows,
     )
 }

@@ -1,5 +1,5 @@
 //! Prometheus metrics, read from the node's counters at each scrape. No label holds a user's name or a
-//! version, so the number of series is fixed.
+//! model's version, so the number of series is fixed.
 
 use prometheus_client::{
     encoding::text::encode,
@@ -7,6 +7,7 @@ use prometheus_client::{
         counter::ConstCounter,
         family::Family,
         gauge::{ConstGauge, Gauge},
+        info::Info,
     },
     registry::Registry,
 };
@@ -18,6 +19,8 @@ pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0
 
 pub(super) async fn render(node: &Node) -> String {
     let mut registry = Registry::with_prefix("reshard");
+    let build = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
+    registry.register("build", "The release of reshard that this node runs", build);
     register_node(&mut registry, &node.stats(), node.is_ready());
     let waits = node.stager.waits.seconds.clone();
     registry.register(

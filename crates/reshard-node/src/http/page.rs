@@ -198,11 +198,12 @@ fn nodes_table(status: &ClusterStatus) -> Markup {
     let mut nodes: Vec<_> = status.nodes.iter().collect();
     nodes.sort_by_key(|node| (node.state() == "up", !node.store, node.host.len(), &node.host));
     html! { table {
-        (headings(&["Host", "Address", "Roles", "State", "Extents", "Disk", "Store memory", "Stage memory", "Readers"]))
+        (headings(&["Host", "Address", "Roles", "State", "Extents", "Disk", "Store memory", "Stage memory", "Readers", "Version"]))
         @for node in nodes { tr {
             td { (node.host) } td { (node.address) } td { (status.roles(node)) }
             td.bad[!(node.alive && node.ready)] { (node.state()) } td { (node.extents) } td { (size(node.usage.disk_bytes)) }
             td { (size(node.usage.store_memory_bytes)) } td { (size(node.usage.stage_memory_bytes)) } td { (node.usage.readers) }
+            td { (node.version.as_deref().unwrap_or("unknown")) }
         } }
     } }
 }

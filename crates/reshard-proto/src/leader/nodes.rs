@@ -49,6 +49,7 @@ pub(super) struct Source {
 pub(super) struct Node {
     pub address: String,
     pub host: String,
+    pub version: String,
     pub usage: Usage,
     pub unready: bool,
     pub scrub_overdue: bool,
@@ -86,6 +87,7 @@ impl Nodes {
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
         (node.heard, node.usage, node.cohorts) = (step.now, beat.usage, cohorts);
         (node.unready, node.store) = (beat.condition.unready, beat.store);
+        node.version = beat.condition.version;
         node.scrub_overdue = beat.condition.scrub_overdue;
         if beat.store {
             node.heard_as_store = Some(step.now);

@@ -35,6 +35,7 @@ impl State {
                 id: *id,
                 address: address.clone(),
                 host: host.clone(),
+                version: heard.map(|node| node.version.clone()),
                 store: store.is_some() && heard.is_none_or(|node| node.store),
                 alive: self.nodes.is_alive(step, *id),
                 ready: heard.is_some_and(|node| !node.unready),
