@@ -23,7 +23,7 @@ class Interrupting:
 
 @dataclass
 class Trainer:
-    """Each rank publishes its step's number. Rank 0 meets `fault` once, after the others have sent that step."""
+    """Each rank publishes its step's number. Rank 0 meets `fault` once, after the others sent it."""
 
     url: str
     model: str
