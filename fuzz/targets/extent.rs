@@ -14,10 +14,19 @@ use reshard_proto::{ExtentId, Seal};
 #[path = "../../crates/reshard-node/src/store/direct.rs"]
 mod direct;
 #[allow(dead_code, reason = "nothing is written here")]
+#[path = "../../crates/reshard-node/src/store/disk.rs"]
+mod disk;
+#[allow(dead_code, reason = "nothing is written here")]
+#[path = "../../crates/reshard-node/src/store/fault.rs"]
+mod fault;
+#[allow(dead_code, reason = "nothing is written here")]
 #[path = "../../crates/reshard-node/src/store/file.rs"]
 mod file;
 #[path = "../../crates/reshard-node/src/folder/create.rs"]
 mod folder;
+#[allow(dead_code, reason = "nothing is written here")]
+#[path = "../../crates/reshard-node/src/store/header.rs"]
+mod header;
 
 const HEADER_BYTES: usize = 4096;
 const BODY: &[u8] = b"the extent's bytes";
@@ -35,9 +44,15 @@ libfuzzer_sys::fuzz_target!(init: seed([header()]), |data: &[u8]| {
     header.resize(HEADER_BYTES - 8, 0);
     std::fs::write(FOLDER.path().join("0.extent"), [&checksum(&header).to_le_bytes(), &header[..], BODY].concat()).unwrap();
     let Ok((_files, found)) = file::Files::open(FOLDER.path(), Budget::new("the disk", 1 << 30)) else { return };
-    for (seal, extent) in found {
+    for found in found {
+        let (file::Found::Extent { seal, file: extent }
+        | file::Found::Truncated { seal, file: extent }
+        | file::Found::Nameless { claim: Some(seal), file: extent, .. }) = found
+        else {
+            continue;
+        };
         if let Some(bytes) = vec![0; BODY.len() + 1].get_mut(..seal.len as usize)
-            && extent.read(&seal, bytes).is_ok()
+            && extent.read(&seal, 0, bytes).is_ok()
         {
             assert!(BODY.starts_with(bytes));
         }

@@ -5,8 +5,6 @@ use std::io;
 use reshard_base::Error;
 use rustix::io::Errno;
 
-use crate::data::Failure;
-
 #[derive(Debug)]
 pub(super) enum Fault {
     /// The store has no such bytes.
@@ -48,12 +46,6 @@ impl From<Fault> for Error {
             Fault::Unreachable(why) => Self::conflict(why),
             Fault::Failed(error) => error,
         }
-    }
-}
-
-impl From<Fault> for Failure {
-    fn from(fault: Fault) -> Self {
-        Self::Refused(fault.into())
     }
 }
 

@@ -52,6 +52,8 @@ pub(super) struct Files {
     disk: Disk,
     budget: Arc<Budget>,
     spares: Mutex<Vec<Slot>>,
+    /// Freed files that mustn't be reused. They go with the next unwanted spares, on a thread that may wait for a disk.
+    condemned: Mutex<Vec<Slot>>,
     /// Buffers to read through. The allocator would keep one for every thread that has ever read.
     chunks: Arc<Pool>,
     /// Bytes that don't fit the budget: they were on the disk at the start, or they replace a damaged file.
@@ -69,9 +71,9 @@ pub(super) struct ExtentFile {
 impl Files {
     /// Opens the folder, and lists the files in it.
     pub fn open(dir: &Path, budget: Arc<Budget>) -> Result<(Arc<Self>, Vec<Found>)> {
-        let (disk, spares, overdraft) = (Disk::open(dir)?, Mutex::default(), Mutex::default());
+        let (disk, (spares, condemned, overdraft)) = (Disk::open(dir)?, Default::default());
         let chunks = Pool::new(Budget::new("the buffers for reading", u64::MAX), false);
-        let files = Arc::new(Self { disk, budget, spares, chunks, overdraft });
+        let files = Arc::new(Self { disk, budget, spares, condemned, chunks, overdraft });
         let mut found = Vec::new();
         for path in files.disk.list()? {
             match path.map_err(|error| Fault::of_file(format!("listing {dir:?}"), error)) {
@@ -149,7 +151,8 @@ impl Files {
     pub fn keep_spares(&self, mut keep: impl FnMut(usize, Duration) -> bool) {
         let refused = |spare: &mut Slot| !keep(spare.len, spare.since.elapsed());
         let unwanted: Vec<_> = self.spares.lock().extract_if(.., refused).collect();
-        unwanted.into_iter().for_each(|slot| self.delete(slot));
+        let condemned = std::mem::take(&mut *self.condemned.lock());
+        unwanted.into_iter().chain(condemned).for_each(|slot| self.delete(slot));
     }
 
     /// A file whose write or sync has failed is never used again: the kernel may have dropped its pages.
@@ -312,7 +315,7 @@ impl Drop for ExtentFile {
         let Some(slot) = self.slot.take().filter(|_| *self.freed.get_mut()) else { return };
         match *self.reusable.get_mut() {
             true => self.files.spares.lock().push(Slot { since: Instant::now(), ..slot }),
-            false => self.files.delete(slot),
+            false => self.files.condemned.lock().push(slot),
         }
     }
 }

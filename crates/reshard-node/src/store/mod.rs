@@ -39,10 +39,16 @@ use reshard_net::{Budget, Pool};
 use reshard_proto::{Discard, Durability, ExtentId, Generation, Inventory, NodeStats, PublishId, Seal};
 use tokio::sync::{Semaphore, watch};
 
-use crate::outlet::Outlet;
+use crate::{data::Failure, outlet::Outlet};
 
 /// How many parcels are packed or read from the disk at a time, which bounds their scratch memory.
 const CUTS_AT_ONCE: usize = 32;
+
+impl From<Fault> for Failure {
+    fn from(fault: Fault) -> Self {
+        Self::Refused(fault.into())
+    }
+}
 
 #[derive(Default)]
 struct Counters {

@@ -216,10 +216,12 @@ impl Nodes {
         self.heard.get(&id).filter(|_| self.is_storing(step, id))?.inventory.as_ref()
     }
 
-    /// Whether every store has either told this leader what it has, or had the time to.
-    pub fn have_all_reported(&self, step: &Step) -> bool {
-        let mut stores = step.catalog.stores.keys();
-        stores.all(|id| self.inventory(step, *id).is_some() || self.silence(step, *id) > DEAD_AFTER)
+    /// Whether this leader knows all that is left of an extent with these holders. A holder that is silent here may
+    /// still be running with a damaged copy, so only its successor's word settles that.
+    pub fn have_all_reported(&self, step: &Step, holders: [NodeId; 2]) -> bool {
+        let is_gone =
+            |id| if holders.contains(&id) { self.is_replaced(step, id) } else { self.is_lost(step, id) };
+        step.catalog.stores.keys().all(|id| self.inventory(step, *id).is_some() || is_gone(*id))
     }
 
     /// The running stores that may have some of an extent, best first. A copy that has moved away counts too.

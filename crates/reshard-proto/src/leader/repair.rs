@@ -97,7 +97,7 @@ impl Repair {
         let Some(placed) = placement(step, extent) else { return true };
         let sources = nodes.sources(step, extent, placed.holders);
         let have_failed = self.losses.get(&extent).is_some_and(|loss| loss.sources == sources);
-        nodes.have_all_reported(step) && (sources.is_empty() || have_failed)
+        nodes.have_all_reported(step, placed.holders) && (sources.is_empty() || have_failed)
     }
 
     pub fn tick(&mut self, step: &mut Step, nodes: &Nodes) {

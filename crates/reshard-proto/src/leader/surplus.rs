@@ -9,7 +9,7 @@
 //! | The store checks the order against its [`Ledger`](crate::Ledger). | The order was overtaken by a later repair. |
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     time::Duration,
 };
 
@@ -21,7 +21,7 @@ use super::{
     publishing::Publishes,
     repair::{Repair, order_copy, placement},
 };
-use crate::{Discard, ExtentId, Generation, Inventory, Time, catalog::Command};
+use crate::{Discard, ExtentId, Generation, Inventory, PublishId, Time, catalog::Command};
 
 /// How often the stores' inventories are searched for surplus.
 const SCAN_EVERY: Duration = Duration::from_secs(1);
@@ -37,8 +37,6 @@ const CHECKS_AT_ONCE: usize = 8;
 struct Check {
     holders: [NodeId; 2],
     unanswered: usize,
-    /// When the first holder answered.
-    since: Option<Time>,
     failed: bool,
 }
 
@@ -107,12 +105,11 @@ impl Surplus {
             && let Some(extent) = self.queue.pop()
         {
             let Some(holders) = serving_holders(step, nodes, extent) else { continue };
-            if !self.checking.contains_key(&extent) {
-                self.checking.insert(extent, Check { holders, unanswered: 2, since: None, failed: false });
-                for holder in holders {
-                    let sources = nodes.sources(step, extent, holders);
-                    order_copy(step, Pending::Check(extent), holder, extent, &sources);
-                }
+            let Entry::Vacant(entry) = self.checking.entry(extent) else { continue };
+            entry.insert(Check { holders, unanswered: 2, failed: false });
+            let sources = nodes.sources(step, extent, holders);
+            for holder in holders {
+                order_copy(step, Pending::Check(extent), holder, extent, &sources);
             }
         }
     }
@@ -120,14 +117,13 @@ impl Surplus {
     /// Takes a holder's answer to a check.
     pub fn answered(&mut self, step: &mut Step, nodes: &Nodes, extent: ExtentId, result: Result<()>) {
         let check = self.checking.get_mut(&extent).expect("a check stays until both holders have answered");
-        let since = *check.since.get_or_insert(step.now);
         check.failed |= result.is_err();
         check.unanswered -= 1;
         if check.unanswered > 0 {
             return;
         }
         if !check.failed {
-            self.checked.insert(extent, (check.holders, since));
+            self.checked.insert(extent, (check.holders, step.now));
         }
         self.checking.remove(&extent);
         self.queue.retain(|queued| *queued != extent);
@@ -185,7 +181,7 @@ fn surplus_of(step: &Step, store: NodeId, inventory: &Inventory) -> Vec<ExtentId
 fn missing(step: &Step, publishes: &Publishes, store: NodeId, inventory: &Inventory) -> Vec<ExtentId> {
     let catalog = step.catalog;
     let open = catalog.groups.iter().flat_map(|(&group, state)| {
-        let publish = crate::PublishId { group, sequence: state.committed };
+        let publish = PublishId { group, sequence: state.committed };
         let extents = publishes.open_in(catalog, group).into_iter().flat_map(|open| &open.extents);
         extents.map(move |(&index, placed)| (ExtentId { publish, index }, placed))
     });

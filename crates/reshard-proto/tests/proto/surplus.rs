@@ -129,6 +129,15 @@ fn an_extent_is_lost_only_once_repair_has_tried_all_that_is_left() {
 }
 
 #[test]
+fn an_extent_is_not_lost_while_a_holder_is_cut_off_from_the_leader() {
+    let mut rig = Rig::with_version();
+    rig.pass(30, &[report(1, false), report(3, false)]);
+    assert!(!is_lost(&mut rig));
+    rig.pass(1, &[report(1, false), report(2, false), report(3, false)]);
+    assert!(is_lost(&mut rig));
+}
+
+#[test]
 fn a_drain_that_makes_no_headway_is_overdue() {
     let (mut rig, beats) = (Rig::with_version(), [report(1, true), report(2, true), report(3, false)]);
     rig.send(drain(1));
