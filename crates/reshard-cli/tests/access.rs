@@ -3,6 +3,7 @@
 mod common;
 
 use std::{
+    borrow::Cow,
     fs,
     io::{Read, Write},
     net::TcpStream,
@@ -14,6 +15,7 @@ use common::{
     tensors::{check_fetch, cut, publish, small_model},
 };
 use reshard_base::{Hash, NodeId, Result, decode};
+use reshard_client::engine::{CatalogCall, Errand, call_voter};
 use reshard_client::{DType, Durability, ErrorKind::*, PublishOptions, Selector, Shard};
 use reshard_net::{Address, Connection, Endpoint, Lane, MAX_FRAME_BYTES, Url};
 use reshard_plan::{Declaration, Gather, MAX_EXTENT_BYTES};
@@ -40,7 +42,8 @@ async fn connect(url: &str, door: &Address, lane: Lane) -> Result<Connection> {
 }
 
 async fn ask_catalog(url: &str, door: &Address, request: &CatalogRequest) -> Result<CatalogResponse> {
-    connect(url, door, Lane::Catalog).await?.call(request).await?
+    let call = CatalogCall { seen: Default::default(), errand: Errand::Ask(Cow::Borrowed(request)) };
+    call_voter(connect(url, door, Lane::Catalog).await?, &call).await?.response
 }
 
 async fn ask_data(url: &str, door: &Address, request: &DataRequest) -> Result<DataResponse> {

@@ -81,10 +81,15 @@ impl LocalNode {
 
     /// Has the node resolve and hold a version.
     pub async fn hold(&self, model: &str, selector: &Selector) -> Result<NodeHold> {
+        let mark = self.engine.marks.lock().of(model);
         let mut connection = self.connect().await?;
         let request = DataRequest::Hold { model: model.to_owned(), selector: selector.clone() };
         let response = self.exchange(&mut connection, &request).await?;
         let (id, version) = expect!(response, DataResponse::Held { hold, version } => (hold, version))?;
+        if *selector == Selector::Latest {
+            mark.check(model, version.number)?;
+        }
+        self.engine.marks.lock().note_read(model, version.number);
         Ok(NodeHold { connection, id, version })
     }
 }

@@ -69,6 +69,7 @@ impl Store {
         let node = socket.map(|socket| Arc::new(LocalNode::new(engine.clone(), Address::Unix(socket))));
         let store = Self { engine, node };
         store.engine.within(timeout, || format!("connecting to {url}"), store.greet(timeout)).await?;
+        store.engine.follow_voters(store.node().map(|node| node.address.clone()));
         Ok(store)
     }
 

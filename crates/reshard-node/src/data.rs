@@ -67,6 +67,10 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
     }
     match request {
         Stats => reply(connection, DataResponse::Stats(node.stats()), &[]).await,
+        Voters => {
+            let voters = node.engine.sighting().borrow().voters.clone();
+            reply(connection, DataResponse::Voters(voters), &[]).await
+        }
         Layout(hash) => {
             let layout = working(connection, node.engine.layout(hash, None)).await?;
             reply(connection, DataResponse::Layout(layout.encode().into()), &[]).await

@@ -7,6 +7,7 @@ mod folder;
 mod heartbeat;
 mod http;
 mod outlet;
+mod seen;
 mod server;
 mod stager;
 mod store;
@@ -34,6 +35,7 @@ use store::Store;
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
+    sync::oneshot,
     task::JoinSet,
 };
 
@@ -115,7 +117,7 @@ pub enum Ending {
 pub fn force_majority(dir: &Path) -> Result<()> {
     let folder = Folder::open(dir)?;
     folder.save()?;
-    reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id)
+    reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id, seen::load(dir).stamp.line.era)
 }
 
 /// Runs a node until SIGTERM or SIGINT.
@@ -147,7 +149,10 @@ fn runtime(name: &str, threads: usize) -> Result<Runtime> {
 async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let web = OptionFuture::from(config.http.as_ref().map(http::Server::bind)).await.transpose()?;
+    let dir = config.dir.clone();
     let (node, listeners) = Node::start(config, &lanes).await?;
+    let (stop_saving, saving_stopped) = oneshot::channel::<()>();
+    let saving = tokio::spawn(seen::keep(dir, node.engine.sighting(), saving_stopped));
     tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, "the node has started");
     let folder_lost = node.folder.lost(node.catalog.is_some(), node.store.is_some());
     let mut accepting = JoinSet::new();
@@ -171,6 +176,8 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     beating.abort();
     _ = beating.await;
     heartbeat::say_goodbye(&node).await;
+    drop(stop_saving);
+    _ = saving.await;
     if let Some(store) = &node.store {
         store.stop().await;
     }
@@ -242,6 +249,7 @@ impl Node {
         check_name("host", &host)?;
 
         let engine = Engine::new(endpoint, config.delta, Some((peer.address.clone(), socket)));
+        engine.recall(seen::load(&config.dir));
         let memory = reshard_net::memory_limit();
         let stage_budget =
             Budget::new("the node's --stage-memory", config.stage_memory.unwrap_or(memory / 2));

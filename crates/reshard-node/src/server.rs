@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use reshard_base::{Error, Result};
+use reshard_client::engine::{CatalogCall, CatalogReply};
 use reshard_net::{Connection, Greeted, Lane, Listener, Role};
-use reshard_proto::message::{CatalogRequest, CatalogResponse};
+use reshard_proto::message::CatalogResponse;
 use tokio::runtime::Handle;
 
 use crate::{Node, data};
@@ -53,14 +54,17 @@ fn log(error: &Error) {
 
 async fn serve(node: &Node, greeted: Greeted) -> Result<()> {
     let mut connection = greeted.establish().await?;
+    let seen = || node.engine.sighting().borrow().clone();
     match (connection.lane(), &node.catalog) {
         (Lane::Data, _) => data::serve(node, connection).await?,
         (Lane::Raft, Some(catalog)) => catalog.voter.serve(connection).await,
         (Lane::Catalog, Some(catalog)) => catalog.serve(connection).await?,
-        (Lane::Raft, None) => {}
+        (Lane::Raft, None) => reshard_raft::serve_as_witness(connection, seen).await?,
         (Lane::Catalog, None) => {
-            while connection.next_request::<CatalogRequest>().await?.is_some() {
-                connection.send(&Ok::<_, Error>(CatalogResponse::Elsewhere(None))).await?;
+            while connection.next_request::<CatalogCall>().await?.is_some() {
+                connection
+                    .send(&CatalogReply::unstamped(Ok(CatalogResponse::Elsewhere(None)), seen().voters))
+                    .await?;
             }
         }
     }
@@ -69,7 +73,12 @@ async fn serve(node: &Node, greeted: Greeted) -> Result<()> {
 
 /// Checks that the peer's credential allows what it asks.
 pub(crate) fn require(connection: &Connection, needed: Role) -> Result<()> {
-    match connection.peer_role() {
+    require_role(connection.peer_role(), needed)
+}
+
+/// Checks that a credential of `role` allows what its holder asks.
+pub(crate) fn require_role(role: Role, needed: Role) -> Result<()> {
+    match role {
         role if role.covers(needed) => Ok(()),
         role => Err(Error::denied(format!(
             "this takes a {needed} credential, and the URL has a {role} credential"

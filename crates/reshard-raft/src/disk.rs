@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use futures::future::BoxFuture;
 use reshard_base::Result;
 
+use crate::progress::Progress;
+
 /// Everything on a disk, by key.
 pub(crate) type Records = BTreeMap<u64, Vec<u8>>;
 
@@ -21,6 +23,9 @@ pub(crate) trait Disk: Send + Sync + 'static {
     /// Makes `changes` durable, all or none, and not before any earlier write. Once a write has
     /// failed, every later one fails.
     fn write(&self, changes: Vec<Change>, done: Done);
+
+    /// Keeps `progress` if that takes no sync.
+    fn note(&self, _progress: Progress) {}
 
     /// Finishes the queued writes and lets go of the files.
     fn close(&self) -> BoxFuture<'_, ()>;

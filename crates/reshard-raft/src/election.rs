@@ -20,10 +20,12 @@ use crate::{
     peers::Statuses,
     quorum::{Witnesses, suffices},
     silence::TICK,
-    types::{Membership, Raft, Types, Vote, unavailable},
+    types::{Membership, Raft, Types, Vote, sole_voter, unavailable},
 };
 
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a voter whose log makes it the only one waits for the leader that the others' logs led it to expect.
+const UNLED_WAIT: Duration = Duration::from_secs(5);
 
 /// One candidacy. Every voter is asked twice, the second time only after enough have agreed once,
 /// and only second answers reach openraft. So a vote counts only if a quorum already held it when it
@@ -87,13 +89,21 @@ impl Member {
     }
 
     /// Campaigns whenever there is no working leader and a pre-vote says that it would win.
-    pub async fn run_elections(&self, raft: &Raft, mut random: fastrand::Rng) -> Result<()> {
+    ///
+    /// `checked` says that the witnesses have let this voter lead alone. Returns if it needs their leave and lacks it.
+    pub async fn run_elections(&self, raft: &Raft, random: &mut fastrand::Rng, checked: bool) -> Result<()> {
         loop {
-            let alone = self.storage.contents().membership().voter_ids().eq([self.peers.id]);
+            let alone = sole_voter(&self.storage.contents().membership()) == Some(self.peers.id);
             if !alone {
                 sleep(self.silence.spread().mul_f32(random.f32())).await;
             }
-            if !raft.is_leader() && self.wins_pre_vote().await {
+            // While it catches up, its log may pass through a time when it was the only voter.
+            let own = self.status();
+            if !checked && own.suspect && sole_voter(&own.membership) == Some(own.id) {
+                if timeout(UNLED_WAIT, self.leader_heard()).await.is_err() {
+                    return Ok(());
+                }
+            } else if !raft.is_leader() && self.wins_pre_vote().await {
                 self.silence.wait_for_candidate();
                 raft.trigger().elect(false).await.map_err(unavailable)?;
             }
@@ -101,6 +111,12 @@ impl Member {
             while self.silence.leader_works() {
                 sleep(TICK).await;
             }
+        }
+    }
+
+    async fn leader_heard(&self) {
+        while !self.silence.leader_works() {
+            sleep(TICK).await;
         }
     }
 

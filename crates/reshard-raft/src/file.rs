@@ -22,7 +22,10 @@ use reshard_base::{Checksum, Context, Error, Result};
 use reshard_net::is_damaged_metadata;
 use tokio_util::sync::CancellationToken;
 
-use crate::disk::{Change, Disk, Done, Records};
+use crate::{
+    disk::{Change, Disk, Done, Records},
+    progress::Progress,
+};
 
 pub(crate) const DATABASE: &str = "log.redb";
 pub(crate) const WATERMARK: &str = "log.mark";
@@ -34,7 +37,11 @@ const CACHE_BYTES: usize = 4 << 20;
 const RECORDS: TableDefinition<u64, (u64, &[u8])> = TableDefinition::new("records");
 pub(crate) const HEADER: TableDefinition<&str, u64> = TableDefinition::new("header");
 
-type Write = (Vec<Change>, Done);
+/// Work for the writer thread.
+enum Write {
+    Synced(Vec<Change>, Done),
+    Note(Progress),
+}
 
 /// The two files of a voter's folder, locked against other processes.
 pub(crate) struct Files {
@@ -91,9 +98,22 @@ impl Files {
     fn serve(mut self, writes: mpsc::Receiver<Write>) {
         let mut outcome = Ok(());
         while let Ok(first) = writes.recv() {
-            let (changes, waiting): (Vec<_>, Vec<_>) = [first].into_iter().chain(writes.try_iter()).unzip();
+            let (mut changes, mut waiting) = (Vec::new(), Vec::new());
+            for write in [first].into_iter().chain(writes.try_iter()) {
+                match write {
+                    Write::Synced(more, done) => {
+                        changes.extend(more);
+                        waiting.push(done);
+                    }
+                    // Nothing depends on a note, and a disk that fails is reported by the next commit.
+                    Write::Note(progress) => _ = progress.write(&self.dir),
+                }
+            }
+            if waiting.is_empty() {
+                continue;
+            }
             // After a failed sync the kernel may have dropped the pages, so a later one proves nothing.
-            outcome = outcome.and_then(|()| self.commit(changes.into_iter().flatten()));
+            outcome = outcome.and_then(|()| self.commit(changes));
             waiting.into_iter().for_each(|done| done(outcome.clone()));
         }
     }
@@ -252,17 +272,25 @@ impl FileDisk {
         })?;
         Ok(Self { writes: Mutex::new(Some(sender)), closed })
     }
+
+    /// Gives the work back if the thread has ended.
+    fn send(&self, write: Write) -> Result<(), Write> {
+        match &*self.writes.lock() {
+            Some(writes) => writes.send(write).map_err(|refused| refused.0),
+            None => Err(write),
+        }
+    }
 }
 
 impl Disk for FileDisk {
     fn write(&self, changes: Vec<Change>, done: Done) {
-        let sent = match &*self.writes.lock() {
-            Some(writes) => writes.send((changes, done)).map_err(|refused| refused.0.1),
-            None => Err(done),
-        };
-        if let Err(done) = sent {
+        if let Err(Write::Synced(_, done)) = self.send(Write::Synced(changes, done)) {
             done(Err(Error::unavailable("the Raft log is closed")));
         }
+    }
+
+    fn note(&self, progress: Progress) {
+        _ = self.send(Write::Note(progress));
     }
 
     fn close(&self) -> BoxFuture<'_, ()> {

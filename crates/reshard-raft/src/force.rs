@@ -3,44 +3,118 @@
 use std::collections::BTreeMap;
 
 use openraft::{EntryPayload, LogIdOptionExt};
-use parking_lot::RwLock;
-use reshard_base::{Error, NodeId, Result};
+use reshard_base::{Era, Error, NodeId, Result};
 
 use crate::{
     disk::Change,
-    machine::{Applied, Machine, State, apply_commands},
-    storage::{Contents, restart_changes},
-    types::{Entry, Id, LeaderId, LogId, Membership, Vote},
+    lineage::Lineage,
+    machine::{Applied, State, apply_commands},
+    storage::{Contents, Standing, afresh_changes, restart_changes},
+    types::{Entry, Id, LeaderId, LogId, Membership, Vote, sole_voter},
 };
 
 /// Puts a forced membership ahead of any term that the lost voters may have reached.
 const FORCED_TERM_STEP: u64 = 1 << 20;
 
 impl Contents {
-    /// The changes that make `id` the only voter, with its whole log applied.
+    /// The least era that a force at this time opens: one past all that this voter knows of, `seen` among them.
+    pub fn next_era(&self, seen: Era, now_us: u64) -> Era {
+        let rival = self.standing.rival.as_ref().map(|rival| rival.stamp.line.era).unwrap_or_default();
+        let last = self.standing.lineage.era.max(rival).max(seen);
+        Era { number: last.number + 1, forced_at_us: now_us.max(last.forced_at_us + 1) }
+    }
+
+    /// The changes that make `id` the only voter in `era`, with its whole log. `state` must be blank.
     ///
-    /// They leave a snapshot and no entries, so every later voter gets what [`Machine::note_lost_commands`] did.
-    pub fn force_majority<M: Machine>(&self, id: Id) -> Result<Vec<Change>> {
+    /// They leave a snapshot and no entries before it, so every later voter gets what [`crate::Machine::note_lost_commands`] did.
+    pub fn force(&self, state: &dyn State, id: Id, era: Era) -> Result<Vec<Change>> {
+        let (membership, whole) = (self.membership(), state.blank());
+        self.replay(&*whole)?;
+        // A voter that was alone already is forced because nobody is left to vouch for it.
+        let written_off = match sole_voter(&membership) == Some(id) {
+            true => whole.witnesses(),
+            false => membership.nodes().map(|(_, address)| address.clone()).collect(),
+        };
+        self.force_with(state, id, Era { number: era.number.max(whole.reach() + 1), ..era }, written_off)
+    }
+
+    /// [`Self::force`], in exactly this era and with these addresses given up on.
+    pub fn force_with(
+        &self,
+        state: &dyn State,
+        id: Id,
+        era: Era,
+        written_off: Vec<String>,
+    ) -> Result<Vec<Change>> {
         let Some(address) = self.membership().get_node(&id).cloned() else {
             return Err(Error::invalid(format!("its log doesn't list {} as a member", NodeId(id))));
         };
         let term = self.vote.map_or(0, |vote| vote.leader_id.term) + FORCED_TERM_STEP;
-        let log_id = LogId::new(LeaderId { term, node_id: id }, self.last_log_id().next_index());
+        let log_id = LogId::new(LeaderId { term, node_id: id }, self.entry_count());
         let alone = EntryPayload::Membership(Membership::from(BTreeMap::from([(id, address)])));
 
-        let state = RwLock::new(M::default());
-        let mut applied = Applied::restore(&state, self.snapshot.as_ref())?;
-        for entry in self.past_snapshot().cloned().chain([Entry { log_id, payload: alone }]) {
-            apply_commands(&state, &entry)?;
-            applied.note(entry);
+        // The lost voters may have committed other entries in place of the last ones here. So those come after the
+        // leap, where they can't give a lost name to something else. They stay entries, since it may leap again.
+        let certain = self.certain_count(id);
+        let mut applied = Applied::restore(state, self.snapshot.as_ref())?;
+        apply_all(state, &mut applied, self.past_snapshot().filter(|entry| entry.log_id.index < certain))?;
+        state.note_lost_commands(era.number);
+        let doubtful = self.past_snapshot().filter(|entry| entry.log_id.index >= certain);
+        let commands = doubtful.filter(|entry| matches!(entry.payload, EntryPayload::Normal(_)));
+        let rewrite = |(index, entry): (u64, &Entry)| Entry {
+            log_id: LogId { index, ..log_id },
+            payload: entry.payload.clone(),
+        };
+        let entries = Vec::from_iter((log_id.index + 1..).zip(commands).map(rewrite));
+
+        // The era keeps the lost voters' logs out. Without those they may join again.
+        let retired = applied.retired.clone();
+        applied.note(Entry { log_id, payload: alone });
+        applied.retired = retired;
+
+        let mut changes = afresh_changes(&Standing { lineage: Lineage::of(era), rival: None, written_off });
+        changes.extend(restart_changes(
+            &Vote::new_committed(term, id),
+            &applied.snapshot(state.save()),
+            log_id,
+            &entries,
+        ));
+        Ok(changes)
+    }
+
+    /// How many entries are surely the same in every log that has committed as many.
+    fn certain_count(&self, id: Id) -> u64 {
+        let (lineage, is_alone) = (&self.standing.lineage, sole_voter(&self.membership()) == Some(id));
+        if lineage.era.number > 0 && lineage.is_unbranched() {
+            // Its entries are those that the last force had its doubts about.
+            return 0;
         }
-        state.write().note_lost_commands();
-        Ok(restart_changes(&Vote::new_committed(term, id), &applied.snapshot(state.save()), log_id))
+        match self.progress {
+            Some(progress) if !is_alone => progress.committed.next_index(),
+            _ => self.entry_count(),
+        }
+    }
+
+    /// Applies the snapshot and every entry, committed or not, to the blank `state`.
+    pub fn replay(&self, state: &dyn State) -> Result<()> {
+        apply_all(state, &mut Applied::restore(state, self.snapshot.as_ref())?, self.past_snapshot())
     }
 }
 
+fn apply_all<'a>(
+    state: &dyn State,
+    applied: &mut Applied,
+    entries: impl Iterator<Item = &'a Entry>,
+) -> Result<()> {
+    for entry in entries {
+        apply_commands(state, entry)?;
+        applied.note(entry.clone());
+    }
+    Ok(())
+}
+
 /// Whether a majority was forced between the ends of two logs. The older may then hold commits that the group has
-/// lost, and Raft never takes a commit back.
+/// lost, and Raft never takes a commit back. A force in a log of format 1 has left no era, but only this trace.
 pub(crate) fn forced_since(older: Option<LogId>, newer: Option<LogId>) -> bool {
     let era = |end: LogId| end.leader_id.term / FORCED_TERM_STEP;
     older.zip(newer).is_some_and(|(older, newer)| era(older) < era(newer))

@@ -7,6 +7,8 @@
 //! 2. It is a *suspect* until it has caught up with a leader. An election that counts a suspect
 //!    needs one voter to spare (`quorum`).
 //! 3. A candidate collects its votes twice, so that step 1 finds every vote that counted (`election`).
+//! 4. A voter that is a quorum by itself asks the stores what they have seen (`inquiry`), and names the entries that it
+//!    goes on to write, so that they are never taken for those that it may have lost (`lineage`).
 //!
 //! This keeps every acknowledged command while at most one voter at a time has an old disk.
 
@@ -14,12 +16,15 @@ mod disk;
 mod election;
 mod file;
 mod force;
+mod inquiry;
+mod lineage;
 mod machine;
 mod member;
 mod membership;
 mod message;
 mod network;
 mod peers;
+mod progress;
 mod proposals;
 mod quorum;
 mod recovery;
@@ -33,6 +38,8 @@ mod types;
 mod upkeep;
 mod voter;
 
+pub use inquiry::OwnSighting;
 pub use machine::Machine;
 pub use salvage::{LogState, LogSummary, inspect, log_file, set_aside};
+pub use tcp::serve_as_witness;
 pub use voter::{Leadership, Voter, VoterConfig, VoterInfo, force_majority, found};

@@ -30,8 +30,19 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
     /// Runs on every voter, so it may depend on nothing but the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
 
-    /// Runs once, when a majority is forced. Commands after this state may be lost, and yet have been answered.
-    fn note_lost_commands(&mut self) {}
+    /// Runs when a majority is forced. Commands after this state may be lost, and yet have been answered. So may those
+    /// of any other era below `era`.
+    fn note_lost_commands(&mut self, _era: u64) {}
+
+    /// An era that a forced majority must exceed, because this state uses names that belong to it.
+    fn reach(&self) -> u64 {
+        0
+    }
+
+    /// The addresses of the nodes that remember which state they have seen, and run [`crate::serve_as_witness`].
+    fn witnesses(&self) -> Vec<String> {
+        Vec::new()
+    }
 
     /// A command's bytes in the log.
     fn save_command(command: &Self::Command) -> Vec<u8> {
@@ -59,6 +70,11 @@ pub(crate) trait State: Send + Sync {
     fn apply(&self, command: &[u8]) -> Result<Bytes>;
     fn save(&self) -> Vec<u8>;
     fn load(&self, saved: &[u8]) -> Result<()>;
+    fn note_lost_commands(&self, era: u64);
+    fn reach(&self) -> u64;
+    fn witnesses(&self) -> Vec<String>;
+    /// Another state of the same type, to which nothing has been applied.
+    fn blank(&self) -> Box<dyn State>;
 }
 
 impl<M: Machine> State for RwLock<M> {
@@ -75,6 +91,22 @@ impl<M: Machine> State for RwLock<M> {
     fn load(&self, saved: &[u8]) -> Result<()> {
         *self.write() = M::load_state(saved)?;
         Ok(())
+    }
+
+    fn note_lost_commands(&self, era: u64) {
+        self.write().note_lost_commands(era);
+    }
+
+    fn reach(&self) -> u64 {
+        self.read().reach()
+    }
+
+    fn witnesses(&self) -> Vec<String> {
+        self.read().witnesses()
+    }
+
+    fn blank(&self) -> Box<dyn State> {
+        Box::new(Self::default())
     }
 }
 
@@ -132,7 +164,7 @@ pub(crate) fn apply_commands(state: &dyn State, entry: &Entry) -> Result<Vec<Byt
 #[derive(Clone)]
 pub(crate) struct Applier {
     pub applied: Arc<Mutex<Applied>>,
-    state: Arc<dyn State>,
+    pub state: Arc<dyn State>,
     storage: Storage,
 }
 
@@ -141,6 +173,19 @@ impl Applier {
     pub fn new(state: Arc<dyn State>, storage: Storage) -> Result<Self> {
         let applied = Applied::restore(&*state, storage.contents().snapshot.as_ref())?;
         Ok(Self { applied: Arc::new(Mutex::new(applied)), state, storage })
+    }
+
+    /// This applier, writing through `storage`.
+    pub fn with_storage(&self, storage: Storage) -> Self {
+        Self { storage, ..self.clone() }
+    }
+
+    /// Starts again from the storage's snapshot, after the log has been replaced.
+    pub fn reload(&self) -> Result<()> {
+        let snapshot = self.storage.contents().snapshot.clone();
+        self.state.load(&self.state.blank().save())?;
+        *self.applied.lock() = Applied::restore(&*self.state, snapshot.as_ref())?;
+        Ok(())
     }
 }
 

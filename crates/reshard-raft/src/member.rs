@@ -3,7 +3,7 @@
 use std::{
     fmt::Display,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     time::Duration,
@@ -11,30 +11,31 @@ use std::{
 
 use futures::FutureExt;
 use openraft::{
-    Config, ReadPolicy, SnapshotPolicy,
+    Config, LogIdOptionExt, ReadPolicy, SnapshotPolicy,
     async_runtime::WatchReceiver,
     raft::{AppendEntriesRequest, AppendError, linearizable_read::LinearizerOption},
 };
 use parking_lot::Mutex;
-use reshard_base::{Error, NodeId, Result, decode, encode};
+use reshard_base::{Error, NodeId, Result, Sighting, Stamp, decode, encode};
 use tokio::{
     sync::{Notify, mpsc, watch},
     time::timeout,
 };
-use tokio_util::sync::CancellationToken;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     Leadership,
     election::Campaign,
+    inquiry::Verdict,
     machine::Applier,
-    message::{Appended, Envelope, Rejection, Request, Status},
+    message::{Account, Appended, Envelope, Rejection, Request, Status},
     network::Network,
-    peers::Peers,
+    peers::{Peers, on_another_line},
     proposals::{MAX_QUEUED_PROPOSALS, Proposal},
     recovery::Entrance,
     silence::Silence,
     storage::Storage,
-    types::{Raft, Snapshot, Types, unavailable},
+    types::{Raft, Snapshot, Types, sole_voter, unavailable},
     upkeep::Compaction,
 };
 
@@ -61,9 +62,19 @@ pub(crate) struct Member {
     /// A peer is waiting for this voter to start Raft.
     pub wanted: Notify,
     pub stop: CancellationToken,
-    raft: OnceLock<Raft>,
-    started: CancellationToken,
+    /// The instance that takes calls, from an entrance to the next verdict.
+    raft: watch::Sender<Option<Raft>>,
     ended: CancellationToken,
+}
+
+/// What a voter's task keeps from one instance of Raft to the next.
+struct Tenure {
+    random: fastrand::Rng,
+    compaction: Compaction,
+    /// Set as soon as there is an instance to stop.
+    raft: Option<Raft>,
+    /// The instance's clones of the storage.
+    users: TaskTracker,
 }
 
 pub(crate) fn stopped() -> Error {
@@ -80,6 +91,7 @@ impl Member {
         seed: u64,
     ) -> Arc<Self> {
         let (proposals, queue) = mpsc::channel(MAX_QUEUED_PROPOSALS);
+        peers.set_line(storage.contents().standing.lineage.tip());
         let member = Arc::new(Self {
             peers,
             storage,
@@ -92,88 +104,162 @@ impl Member {
             leadership: watch::Sender::new(Leadership::Following { leader: None }),
             wanted: Notify::new(),
             stop: CancellationToken::new(),
-            raft: OnceLock::new(),
-            started: CancellationToken::new(),
+            raft: watch::Sender::new(None),
             ended: CancellationToken::new(),
         });
         tokio::spawn(member.clone().live(queue, compaction, seed));
         member
     }
 
-    async fn live(self: Arc<Self>, queue: mpsc::Receiver<Proposal>, compaction: Compaction, seed: u64) {
+    async fn live(self: Arc<Self>, mut queue: mpsc::Receiver<Proposal>, compaction: Compaction, seed: u64) {
         let _ended = self.ended.clone().drop_guard();
+        let mut tenure = Tenure {
+            random: fastrand::Rng::with_seed(seed),
+            compaction,
+            raft: None,
+            users: TaskTracker::new(),
+        };
         tokio::select! {
             biased;
             () = self.stop.cancelled() => {}
             error = self.storage.failed() => tracing::error!("this voter has failed: {error}"),
-            Err(error) = self.run(queue, compaction, seed).boxed() => self.storage.fail(error.context("Raft has stopped")),
+            Err(error) = self.serve(&mut tenure, &mut queue).boxed() => self.storage.fail(error.context("Raft has stopped")),
         }
         self.stop.cancel();
-        self.set_leadership(Leadership::Following { leader: None });
-        if let Some(raft) = self.raft.get()
-            && let Err(error) = raft.shutdown().await
-        {
-            tracing::warn!(%error, "Raft did not stop cleanly");
-        }
+        self.leave_raft(&mut tenure).await;
         self.storage.close().await;
+    }
+
+    /// Runs Raft, and starts over after each verdict. Returns only with an error.
+    async fn serve(
+        self: &Arc<Self>,
+        tenure: &mut Tenure,
+        queue: &mut mpsc::Receiver<Proposal>,
+    ) -> Result<()> {
+        loop {
+            let verdict = tokio::select! {
+                biased;
+                verdict = self.inquire() => verdict,
+                verdict = self.run(tenure, queue) => verdict?,
+            };
+            self.leave_raft(tenure).await;
+            // Nothing of the old instance, such as a snapshot that is being saved, may reach a new log.
+            tenure.users.close();
+            tenure.users.wait().await;
+            while queue.try_recv().is_ok() {}
+            self.obey(verdict).await?;
+            self.peers.set_line(self.status().lineage.tip());
+        }
     }
 
     async fn run(
         self: &Arc<Self>,
-        queue: mpsc::Receiver<Proposal>,
-        compaction: Compaction,
-        seed: u64,
-    ) -> Result<()> {
-        let entrance = self.enter().await?;
-        let network = Network(Arc::downgrade(self));
-        let raft =
-            Raft::new(self.peers.id, config(compaction), network, self.storage.clone(), self.applier.clone());
-        let raft = raft.await.map_err(unavailable)?;
-        let raft = self.raft.get_or_init(|| raft);
-        if let Entrance::Found(voters) = entrance {
+        tenure: &mut Tenure,
+        queue: &mut mpsc::Receiver<Proposal>,
+    ) -> Result<Verdict> {
+        let (founders, checked) = match self.enter(tenure.random.u64(1..)).await? {
+            Entrance::Overruled(verdict) => return Ok(verdict),
+            Entrance::Recover => (None, false),
+            Entrance::Alone => (None, true),
+            Entrance::Found(voters) => (Some(voters), true),
+        };
+        let (network, storage) = (Network(Arc::downgrade(self)), self.storage.lend(&tenure.users));
+        let applier = self.applier.with_storage(storage.clone());
+        let raft = Raft::new(self.peers.id, config(tenure.compaction), network, storage, applier);
+        let raft = &*tenure.raft.insert(raft.await.map_err(unavailable)?);
+        if let Some(voters) = founders {
             tracing::info!(voters = ?voters.values(), "founding the cluster");
             raft.initialize(voters).await.map_err(unavailable)?;
         }
-        self.started.cancel();
+        self.raft.send_replace(Some(raft.clone()));
         let chores = async {
             futures::join!(self.run_proposals(raft, queue), self.settle(), self.finish_changes());
             Ok(())
         };
-        let elections = self.run_elections(raft, fastrand::Rng::with_seed(seed));
-        futures::try_join!(self.watch_raft(raft), self.run_ticks(raft, compaction), elections, chores)
-            .map(drop)
+        let upkeep = async {
+            futures::try_join!(self.watch_raft(raft), self.run_ticks(raft, tenure.compaction), chores)
+        };
+        tokio::select! {
+            biased;
+            Err(error) = upkeep => Err(error),
+            ended = self.run_elections(raft, &mut tenure.random, checked) => ended.map(|()| Verdict::Reenter),
+        }
     }
 
-    pub fn raft(&self) -> Result<&Raft> {
+    async fn leave_raft(&self, tenure: &mut Tenure) {
+        self.raft.send_replace(None);
+        self.set_leadership(Leadership::Following { leader: None });
+        self.suspect.store(true, SeqCst);
+        if let Some(raft) = &tenure.raft
+            && let Err(error) = raft.shutdown().await
+        {
+            tracing::warn!(%error, "Raft did not stop cleanly");
+        }
+        tenure.raft = None;
+        self.silence.give_up();
+        *self.campaign.lock() = None;
+    }
+
+    pub fn raft(&self) -> Result<Raft> {
         if self.stop.is_cancelled() {
             return Err(stopped());
         }
-        let raft = self.raft.get().filter(|_| self.started.is_cancelled());
+        let raft = self.raft.borrow().clone();
         raft.ok_or_else(|| Error::unavailable("this voter is waiting to hear from the other voters"))
     }
 
     /// Waits a little, so that the first election of a new cluster doesn't fail for being early.
-    pub async fn raft_soon(&self) -> Result<&Raft> {
-        if !self.started.is_cancelled() {
+    pub async fn raft_soon(&self) -> Result<Raft> {
+        let line = self.peers.line();
+        if !self.runs_raft() {
             self.wanted.notify_one();
-            _ = timeout(START_WAIT, self.started.cancelled()).await;
+            _ = timeout(START_WAIT, self.raft.subscribe().wait_for(Option::is_some)).await;
         }
-        self.raft()
+        let raft = self.raft()?;
+        // The caller's message was meant for the line that this voter was on.
+        if self.peers.line() == line { Ok(raft) } else { Err(on_another_line(&self.peers.address)) }
+    }
+
+    fn runs_raft(&self) -> bool {
+        self.raft.borrow().is_some()
     }
 
     pub fn status(&self) -> Status {
         // Read first, so that a voter is never called trusted along with an older log.
         let suspect = self.suspect.load(SeqCst);
+        let applied = self.applier.applied.lock().last;
+        let reach = self.applier.state.reach();
         let contents = self.storage.contents();
+        let (membership, lineage) = (contents.membership(), contents.standing.lineage.clone());
+        // For a moment after a log has been dropped, the state is still that of the old one.
+        let applied = applied.filter(|_| applied <= contents.last_log_id());
+        let entries = contents.proven_count().max(applied.next_index());
         Status {
             id: self.peers.id,
             address: self.peers.address.clone(),
             vote: contents.vote,
             last_log_id: contents.last_log_id(),
-            membership: contents.membership(),
+            committed: Stamp {
+                line: lineage.line_at(entries),
+                entries,
+                alone: sole_voter(&membership).is_some(),
+                reach,
+            },
+            membership,
+            lineage,
             suspect,
-            wants_election: self.started.is_cancelled() && !self.silence.leader_works(),
+            wants_election: self.runs_raft() && !self.silence.leader_works(),
         }
+    }
+
+    /// The newer of what this voter's log and its node have seen.
+    fn account(&self) -> Account {
+        let (status, by_node) = (self.status(), (self.peers.own_sighting)());
+        let voters = status.membership.nodes().map(|(&id, listed)| self.peers.locate(id, listed)).collect();
+        let is_ahead =
+            by_node.stamp.line.era > status.lineage.era || status.suspect && !self.covers(by_node.stamp);
+        let sighting = if is_ahead { by_node } else { Sighting { stamp: status.committed, voters } };
+        Account { sighting, status: Some(status) }
     }
 
     pub fn set_leadership(&self, next: Leadership) {
@@ -225,23 +311,34 @@ impl Member {
         reply.unwrap_or_else(|error| encode(&Err::<(), _>(error)))
     }
 
-    async fn dispatch(&self, Envelope { from, from_address, to, request }: Envelope) -> Result<Vec<u8>> {
+    async fn dispatch(
+        &self,
+        Envelope { from, from_address, to, line, request }: Envelope,
+    ) -> Result<Vec<u8>> {
         fn reply<T: serde::Serialize>(value: T) -> Vec<u8> {
             encode(&Ok::<T, Error>(value))
         }
-        if to != Some(self.peers.id) && !matches!(request, Request::Status) {
+        let (is_in_line, asks_status) = (line == self.peers.line(), matches!(request, Request::Status));
+        // Whoever sends a sole voter more than a question believes that it is not alone.
+        if !is_in_line || !asks_status && !self.runs_raft() {
+            self.peers.note_contact(&from_address);
+        }
+        if !is_in_line && !asks_status {
+            return Err(on_another_line(&self.peers.address));
+        }
+        if to != Some(self.peers.id) && !asks_status {
             let (id, address) = (NodeId(self.peers.id), &self.peers.address);
             return Err(Error::unavailable(format!("the node at {address:?} is now {id}, another voter")));
         }
         self.peers.note_address(from, &from_address);
         Ok(match request {
-            Request::Status => reply(self.status()),
+            Request::Status => reply(self.account()),
             Request::Join => reply(self.admit(from, from_address).await?),
             Request::Vote(request) => reply(self.answer_vote(request).await?),
             Request::Append { request, heard } => reply(self.answer_append(request, heard).await?),
             Request::Snapshot { vote, meta, data } => {
-                let install =
-                    self.raft_soon().await?.install_full_snapshot(vote, Snapshot { meta, snapshot: data });
+                let raft = self.raft_soon().await?;
+                let install = raft.install_full_snapshot(vote, Snapshot { meta, snapshot: data });
                 reply(self.silence.during(install).await.map_err(unavailable)?)
             }
             Request::Transfer(request) => {
@@ -251,7 +348,8 @@ impl Member {
     }
 
     async fn answer_append(&self, request: AppendEntriesRequest<Types>, heard: bool) -> Result<Appended> {
-        let append = self.raft_soon().await?.append_entries(request);
+        let raft = self.raft_soon().await?;
+        let append = raft.append_entries(request);
         let result = self.silence.during(append).await.map_err(unavailable)?;
         if heard && !matches!(result, Err(AppendError::HigherVote(_))) {
             self.silence.heard_leader();

@@ -51,7 +51,8 @@ impl Member {
         if !has_seat && self.applier.applied.lock().retired.contains(&id) {
             let id = NodeId(id);
             return Err(Error::conflict(format!(
-                "voter {id} was removed; empty its folder to join as a new one"
+                "voter {id} was removed; it can still store. To make this host vote again, drain and remove its store, \
+                 and start it on a new folder"
             )));
         }
         if roster.nodes.get(&id) != Some(&address) {

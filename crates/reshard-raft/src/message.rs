@@ -5,10 +5,13 @@ use futures::future::BoxFuture;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, VoteRequest, VoteResponse,
 };
-use reshard_base::Result;
+use reshard_base::{Line, Result, Sighting, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Id, LogId, SnapshotMeta, StoredMembership, Types, Vote};
+use crate::{
+    lineage::Lineage,
+    types::{Id, LogId, SnapshotMeta, StoredMembership, Types, Vote},
+};
 
 /// Carries one encoded [`Envelope`] to an address, and its encoded reply back.
 pub(crate) trait Transport: Send + Sync + 'static {
@@ -21,13 +24,15 @@ pub(crate) struct Envelope {
     pub from_address: String,
     /// Keeps a wiped node from being taken for the old one. Only [`Request::Status`] may go without.
     pub to: Option<Id>,
+    /// The sender's. A voter on another line answers only [`Request::Status`].
+    pub line: Line,
     pub request: Request,
 }
 
 /// Each is answered by a `Result` of the type named here.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// [`Status`].
+    /// [`Account`].
     Status,
     /// [`Appended`]. `heard` is false from a leader that no quorum answers, so that its followers
     /// replace it even though they still hear it.
@@ -67,6 +72,14 @@ pub(crate) struct Ballot {
     pub suspect: bool,
 }
 
+/// What any store or voter tells a voter that asks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Account {
+    pub sighting: Sighting,
+    /// Only a voter has one.
+    pub status: Option<Status>,
+}
+
 /// A voter's account of itself. It gives one at any time, even before it runs Raft.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Status {
@@ -75,6 +88,9 @@ pub(crate) struct Status {
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
     pub membership: StoredMembership,
+    pub lineage: Lineage,
+    /// The most of its log that it knows to be committed.
+    pub committed: Stamp,
     pub suspect: bool,
     /// It runs Raft and knows of no working leader.
     pub wants_election: bool,

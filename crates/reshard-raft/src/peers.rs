@@ -11,12 +11,13 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use reshard_base::{Error, Result, decode, encode};
+use reshard_base::{Error, Line, Result, decode, encode};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::{
-    message::{Envelope, Request, Status, Transport},
+    inquiry::OwnSighting,
+    message::{Account, Envelope, Request, Status, Transport},
     types::{Id, StoredMembership},
 };
 
@@ -31,6 +32,13 @@ pub(crate) struct Peers {
     pub id: Id,
     pub address: String,
     pub seeds: Vec<String>,
+    pub own_sighting: OwnSighting,
+    /// The tip of this voter's lineage.
+    line: Mutex<Line>,
+    /// Where other nodes say that the voters are, while this voter is behind.
+    hints: Mutex<BTreeSet<String>>,
+    /// The nodes that have called and may know more than this voter, each with whether it is still to be asked.
+    callers: Mutex<BTreeMap<String, bool>>,
     transport: Arc<dyn Transport>,
     /// Where each voter last said it was. Changing the membership's addresses takes a leader, and
     /// voters that have moved need these to elect one.
@@ -40,11 +48,21 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(id: Id, address: String, seeds: Vec<String>, transport: Arc<dyn Transport>) -> Self {
+    pub fn new(
+        id: Id,
+        address: String,
+        seeds: Vec<String>,
+        own_sighting: OwnSighting,
+        transport: Arc<dyn Transport>,
+    ) -> Self {
         Self {
             id,
             address,
             seeds,
+            own_sighting,
+            line: Mutex::default(),
+            hints: Mutex::default(),
+            callers: Mutex::default(),
             transport,
             heard_at: Mutex::default(),
             messages: 0.into(),
@@ -58,6 +76,51 @@ impl Peers {
             heard_at.clear();
         }
         heard_at.insert(id, address.into());
+    }
+
+    pub fn line(&self) -> Line {
+        *self.line.lock()
+    }
+
+    pub fn set_line(&self, line: Line) {
+        *self.line.lock() = line;
+    }
+
+    pub fn add_hints(&self, addresses: &[String]) {
+        let mut hints = self.hints.lock();
+        if hints.len() >= MAX_KNOWN_ADDRESSES {
+            hints.clear();
+        }
+        hints.extend(addresses.iter().take(MAX_KNOWN_ADDRESSES).cloned());
+    }
+
+    pub fn clear_hints(&self) {
+        self.hints.lock().clear();
+    }
+
+    /// Has the node at `address` asked soon what it has seen.
+    pub fn note_contact(&self, address: &str) {
+        let mut callers = self.callers.lock();
+        if callers.len() >= MAX_KNOWN_ADDRESSES {
+            callers.clear();
+        }
+        if address != self.address {
+            callers.insert(address.into(), true);
+        }
+    }
+
+    /// The callers that are still to be asked. They are then taken as asked.
+    pub fn take_contacts(&self) -> BTreeSet<String> {
+        let mut due = BTreeSet::new();
+        for (address, is_due) in self.callers.lock().iter_mut().filter(|(_, is_due)| **is_due) {
+            *is_due = false;
+            due.insert(address.clone());
+        }
+        due
+    }
+
+    pub fn callers(&self) -> BTreeSet<String> {
+        self.callers.lock().keys().cloned().collect()
     }
 
     /// Where to reach `id`, which the membership lists at `listed`.
@@ -87,7 +150,13 @@ impl Peers {
                 self.bytes.fetch_add(message.len() as u64, Relaxed);
             }
         };
-        let request = encode(&Envelope { from: self.id, from_address: self.address.clone(), to, request });
+        let request = encode(&Envelope {
+            from: self.id,
+            from_address: self.address.clone(),
+            to,
+            line: self.line(),
+            request,
+        });
         count(&request);
         let late = |_| Error::timeout(format!("the voter at {address:?} took over {limit:?} to answer"));
         let reply = timeout(limit, self.transport.call(address, request)).await.map_err(late)??;
@@ -95,16 +164,35 @@ impl Peers {
         decode(&reply, "a voter's reply")?
     }
 
+    pub async fn account_at(&self, address: &str) -> Result<Account> {
+        let account: Account = self.call(None, address, Request::Status).await?;
+        if let Some(status) = &account.status {
+            self.note_address(status.id, &status.address);
+        }
+        Ok(account)
+    }
+
+    /// The status of a voter on this voter's line. Logs on different lines can't be compared.
     pub async fn status_at(&self, address: &str) -> Result<Status> {
-        let status: Status = self.call(None, address, Request::Status).await?;
-        self.note_address(status.id, &status.address);
+        let status = self.account_at(address).await?.status;
+        let status =
+            status.ok_or_else(|| Error::unavailable(format!("the node at {address:?} is no voter")))?;
+        if status.lineage.tip() != self.line() {
+            self.note_contact(address);
+            return Err(on_another_line(address));
+        }
         Ok(status)
     }
 
     /// Every address where another voter may be.
     pub fn addresses(&self, membership: &StoredMembership) -> BTreeSet<String> {
         let members = membership.nodes().flat_map(|(&id, listed)| [listed.clone(), self.locate(id, listed)]);
-        members.chain(self.seeds.iter().cloned()).filter(|address| *address != self.address).collect()
+        let hints = self.hints.lock().clone();
+        members
+            .chain(self.seeds.iter().cloned())
+            .chain(hints)
+            .filter(|address| *address != self.address)
+            .collect()
     }
 
     /// Adds the others' statuses to `answers` until they are `enough`, or all have answered or failed.
@@ -126,4 +214,8 @@ impl Peers {
         }
         true
     }
+}
+
+pub(crate) fn on_another_line(address: &str) -> Error {
+    Error::unavailable(format!("the voter at {address:?} has a log from another history"))
 }

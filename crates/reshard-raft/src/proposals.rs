@@ -42,7 +42,7 @@ impl Member {
         self.while_leading(term, proposed).await
     }
 
-    pub async fn run_proposals(&self, raft: &Raft, mut queue: mpsc::Receiver<Proposal>) {
+    pub async fn run_proposals(&self, raft: &Raft, queue: &mut mpsc::Receiver<Proposal>) {
         let mut in_flight = FuturesUnordered::new();
         loop {
             tokio::select! {

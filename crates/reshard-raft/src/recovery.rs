@@ -3,16 +3,17 @@
 use std::{collections::BTreeMap, sync::atomic::Ordering::SeqCst, time::Duration};
 
 use futures::future::join_all;
-use openraft::storage::RaftLogStorage;
+use openraft::{LogIdOptionExt, storage::RaftLogStorage};
 use reshard_base::{Error, ErrorKind, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
+    inquiry::{Verdict, barred},
     member::Member,
     message::{Request, Status},
     peers::Statuses,
     quorum::suffices,
-    types::{Id, LeaderId, StoredMembership, Vote, unavailable},
+    types::{Id, LeaderId, StoredMembership, Vote, sole_voter, unavailable},
 };
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -24,6 +25,10 @@ pub(crate) enum Entrance {
     Found(BTreeMap<Id, String>),
     /// It has adopted a vote at least as high as any that it may have forgotten.
     Recover,
+    /// It is the only voter, as far as any witness knows, and has opened a branch.
+    Alone,
+    /// A witness knows better, so it doesn't enter.
+    Overruled(Verdict),
 }
 
 /// Logs why a voter is waiting, at a pace that a person can read.
@@ -68,31 +73,71 @@ fn heard_enough(own: &Status, answers: &Statuses) -> bool {
 }
 
 impl Member {
-    /// Waits until it is safe to run Raft.
-    pub async fn enter(&self) -> Result<Entrance> {
-        let (own, founder) = (self.status(), self.storage.contents().founder);
+    /// Waits until it is safe to run Raft. `branch` names the entries that it writes if it leads alone.
+    pub async fn enter(&self, branch: u64) -> Result<Entrance> {
         let (mut answers, mut complaints) = (Statuses::new(), Complaints::new());
         loop {
-            let membership = newest_membership(&own, &answers).clone();
-            if founder && own.vote.is_none() && membership.log_id().is_none() {
-                match self.find_founders(&mut answers).await {
-                    Ok(voters) => return Ok(Entrance::Found(voters)),
-                    Err(error) => complaints.note(&error),
-                }
-            } else {
-                // A sole voter still hears the seeds out, in case its disk is from before they joined.
-                let early = |answers: &Statuses| {
-                    answers.keys().any(|&id| id != own.id) && heard_enough(&own, answers)
-                };
-                self.peers.survey(&membership, &mut answers, early).await;
-                if heard_enough(&own, &answers) {
-                    self.adopt_vote(&own, &answers).await?;
-                    return Ok(Entrance::Recover);
-                }
-                complaints.note(&waiting_for(&membership, &own, &answers));
+            match self.try_to_enter(&mut answers, branch).await? {
+                Ok(entrance) => return Ok(entrance),
+                Err(obstacle) => complaints.note(&obstacle),
             }
             _ = timeout(RETRY_PAUSE, self.wanted.notified()).await;
         }
+    }
+
+    /// The outer error stops the voter, and the inner one says what it waits for.
+    async fn try_to_enter(&self, answers: &mut Statuses, branch: u64) -> Result<Result<Entrance>> {
+        let (own, founder) = (self.status(), self.storage.contents().founder);
+        let (membership, bar) = (newest_membership(&own, answers).clone(), self.bar());
+        if let Some(rival) = &bar {
+            self.peers.add_hints(&rival.voters);
+        } else if founder && own.vote.is_none() && membership.log_id().is_none() {
+            return match self.find_founders(answers).await {
+                Ok(voters) if voters.len() == 1 => {
+                    self.enter_alone(&own, branch, Entrance::Found(voters)).await
+                }
+                found => Ok(found.map(Entrance::Found)),
+            };
+        }
+        self.peers.add_hints(&(self.peers.own_sighting)().voters);
+        // A sole voter still hears the others out, in case its disk is from before they joined.
+        let early = |answers: &Statuses| {
+            let newest = newest_membership(&own, answers);
+            bar.is_none() && sole_voter(newest) != Some(own.id) && heard_enough(&own, answers)
+        };
+        self.peers.survey(&membership, answers, early).await;
+        let is_own = |membership| sole_voter(membership) == Some(own.id);
+        let alone = is_own(&own.membership) && is_own(newest_membership(&own, answers));
+        if let Some(rival) = bar.filter(|rival| alone || rival.stamp.line.era > own.lineage.era) {
+            return Ok(Err(barred(&own, &rival)));
+        }
+        if !heard_enough(&own, answers) {
+            return Ok(Err(waiting_for(newest_membership(&own, answers), &own, answers)));
+        }
+        self.adopt_vote(&own, answers).await?;
+        if alone {
+            return self.enter_alone(&own, branch, Entrance::Alone).await;
+        }
+        if answers.values().all(|other| other.suspect)
+            && let Some(verdict) = self.check_group(&own).await?
+        {
+            return Ok(Ok(Entrance::Overruled(verdict)));
+        }
+        Ok(Ok(Entrance::Recover))
+    }
+
+    async fn enter_alone(&self, own: &Status, branch: u64, entrance: Entrance) -> Result<Result<Entrance>> {
+        match self.check_alone(own).await? {
+            Ok(None) => {}
+            Ok(Some(verdict)) => return Ok(Ok(Entrance::Overruled(verdict))),
+            Err(obstacle) => return Ok(Err(obstacle)),
+        }
+        let mut standing = self.storage.contents().standing.clone();
+        standing.lineage.branch(branch, own.last_log_id.next_index());
+        self.peers.set_line(standing.lineage.tip());
+        self.storage.queue_standing(standing);
+        self.storage.synced().await?;
+        Ok(Ok(entrance))
     }
 
     /// The voters at the URL's addresses, if all answer and none has a log.
@@ -159,6 +204,8 @@ impl Member {
                     Err(error) => complaints.note(&error),
                     Ok(()) => {}
                 }
+            } else {
+                self.peers.clear_hints();
             }
             sleep(RETRY_PAUSE).await;
         }

@@ -46,6 +46,12 @@ impl Silence {
         TICK * self.0.lock().patience / 2
     }
 
+    /// Forgets the leader, when Raft stops and the ticks with it.
+    pub fn give_up(&self) {
+        let mut count = self.0.lock();
+        (count.left, count.gap) = (0, None);
+    }
+
     pub fn tick(&self) {
         let mut count = self.0.lock();
         if count.handling == 0 {

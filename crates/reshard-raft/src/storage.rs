@@ -18,21 +18,26 @@ use openraft::{
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::{Mutex, MutexGuard};
-use reshard_base::{Error, NodeId, Result, decode, encode};
-use serde::de::DeserializeOwned;
+use reshard_base::{Error, NodeId, Result, Sighting, decode, encode};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::{Semaphore, oneshot, watch};
+use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use crate::{
     disk::{Change, Disk, Done, Records},
     file::damaged,
+    lineage::Lineage,
+    progress::Progress,
     types::{Entry, Id, LogId, Snapshot, SnapshotMeta, StoredMembership, Types, Vote},
 };
 
 const FOUNDER_KEY: u64 = 0;
 const OWNER_KEY: u64 = 1;
+/// The vote, and after it the progress if that is known.
 const VOTE_KEY: u64 = 2;
 const PURGED_KEY: u64 = 3;
 const SNAPSHOT_KEY: u64 = 4;
+const STANDING_KEY: u64 = 5;
 const FIRST_ENTRY_KEY: u64 = 16;
 
 /// Appends wait while this much is queued for the disk.
@@ -40,12 +45,25 @@ const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// The entries of one message, unless the first alone is larger.
 const MAX_APPEND_BYTES: usize = 4 << 20;
 
+/// What a voter knows about its log's place among other histories. A log without this record has the default.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub lineage: Lineage,
+    /// A catalog that another node has seen, and that this log didn't cover when the voter heard of it.
+    pub rival: Option<Sighting>,
+    /// The addresses that an operator has given up on, by forcing a majority here.
+    pub written_off: Vec<String>,
+}
+
 /// What a voter's disk holds, or will once the queued writes are done.
 #[derive(Default)]
 pub(crate) struct Contents {
     pub founder: bool,
     owner: Option<Id>,
+    pub standing: Standing,
     pub vote: Option<Vote>,
+    /// Unknown until this release has seen a commit in this log.
+    pub progress: Option<Progress>,
     purged: Option<LogId>,
     pub snapshot: Option<Snapshot>,
     /// By index, each with its encoded size.
@@ -59,7 +77,9 @@ impl Contents {
         let mut contents = Self {
             founder: records.contains_key(&FOUNDER_KEY),
             owner: owner(&records)?,
+            standing: field(&records, STANDING_KEY, "the lineage")?.unwrap_or_default(),
             vote: field(&records, VOTE_KEY, "the vote")?,
+            progress: records.get(&VOTE_KEY).and_then(|record| progress_in(record)),
             purged: field(&records, PURGED_KEY, "the start of the log")?,
             snapshot: snapshot.map(|(meta, snapshot)| Snapshot { meta, snapshot }),
             entries: BTreeMap::new(),
@@ -91,6 +111,37 @@ impl Contents {
     /// A received snapshot is ahead of the log until the log is purged.
     pub fn last_log_id(&self) -> Option<LogId> {
         self.log_end().max(self.snapshot_end())
+    }
+
+    /// How many entries there have been, with those that were purged.
+    pub fn entry_count(&self) -> u64 {
+        self.last_log_id().next_index()
+    }
+
+    /// How many entries the log itself shows to be committed: a membership is written only once the one before is.
+    pub fn proven_count(&self) -> u64 {
+        let mut memberships =
+            self.past_snapshot().filter(|entry| matches!(entry.payload, EntryPayload::Membership(_)));
+        memberships.nth_back(1).map(|entry| entry.log_id).or(self.snapshot_end()).next_index()
+    }
+
+    /// Raises the known progress, if `committed` is an entry of this log. Returns the progress.
+    pub fn note_committed(&mut self, committed: Option<LogId>) -> Progress {
+        let is_logged =
+            |id: &LogId| self.entries.get(&id.index).is_some_and(|(entry, _)| entry.log_id == *id);
+        let committed = committed.filter(is_logged).max(self.progress.and_then(|known| known.committed));
+        *self.progress.insert(Progress { line: self.standing.lineage.tip(), committed })
+    }
+
+    fn progress_change(&self) -> Option<Change> {
+        Some(vote_change(self.vote.as_ref()?, Some(self.progress?)))
+    }
+
+    /// The changes that leave an empty log in another history.
+    pub fn start_afresh(&self, lineage: Lineage) -> Vec<Change> {
+        let is_ahead = |rival: &Sighting| rival.stamp.line.era > lineage.era || lineage.admits(rival.stamp);
+        let rival = self.standing.rival.clone().filter(is_ahead);
+        afresh_changes(&Standing { lineage, rival, written_off: Vec::new() })
     }
 
     /// The entries that follow the snapshot.
@@ -135,13 +186,41 @@ pub(crate) fn founder_mark() -> Change {
     Change::Put(FOUNDER_KEY, Vec::new())
 }
 
-/// Replaces the vote, the snapshot and all of the log up to `end`, where the snapshot ends.
-pub(crate) fn restart_changes(vote: &Vote, snapshot: &Snapshot, end: LogId) -> Vec<Change> {
-    [vote_change(vote), snapshot_change(snapshot)].into_iter().chain(purge_changes(end)).collect()
+/// Removes all but the owner, and sets the standing.
+pub(crate) fn afresh_changes(standing: &Standing) -> Vec<Change> {
+    vec![
+        Change::Remove(FOUNDER_KEY..=FOUNDER_KEY),
+        Change::Remove(VOTE_KEY..=u64::MAX),
+        standing_change(standing),
+    ]
 }
 
-fn vote_change(vote: &Vote) -> Change {
-    Change::Put(VOTE_KEY, encode(vote))
+fn standing_change(standing: &Standing) -> Change {
+    Change::Put(STANDING_KEY, encode(standing))
+}
+
+/// Replaces the vote, the snapshot and all of the log up to `end`, where the snapshot ends. `entries` follow it.
+pub(crate) fn restart_changes(
+    vote: &Vote,
+    snapshot: &Snapshot,
+    end: LogId,
+    entries: &[Entry],
+) -> Vec<Change> {
+    let entries =
+        entries.iter().map(|entry| Change::Put(FIRST_ENTRY_KEY + entry.log_id.index, encode(entry)));
+    [vote_change(vote, None), snapshot_change(snapshot)]
+        .into_iter()
+        .chain(purge_changes(end))
+        .chain(entries)
+        .collect()
+}
+
+fn vote_change(vote: &Vote, progress: Option<Progress>) -> Change {
+    Change::Put(VOTE_KEY, progress.map_or_else(|| encode(vote), |progress| encode(&(vote, progress))))
+}
+
+fn progress_in(vote_record: &[u8]) -> Option<Progress> {
+    decode::<(Vote, Progress)>(vote_record, "the progress").ok().map(|(_, progress)| progress)
 }
 
 fn snapshot_change(snapshot: &Snapshot) -> Change {
@@ -161,6 +240,8 @@ pub(crate) struct Storage {
     disk: Arc<dyn Disk>,
     queue_room: Arc<Semaphore>,
     failure: watch::Sender<Option<Error>>,
+    /// Set in the clones that one instance of Raft can write through.
+    _user: Option<TaskTrackerToken>,
 }
 
 impl Storage {
@@ -170,6 +251,7 @@ impl Storage {
             disk,
             queue_room: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
             failure: watch::Sender::new(None),
+            _user: None,
         };
         if storage.contents().owner.is_none() {
             storage.write(vec![Change::Put(OWNER_KEY, encode(&id))], Box::new(drop));
@@ -179,6 +261,30 @@ impl Storage {
 
     pub fn contents(&self) -> MutexGuard<'_, Contents> {
         self.contents.lock()
+    }
+
+    /// A clone that keeps `users` waiting until it and its own clones are dropped.
+    pub fn lend(&self, users: &TaskTracker) -> Self {
+        Self { _user: Some(users.token()), ..self.clone() }
+    }
+
+    /// Takes effect at once, and reaches the disk before any later write.
+    pub fn queue_standing(&self, standing: Standing) {
+        let mut contents = self.contents();
+        self.write(vec![standing_change(&standing)], Box::new(drop));
+        contents.standing = standing;
+    }
+
+    /// Carries out `changes` that begin with [`afresh_changes`]. Raft must have stopped.
+    pub async fn replace(&self, changes: Vec<Change>, id: Id) -> Result<()> {
+        let put = |change: &Change| match change {
+            Change::Put(key, bytes) => Some((*key, bytes.clone())),
+            Change::Remove(_) => None,
+        };
+        let next = Contents::load(changes.iter().filter_map(put).collect(), id)?;
+        self.write_synced(changes).await?;
+        *self.contents() = Contents { owner: Some(id), ..next };
+        Ok(())
     }
 
     fn write(&self, changes: Vec<Change>, done: Done) {
@@ -276,12 +382,20 @@ impl RaftLogStorage<Types> for Storage {
     }
 
     async fn get_log_reader(&mut self) -> Self {
-        self.clone()
+        Self { _user: None, ..self.clone() }
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.contents().vote = Some(*vote);
-        self.write_synced(vec![vote_change(vote)]).await
+        let change = vote_change(vote, self.contents().progress);
+        self.write_synced(vec![change]).await
+    }
+
+    // Only a forced majority uses it. After a start, a voter applies nothing until a leader says so.
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        let progress = self.contents().note_committed(committed);
+        self.disk.note(progress);
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
@@ -298,6 +412,7 @@ impl RaftLogStorage<Types> for Storage {
         }
         let room = self.queue_room.clone().acquire_many_owned(total.min(MAX_QUEUED_BYTES) as u32);
         let room = room.await.map_err(io::Error::other)?;
+        changes.extend(self.contents().progress_change());
         let done = move |outcome: Result<()>| {
             drop(room);
             flushed.io_completed(outcome.map_err(io::Error::other));

@@ -3,11 +3,17 @@
 
 use std::time::Duration;
 
-use futures::{FutureExt, future::BoxFuture};
-use reshard_base::{Error, Result, encode};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, ready},
+};
+use reshard_base::{Error, Result, Sighting, decode, encode};
 use reshard_net::{Address, Connection, Endpoint, Lane, Role};
 
-use crate::{member::Member, message::Transport};
+use crate::{
+    member::Member,
+    message::{Account, Envelope, Request, Transport},
+};
 
 /// How long a peer may be silent. One that is merely slow sends keepalives.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -28,7 +34,27 @@ impl Transport for Tcp {
     }
 }
 
-pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result<()> {
+pub(crate) async fn serve(member: &Member, connection: Connection) -> Result<()> {
+    serve_with(connection, |request| member.answer(request).boxed()).await
+}
+
+/// Tells voters what a node that doesn't vote has seen, on a connection of the Raft lane, until it closes.
+pub async fn serve_as_witness(connection: Connection, seen: impl Fn() -> Sighting + Sync) -> Result<()> {
+    serve_with(connection, |request| ready(testify(&request, seen())).boxed()).await
+}
+
+/// The reply of a node that doesn't vote.
+pub(crate) fn testify(request: &[u8], sighting: Sighting) -> Vec<u8> {
+    encode(&decode(request, "a voter's request").and_then(|envelope: Envelope| match envelope.request {
+        Request::Status => Ok(Account { sighting, status: None }),
+        _ => Err(Error::unavailable("this node is no voter")),
+    }))
+}
+
+async fn serve_with<'a>(
+    mut connection: Connection,
+    answer: impl Fn(Vec<u8>) -> BoxFuture<'a, Vec<u8>>,
+) -> Result<()> {
     connection.set_patience(PATIENCE);
     if !connection.peer_role().covers(Role::Node) {
         let refusal = Error::denied(format!("a {} credential can't act as a voter", connection.peer_role()));
@@ -37,7 +63,7 @@ pub(crate) async fn serve(member: &Member, mut connection: Connection) -> Result
     }
     while let Some(length) = connection.next_request().await? {
         let request = read(&mut connection, length).await?;
-        let reply = connection.working(member.answer(request).boxed()).await?;
+        let reply = connection.working(answer(request)).await?;
         send(&mut connection, &reply).await?;
     }
     Ok(())

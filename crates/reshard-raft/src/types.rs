@@ -42,3 +42,9 @@ impl fmt::Display for Batch {
 pub(crate) fn unavailable(error: impl fmt::Display) -> reshard_base::Error {
     reshard_base::Error::unavailable(error.to_string())
 }
+
+/// The voter that is a quorum by itself, if there is one.
+pub(crate) fn sole_voter(membership: &StoredMembership) -> Option<Id> {
+    let mut voters = membership.voter_ids();
+    voters.next().filter(|_| voters.next().is_none())
+}

@@ -3,23 +3,26 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::SystemTime,
 };
 
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 use parking_lot::RwLock;
-use reshard_base::{Context, Error, NodeId, Result, decode, random_u64};
+use reshard_base::{Context, Era, Error, NodeId, Result, Sighting, Stamp, decode, random_u64};
 use reshard_net::{Connection, Endpoint};
 use tokio::sync::watch;
 use tokio_util::sync::DropGuard;
 
 use crate::{
     file::{DATABASE, FileDisk, Files},
+    inquiry::OwnSighting,
     machine::{Applier, Machine},
     member::Member,
     peers::Peers,
+    progress::Progress,
     storage::{Contents, Storage, founder_mark},
     tcp::{self, Tcp},
-    types::unavailable,
+    types::{sole_voter, unavailable},
     upkeep::Compaction,
 };
 
@@ -33,6 +36,8 @@ pub struct VoterConfig {
     pub address: String,
     /// Its URL's addresses are where this voter looks for the others.
     pub endpoint: Endpoint,
+    /// What the node around it has seen of the group.
+    pub own_sighting: OwnSighting,
 }
 
 /// Whether a voter leads.
@@ -75,13 +80,22 @@ pub fn found(dir: &Path) -> Result<()> {
 }
 
 /// Makes the stopped voter `id` the only one, with its whole log. Commands that only the lost voters
-/// had are gone, and those voters must come back with empty folders.
-pub fn force_majority<M: Machine>(dir: &Path, id: NodeId) -> Result<()> {
+/// had are gone, and those voters can come back only without their logs. `seen` is the last era that its node knows.
+pub fn force_majority<M: Machine>(dir: &Path, id: NodeId, seen: Era) -> Result<()> {
     if !dir.join(DATABASE).try_exists().context(|| format!("cannot read {dir:?}"))? {
         return Err(Error::not_found(format!("{dir:?} has no Raft log")));
     }
     let (mut files, records) = Files::open(dir)?;
-    let changes = Contents::load(records, id.0).and_then(|contents| contents.force_majority::<M>(id.0));
+    let now_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    let force = |mut contents: Contents| {
+        if let Some(progress) =
+            Progress::read(dir).filter(|read| read.line == contents.standing.lineage.tip())
+        {
+            contents.note_committed(progress.committed);
+        }
+        contents.force(&RwLock::new(M::default()), id.0, contents.next_era(seen, now_us))
+    };
+    let changes = Contents::load(records, id.0).and_then(force);
     files.commit(changes.context(|| format!("cannot force a majority in {dir:?}"))?)
 }
 
@@ -101,12 +115,14 @@ impl<M> Clone for Voter<M> {
 impl<M: Machine> Voter<M> {
     /// Reads and checks the folder. Founding, joining and recovery go on in the background, and need
     /// the caller to pass connections to [`Self::serve`].
-    pub async fn start(VoterConfig { dir, id, address, endpoint }: VoterConfig) -> Result<Self> {
+    pub async fn start(
+        VoterConfig { dir, id, address, endpoint, own_sighting }: VoterConfig,
+    ) -> Result<Self> {
         let opened = dir.clone();
         let (files, records) =
             tokio::task::spawn_blocking(move || Files::open(&opened)).await.map_err(unavailable)??;
         let seeds = endpoint.url().addresses().to_vec();
-        let peers = Peers::new(id.0, address, seeds, Arc::new(Tcp(endpoint)));
+        let peers = Peers::new(id.0, address, seeds, own_sighting, Arc::new(Tcp(endpoint)));
         Storage::new(Arc::new(FileDisk::start(files)?), records, id.0)
             .and_then(|storage| Self::assemble(peers, storage, Compaction::DEFAULT, random_u64()))
             .context(|| format!("cannot use the Raft log in {dir:?}"))
@@ -155,6 +171,43 @@ impl<M: Machine> Voter<M> {
     /// Looks at the applied state. Nothing is applied meanwhile, so `look` should be quick.
     pub fn read<R>(&self, look: impl FnOnce(&M) -> R) -> R {
         look(&self.state.read())
+    }
+
+    /// The place of the applied state in the history, for a caller that has seen `seen`. The voters are listed only
+    /// if they may have changed since then.
+    pub fn sighting(&self, seen: Stamp) -> Sighting {
+        let reach = self.read(M::reach);
+        let applied = self.member.applier.applied.lock();
+        let entries = applied.last.next_index();
+        let line = self.member.storage.contents().standing.lineage.line_at(entries);
+        let is_news = line != seen.line || applied.membership.log_id().next_index() > seen.entries;
+        let voters = applied.membership.nodes().filter(|_| is_news).map(|(_, address)| address.clone());
+        Sighting {
+            stamp: Stamp { line, entries, alone: sole_voter(&applied.membership).is_some(), reach },
+            voters: voters.collect(),
+        }
+    }
+
+    /// Whether this voter's log has all that led up to `stamp`, or has replaced it by force.
+    pub fn covers(&self, stamp: Stamp) -> bool {
+        self.member.covers(stamp)
+    }
+
+    /// Takes a report from the store or voter at `address`, which has seen `seen`, and says whether a leader may
+    /// answer it. If it may know more than this voter, it is asked, and its word can stop this voter.
+    pub fn hear_node(&self, address: &str, seen: Stamp) -> bool {
+        let is_covered = self.covers(seen);
+        if !is_covered || !self.has_recovered() {
+            self.member.peers.note_contact(address);
+        }
+        is_covered || self.outweighs(seen)
+    }
+
+    /// Whether `stamp` is from a voter that led alone beside this group, and that must give way to it. A node can't
+    /// connect afresh as a client can, so one that has followed such a voter is taken back.
+    pub fn outweighs(&self, stamp: Stamp) -> bool {
+        let own = self.member.status();
+        stamp.alone && !own.committed.alone && stamp.line.era == own.lineage.era && !own.lineage.admits(stamp)
     }
 
     /// The members, by this voter's log.

@@ -1,10 +1,10 @@
 //! Voters on real sockets and files, through the public interface.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use reshard_base::{ErrorKind, NodeId, checksum, random_u64};
+use reshard_base::{Era, ErrorKind, NodeId, Sighting, checksum, random_u64};
 use reshard_net::{Address, Endpoint, Lane, Listener, Role, Url};
 use reshard_raft::{Leadership, Machine, Voter, VoterConfig, force_majority, found};
 use serde::{Deserialize, Serialize};
@@ -94,7 +94,13 @@ impl Cluster {
     fn config(&self, host: usize) -> VoterConfig {
         let Host { address, dir, id, .. } = &self.hosts[host];
         let endpoint = Endpoint::new(&self.url.issue(Role::Node).unwrap()).unwrap();
-        VoterConfig { dir: dir.clone(), id: *id, address: address.clone(), endpoint }
+        VoterConfig {
+            dir: dir.clone(),
+            id: *id,
+            address: address.clone(),
+            endpoint,
+            own_sighting: Arc::new(Sighting::default),
+        }
     }
 
     async fn start(&self, host: usize) {
@@ -237,12 +243,15 @@ async fn a_forced_majority_keeps_the_log_and_grows_again() {
     cluster.propose("a").await;
     cluster.expect_everywhere(&["a"]).await;
     let Host { dir, id, .. } = &cluster.hosts[1];
-    assert_eq!(force_majority::<Sums>(dir, *id).unwrap_err().kind, ErrorKind::Conflict);
+    assert_eq!(force_majority::<Sums>(dir, *id, Era::default()).unwrap_err().kind, ErrorKind::Conflict);
     for host in 0..3 {
         cluster.stop(host).await;
     }
-    assert_eq!(force_majority::<Sums>(dir, NodeId(7)).unwrap_err().kind, ErrorKind::InvalidArgument);
-    force_majority::<Sums>(dir, *id).unwrap();
+    assert_eq!(
+        force_majority::<Sums>(dir, NodeId(7), Era::default()).unwrap_err().kind,
+        ErrorKind::InvalidArgument
+    );
+    force_majority::<Sums>(dir, *id, Era::default()).unwrap();
     cluster.start(1).await;
     assert_eq!(cluster.propose("b").await, 2);
     for host in [0, 2] {
@@ -262,7 +271,7 @@ async fn folders_are_checked() {
     assert_eq!(found(&cluster.hosts[0].dir).unwrap_err().kind, ErrorKind::Conflict);
     let stranger = start(VoterConfig { id: NodeId(7), ..cluster.config(0) }).await;
     assert!(stranger.message.contains("belongs to voter"), "{stranger}");
-    let nowhere = force_majority::<Sums>(&cluster.root.path().join("none"), NodeId(7));
+    let nowhere = force_majority::<Sums>(&cluster.root.path().join("none"), NodeId(7), Era::default());
     assert_eq!(nowhere.unwrap_err().kind, ErrorKind::NotFound);
 }
 

@@ -1,12 +1,24 @@
-//! Finding the catalog's leader, and asking it until it answers.
+//! Asking the catalog's leader until it answers, and keeping track of which catalog that was.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    borrow::Cow,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
-use reshard_base::{Error, Result, random_u64};
-use reshard_net::{Address, Lane};
-use reshard_proto::message::{CatalogRequest, CatalogResponse};
+use parking_lot::Mutex;
+use reshard_base::{Error, Result, Sighting, Stamp, random_u64};
+use reshard_net::{Address, Connection, Endpoint, Lane};
+use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
-use super::{Engine, PATIENCE, round_trip};
+use super::{CatalogCall, CatalogReply, Engine, Errand, PATIENCE, Signed, search::LeaderSearch};
 
 /// The pause before trying again, times the failures so far.
 const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
@@ -16,53 +28,97 @@ const MAX_FAILURES: u32 = 15;
 const FAILURES_PER_PATIENCE: u32 = 5;
 /// How long the leader may be silent towards a rank that shows it lives.
 const ATTEND_PATIENCE: Duration = Duration::from_secs(10);
-/// The most voters' addresses that are remembered.
-const MAX_CANDIDATES: usize = 32;
+/// How often an idle client asks who the voters are.
+const FOLLOW_EVERY: Duration = Duration::from_secs(2);
+/// How long an idle client looks for the leader, before it tries its node again.
+const FOLLOW_FOR: Duration = Duration::from_secs(10);
+/// A request that any role may make, and that the leader answers at once.
+const NOTHING: CatalogRequest = CatalogRequest::Renew(Vec::new());
 
-/// The voters that this process has heard of, and its guess at the leader.
-pub(super) struct LeaderSearch {
-    /// The one that has gone unasked for longest is first, so a wrong hint keeps no voter from being asked.
-    candidates: VecDeque<String>,
-    guess: String,
+/// What a process knows of the catalog.
+pub(super) struct Bearings {
+    search: Arc<Mutex<LeaderSearch>>,
+    seen: watch::Sender<Sighting>,
+    /// Whether the leader has answered since an idle client last looked.
+    answered: AtomicBool,
 }
 
-impl LeaderSearch {
+impl Bearings {
     pub fn new(addresses: &[String]) -> Self {
-        Self { candidates: addresses.iter().cloned().collect(), guess: addresses[0].clone() }
+        Self {
+            search: Arc::new(Mutex::new(LeaderSearch::new(addresses))),
+            seen: watch::Sender::default(),
+            answered: AtomicBool::new(false),
+        }
     }
 
-    /// Moves on from `asked`, unless another call already has.
-    fn move_on(&mut self, asked: &str, hint: Option<String>) {
-        if self.guess != asked {
-            return;
+    /// Takes in the leader's reply to a call that said `sent`. The leader has checked that it descends from that.
+    fn accept(&self, sent: Stamp, Sighting { stamp, voters }: Sighting) -> Result<()> {
+        let mut is_in_line = true;
+        self.seen.send_if_modified(|seen| {
+            let is_same_line = stamp.line == seen.stamp.line;
+            is_in_line = is_same_line || seen.stamp == sent;
+            if !is_in_line || is_same_line && stamp.entries <= seen.stamp.entries {
+                return false;
+            }
+            seen.stamp = stamp;
+            if !voters.is_empty() {
+                self.search.lock().set_voters(&voters);
+                seen.voters = voters;
+            }
+            true
+        });
+        if !is_in_line {
+            return Err(Error::unavailable("another catalog answered while this call was on its way"));
         }
-        self.candidates.retain(|candidate| candidate != asked);
-        self.candidates.truncate(MAX_CANDIDATES - 1);
-        self.candidates.push_back(asked.to_owned());
-        self.guess = hint.filter(|hint| hint != asked).unwrap_or_else(|| self.candidates[0].clone());
+        self.answered.store(true, Relaxed);
+        Ok(())
     }
+}
+
+/// How long a voter may be silent over `request`.
+pub fn patience_for(request: &CatalogRequest) -> Duration {
+    // The leader takes a rank that hangs up for one that has died, so a rank doesn't do so lightly.
+    if matches!(request, CatalogRequest::Attend { .. }) { ATTEND_PATIENCE } else { PATIENCE }
+}
+
+/// Makes one exchange on the catalog's lane, and returns the connection to the pool.
+pub async fn call_voter(mut connection: Connection, call: &CatalogCall<'_>) -> Result<CatalogReply> {
+    let reply = connection.call(call).await?;
+    connection.recycle();
+    Ok(reply)
 }
 
 impl Engine {
     /// Asks the leader, again and again until it gives an answer that trying again wouldn't change. The
     /// caller sets the deadline.
     pub async fn call(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
-        // The leader takes a rank that hangs up for one that has died, so a rank doesn't do so lightly.
-        let least = if matches!(request, CatalogRequest::Attend { .. }) { ATTEND_PATIENCE } else { PATIENCE };
+        // A node reads for many clients, and each of them checks against what it has seen itself.
+        if self.own.is_some() {
+            return self.call_leader(request).await;
+        }
+        let mark = self.marks.lock().before(request);
+        let mut response = self.call_leader(request).await?;
+        self.marks.lock().after(mark, request, &mut response)?;
+        Ok(response)
+    }
+
+    async fn call_leader(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
+        let search = &self.bearings.search;
         let (mut failures, mut refusals) = (0, 0);
         loop {
-            let address = self.leader.lock().guess.clone();
-            let patience = least.max(PATIENCE * (1 + failures / FAILURES_PER_PATIENCE));
+            let (address, around) = search.lock().route();
+            let patience = patience_for(request).max(PATIENCE * (1 + failures / FAILURES_PER_PATIENCE));
             let connected =
                 self.endpoint.connect(&Address::Tcp(address.clone()), Lane::Catalog, patience).await;
             let answer = match connected {
                 Ok(connection) => {
                     refusals = 0;
-                    round_trip(connection, request).await
+                    self.ask_voter(connection, &address, around, request).await
                 }
                 Err(error) if error.is_transient() => Err(error),
                 // A former voter's address may now be another cluster's, so one refusal isn't final.
-                Err(error) if refusals + 1 < self.leader.lock().candidates.len() => {
+                Err(error) if refusals + 1 < search.lock().candidate_count() => {
                     refusals += 1;
                     Err(Error::unavailable(error.message))
                 }
@@ -70,41 +126,107 @@ impl Engine {
                 // an earlier try may have been carried out.
                 Err(error) => return Err(Error::denied(error.message)),
             };
+            if answer.is_err() {
+                search.lock().note_silence(&address);
+            }
             let mut hint = None;
-            match answer {
+            match answer.flatten() {
                 Ok(CatalogResponse::Elsewhere(Some(leader))) => hint = Some(leader),
                 Ok(CatalogResponse::Elsewhere(None)) => self
                     .note(&Error::unavailable(format!("{address} knows no leader; most voters must be up"))),
                 Err(error) if error.is_transient() => self.note(&error),
                 answer => return answer,
             }
-            self.leader.lock().move_on(&address, hint);
+            search.lock().move_on(&address, hint);
             let jitter = 0.5 + (random_u64() % 1000) as f64 / 1000.0;
-            tokio::time::sleep((PAUSE_PER_FAILURE * failures).mul_f64(jitter)).await;
+            sleep((PAUSE_PER_FAILURE * failures).mul_f64(jitter)).await;
             failures = (failures + 1).min(MAX_FAILURES);
         }
     }
+
+    /// The outer error is the connection's, and the inner one the voter's.
+    async fn ask_voter(
+        &self,
+        connection: Connection,
+        address: &str,
+        around: Option<String>,
+        request: &CatalogRequest,
+    ) -> Result<Result<CatalogResponse>> {
+        let errand = match around {
+            Some(leader) => {
+                self.probe_leader();
+                Errand::Around { leader, signed: Signed::new(&self.endpoint, request) }
+            }
+            None => Errand::Ask(Cow::Borrowed(request)),
+        };
+        let seen = self.bearings.seen.borrow().stamp;
+        let CatalogReply { sighting, passed_on, response } =
+            call_voter(connection, &CatalogCall { seen, errand }).await?;
+        let mut search = self.bearings.search.lock();
+        search.heard(address);
+        if sighting.stamp == Stamp::default() {
+            search.add_hints(&sighting.voters);
+            return Ok(response);
+        }
+        if !passed_on {
+            search.reached_leader();
+        }
+        drop(search);
+        Ok(self.bearings.accept(seen, sighting).and(response))
+    }
+
+    /// Tries the leader of a detour in the background, so that no call waits to learn that the link is still broken.
+    fn probe_leader(&self) {
+        let search = self.bearings.search.clone();
+        let Some(leader) = search.lock().take_probe() else { return };
+        let endpoint = self.endpoint.clone();
+        self.runtime.spawn(async move {
+            if probe(&endpoint, &leader).await.is_ok() {
+                search.lock().heard(&leader);
+            }
+        });
+    }
+
+    /// Follows the newest catalog that has answered this process.
+    pub fn sighting(&self) -> watch::Receiver<Sighting> {
+        self.bearings.seen.subscribe()
+    }
+
+    /// Starts from what an earlier process on the same folder had seen. It comes before any call.
+    pub fn recall(&self, sighting: Sighting) {
+        self.bearings.search.lock().add_hints(&sighting.voters);
+        self.bearings.seen.send_replace(sighting);
+    }
+
+    /// Keeps the list of voters fresh while this client makes no calls, since all that it knows may be replaced
+    /// meanwhile. It asks its host's `node` if that answers, so that idle readers cost the leader nothing.
+    pub(crate) fn follow_voters(self: &Arc<Self>, node: Option<Address>) {
+        self.runtime.spawn(follow_voters(Arc::downgrade(self), node));
+    }
+
+    async fn refresh_voters(&self, node: Option<&Address>) {
+        if let Some(node) = node
+            && let Ok(DataResponse::Voters(voters)) = self.ask(node, &DataRequest::Voters, PATIENCE).await
+        {
+            return self.bearings.search.lock().set_voters(&voters);
+        }
+        _ = timeout(FOLLOW_FOR, self.call_leader(&NOTHING)).await;
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The addresses that are asked in turn, if none leads and each gives this hint.
-    fn asked(addresses: &[&str], hint: impl Fn(&str) -> Option<&'static str>) -> Vec<String> {
-        let mut search = LeaderSearch::new(&Vec::from_iter(addresses.iter().map(|&address| address.into())));
-        let ask = |_| {
-            let asked = search.guess.clone();
-            search.move_on(&asked, hint(&asked).map(String::from));
-            asked
-        };
-        (0..6).map(ask).collect()
+async fn follow_voters(engine: Weak<Engine>, node: Option<Address>) {
+    while let Some(engine) = engine.upgrade() {
+        if !engine.bearings.answered.swap(false, Relaxed) {
+            engine.refresh_voters(node.as_ref()).await;
+            engine.bearings.answered.store(false, Relaxed);
+        }
+        drop(engine);
+        sleep(FOLLOW_EVERY).await;
     }
+}
 
-    #[test]
-    fn a_hint_that_leads_nowhere_keeps_no_voter_from_being_asked() {
-        // The voters know the leader by a name that this process can't reach.
-        let hint = |asked: &str| (asked != "alias").then_some("alias");
-        assert_eq!(asked(&["a", "b", "c"], hint), ["a", "alias", "b", "alias", "c", "alias"]);
-    }
+async fn probe(endpoint: &Endpoint, address: &str) -> Result<CatalogReply> {
+    let connection = endpoint.connect(&Address::Tcp(address.into()), Lane::Catalog, PATIENCE).await?;
+    call_voter(connection, &CatalogCall { seen: Stamp::default(), errand: Errand::Ask(Cow::Owned(NOTHING)) })
+        .await
 }

@@ -7,9 +7,12 @@
 mod ahead;
 mod answers;
 mod catalog;
+mod envelope;
 mod lease;
+mod marks;
 mod pull;
 mod recent;
+mod search;
 mod stages;
 mod staging;
 mod tally;
@@ -21,6 +24,8 @@ use std::{
 };
 
 use bytes::Bytes;
+pub use catalog::{call_voter, patience_for};
+pub use envelope::{CatalogCall, CatalogReply, Errand, Signed};
 pub use lease::Lease;
 pub(crate) use lease::Renewal;
 use parking_lot::Mutex;
@@ -75,7 +80,8 @@ pub struct Engine {
     pub counters: PullCounters,
     /// In a node, its own address and the socket that is a shorter way there.
     own: Option<(String, PathBuf)>,
-    leader: Mutex<catalog::LeaderSearch>,
+    bearings: catalog::Bearings,
+    pub(crate) marks: Mutex<marks::Marks>,
     leases: Mutex<lease::Leases>,
     layouts: Recent<Arc<Layout>, LAYOUTS_KEPT>,
     answers: Recent<Bytes, ANSWERS_KEPT>,
@@ -91,7 +97,8 @@ impl Engine {
     /// Must be called inside the runtime that is to run its background tasks.
     pub fn new(endpoint: Endpoint, delta: bool, own: Option<(String, PathBuf)>) -> Arc<Self> {
         Arc::new(Self {
-            leader: Mutex::new(catalog::LeaderSearch::new(endpoint.url().addresses())),
+            bearings: catalog::Bearings::new(endpoint.url().addresses()),
+            marks: Mutex::default(),
             endpoint,
             delta,
             counters: PullCounters::default(),

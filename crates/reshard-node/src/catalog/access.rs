@@ -1,18 +1,52 @@
 //! Who may ask the catalog what.
 
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Result, decode};
+use reshard_client::engine::Signed;
 use reshard_net::{Connection, Role};
 use reshard_proto::{limits::MAX_NAME_BYTES, message::CatalogRequest};
 
 use super::CatalogServer;
-use crate::server::require;
+use crate::server::require_role;
 
 /// The longest request that holds only names and numbers.
 const MAX_SMALL_REQUEST_BYTES: u64 = 4096;
 
+/// A request, and who made it.
+pub(super) struct Asked {
+    pub request: CatalogRequest,
+    pub role: Role,
+    pub credential_id: u64,
+    /// The size of the request.
+    pub bytes: u64,
+    /// The address that it came from.
+    pub from: String,
+    /// The voter that passed it on.
+    pub through: Option<String>,
+}
+
+impl Asked {
+    /// A request that came on its sender's own connection.
+    pub fn directly(connection: &Connection, request: CatalogRequest, bytes: u64) -> Self {
+        let (role, credential_id) = (connection.peer_role(), connection.peer_credential_id());
+        Self { request, role, credential_id, bytes, from: connection.peer().to_string(), through: None }
+    }
+}
+
 impl CatalogServer {
-    /// Checks a request of `bytes` before the leader sees it.
-    pub(super) fn admit(&self, connection: &Connection, request: &CatalogRequest, bytes: u64) -> Result<()> {
+    /// Opens a request that has the role of whoever signed it, and not of whoever brought it.
+    pub(super) fn open_signed(
+        &self,
+        signed: &Signed,
+        from: String,
+        through: Option<String>,
+    ) -> Result<Asked> {
+        let (role, credential_id) = self.engine.endpoint.check_voucher(&signed.voucher, &signed.request)?;
+        let (request, bytes) = (decode(&signed.request, "a request")?, signed.request.len() as u64);
+        Ok(Asked { request, role, credential_id, bytes, from, through })
+    }
+
+    /// Checks a request before the leader sees it.
+    pub(super) fn admit(&self, Asked { request, role, credential_id, bytes, .. }: &Asked) -> Result<()> {
         use CatalogRequest::*;
         use reshard_proto::catalog::Change::{MovePin, Pin, Revoke, Unpin};
         let is_store = |id| self.voter.read(|catalog| catalog.0.stores.contains_key(id));
@@ -30,13 +64,13 @@ impl CatalogServer {
             Heartbeat(beat) if beat.store || is_store(&beat.peer.id) => Role::Node,
             Heartbeat(_) => Role::Stager,
         };
-        require(connection, needed)?;
-        let in_use = [self.engine.endpoint.url().credential_id(), connection.peer_credential_id()];
+        require_role(*role, needed)?;
+        let in_use = [self.engine.endpoint.url().credential_id(), *credential_id];
         match request {
             Change { change: Revoke(id), .. } if in_use.contains(id) => Err(Error::invalid(
                 "revoking the caller's or the leader's own credential would lock the cluster",
             )),
-            _ => check_size(request, bytes),
+            _ => check_size(request, *bytes),
         }
     }
 }

@@ -7,7 +7,6 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_net::Address;
 use reshard_proto::DirectReads;
 
 /// How long after its last read a host is still listed.
@@ -20,9 +19,8 @@ const MAX_LISTED: usize = 1024;
 pub(super) struct DirectReaders(Mutex<BTreeMap<(String, String), (u64, Instant)>>);
 
 impl DirectReaders {
-    pub fn note(&self, peer: &Address, model: &str) {
-        let peer = peer.to_string();
-        let key = (peer.rsplit_once(':').map_or(&peer[..], |(ip, _)| ip).to_owned(), model.to_owned());
+    pub fn note(&self, peer: &str, model: &str) {
+        let key = (peer.rsplit_once(':').map_or(peer, |(ip, _)| ip).to_owned(), model.to_owned());
         let mut reads = self.0.lock();
         if reads.len() >= MAX_LISTED {
             reads.retain(|_, (_, last)| last.elapsed() < LISTED_FOR);

@@ -8,7 +8,6 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use reshard_base::{Error, Result};
-use reshard_client::engine::{Engine, PATIENCE, exchange};
 use reshard_proto::{
     Time,
     leader::{Action, Call, Clock, Event, Leader, TICK, Ticket},
@@ -17,7 +16,7 @@ use reshard_proto::{
 use reshard_raft::{Leadership, Voter};
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Replicated, Traffic, frame_bytes};
+use super::{Replicated, passing::Routes};
 
 /// The most that the leader's clock moves between two events. A leader that was paused or starved must not
 /// blame others for the silence.
@@ -35,8 +34,7 @@ pub(super) enum Input {
 
 pub(super) async fn run(
     voter: Voter<Replicated>,
-    engine: Arc<Engine>,
-    traffic: Arc<Traffic>,
+    routes: Arc<Routes>,
     mut inputs: mpsc::UnboundedReceiver<Input>,
 ) {
     let mut leadership = voter.leadership();
@@ -51,7 +49,7 @@ pub(super) async fn run(
             }
             epoch = epoch.wrapping_add(1);
             tracing::info!("this voter leads the catalog");
-            let term = Term { voter: &voter, engine: &engine, traffic: &traffic, replies: HashMap::new() };
+            let term = Term { voter: &voter, routes: &routes, replies: HashMap::new() };
             let error = term.lead(Leader::new(epoch, Time::ZERO), &mut inputs).await;
             tracing::warn!(%error, "the leader starts afresh");
             tokio::time::sleep(TICK).await;
@@ -66,8 +64,7 @@ pub(super) async fn run(
 
 struct Term<'a> {
     voter: &'a Voter<Replicated>,
-    engine: &'a Engine,
-    traffic: &'a Traffic,
+    routes: &'a Routes,
     replies: HashMap<Call, Reply>,
 }
 
@@ -141,15 +138,8 @@ impl<'a> Term<'a> {
     }
 
     fn ask(&self, ticket: Ticket, address: String, request: DataRequest) -> BoxFuture<'a, Result<Event>> {
-        let (engine, traffic) = (self.engine, self.traffic);
-        let asked = async move {
-            let mut connection = engine.connect(&address, PATIENCE).await?;
-            let before = frame_bytes(&connection);
-            exchange(&mut connection, &request).await?;
-            traffic.count(frame_bytes(&connection) - before);
-            connection.recycle();
-            Ok(())
-        };
+        let routes = self.routes;
+        let asked = async move { routes.ask(&address, request).await.map(drop) };
         let answered = move |result: Result<Result<()>, _>| {
             let result = result.unwrap_or_else(|_| Err(Error::timeout("a store took too long")));
             Ok(Event::Answered(

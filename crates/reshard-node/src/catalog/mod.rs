@@ -4,6 +4,7 @@ mod access;
 mod answers;
 mod direct_reads;
 mod lead;
+mod passing;
 
 use std::{
     path::PathBuf,
@@ -14,11 +15,12 @@ use std::{
     time::Duration,
 };
 
+use access::Asked;
 use futures::future::join_all;
 use lead::Input;
-use reshard_base::{ErrorKind, Result, decode};
-use reshard_client::engine::{Engine, PATIENCE};
-use reshard_net::{Address, Connection, KEEPALIVE};
+use reshard_base::{Error, ErrorKind, Result, Stamp, decode};
+use reshard_client::engine::{CatalogCall, CatalogReply, Engine, Errand};
+use reshard_net::{Connection, KEEPALIVE, Role};
 use reshard_proto::{
     ClusterStatus, NodeStats, Peer, VoterStatus,
     catalog::{Catalog, Change, Command, Outcome},
@@ -29,7 +31,7 @@ use reshard_raft::{Leadership, Machine, Voter, VoterConfig, VoterInfo};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::server::Lanes;
+use crate::server::{Lanes, require};
 
 /// Every rank always has an `Attend` open, and is patient with it. At the usual period, their keepalives would be
 /// most of the leader's packets.
@@ -47,8 +49,16 @@ impl Machine for Replicated {
         self.0.apply(command)
     }
 
-    fn note_lost_commands(&mut self) {
-        self.0.skip_lost_groups();
+    fn note_lost_commands(&mut self, era: u64) {
+        self.0.skip_lost_names(era);
+    }
+
+    fn reach(&self) -> u64 {
+        self.0.reach()
+    }
+
+    fn witnesses(&self) -> Vec<String> {
+        self.0.stores.values().map(|store| store.address.clone()).collect()
     }
 
     fn save_command(command: &Command) -> Vec<u8> {
@@ -70,7 +80,9 @@ impl Machine for Replicated {
 
 pub(crate) struct CatalogServer {
     pub voter: Voter<Replicated>,
+    address: String,
     engine: Arc<Engine>,
+    routes: Arc<passing::Routes>,
     /// Holds at most one request and one hang-up for each connection.
     inputs: mpsc::UnboundedSender<Input>,
     calls: AtomicU64,
@@ -101,15 +113,24 @@ fn frame_bytes(connection: &Connection) -> u64 {
 
 impl CatalogServer {
     pub async fn start(dir: PathBuf, peer: Peer, engine: Arc<Engine>, lanes: &Lanes) -> Result<Self> {
-        let config =
-            VoterConfig { dir, id: peer.id, address: peer.address, endpoint: engine.endpoint.clone() };
+        let (address, seen) = (peer.address, engine.sighting());
+        let config = VoterConfig {
+            dir,
+            id: peer.id,
+            address: address.clone(),
+            endpoint: engine.endpoint.clone(),
+            own_sighting: Arc::new(move || seen.borrow().clone()),
+        };
         let voter = lanes.raft.spawn(Voter::start(config)).await.expect("starting doesn't panic")?;
         let (inputs, receiver) = mpsc::unbounded_channel();
         let traffic = Arc::<Traffic>::default();
-        lanes.catalog.spawn(lead::run(voter.clone(), engine.clone(), traffic.clone(), receiver));
+        let routes = Arc::new(passing::Routes::new(engine.clone(), traffic.clone()));
+        lanes.catalog.spawn(lead::run(voter.clone(), routes.clone(), receiver));
         Ok(Self {
             voter,
+            address,
             engine,
+            routes,
             inputs,
             calls: AtomicU64::new(0),
             traffic,
@@ -120,7 +141,7 @@ impl CatalogServer {
 
     pub fn report(&self, stats: &mut NodeStats) {
         let (messages, bytes) = self.voter.traffic();
-        stats.leader = matches!(*self.voter.leadership().borrow(), Leadership::Leading { .. });
+        stats.leader = self.leads();
         stats.catalog_messages = messages + self.traffic.messages.load(Relaxed);
         stats.catalog_bytes = bytes + self.traffic.bytes.load(Relaxed);
         stats.log_entries = self.voter.log_entries();
@@ -129,30 +150,115 @@ impl CatalogServer {
     pub async fn serve(&self, mut connection: Connection) -> Result<()> {
         loop {
             let before = frame_bytes(&connection);
-            let Some(request) = connection.next_request().await? else { return Ok(()) };
-            let (request, by_hash) = match request {
-                CatalogRequest::ByHash(request) => (decode(&request, "a request")?, true),
-                request => (request, false),
+            let Some(CatalogCall { seen, errand }) = connection.next_request().await? else { return Ok(()) };
+            let asked = match errand {
+                Errand::Ask(request) => {
+                    Ok(Asked::directly(&connection, request.into_owned(), frame_bytes(&connection) - before))
+                }
+                Errand::Around { leader, signed } if self.follows(&leader) => {
+                    let passed = self.pass_on(&leader, connection.peer().to_string(), seen, signed);
+                    let reply = connection.working(passed).await?;
+                    connection.send(&reply).await?;
+                    continue;
+                }
+                Errand::Around { signed, .. } => {
+                    self.open_signed(&signed, connection.peer().to_string(), None)
+                }
+                Errand::PassedOn { by, from, signed } => {
+                    require(&connection, Role::Node).and_then(|()| self.open_signed(&signed, from, Some(by)))
+                }
+                Errand::AskNode { address, request } => {
+                    let response = match require(&connection, Role::Node) {
+                        Ok(()) => connection.working(self.ask_for_leader(&address, &request)).await?,
+                        Err(error) => Err(error),
+                    };
+                    connection.send(&CatalogReply::unstamped(response, Vec::new())).await?;
+                    continue;
+                }
             };
-            let counted = !is_heartbeat(&request);
-            let direct = self.begins_direct_read(&request);
-            let call = Call(self.calls.fetch_add(1, Relaxed));
-            let size = frame_bytes(&connection) - before;
-            let response = match self.admit(&connection, &request, size) {
-                Ok(()) => connection.working_at(keepalive(&request), self.answer(call, request)).await,
-                Err(error) => Ok(Err(error)),
+            let counted = !asked.as_ref().is_ok_and(|asked| is_heartbeat(&asked.request));
+            let reply = match asked {
+                Ok(asked) => self.reply(&mut connection, seen, asked).await?,
+                Err(error) => CatalogReply::unstamped(Err(error), Vec::new()),
             };
-            let response = response.inspect_err(|_| drop(self.inputs.send(Input::Hangup(call))))?;
-            if let (Some(model), Ok(CatalogResponse::Resolved(_))) = (direct, &response) {
-                self.direct.note(connection.peer(), &model);
-            }
-            let response =
-                response.map(|response| if by_hash { self.answers.hashed(response) } else { response });
-            connection.send(&response).await?;
+            connection.send(&reply).await?;
             if counted {
                 self.traffic.count(frame_bytes(&connection) - before);
             }
         }
+    }
+
+    /// Fails only if the connection does.
+    async fn reply(
+        &self,
+        connection: &mut Connection,
+        seen: Stamp,
+        mut asked: Asked,
+    ) -> Result<CatalogReply> {
+        let by_hash = matches!(asked.request, CatalogRequest::ByHash(_));
+        if let CatalogRequest::ByHash(request) = &asked.request {
+            asked.request = decode(request, "a request")?;
+        }
+        if let Err(error) = self.admit(&asked) {
+            return Ok(CatalogReply::unstamped(Err(error), Vec::new()));
+        }
+        if let Some(refusal) = self.check_history(seen, &asked) {
+            return Ok(refusal);
+        }
+        let Asked { request, from, through, .. } = asked;
+        if let CatalogRequest::Heartbeat(beat) = &request {
+            self.routes.note(&beat.peer.address, through.as_deref());
+        }
+        let direct = self.begins_direct_read(&request);
+        let call = Call(self.calls.fetch_add(1, Relaxed));
+        let response = connection.working_at(keepalive(&request), self.answer(call, request)).await;
+        let response = response.inspect_err(|_| drop(self.inputs.send(Input::Hangup(call))))?;
+        if let Ok(CatalogResponse::Elsewhere(_)) = response {
+            return Ok(self.elsewhere());
+        }
+        if let (Some(model), Ok(CatalogResponse::Resolved(_))) = (direct, &response) {
+            self.direct.note(&from, &model);
+        }
+        let response =
+            response.map(|response| if by_hash { self.answers.hashed(response) } else { response });
+        Ok(CatalogReply { sighting: self.voter.sighting(seen), passed_on: false, response })
+    }
+
+    /// The reply, unless this voter leads a catalog that descends from the one that the caller has `seen`.
+    fn check_history(&self, seen: Stamp, asked: &Asked) -> Option<CatalogReply> {
+        let is_in_order = match &asked.request {
+            CatalogRequest::Heartbeat(beat) if asked.role.covers(Role::Node) => {
+                self.voter.hear_node(&beat.peer.address, seen)
+            }
+            // A stager's credential isn't trusted to stop a voter.
+            CatalogRequest::Heartbeat(_) => self.voter.covers(seen) || self.voter.outweighs(seen),
+            _ => self.voter.covers(seen),
+        };
+        if !self.leads() {
+            return Some(self.elsewhere());
+        }
+        if is_in_order {
+            return None;
+        }
+        let error = Error::unavailable(format!(
+            "the catalog at {} is older than one that this process has seen, or has forked from it",
+            self.address
+        ));
+        Some(CatalogReply::unstamped(Err(error), Vec::new()))
+    }
+
+    fn leads(&self) -> bool {
+        matches!(*self.voter.leadership().borrow(), Leadership::Leading { .. })
+    }
+
+    /// Names the leader if this voter has one, and the voters that its node last heard of, since its log may be old.
+    fn elsewhere(&self) -> CatalogReply {
+        let leader = match &*self.voter.leadership().borrow() {
+            Leadership::Following { leader } => leader.clone(),
+            Leadership::Leading { .. } => None,
+        };
+        let voters = self.engine.sighting().borrow().voters.clone();
+        CatalogReply::unstamped(Ok(CatalogResponse::Elsewhere(leader)), voters)
     }
 
     /// The model, if a client takes a new hold by itself.
@@ -168,8 +274,7 @@ impl CatalogServer {
         let votes = |id| status.voters.iter().any(|voter| voter.id == id);
         let members = status.nodes.iter_mut().filter(|node| node.store || votes(node.id));
         join_all(members.filter(|node| node.alive && node.ready).map(|node| async move {
-            let stats =
-                self.engine.ask(&Address::Tcp(node.address.clone()), &DataRequest::Stats, PATIENCE).await;
+            let stats = self.routes.ask(&node.address, DataRequest::Stats).await;
             node.ready =
                 matches!(stats, Ok(DataResponse::Stats(stats)) if stats.id == node.id && !stats.unready);
         }))
@@ -184,12 +289,7 @@ impl CatalogServer {
         };
         let (sender, reply) = oneshot::channel();
         _ = self.inputs.send(Input::Request(call, Box::new(request), sender));
-        let Ok(response) = reply.await else {
-            return Ok(CatalogResponse::Elsewhere(match &*self.voter.leadership().borrow() {
-                Leadership::Following { leader } => leader.clone(),
-                Leadership::Leading { .. } => None,
-            }));
-        };
+        let Ok(response) = reply.await else { return Ok(CatalogResponse::Elsewhere(None)) };
         // The leader's state machine knows stores, and only Raft knows voters.
         let voter = removed.filter(|id| self.voter.voters().iter().any(|voter| voter.id == *id));
         match (response, voter) {

@@ -7,6 +7,7 @@
 mod command;
 mod format_1;
 mod model;
+mod numbering;
 mod stored;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -14,6 +15,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 pub use command::{Change, Command, Commit, NewGroup, Outcome};
 pub use model::{Model, Version};
+pub use numbering::BAND;
+use numbering::Numbering;
 use reshard_base::{Error, Hash, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +86,7 @@ pub struct Catalog {
     /// The model and number of every version, by its publish.
     published: BTreeMap<PublishId, (String, u64)>,
     last_group: u64,
+    numbering: Numbering,
     ended_groups: VecDeque<u64>,
     changes: VecDeque<(u64, Result<Outcome>)>,
 }
@@ -110,10 +114,18 @@ impl Catalog {
         Ok(Outcome::Done)
     }
 
-    /// Ends the groups that only lost voters knew, by passing over their ids. If an id were given out again,
-    /// the lost group's ranks, which may still run, would publish into the new group.
-    pub fn skip_lost_groups(&mut self) {
-        self.last_group += LOST_GROUP_IDS;
+    /// Passes over the group ids and the version numbers that lost voters, or any era before `era`, may have given out.
+    ///
+    /// If a group's id were given out again, the lost group's ranks, which may still run, would publish into the new
+    /// group.
+    pub fn skip_lost_names(&mut self, era: u64) {
+        self.last_group = (self.last_group + LOST_GROUP_IDS).max(era.saturating_mul(LOST_GROUP_IDS));
+        self.numbering.leap(era, &self.models);
+    }
+
+    /// The highest era whose version numbers this catalog has used, or come close to.
+    pub fn reach(&self) -> u64 {
+        self.numbering.reach()
     }
 
     /// The model with this name.
@@ -249,7 +261,7 @@ impl Catalog {
             return Err(Error::unavailable("the extents aren't stored as the model asks"));
         }
         let model = self.models.get_mut(&name).expect("an open group has a model");
-        let number = match model.add(sealed, commit) {
+        let number = match model.add(sealed, commit, self.numbering.floor(&name)) {
             Ok(number) => number,
             Err(error) => {
                 self.end_group(publish.group, error.clone());
@@ -258,6 +270,7 @@ impl Catalog {
         };
         let group = self.groups.get_mut(&publish.group).expect("looked up above");
         (group.committed, group.last_version) = (group.committed + 1, number);
+        self.numbering.note(number);
         self.published.insert(publish, (name.clone(), number));
         self.collect(&name);
         Ok(number)

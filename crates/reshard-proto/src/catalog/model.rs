@@ -107,9 +107,16 @@ impl Model {
         })
     }
 
-    pub(super) fn add(&mut self, group: &NewGroup, commit: Commit) -> Result<u64> {
+    /// Numbers up to `floor` may have been used by commits that were lost.
+    pub(super) fn add(&mut self, group: &NewGroup, commit: Commit, floor: u64) -> Result<u64> {
         let (name, latest) = (&self.name, self.latest);
-        let number = commit.options.version.unwrap_or(latest + 1);
+        let number = commit.options.version.unwrap_or(latest.max(floor).saturating_add(1));
+        if latest < number && number <= floor {
+            return Err(Error::conflict(format!(
+                "version {number} of model {name:?} may have named a commit that a forced majority has lost; \
+                 numbers go on above {floor}"
+            )));
+        }
         if number <= latest || number > MAX_VERSION {
             return Err(Error::conflict(format!(
                 "version {number} of model {name:?} is taken: numbers only grow, and the latest is {latest}"

@@ -20,6 +20,8 @@ pub enum DataRequest {
     Layout(Hash),
     /// Answered with `Answer`: the leader's encoded answer with this hash.
     Answer(Hash),
+    /// Answered with `Voters`: their addresses, as the leader last gave them to this node.
+    Voters,
 
     /// Offers this store an extent. It answers `Admitted` when it has room, reads a [`Body`] and its bytes,
     /// and answers `Done`, which it does at once if it has the extent. `base` is an extent against which the writer can send a delta.
@@ -65,6 +67,7 @@ pub enum DataResponse {
     Stats(NodeStats),
     Layout(Bytes),
     Answer(Bytes),
+    Voters(Vec<String>),
     /// `delta` tells whether the store has the base.
     Admitted {
         delta: bool,

@@ -8,7 +8,8 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
+use reshard_base::Sighting;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -22,7 +23,7 @@ use crate::{
     Leadership, Voter,
     disk::{Change, Records},
     peers::Peers,
-    storage::{Storage, founder_mark},
+    storage::{Contents, Storage, founder_mark},
     types::Id,
     upkeep::Compaction,
 };
@@ -36,6 +37,12 @@ pub struct Host {
     pub id: Id,
     pub address: String,
     pub platter: Arc<Platter>,
+    /// Whether it runs a voter when it starts.
+    pub votes: bool,
+    /// The hosts that its URL names, if not all.
+    pub seeds: Option<Vec<usize>>,
+    /// What its node has seen. Only a test that runs [`super::witness::report`] changes it.
+    pub seen: Arc<Mutex<Sighting>>,
     voter: Option<Voter<List>>,
 }
 
@@ -53,7 +60,15 @@ impl Cluster {
         let mut random = fastrand::Rng::with_seed(seed);
         let host = |index| {
             let platter = Arc::new(Platter { sync_ms: 2.into(), ..Platter::default() });
-            Mutex::new(Host { id: random.u64(..), address: format!("host{index}"), platter, voter: None })
+            Mutex::new(Host {
+                id: random.u64(..),
+                address: format!("host{index}"),
+                platter,
+                votes: true,
+                seeds: None,
+                seen: Arc::default(),
+                voter: None,
+            })
         };
         let cluster = Self {
             hosts: (0..size).map(host).collect(),
@@ -95,20 +110,32 @@ impl Cluster {
     }
 
     pub fn start(&self, index: usize) {
-        let seeds = self.hosts.iter().map(|host| host.lock().address.clone()).collect();
+        let seeds = self.hosts[index].lock().seeds.clone().unwrap_or_else(|| self.all().collect());
+        let seeds = seeds.into_iter().map(|seed| self.hosts[seed].lock().address.clone()).collect();
         let mut host = self.hosts[index].lock();
-        if host.voter.is_some() {
+        if self.net.lock().listening.contains_key(&host.address) {
+            return;
+        }
+        let (seen, crashed) = (host.seen.clone(), CancellationToken::new());
+        let mut process = Process { host: index, member: None, seen: seen.clone(), crashed: crashed.clone() };
+        if !host.votes {
+            self.net.lock().listening.insert(host.address.clone(), process);
             return;
         }
         host.platter.failing.store(false, Relaxed);
-        let crashed = CancellationToken::new();
         let disk = Arc::new(SimDisk::start(host.platter.clone(), crashed.clone()));
         let storage = Storage::new(disk, host.platter.records.lock().clone(), host.id).unwrap();
         let transport =
             Arc::new(SimTransport { net: self.net.clone(), host: index, crashed: crashed.clone() });
-        let peers = Peers::new(host.id, host.address.clone(), seeds, transport);
+        let peers = Peers::new(
+            host.id,
+            host.address.clone(),
+            seeds,
+            Arc::new(move || seen.lock().clone()),
+            transport,
+        );
         let voter = Voter::assemble(peers, storage, COMPACTION, self.random.lock().u64(..)).unwrap();
-        let process = Process { host: index, member: voter.member.clone(), crashed };
+        process.member = Some(voter.member.clone());
         self.net.lock().listening.insert(host.address.clone(), process);
         host.voter = Some(voter);
     }
@@ -119,7 +146,7 @@ impl Cluster {
         host.voter = None;
         if let Some(process) = self.net.lock().listening.remove(&host.address) {
             process.crashed.cancel();
-            process.member.stop.cancel();
+            process.member.inspect(|member| member.stop.cancel());
         }
     }
 
@@ -137,6 +164,16 @@ impl Cluster {
         *self.platter(host).records.lock() = backup;
     }
 
+    /// Stops a host and forces a majority there. The new era must keep the first `kept` values.
+    pub fn force(&self, host: usize, kept: usize) {
+        self.crash(host);
+        let contents = Contents::load(self.backup(host), self.id(host)).unwrap();
+        let seen = self.hosts[host].lock().seen.lock().stamp.line.era;
+        let era = contents.next_era(seen, self.net.lock().began.elapsed().as_micros() as u64);
+        self.history.force(contents.standing.lineage.era, era, kept);
+        self.edit_disk(host, contents.force(&RwLock::new(List::default()), self.id(host), era).unwrap());
+    }
+
     pub fn edit_disk(&self, host: usize, changes: Vec<Change>) {
         self.platter(host).apply(changes);
     }
@@ -145,6 +182,20 @@ impl Cluster {
     pub fn cut(&self, from: &[usize], to: &[usize]) {
         let links = from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to)));
         self.net.lock().cut.extend(links.filter(|(from, to)| from != to));
+    }
+
+    pub fn cut_link(&self, one: usize, other: usize) {
+        self.cut(&[one], &[other]);
+        self.cut(&[other], &[one]);
+    }
+
+    /// Whether `from` is up, and can make an exchange with `to`.
+    pub fn are_linked(&self, from: usize, to: usize) -> bool {
+        let address = self.hosts[from].lock().address.clone();
+        let net = self.net.lock();
+        net.listening.contains_key(&address)
+            && !net.cut.contains(&(from, to))
+            && !net.cut.contains(&(to, from))
     }
 
     pub fn others(&self, side: &[usize]) -> Vec<usize> {

@@ -1,28 +1,62 @@
 //! The test's state machine, and the checker of what its clients are told.
 //!
 //! The state is a list that only grows. So a history is linearizable exactly when all answers agree
-//! on the list, and no call sees less of it than a call that ended before it began.
+//! on the list, and no call sees less of it than a call that ended before it began. A forced majority may lose the
+//! end of the list, so each era is judged by itself, but no number may name two values in any of them.
 
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use reshard_base::Era;
 use serde::{Deserialize, Serialize};
 
-use crate::{Leadership, Machine, Voter};
+use crate::{Leadership, Machine, Voter, types::Id};
+
+/// How many numbers an era has.
+const BAND: u64 = 1 << 32;
+/// The values from here up each name a host as a witness.
+const FIRST_REGISTRATION: u64 = 1 << 60;
+
+pub fn registration(host: usize) -> u64 {
+    FIRST_REGISTRATION + host as u64
+}
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct List(pub Vec<u64>);
+pub struct List {
+    values: Vec<u64>,
+    /// For each forced majority, the place where it came and the number of the value there.
+    leaps: Vec<(usize, u64)>,
+}
 
-impl Machine for List {
-    type Command = u64;
-    type Outcome = usize;
-
-    fn apply(&mut self, value: u64) -> usize {
-        self.0.push(value);
-        self.0.len()
+impl List {
+    fn number(&self, place: usize) -> u64 {
+        let (start, first) =
+            self.leaps.iter().rfind(|(start, _)| *start <= place).copied().unwrap_or_default();
+        first + (place - start) as u64
     }
 }
 
+impl Machine for List {
+    type Command = u64;
+    /// The length of the list, and the value's number.
+    type Outcome = (usize, u64);
+
+    fn apply(&mut self, value: u64) -> (usize, u64) {
+        self.values.push(value);
+        (self.values.len(), self.number(self.values.len() - 1))
+    }
+
+    fn note_lost_commands(&mut self, era: u64) {
+        self.leaps.push((self.values.len(), era * BAND));
+    }
+
+    fn witnesses(&self) -> Vec<String> {
+        let hosts = self.values.iter().filter_map(|value| value.checked_sub(FIRST_REGISTRATION));
+        hosts.map(|host| format!("host{host}")).collect()
+    }
+}
+
+/// What clients were told in one era.
 #[derive(Default)]
 struct Record {
     /// The value at each place, where anyone has seen it.
@@ -31,74 +65,140 @@ struct Record {
     /// The longest list that a finished call has shown.
     shown: usize,
     leaders: BTreeMap<u64, u64>,
-    writes: u64,
-    reads: u64,
 }
 
 impl Record {
-    fn agree(&mut self, place: usize, value: u64) {
+    /// Says whether the value is news.
+    fn agree(&mut self, place: usize, value: u64) -> bool {
         self.values.resize(self.values.len().max(place + 1), None);
-        match self.values[place].replace(value) {
+        let known = self.values[place].replace(value);
+        match known {
             Some(known) => assert_eq!(known, value, "LOST WRITE: two commands at place {place}"),
             None => assert_eq!(self.places.insert(value, place), None, "command {value} is at two places"),
         }
+        known.is_none()
     }
 }
 
 #[derive(Default)]
-pub struct History(Mutex<Record>);
+struct Records {
+    /// By the time of the era's force, which stays the same when its number is raised.
+    eras: BTreeMap<u64, Record>,
+    by_number: BTreeMap<u64, u64>,
+    /// A voter that isn't judged while it is alone, and whether it has committed like that.
+    ignored: Option<(Id, bool)>,
+    writes: u64,
+    reads: u64,
+}
+
+impl Records {
+    /// The era by which a voter's answers are judged, if they are.
+    fn era_of(&self, voter: &Voter<List>) -> Option<u64> {
+        let stamp = voter.sighting(Default::default()).stamp;
+        let is_ignored = stamp.alone && self.ignored.is_some_and(|(id, _)| id == voter.member.peers.id);
+        (!is_ignored).then_some(stamp.line.era.forced_at_us)
+    }
+
+    fn era(&mut self, era: u64) -> &mut Record {
+        self.eras.entry(era).or_default()
+    }
+
+    fn name(&mut self, number: u64, value: u64) {
+        assert_eq!(*self.by_number.entry(number).or_insert(value), value, "REUSED NUMBER: {number}");
+    }
+}
+
+#[derive(Default)]
+pub struct History(Mutex<Records>);
 
 impl History {
+    /// The era in which a call begins, and how much has been shown there.
+    fn begin(&self, voter: &Voter<List>) -> Option<(u64, usize)> {
+        let mut records = self.0.lock();
+        let era = records.era_of(voter)?;
+        Some((era, records.era(era).shown))
+    }
+
     /// Proposes `value`, which must be new, and says whether it was acknowledged.
     pub async fn write(&self, voter: &Voter<List>, value: u64) -> bool {
-        let floor = self.0.lock().shown;
-        let Ok(length) = voter.propose(value).await else { return false };
-        let mut record = self.0.lock();
+        let began = self.begin(voter);
+        let Ok((length, number)) = voter.propose(value).await else { return false };
+        let mut records = self.0.lock();
+        let Some((era, floor)) = began else {
+            records.ignored = records.ignored.map(|(id, _)| (id, true));
+            return false;
+        };
         assert!(length > floor, "LOST WRITE: a command became number {length}, after {floor} were shown");
+        let record = records.era(era);
         record.agree(length - 1, value);
         record.shown = record.shown.max(length);
-        record.writes += 1;
+        records.name(number, value);
+        records.writes += 1;
         true
     }
 
     /// Makes a linearizable read, and says whether it was answered.
     pub async fn read(&self, voter: &Voter<List>) -> bool {
-        let floor = self.0.lock().shown;
+        let Some((era, floor)) = self.begin(voter) else { return false };
         if voter.read_barrier().await.is_err() {
             return false;
         }
         let length = self.inspect(voter);
         assert!(length >= floor, "STALE READ: {length} commands, after {floor} were shown");
-        let mut record = self.0.lock();
+        let mut records = self.0.lock();
+        let record = records.era(era);
         record.shown = record.shown.max(length);
-        record.reads += 1;
+        records.reads += 1;
         true
     }
 
     /// Checks what any voter has applied, and returns its length.
     pub fn inspect(&self, voter: &Voter<List>) -> usize {
-        let mut record = self.0.lock();
+        let mut records = self.0.lock();
+        let Some(era) = records.era_of(voter) else { return voter.read(|list| list.values.len()) };
         if let Leadership::Leading { term } = *voter.leadership().borrow() {
             let id = voter.member.peers.id;
-            assert_eq!(*record.leaders.entry(term).or_insert(id), id, "two leaders in term {term}");
+            assert_eq!(*records.era(era).leaders.entry(term).or_insert(id), id, "two leaders in term {term}");
         }
         voter.read(|list| {
-            list.0.iter().enumerate().for_each(|(place, &value)| record.agree(place, value));
-            list.0.len()
+            let record = records.era(era);
+            let news = Vec::from_iter(
+                (0..list.values.len()).filter(|&place| record.agree(place, list.values[place])),
+            );
+            news.into_iter().for_each(|place| records.name(list.number(place), list.values[place]));
+            list.values.len()
         })
     }
 
+    /// Opens an era that must keep the first `kept` values of the one that it was forced `from`.
+    pub fn force(&self, from: Era, to: Era, kept: usize) {
+        let mut records = self.0.lock();
+        let values = records.era(from.forced_at_us).values[..kept].to_vec();
+        let record = records.era(to.forced_at_us);
+        for (place, value) in values.into_iter().enumerate() {
+            value.inspect(|&value| _ = record.agree(place, value));
+        }
+        record.shown = kept;
+    }
+
+    /// Stops judging one voter while it is alone. Says whether the one that was ignored until now has committed.
+    pub fn ignore_alone(&self, id: Option<Id>) -> bool {
+        let before = std::mem::replace(&mut self.0.lock().ignored, id.map(|id| (id, false)));
+        before.is_some_and(|(_, has_committed)| has_committed)
+    }
+
+    /// The longest list that was shown in the newest era.
     pub fn shown(&self) -> usize {
-        self.0.lock().shown
+        self.0.lock().eras.last_key_value().map_or(0, |(_, record)| record.shown)
     }
 
     /// The writes and the reads that were answered.
     pub fn answered(&self) -> (u64, u64) {
-        let record = self.0.lock();
-        (record.writes, record.reads)
+        let records = self.0.lock();
+        (records.writes, records.reads)
     }
 
     pub fn values(&self) -> Vec<Option<u64>> {
-        self.0.lock().values.clone()
+        self.0.lock().eras.values().flat_map(|record| record.values.clone()).collect()
     }
 }

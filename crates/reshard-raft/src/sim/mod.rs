@@ -1,15 +1,19 @@
 //! Real voters, with openraft and recovery, on a simulated clock, network and disks.
 //!
-//! `RESHARD_SIM_SEEDS` sets how many seeds the random test runs, and `RESHARD_SIM_FIRST` the first.
+//! `RESHARD_SIM_SEEDS` sets how many seeds the random tests run, and `RESHARD_SIM_FIRST` the first.
 //! `RESHARD_SIM_SCENARIO_SEEDS` and `RESHARD_SIM_REPLAYS` do the same for the other tests.
 
 mod cluster;
 mod disk;
+mod forks;
 mod history;
 mod lost_logs;
+mod members;
 mod net;
+mod operator;
 mod random;
 mod scenarios;
+mod witness;
 
 use std::{cell::Cell, env, panic, sync::Once, time::Duration};
 

@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use reshard_base::{Error, Result, checksum, decode, encode};
+use reshard_base::{Error, Result, Sighting, checksum, decode, encode};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -16,6 +16,7 @@ use super::ms;
 use crate::{
     member::Member,
     message::{Envelope, Request, Transport},
+    tcp::testify,
 };
 
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -26,13 +27,24 @@ type Stall = dyn Fn(usize, usize, &Request) -> bool + Send;
 #[derive(Clone)]
 pub struct Process {
     pub host: usize,
-    pub member: Arc<Member>,
+    /// A node that only stores has none.
+    pub member: Option<Arc<Member>>,
+    pub seen: Arc<Mutex<Sighting>>,
     pub crashed: CancellationToken,
+}
+
+impl Process {
+    async fn answer(&self, request: Vec<u8>) -> Vec<u8> {
+        match &self.member {
+            Some(member) => member.answer(request).await,
+            None => testify(&request, self.seen.lock().clone()),
+        }
+    }
 }
 
 pub struct Net {
     seed: u64,
-    began: Instant,
+    pub began: Instant,
     pub listening: BTreeMap<String, Process>,
     /// Directions in which nothing passes. A message gets through if its link heals soon enough.
     pub cut: BTreeSet<(usize, usize)>,
@@ -100,7 +112,7 @@ impl Transport for SimTransport {
             let server = server.filter(|_| !crashed.is_cancelled()).ok_or_else(gone)?;
             carry(&net, (from, server.host), Some(decode::<Envelope>(&request, "a request")?.request))
                 .await?;
-            let reply = server.crashed.run_until_cancelled(server.member.answer(request)).await;
+            let reply = server.crashed.run_until_cancelled(server.answer(request)).await;
             let reply = reply.filter(|_| !server.crashed.is_cancelled()).ok_or_else(gone)?;
             carry(&net, (server.host, from), None).await?;
             if crashed.is_cancelled() { Err(gone()) } else { Ok(reply) }

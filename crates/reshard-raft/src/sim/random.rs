@@ -1,7 +1,7 @@
 //! Random overlapping faults under load, from a seed.
 
 use std::{
-    panic::catch_unwind,
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -152,7 +152,7 @@ impl Faults {
 }
 
 /// Sends calls to one host whether or not it leads, and doesn't wait for the answers.
-async fn client(cluster: Arc<Cluster>, host: usize, mut random: Rng) {
+pub async fn client(cluster: Arc<Cluster>, host: usize, mut random: Rng) {
     let mut calls = JoinSet::new();
     loop {
         sleep(ms(random.u64(1..120))).await;
@@ -202,33 +202,40 @@ async fn run(seed: u64) -> Summary {
     }
 }
 
-#[test]
-fn random_faults_lose_nothing_and_show_nothing_stale() {
-    let (first, count) = (setting("RESHARD_SIM_FIRST", 0), setting("RESHARD_SIM_SEEDS", DEFAULT_SEEDS));
-    let (next, total, failed) =
-        (AtomicU64::new(first), Mutex::new(Summary::default()), Mutex::new(Vec::new()));
+/// Runs many seeds side by side, prints the `report`, and fails if any seed did.
+pub fn each_random_seed(default_count: u64, run: impl Fn(u64) + Sync, report: impl Fn() -> String) {
+    let (first, count) = (setting("RESHARD_SIM_FIRST", 0), setting("RESHARD_SIM_SEEDS", default_count));
+    let (next, failed) = (AtomicU64::new(first), Mutex::new(Vec::new()));
     let work = || {
         for seed in
             std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < first + count)
         {
-            let Ok(summary) = catch_unwind(|| simulate(run(seed))) else {
+            if catch_unwind(AssertUnwindSafe(|| run(seed))).is_err() {
                 eprintln!("replay with RESHARD_SIM_FIRST={seed} RESHARD_SIM_SEEDS=1");
                 failed.lock().push(seed);
-                continue;
-            };
-            let mut total = total.lock();
-            total.writes += summary.writes;
-            total.reads += summary.reads;
-            total.rollbacks += summary.rollbacks;
-            total.wipes += summary.wipes;
-            total.stalled += summary.stalled;
+            }
         }
     };
     let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
     thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
-    println!("{count} seeds from {first}: {:?}", total.lock());
+    println!("{count} seeds from {first}: {}", report());
     let failed = failed.into_inner();
     assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
+}
+
+#[test]
+fn random_faults_lose_nothing_and_show_nothing_stale() {
+    let total = Mutex::new(Summary::default());
+    let add_run = |seed| {
+        let summary = simulate(run(seed));
+        let mut total = total.lock();
+        total.writes += summary.writes;
+        total.reads += summary.reads;
+        total.rollbacks += summary.rollbacks;
+        total.wipes += summary.wipes;
+        total.stalled += summary.stalled;
+    };
+    each_random_seed(DEFAULT_SEEDS, add_run, || format!("{:?}", total.lock()));
 }
 
 #[test]

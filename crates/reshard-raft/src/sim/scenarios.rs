@@ -6,11 +6,8 @@ use futures::{FutureExt, future::join_all};
 use reshard_base::{ErrorKind, NodeId};
 use tokio::time::{sleep, timeout};
 
-use super::{cluster::Cluster, history::List, ms, setting, simulate};
-use crate::{
-    message::Request,
-    storage::{Contents, founder_mark},
-};
+use super::{cluster::Cluster, ms, setting, simulate};
+use crate::{message::Request, storage::founder_mark};
 
 const DEFAULT_SEEDS: u64 = 8;
 
@@ -249,9 +246,7 @@ fn a_lost_majority_waits_for_the_operator() {
         }
         sleep(ms(100)).await;
         assert_eq!(answers_from(&cluster, &[survivor, b, c]).await, 0);
-        cluster.crash(survivor);
-        let contents = Contents::load(cluster.backup(survivor), cluster.id(survivor)).unwrap();
-        cluster.edit_disk(survivor, contents.force_majority::<List>(cluster.id(survivor)).unwrap());
+        cluster.force(survivor, cluster.history.shown());
         cluster.start(survivor);
         cluster.converge().await;
         // A lost voter that turns up after all stays out.

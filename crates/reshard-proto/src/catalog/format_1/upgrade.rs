@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super as old;
+use crate::catalog::numbering::Numbering;
 use crate::{
     PublishOptions, Selector, Settings, VersionInfo,
     catalog::{Catalog, Change, Command, Commit, Group, Hold, Model, NewGroup, Outcome, Store, Version},
@@ -75,8 +76,10 @@ impl From<old::PublishOptions> for PublishOptions {
 impl From<old::Catalog> for Catalog {
     fn from(catalog: old::Catalog) -> Self {
         let changes = catalog.changes.into_iter();
+        let models = upgrade_values(catalog.models);
         Self {
-            models: upgrade_values(catalog.models),
+            numbering: Numbering::of(&models),
+            models,
             groups: upgrade_values(catalog.groups),
             layouts: catalog.layouts,
             holds: upgrade_values(catalog.holds),

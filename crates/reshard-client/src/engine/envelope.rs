@@ -1,0 +1,69 @@
+//! What travels on the catalog's lane: a request with what its sender has seen, and an answer with its place in the
+//! catalog's history.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use reshard_base::{Result, Sighting, Stamp, encode};
+use reshard_net::{Endpoint, Voucher};
+use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest};
+use serde::{Deserialize, Serialize};
+
+/// A call to a voter.
+#[derive(Serialize, Deserialize)]
+pub struct CatalogCall<'a> {
+    /// The newest catalog that has answered the caller. One that doesn't descend from it does nothing, and refuses.
+    pub seen: Stamp,
+    /// What the caller wants.
+    pub errand: Errand<'a>,
+}
+
+/// What a voter is asked to do.
+#[derive(Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are described with their variant")]
+pub enum Errand<'a> {
+    /// Answer, or name the leader.
+    Ask(Cow<'a, CatalogRequest>),
+    /// The same, but pass the request on if the leader is at `leader`, which the caller can't reach.
+    Around { leader: String, signed: Signed },
+    /// Answer a request that the voter at `by` got from the peer at `from`. It goes no further.
+    PassedOn { by: String, from: String, signed: Signed },
+    /// Put the leader's question to a node that it can't reach. Answered with `Answer`: the encoded response.
+    AskNode { address: String, request: Box<DataRequest> },
+}
+
+/// A request that keeps its sender's role, whoever carries it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Signed {
+    /// The encoded [`CatalogRequest`].
+    pub request: Bytes,
+    /// The sender's signature on it.
+    pub voucher: Box<Voucher>,
+}
+
+impl Signed {
+    /// Signs with the endpoint's credential.
+    pub fn new(endpoint: &Endpoint, request: &CatalogRequest) -> Self {
+        let request = Bytes::from(encode(request));
+        Self { voucher: Box::new(endpoint.vouch(&request)), request }
+    }
+}
+
+/// A voter's reply.
+#[derive(Serialize, Deserialize)]
+pub struct CatalogReply {
+    /// From the leader, the state that gave the answer, and the voters if they have changed. From any other node, no
+    /// stamp, and the voters that it knows.
+    pub sighting: Sighting,
+    /// Whether it came through another voter.
+    pub passed_on: bool,
+    /// The answer.
+    pub response: Result<CatalogResponse>,
+}
+
+impl CatalogReply {
+    /// A reply that doesn't speak for the catalog.
+    pub fn unstamped(response: Result<CatalogResponse>, voters: Vec<String>) -> Self {
+        Self { sighting: Sighting { stamp: Stamp::default(), voters }, passed_on: false, response }
+    }
+}

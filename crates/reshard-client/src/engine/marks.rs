@@ -1,0 +1,107 @@
+//! The highest version numbers that a client has been told.
+//!
+//! A forced majority can lose a model's last commits. Until the model commits again, its newest version is then older
+//! than one that some clients know, and they must not be given it as the latest.
+
+use std::collections::BTreeMap;
+
+use reshard_base::{Error, Result};
+use reshard_proto::{
+    Selector,
+    message::{CatalogRequest, CatalogResponse},
+};
+
+/// What a client knew of a model when a call began.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mark {
+    read: u64,
+    /// The last version that its own writers committed.
+    committed: u64,
+}
+
+impl Mark {
+    /// Checks the version that a call gave as the latest.
+    pub fn check(self, model: &str, number: u64) -> Result<()> {
+        let seen = self.read.max(self.committed);
+        if number >= seen {
+            return Ok(());
+        }
+        Err(Error::conflict(format!(
+            "this client has seen version {seen} of model {model:?}, which a forced majority of the voters has lost; \
+             wait for the next version, or ask for an older one by its number"
+        )))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Marks {
+    by_model: BTreeMap<String, Mark>,
+    /// For each model, the last writer group that this client joined.
+    groups: BTreeMap<String, u64>,
+}
+
+impl Marks {
+    pub fn of(&self, model: &str) -> Mark {
+        self.by_model.get(model).copied().unwrap_or_default()
+    }
+
+    pub fn note_read(&mut self, model: &str, number: u64) {
+        if number > self.of(model).read {
+            self.by_model.entry(model.to_owned()).or_default().read = number;
+        }
+    }
+
+    /// The mark against which the answer to `request` is checked.
+    pub(super) fn before(&self, request: &CatalogRequest) -> Mark {
+        use CatalogRequest::{Info, Latest, Resolve};
+        match request {
+            Latest { model }
+            | Info { model, selector: Selector::Latest }
+            | Resolve { model, selector: Selector::Latest, .. } => self.of(model),
+            _ => Mark::default(),
+        }
+    }
+
+    /// Checks an answer, and notes its numbers.
+    pub(super) fn after(
+        &mut self,
+        mark: Mark,
+        request: &CatalogRequest,
+        response: &mut CatalogResponse,
+    ) -> Result<()> {
+        use {CatalogRequest::*, CatalogResponse::*};
+        match (request, response) {
+            (Latest { model }, Numbers(numbers)) => {
+                // A commit that was acknowledged has been the latest, even if it is now gone like a removed one.
+                let latest = numbers.first().copied().unwrap_or(0);
+                if mark.read <= latest && latest < mark.committed {
+                    *numbers = vec![mark.committed];
+                    return Ok(());
+                }
+                mark.check(model, latest)?;
+                self.note_read(model, latest);
+            }
+            (Versions { model }, Numbers(numbers)) => {
+                self.note_read(model, numbers.last().copied().unwrap_or(0))
+            }
+            (Info { model, .. } | Resolve { model, .. }, Resolved(resolved)) => {
+                mark.check(model, resolved.version.number)?;
+                self.note_read(model, resolved.version.number);
+            }
+            (CatalogRequest::Models, CatalogResponse::Models(models)) => {
+                models.iter().for_each(|model| self.note_read(&model.name, model.latest.unwrap_or(0)));
+            }
+            (Open(opening), Opened(opened)) => _ = self.groups.insert(opening.model.clone(), opened.group),
+            (Receipt(receipt), Committed { version, .. }) => {
+                if let Some((model, _)) =
+                    self.groups.iter().find(|(_, group)| **group == receipt.publish.group)
+                {
+                    let mark = self.by_model.entry(model.clone()).or_default();
+                    mark.committed = mark.committed.max(*version);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! Carrying calls around a broken link: a client's to the leader, and the leader's to a node.
+
+use std::{collections::HashMap, sync::Arc};
+
+use parking_lot::Mutex;
+use reshard_base::{Error, Result, Stamp, decode, encode};
+use reshard_client::{
+    engine::{CatalogCall, CatalogReply, Engine, Errand, PATIENCE, Signed, call_voter, patience_for},
+    expect,
+};
+use reshard_net::{Address, Lane};
+use reshard_proto::message::{CatalogResponse, DataRequest, DataResponse};
+use reshard_raft::Leadership;
+
+use super::{CatalogServer, Traffic, frame_bytes};
+
+/// The most nodes that the leader reaches through another voter.
+const MAX_DETOURS: usize = 4096;
+
+/// The leader's ways to the nodes.
+pub(super) struct Routes {
+    engine: Arc<Engine>,
+    traffic: Arc<Traffic>,
+    /// By a node's address, the voter that passed its last heartbeat on.
+    detours: Mutex<HashMap<String, String>>,
+}
+
+impl Routes {
+    pub fn new(engine: Arc<Engine>, traffic: Arc<Traffic>) -> Self {
+        Self { engine, traffic, detours: Mutex::default() }
+    }
+
+    /// Notes which way a node's heartbeat came.
+    pub fn note(&self, node: &str, through: Option<&str>) {
+        let mut detours = self.detours.lock();
+        detours.remove(node);
+        if let Some(voter) = through {
+            if detours.len() >= MAX_DETOURS {
+                detours.clear();
+            }
+            detours.insert(node.to_owned(), voter.to_owned());
+        }
+    }
+
+    /// Makes one exchange with a node, by the way that its heartbeats come.
+    pub async fn ask(&self, address: &str, request: DataRequest) -> Result<DataResponse> {
+        let Some(voter) = self.detours.lock().get(address).cloned() else {
+            return self.ask_directly(address, &request).await;
+        };
+        let connection = self.engine.endpoint.connect(&Address::Tcp(voter), Lane::Catalog, PATIENCE).await?;
+        let errand = Errand::AskNode { address: address.to_owned(), request: Box::new(request) };
+        let reply = call_voter(connection, &CatalogCall { seen: Stamp::default(), errand }).await?;
+        decode(&expect!(reply.response?, CatalogResponse::Answer(bytes) => bytes)?, "a node's answer")
+    }
+
+    async fn ask_directly(&self, address: &str, request: &DataRequest) -> Result<DataResponse> {
+        let mut connection = self.engine.connect(address, PATIENCE).await?;
+        let before = frame_bytes(&connection);
+        let response = connection.call(request).await?;
+        if !matches!(request, DataRequest::Stats) {
+            self.traffic.count(frame_bytes(&connection) - before);
+        }
+        connection.recycle();
+        response
+    }
+}
+
+impl CatalogServer {
+    /// Whether this voter follows the leader at `address`.
+    pub(super) fn follows(&self, address: &str) -> bool {
+        is_led_by(&self.voter.leadership().borrow(), address)
+    }
+
+    /// Carries a request to the leader, and its reply back. The leader checks the caller's role by the signature.
+    pub(super) async fn pass_on(
+        &self,
+        leader: &str,
+        from: String,
+        seen: Stamp,
+        signed: Signed,
+    ) -> CatalogReply {
+        let carry = async {
+            let patience = patience_for(&decode(&signed.request, "a request")?);
+            let connection =
+                self.engine.endpoint.connect(&Address::Tcp(leader.into()), Lane::Catalog, patience).await?;
+            let errand = Errand::PassedOn { by: self.address.clone(), from, signed };
+            call_voter(connection, &CatalogCall { seen, errand }).await
+        };
+        let mut leadership = self.voter.leadership();
+        let carried = tokio::select! {
+            carried = carry => carried,
+            _ = leadership.wait_for(|now| !is_led_by(now, leader)) => Err(Error::unavailable("the leader changed")),
+        };
+        match carried {
+            // A leader that has stepped down may name itself no successor, or one that this voter doesn't follow.
+            Ok(CatalogReply { response: Ok(CatalogResponse::Elsewhere(_)), .. }) => {
+                CatalogReply::unstamped(Ok(CatalogResponse::Elsewhere(None)), Vec::new())
+            }
+            Ok(reply) => CatalogReply { passed_on: true, ..reply },
+            Err(error) => {
+                let error = Error::unavailable(format!("{} can't reach the leader: {error}", self.address));
+                CatalogReply::unstamped(Err(error), Vec::new())
+            }
+        }
+    }
+
+    /// Puts one of the leader's questions to a member of the cluster.
+    pub(super) async fn ask_for_leader(
+        &self,
+        address: &str,
+        request: &DataRequest,
+    ) -> Result<CatalogResponse> {
+        let is_store =
+            self.voter.read(|catalog| catalog.0.stores.values().any(|store| store.address == address));
+        if !is_store && !self.voter.voters().iter().any(|voter| voter.address == address) {
+            return Err(Error::unavailable(format!(
+                "{} knows no store or voter at {address:?}",
+                self.address
+            )));
+        }
+        if !matches!(request, DataRequest::Stats | DataRequest::Confirm { .. } | DataRequest::Repair { .. }) {
+            return Err(Error::invalid("a voter passes on only the leader's questions"));
+        }
+        let response = self.routes.ask_directly(address, request).await?;
+        Ok(CatalogResponse::Answer(encode(&response).into()))
+    }
+}
+
+fn is_led_by(leadership: &Leadership, address: &str) -> bool {
+    matches!(leadership, Leadership::Following { leader: Some(leader) } if leader == address)
+}

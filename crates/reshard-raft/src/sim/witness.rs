@@ -1,0 +1,31 @@
+//! The node around a voter, or one that only stores: it reports to the leader, and remembers what answered.
+
+use std::sync::Arc;
+
+use tokio::time::sleep;
+
+use super::{cluster::Cluster, ms};
+
+const HEARTBEAT_MS: u64 = 500;
+
+/// Reports from `host` to every voter that it can reach, as long as the host is up.
+pub async fn report(cluster: Arc<Cluster>, host: usize) {
+    let (address, seen) = {
+        let host = cluster.hosts[host].lock();
+        (host.address.clone(), host.seen.clone())
+    };
+    loop {
+        sleep(ms(HEARTBEAT_MS)).await;
+        for target in cluster.all().filter(|&target| cluster.are_linked(host, target)) {
+            let Some(voter) = cluster.voter(target) else { continue };
+            let mut seen = seen.lock();
+            if voter.hear_node(&address, seen.stamp) && cluster.leads(target) {
+                let news = voter.sighting(seen.stamp);
+                seen.stamp = news.stamp;
+                if !news.voters.is_empty() {
+                    seen.voters = news.voters;
+                }
+            }
+        }
+    }
+}
