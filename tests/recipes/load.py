@@ -14,6 +14,8 @@ WORDS = 1 << 16
 # Retention keeps only the last few versions, so every tenth is pinned.
 PIN_EVERY = 10
 PAUSE_SECONDS = 0.1
+# A trainer whose last commit was lost hears only of a timeout, and then opens its writer again.
+LOST_COMMIT_SECONDS = 20
 
 
 def first_bytes():
@@ -22,8 +24,10 @@ def first_bytes():
 
 
 class Load:
-    def __init__(self, site):
+    def __init__(self, site, *, may_lose):
         self.site = site
+        self.may_lose = may_lose
+        self.commit_seconds = LOST_COMMIT_SECONDS if may_lose else WAIT_SECONDS
         self.steps = {}  # The step that each version was acknowledged or read with.
         self.pinned = []
         self.acknowledged = 0
@@ -50,7 +54,7 @@ class Load:
             weights[:] = step
             try:
                 writer = writer or store.writer(MODEL, [reshard.Shard("w", weights)], timeout=WAIT_SECONDS)
-                version = writer.publish(timeout=WAIT_SECONDS).wait(WAIT_SECONDS)
+                version = writer.publish(timeout=WAIT_SECONDS).wait(self.commit_seconds)
                 if version <= self.acknowledged:
                     self.wrong.append(f"version {version} was acknowledged after {self.acknowledged}")
                 self._note(version, step)
@@ -91,7 +95,7 @@ class Load:
         time.sleep(seconds)
         return self.acknowledged <= before + 1
 
-    def finish(self, *, may_lose=False):
+    def finish(self):
         """Reads every pinned version, and gives a line about the run."""
         self.stopping.set()
         for thread in self.threads:
@@ -99,13 +103,13 @@ class Load:
         store, lost = self._connect("reader"), []
         for version in self.pinned:
             try:
-                read = store.get(MODEL, "w", version=version, timeout=5 if may_lose else WAIT_SECONDS)
+                read = store.get(MODEL, "w", version=version, timeout=5 if self.may_lose else WAIT_SECONDS)
             except reshard.Error as error:
                 lost.append(f"{version}: {error}")
                 continue
             assert (read == self.steps[version]).all(), f"version {version} has other bytes"
         assert not self.wrong, self.wrong
-        assert may_lose or not lost, lost
+        assert self.may_lose or not lost, lost
         return (
             f"{len(self.steps)} versions, {self.reads} reads, {len(self.errors)} errors, "
             f"{len(lost)} of {len(self.pinned)} pins lost"

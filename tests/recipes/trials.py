@@ -5,8 +5,11 @@ import re
 import sys
 import traceback
 
-from hosts import HOSTS, Site, guide, run, until
+import numpy as np
+from hosts import HOSTS, WAIT_SECONDS, Site, guide, run, until
 from load import MODEL, Load, first_bytes
+
+import reshard
 
 TRIALS = {}
 # Longer than an election or a recovery takes when either is possible.
@@ -326,17 +329,94 @@ def both_copies_are_lost_before_repair(site, load):
     until("status names it", lambda: "version 1 of" in site.shell("reshard status", check=False).stdout)
 
 
+def lose_a_majority(site, load, *, survivor_lags):
+    # Drained first, so that only the catalog is at stake.
+    for host in HOSTS[2:5]:
+        site.shell(f"reshard drain {host}")
+    if survivor_lags:
+        run("ip link set trainer-0 down")
+        load.advance()
+    for host in HOSTS[2:5]:
+        site.lose_host(host)
+    assert load.stalls(STALL_SECONDS)
+    run("ip link set trainer-1 down; ip link set trainer-0 up; ssh trainer-0 systemctl stop reshard")
+    run("ip link set trainer-1 up")
+    for block in guide("A majority of voters is lost"):
+        site.shell(block)
+    until("five vote again", lambda: len(site.voters()) >= 5)
+    for host in HOSTS[2:5]:
+        site.shell(f"until reshard remove-node {host}; do sleep 1; done")
+    site.wait_for_check()
+
+
+@trial(may_fail=True)
+def force_a_majority_then_the_survivors_disk(site, load):
+    lose_a_majority(site, load, survivor_lags=False)
+    # Only the survivor's address in the URL files was still a voter's, so the guide has them edited.
+    site.shell("""sed -i s/trainer-2/trainer-6/ ~/reshard-urls/*.url
+        export RESHARD_URL=$(<~/reshard-urls/admin.url); enroll voter trainer-0""")
+    replace_disk(site, "trainer-0")
+
+
+@trial(may_fail=True, may_lose=True)
+def force_a_majority_on_a_survivor_that_lags_then_the_leader(site, load):
+    lose_a_majority(site, load, survivor_lags=True)
+    crash_leader(site, load)
+
+
+@trial(voters=1, may_fail=True, may_lose=True)
+def the_only_voters_log_is_restored_then_a_disk(site, load):
+    site.back_up("trainer-0")
+    load.advance()
+    site.crash("trainer-0")
+    flip_bits(site.folder("trainer-0") / "catalog/log.redb")
+    site.start("trainer-0")
+    until("it refuses to start", lambda: "from a backup" in site.log("trainer-0"))
+    site.shell("""ssh root@trainer-0 'set -e; systemctl stop reshard; cd /var/lib
+        mv reshard/catalog damaged; cp -a backup/catalog reshard
+        runuser -u reshard -- /opt/reshard/bin/reshard force-majority --dir /var/lib/reshard
+        systemctl start reshard'""")
+    load.advance()
+    site.lose_disk("trainer-5")
+    site.start("trainer-5")
+
+
+@trial(voters=1)
+def a_backup_from_when_it_voted_alone_then_a_disk(site, load):
+    site.back_up("trainer-0")
+    site.shell("""enroll voter trainer-{1..2}
+        for host in trainer-{1..2}; do ssh root@$host systemctl restart reshard; done""")
+    until("three vote", lambda: len(site.voters()) == 3)
+    site.wait_for_check()
+    load.advance()
+    site.restore("trainer-0")
+    site.wait_for_check()
+    replace_disk(site, "trainer-2")
+
+
+@trial()
+def the_newest_version_is_removed_while_held_then_the_leader(site, load):
+    store, weights = reshard.connect(site.url("admin"), node=False), np.arange(8)
+    store.writer("other", [reshard.Shard("w", weights)]).publish().wait(WAIT_SECONDS)
+    with store.hold("other") as held:
+        store.remove("other", 1)
+        crash_leader(site, load)
+        assert store.latest("other", timeout=WAIT_SECONDS) == 1 and store.versions("other") == []
+        assert (held.get("w", timeout=WAIT_SECONDS) == weights).all()
+    assert store.writer("other", [reshard.Shard("w", weights)]).publish().wait(WAIT_SECONDS) == 2
+
+
 def main(name):
     steps, voters, may_fail, may_lose = TRIALS[name]
     site = Site()
     try:
         set_up(site, voters)
-        load = Load(site)
+        load = Load(site, may_lose=may_lose)
         for _ in range(3):
             load.advance()
         steps(site, load)
         load.advance()
-        summary = load.finish(may_lose=may_lose)
+        summary = load.finish()
         assert may_fail or not load.errors, load.errors
     except Exception:
         logs = [f"--- {path}\n{path.read_text()[-600:]}" for path in sorted(site.root.glob("trainer-*/log"))]

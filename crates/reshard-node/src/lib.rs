@@ -240,7 +240,8 @@ impl Node {
         let address = config.advertise.clone().unwrap_or_else(|| advertised(&config, &tcp));
         Url::check_address(&address).context(|| format!("cannot advertise {address:?}"))?;
         if config.voter {
-            let is_alone = config.url.addresses().iter().all(|voter| *voter == address);
+            let seen = seen::load(&config.dir).voters;
+            let is_alone = config.url.addresses().iter().chain(&seen).all(|voter| *voter == address);
             folder.prepare_log(&Seat { address: &address, is_alone, id: config.voter_id })?;
         }
         folder.save()?;
