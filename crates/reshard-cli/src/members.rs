@@ -116,6 +116,8 @@ pub fn force_majority(args: ForceMajorityArgs) -> Result<()> {
     }
     reshard_node::force_majority(&args.dir)?;
     args.format.print(json!({ "dir": args.dir.to_string_lossy() }), || {
-        "This voter is now the only one. Start it, then start the other voters with empty folders.".into()
+        "This voter is now the only one. Start it, then add other voters. New versions get numbers above \
+         1000000000000."
+            .into()
     })
 }

@@ -171,6 +171,13 @@ impl Store {
         expect!(response, CatalogResponse::Numbers(numbers) => numbers.first().copied())
     }
 
+    /// The lowest number that the model's next version may have. It follows [`Self::latest`], except after a forced
+    /// majority.
+    pub async fn next_number(&self, model: &str, timeout: Duration) -> Result<u64> {
+        let response = self.ask(CatalogRequest::NextNumber { model: model.to_owned() }, timeout).await?;
+        expect!(response, CatalogResponse::Numbers(numbers) => numbers.first().copied().unwrap_or(1))
+    }
+
     /// The versions that are committed and not deleted, in order.
     pub async fn versions(&self, model: &str, timeout: Duration) -> Result<Vec<u64>> {
         let response = self.ask(CatalogRequest::Versions { model: model.to_owned() }, timeout).await?;

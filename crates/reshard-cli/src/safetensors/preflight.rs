@@ -85,7 +85,13 @@ async fn check_number_and_pin(
         }
     }
     let latest = store.latest(model, timeout).await?.unwrap_or(0);
-    let number = options.version.unwrap_or(latest + 1);
+    let next = store.next_number(model, timeout).await?;
+    let number = options.version.unwrap_or(next);
+    if latest < number && number < next {
+        return Err(Error::conflict(format!(
+            "version {number} of model {model:?} may have been used already; the next free number is {next}"
+        )));
+    }
     if number <= latest || number > MAX_VERSION {
         return Err(Error::conflict(format!(
             "version {number} of model {model:?} is taken: numbers only grow, and the latest is {latest}"

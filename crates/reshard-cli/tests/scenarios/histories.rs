@@ -210,6 +210,7 @@ async fn a_forced_majority_gives_no_number_twice_and_no_lower_latest() {
     assert_error(worker.hold(MODEL, Selector::Latest, WAIT).await.map(drop), Conflict, &["version 2"]);
     check_fetch(&rig.client_on(5).await, MODEL, Selector::Latest, &cut(&weights(1), &[])).await;
 
+    assert_eq!(rig.store.next_number("unheard", WAIT).await, Ok(BAND + 1));
     let mut rank = Rank::open(&rig.store, &weights(0), 0, 1).await;
     assert_error(
         rank.publish(&weights(3), Some(2)).await.wait(WAIT).await,

@@ -55,6 +55,7 @@ impl CatalogServer {
                 Role::Reader
             }
             Latest { .. } | Versions { .. } | Info { .. } | Models | Status | Timeline { .. } => Role::Reader,
+            NextNumber { .. } => Role::Reader,
             ByHash(_) | Answer(_) | IsLost(_) => Role::Reader,
             Open(_) | Attend { .. } | Leave { .. } | Align { .. } | Receipt(_) | Awaited { .. } => {
                 Role::Writer

@@ -138,6 +138,11 @@ impl Catalog {
         self.models.get(model).map(|model| model.latest).filter(|latest| *latest > 0)
     }
 
+    /// The lowest number that the model's next version may have.
+    pub fn next_number(&self, model: &str) -> u64 {
+        self.numbering.floor(model).max(self.latest(model).unwrap_or(0)).saturating_add(1)
+    }
+
     /// The model and number of the version that a publish became, if it still exists.
     pub fn name_of(&self, publish: PublishId) -> Option<&(String, u64)> {
         self.published.get(&publish)

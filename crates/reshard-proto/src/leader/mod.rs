@@ -281,6 +281,7 @@ impl State {
             | Awaited { .. }
             | Latest { .. }
             | Versions { .. }
+            | NextNumber { .. }
             | Info { .. }
             | IsLost(_)
             | Models
@@ -307,6 +308,7 @@ impl State {
                 CatalogResponse::Numbers(ranks.into_iter().flatten().map(u64::from).collect())
             }
             Latest { model } => CatalogResponse::Numbers(catalog.latest(model).into_iter().collect()),
+            NextNumber { model } => CatalogResponse::Numbers(vec![catalog.next_number(model)]),
             Versions { model } => {
                 let versions = catalog.models.get(model).into_iter().flat_map(|model| model.visible());
                 CatalogResponse::Numbers(versions.map(|version| version.info.number).collect())

@@ -52,6 +52,8 @@ pub enum CatalogRequest {
     Latest { model: String },
     /// Answered with `Numbers`.
     Versions { model: String },
+    /// Answered with `Numbers`: the lowest that the model's next version may have.
+    NextNumber { model: String },
     /// Answered with `Resolved`, but takes no hold and doesn't wait.
     Info { model: String, selector: Selector },
     /// Answered with `Lost`: whether repair has given up on an extent that its holders couldn't give.
