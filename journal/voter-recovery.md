@@ -78,8 +78,7 @@ A log from before a forced majority is still refused, since it may hold commits 
 - A restarted voter needs all 3 of 3, or 4 of 5, to be up. With three voters, a restart while another
   is wiped and not yet replaced stops the group until an operator forces a majority. The survivors
   can't rule out that the wiped voter and the restarted one held a commit between them.
-- A sole voter is believed. It first listens to the URL's other addresses, but if none answers, a disk
-  from before the others joined makes it lead alone.
+- These rules believe a sole voter. [Refusing an old catalog](old-catalogs.md) checks it against the stores.
 - Two old disks at once can lose a commit.
 
 ## The simulation

@@ -1,0 +1,53 @@
+# Numbers after a forced majority
+
+## The problem
+
+A survivor that had missed versions 5 and 6 gave those numbers out again. One reader got two contents for 6, and its
+`fetch(after=6)` slept through two new versions. The survivor can't know what it missed, not even which models exist.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Ask the stores for the highest numbers | They know publishes and not numbers, and may be lost too. |
+| Reserve numbers ahead in the log | The survivor may have missed the reservation. Waiting for all voters makes one dead voter stop commits. |
+| Leap to the wall clock | Unreadable, and it trusts a clock. |
+| Commit the survivor's newest version again under a high number | Old weights would pass for new ones. |
+| **Each force opens a band of 10^12 numbers, for all models** | Chosen. 1000000000001 reads as "first force, first version", and 9,000 forces stay under 2^53. |
+
+An explicit `version=` can stray into a later band. So each stamp says how far the numbers have reached, and a force that
+has not led yet goes above whatever a store reports. A model that counts from 2^52 up leaps by itself, so that it doesn't
+take the others past 2^53.
+
+## Two forces
+
+A second survivor may never have heard of the first force, and picks the same band. At its start it looks just like a
+backup taken right after a force: alone, not yet led, and told of an equal or higher era. One must go higher and the other
+must give way. The wall clock of the force decides: only a later one goes higher. If a clock is behind, the voter stops
+and asks to be forced again, and the second force passes all that it has heard of.
+
+Voters that were left out keep their logs and stay out. Dropping them automatically would let one mistaken force destroy
+the real catalog.
+
+## The survivor's last entries
+
+We assumed that the survivor's log is a prefix of the truth. The 14th seed of the simulation showed otherwise: a deposed
+leader had an entry that the others had replaced, and the force gave it their number.
+
+| Option | Why not |
+|---|---|
+| Drop what isn't known to be committed | It loses an acknowledged version when the leader dies before telling the survivor. |
+| Keep it unless a store has seen a later leader | The stores hear of a leader up to a heartbeat late. |
+| **Apply it after the leap** | Chosen. The contents stay, under a new number. |
+
+That needs the commit index on disk. A sync for it would be a second one for each commit. It rides along with the next
+append, and is also written unsynced to a small file, so it is exact unless the power failed.
+
+The first version put those entries into the forced snapshot. Then 6 of 100 seeds failed: a force that later went higher
+left them in the first force's band. They now stay entries until the survivor leads.
+
+## `latest`
+
+Raising `latest` to the start of the band would keep it growing for everyone, but no worker could start until the next
+commit. So it is the survivor's, and each client remembers the highest number that it has read, and refuses a lower one.
+A node doesn't, since it also reads for clients that have seen nothing.
