@@ -38,6 +38,6 @@ The name is also in each parcel's checksum, so a relay that skipped the comparis
 ## What the name can't cover
 
 The order inside an extent is derived from the stored layout, by a writer that may be long gone. Nothing can be compared
-at run time, so it is a stored format, and `crates/reshard-plan/tests/golden/order.txt` pins it along with the staged
+at run time, so it is a stored format, and `crates/plan/tests/golden/order.txt` pins it along with the staged
 order. The file was written from the planner as released. It first held the layouts' hashes too; those depend on zstd's
 output, which may change with no harm, so they were taken out.

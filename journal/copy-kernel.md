@@ -60,7 +60,7 @@ along its outermost loop that is long enough, so runs stay whole. The limits of 
 other split was built.
 
 One thread and up to four were timed alternately, three times each, on an otherwise idle 32-core AMD EPYC VM. The first row
-is the longest pause in `benchmarks/full-views.json`; one of its one-thread runs passed the 260 s allowed, and gave no
+is the longest pause in `bench/scripts/full-views.json`; one of its one-thread runs passed the 260 s allowed, and gave no
 figure. The others are medians from `--example copy READERS [TENSORS]`.
 
 | Readers at once | Each one's view | One thread | Up to four |

@@ -12,7 +12,7 @@ The design also expected reused files to be much faster than new ones: its probe
 Commit `6b41267` has every variant behind `RESHARD_DISK_WRITES`, and the script that gave the figures:
 
 ```sh
-cargo build --release && python3 benchmarks/disk_writes.py target/release/reshard
+cargo build --release && python3 bench/scripts/disk_writes.py target/release/reshard
 ```
 
 | Choice | Variants |

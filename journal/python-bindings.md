@@ -25,7 +25,7 @@ I guessed that the weak references would cost next to nothing. But Python's coll
 it off. `apply` of 250,000 small NumPy arrays took 215 to 336 ms of CPU, and 71 to 106 ms with the collector paused during
 the check.
 
-`python benchmarks/python_calls.py`, medians of 5 in milliseconds, with CPU time in brackets, at a load of 170 to 280.
+`python bench/scripts/python_calls.py`, medians of 5 in milliseconds, with CPU time in brackets, at a load of 170 to 280.
 Opening includes making the `Shard` objects.
 
 | Arrays | Tensors | Open a reader | `apply` |
@@ -65,7 +65,7 @@ to see its group end: the limit for a silent rank, not the one for a closed conn
 ## Python ranks against Rust ranks
 
 `reshard bench halvard --link-mbit 375`, whose bound is 5.59 s, with and without
-`--rank-command "python benchmarks/python_rank.py"`. Both used the wheel's command. No run read a wrong byte.
+`--rank-command "python bench/scripts/python_rank.py"`. Both used the wheel's command. No run read a wrong byte.
 
 | Ranks | Load at start and end | Sync time of versions 1 to 4, in seconds | A writer's peak memory |
 |---|---|---|---|

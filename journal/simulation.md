@@ -37,7 +37,7 @@ Seeds 0 to 4999 show no violation. They took 18.5 minutes of CPU time on a busy 
 | Deltas; missed; doubled | 3,610,699; 28,943; 27,510 |
 
 `cargo test` runs 100 seeds, and fails too if they miss any kind of fault. They catch each bug in
-`tests/mutants/sim-*.patch`:
+`testing/mutants/sim-*.patch`:
 
 | Bug | Seeds that fail, of 100 | Checker |
 |---|---|---|

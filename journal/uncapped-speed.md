@@ -70,7 +70,7 @@ setting up or planning, over two versions of `columns` or three of `bulk`.
 
 The slowest later version took 1.68 s in `columns` and 0.53 s in `bulk`. The first version of `columns` took 3.1 and 3.4 s,
 and 17.8 s in the VM's first run, when none of its memory had been touched. Reno didn't help gloo (2.38 and 2.45 s, against
-2.37 and 2.32 s). The plain copy is `benchmarks/memcpy.py`.
+2.37 and 2.32 s). The plain copy is `bench/scripts/memcpy.py`.
 
 **The misses.** Ten times Mooncake is 0.88 s. At the rates of the plain copy, receiving 16.8 GB and applying it takes 0.6 to
 1.1 s, and readers can't apply before the commit. In `bulk`, each of the model's bytes crosses the memory bus about 16
@@ -97,7 +97,7 @@ model spends 12 CPU-seconds a version, or 22 with TLS. It writes 8.75 GB, which 
 ## Views of full size
 
 ```sh
-reshard bench benchmarks/full-views.json --no-delta --no-room-check --node-arg --store-memory=2GiB
+reshard bench bench/scripts/full-views.json --no-delta --no-room-check --node-arg --store-memory=2GiB
 ```
 
 Three views of 17.5 GB fit in 125 GiB beside the writers and the staging buffer. They are the same view, since different

@@ -60,7 +60,7 @@ peaks at 576 MiB.
 
 ## Where the rest stand
 
-`sudo python3 benchmarks/workloads.py target/release/reshard` at `1a9d27e`: four stores, 375 Mbit/s links, `sync_s` from
+`sudo python3 bench/scripts/workloads.py target/release/reshard` at `1a9d27e`: four stores, 375 Mbit/s links, `sync_s` from
 the second version on. These models are small, so starting and committing weigh more than in the scale model.
 
 | Workload | Bound, s | `sync_s` | Models' worth from stores | Why |
@@ -90,12 +90,12 @@ They may slow the others by 10%. `disturbed --link-mbit 375` has eight reader ho
 Neither shows. Repair waits up to 2 s for a store to be idle before each extent, so it is slow while versions follow each
 other without a pause.
 
-`benchmarks/repair.py` kills one of `halvard`'s 32 stores for good. In one run, its 64 extents had two copies again 20.9 s
+`bench/scripts/repair.py` kills one of `halvard`'s 32 stores for good. In one run, its 64 extents had two copies again 20.9 s
 later, of the 60 s allowed. The catalog waits 20 s before it counts a store as lost.
 
 ## One-off calls, files and several models
 
-`python benchmarks/untuned.py` at `1a9d27e`: three nodes on loopback, and one Python client. Each range is that of three
+`python bench/scripts/untuned.py` at `1a9d27e`: three nodes on loopback, and one Python client. Each range is that of three
 runs' medians.
 
 | Case | Median, ms | Worst, ms |

@@ -10,7 +10,7 @@ We assume that one voter at a time has an old disk, from its rollback until it h
 
 The design's rule was: read the vote and the last log id of a majority of the other voters, adopt the
 highest vote, and don't vote or campaign until the log reaches the highest id. Working through it gave
-three counterexamples. Each became a scenario in `crates/reshard-raft/src/sim/scenarios.rs`, and each
+three counterexamples. Each became a scenario in `crates/raft/src/sim/scenarios.rs`, and each
 failed against a quick implementation of that rule.
 
 | Sequence | Result | Scenario |
@@ -102,7 +102,7 @@ The new mix is no weaker. Its checks are the same, every fault of the old one ca
 catches the first four bugs below in 63, 63, 74 and 4 seeds, where the old mix does in 38, 32, 45 and 1. Neither catches
 the last two.
 
-Bugs put in on purpose, from `tests/mutants/`:
+Bugs put in on purpose, from `testing/mutants/`:
 
 | Patch | Random seeds that fail, of 200 | Scenarios that fail |
 |---|---|---|

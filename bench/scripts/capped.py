@@ -1,4 +1,4 @@
-"""The runs behind docs/performance.md: `sudo python3 benchmarks/capped.py RESHARD [CASE ...]`.
+"""The runs behind docs/performance.md: `sudo python3 bench/scripts/capped.py RESHARD [CASE ...]`.
 
 Each case runs once and prints one line, with a figure for each version. Besides those in CASES, there are:
 
@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).parent.parent
+ROOT = Path(__file__).parents[2]
 CAPPED = "--link-mbit 375"
 CROWDED = "--versions 3 --node-arg --threads=2"
 CASES = {
@@ -38,7 +38,7 @@ DETAILED = ("halvard", "plain", "baseline", "hosts", "moe")
 
 
 def built_in(name: str) -> Any:
-    return json.loads((ROOT / f"workloads/{name}.json").read_text())
+    return json.loads((ROOT / f"bench/workloads/{name}.json").read_text())
 
 
 def variant(case: str) -> tuple[Any, str]:

@@ -1,7 +1,7 @@
 """Times a plain copy in several processes at once, to compare with a writer's and a reader's pause.
 
-python benchmarks/memcpy.py 16 104857600    # the writers of bulk.json
-python benchmarks/memcpy.py 16 209715200    # its readers
+python bench/scripts/memcpy.py 16 104857600    # the writers of bulk.json
+python bench/scripts/memcpy.py 16 209715200    # its readers
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """One rank of `reshard bench`, through the Python API. docs/benchmark.md has the protocol.
 
-reshard bench halvard --rank-command "$(which python) $PWD/benchmarks/python_rank.py"
+reshard bench halvard --rank-command "$(which python) $PWD/bench/scripts/python_rank.py"
 """
 
 import json

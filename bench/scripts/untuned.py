@@ -1,4 +1,4 @@
-"""Time what a workload file can't describe: `python benchmarks/untuned.py [CASE ...]`.
+"""Time what a workload file can't describe: `python bench/scripts/untuned.py [CASE ...]`.
 
 Each case gets a fresh `reshard up` on loopback. Needs NumPy and safetensors.
 """

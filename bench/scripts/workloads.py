@@ -1,4 +1,4 @@
-"""One line for each untuned workload, on capped links: `sudo python3 benchmarks/workloads.py RESHARD`."""
+"""One line for each untuned workload, on capped links: `sudo python3 bench/scripts/workloads.py RESHARD`."""
 
 import json
 import subprocess

@@ -3,11 +3,11 @@
 use std::{ffi::OsString, time::Duration};
 
 use reshard_base::{Error, Hash, Result};
+use reshard_kit::{ClusterSpec, HostSpec, Network, Security};
 use reshard_proto::Settings;
 
 use crate::{
     args::BenchArgs,
-    cluster::{ClusterSpec, HostSpec, Network, Security},
     topology::{Host, Topology},
     workload::{Action, Target, Workload},
 };

@@ -1,17 +1,15 @@
-//! Workloads, local clusters with faults, and the `bench` and `plan` commands.
+//! Workloads, and the `bench` and `plan` commands.
 //!
 //! A benchmark is a `job` that each machine works out for itself. Each machine runs its `share` of the hosts,
-//! with one process for each node of the [`cluster`] and for each `rank`. The first machine leads the `run`.
+//! with one process for each node of the cluster and for each `rank`. The first machine leads the `run`.
 
 mod args;
 mod clock;
-pub mod cluster;
 mod job;
 mod planning;
 mod rank;
 mod run;
 mod share;
-mod skip;
 mod text;
 mod topology;
 mod workload;
@@ -20,7 +18,6 @@ use std::ffi::OsString;
 
 pub use args::{BenchArgs, PlanArgs, WorkerArgs};
 use reshard_base::{Error, Result};
-pub use skip::skip;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs `reshard bench`. `program` is how to run the `reshard` command. Returns whether every read was right.

@@ -8,13 +8,13 @@ use std::{
 
 use rayon::prelude::*;
 use reshard_base::{Hash, Result};
+use reshard_kit::proc_bytes;
 use reshard_plan::{ApplyPlan, Declaration, Demand, Layout, Plan, Shard, View};
 use reshard_proto::leader::cohort_parts;
 use serde::Serialize;
 
 use crate::{
     args::{JobArgs, PlanArgs},
-    cluster::proc_bytes,
     text::{Bytes, time},
     topology::{COPIES, Host, Team, Topology},
     workload::{Mesh, Workload, shards},

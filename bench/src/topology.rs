@@ -2,11 +2,11 @@
 
 use std::{collections::HashMap, ops::Range};
 
+use reshard_kit::Roles;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     args::JobArgs,
-    cluster::Roles,
     workload::{Mesh, Part, Workload},
 };
 

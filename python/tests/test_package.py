@@ -32,7 +32,7 @@ def test_the_command_passes_on_its_exit_code(cluster):
 
 
 @pytest.mark.parametrize(
-    "ranks", [[], ["--rank-command", f"{sys.executable} {ROOT}/benchmarks/python_rank.py"]]
+    "ranks", [[], ["--rank-command", f"{sys.executable} {ROOT}/bench/scripts/python_rank.py"]]
 )
 def test_the_benchmark_runs_through_the_package(tmp_path, ranks):
     workload = {

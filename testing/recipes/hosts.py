@@ -43,7 +43,7 @@ class Site:
         run('mount -t tmpfs none "$SITE"; mkdir "$SITE/bin"; cp "$RESHARD" "$SITE/bin/reshard"')
         os.environ.update(
             HOME=str(self.root),
-            PATH=f"{REPOSITORY}/tests/recipes/bin:{self.root}/bin:{os.environ['PATH']}",
+            PATH=f"{REPOSITORY}/testing/recipes/bin:{self.root}/bin:{os.environ['PATH']}",
             RESHARD_THREADS="2",
         )
         self.addresses = {host: f"10.77.0.{index + 1}" for index, host in enumerate(HOSTS)}

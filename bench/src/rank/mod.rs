@@ -15,7 +15,7 @@ use reshard_base::{Context, Error, Result};
 use reshard_client::{
     ConnectOptions, Destinations, PublishOptions, Reader, Selector, Sources, Store, Writer, WriterOptions,
 };
-use reshard_net::Memory;
+use reshard_memory::Memory;
 use serde::de::DeserializeOwned;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},

@@ -13,11 +13,11 @@ use futures::future::join_all;
 use report::Report;
 use reshard_base::{Context, Error, Result, random_u64};
 use reshard_client::Durability;
+use reshard_kit::Network;
 use round::{Record, Round};
 
 use crate::{
     args::DurabilityArg,
-    cluster::Network,
     job::{Job, MODEL},
     rank::protocol::Order,
     share::{

@@ -11,18 +11,12 @@ use futures::{TryStreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rank_process::RankProcess;
 use reshard_base::{Error, Result};
+use reshard_kit::{Cluster, Usage};
 use rustix::process::Signal;
 use step::{Counters, Kind, Outcome, Step, Used};
 use tokio::{sync::Mutex as AsyncMutex, time::sleep};
 
-use crate::{
-    clock::now_ns,
-    cluster::{Cluster, Usage},
-    job::Job,
-    text::note,
-    topology::Team,
-    workload::Action,
-};
+use crate::{clock::now_ns, job::Job, text::note, topology::Team, workload::Action};
 
 const LIVENESS_POLL: Duration = Duration::from_millis(250);
 const SLOW_SHARE: f64 = 0.1;

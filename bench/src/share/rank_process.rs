@@ -3,6 +3,7 @@
 use std::{process::Stdio, time::Duration};
 
 use reshard_base::{Error, Result};
+use reshard_kit::{Cluster, Process};
 use reshard_net::Role;
 use serde::Serialize;
 use tokio::{
@@ -12,7 +13,6 @@ use tokio::{
 };
 
 use crate::{
-    cluster::{Cluster, Process},
     job::{Job, MODEL},
     rank::{
         data::Data,

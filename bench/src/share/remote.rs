@@ -7,6 +7,7 @@ use std::{env, fs, future::pending, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use reshard_base::{Context, Error, Hash, Result};
+use reshard_kit::Machine;
 use reshard_net::{Address, Connection, Endpoint, Incoming, Lane, Role, Url};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -15,7 +16,7 @@ use super::{
     Share,
     step::{Outcome, Step},
 };
-use crate::{cluster::Machine, job::Job, text::note};
+use crate::{job::Job, text::note};
 
 pub const SECRET_VARIABLE: &str = "RESHARD_BENCH_SECRET";
 const MIN_SECRET_BYTES: usize = 16;

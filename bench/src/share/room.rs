@@ -3,10 +3,10 @@
 use std::path::Path;
 
 use reshard_base::{Error, Result};
+use reshard_kit::{default_parent, is_in_memory, proc_bytes};
 
 use crate::{
     args::DurabilityArg,
-    cluster::{default_parent, is_in_memory, proc_bytes},
     job::Job,
     text::Bytes,
     topology::{Host, Team},
@@ -67,5 +67,5 @@ fn memory_bytes(job: &Job, host: &Host) -> u64 {
 
 /// What the machine has free, or this process's limit if that is less.
 fn free_memory() -> Option<u64> {
-    proc_bytes("/proc/meminfo", "MemAvailable:").map(|free| free.min(reshard_net::memory_limit()))
+    proc_bytes("/proc/meminfo", "MemAvailable:").map(|free| free.min(reshard_memory::memory_limit()))
 }

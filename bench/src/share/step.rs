@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, ops::Add};
 
 use reshard_client::NodeStats;
+use reshard_kit::Usage;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    cluster::Usage,
     rank::protocol::{Order, Reply},
     topology::Team,
     workload::Action,

@@ -25,7 +25,7 @@ const MAX_MODEL_BYTES: u64 = 1 << 43;
 macro_rules! built_in {
     ($($name:literal),*) => {
         &[("quick", include_str!("quick.json")),
-            $(($name, include_str!(concat!("../../../../workloads/", $name, ".json")))),*]
+            $(($name, include_str!(concat!("../../workloads/", $name, ".json")))),*]
     };
 }
 

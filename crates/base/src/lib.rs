@@ -4,11 +4,13 @@
 mod error;
 mod hash;
 mod id;
+mod owner;
 mod stamp;
 
 pub use error::{Context, Error, ErrorKind, Result};
 pub use hash::{Checksum, Hash, checksum};
 pub use id::{NodeId, random_u64};
+pub use owner::Owner;
 pub use stamp::{Era, Line, Sighting, Stamp};
 
 /// Encodes a message or a stored record.

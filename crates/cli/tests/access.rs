@@ -15,7 +15,6 @@ use common::{
     tensors::{check_fetch, cut, publish, small_model},
 };
 use reshard_base::{Hash, NodeId, Result, decode};
-use reshard_client::engine::{CatalogCall, Errand, call_voter};
 use reshard_client::{DType, Durability, ErrorKind::*, PublishOptions, Selector, Shard};
 use reshard_net::{Address, Connection, Endpoint, Lane, MAX_FRAME_BYTES, Url};
 use reshard_plan::{Declaration, Gather, MAX_EXTENT_BYTES};
@@ -28,6 +27,7 @@ use reshard_proto::{
         Receipt,
     },
 };
+use reshard_session::{CatalogCall, Errand, call_voter};
 
 const LANES: [Lane; 3] = [Lane::Raft, Lane::Catalog, Lane::Data];
 

@@ -25,7 +25,7 @@ fn a_seeded_run_keeps_every_promise_and_leaves_nothing_behind() {
     assert!(report["fault_count"].as_u64() > Some(0), "{report}");
     assert_eq!(fs::read_dir(home.path("disks")).unwrap().count(), 0);
     for (kind, why) in report["skipped"].as_object().unwrap() {
-        reshard_bench::skip(format!("{kind}: {why}"));
+        reshard_kit::skip(format!("{kind}: {why}"));
     }
 }
 

@@ -21,8 +21,8 @@ use common::{
     http::{self, bearer},
     tensors::{Model, check_fetch, cut, load, publish, random_model, save, small_model},
 };
-use reshard_bench::cluster::{Fabric, Namespace};
 use reshard_client::{ConnectOptions, Selector, Store};
+use reshard_kit::{Fabric, Namespace};
 use rustix::{
     net::{self, AddressFamily, RecvFlags, SocketType, sockopt},
     process::Signal,
@@ -42,7 +42,7 @@ struct Site {
 
 impl Site {
     fn new() -> Option<Self> {
-        let fabric = Fabric::new(6, None).map_err(reshard_bench::skip).ok()?;
+        let fabric = Fabric::new(6, None).map_err(reshard_kit::skip).ok()?;
         let site = Self { nodes: Vec::new(), fabric, home: Home::new() };
         site.name_hosts([0, 1, 2]);
         Some(site)

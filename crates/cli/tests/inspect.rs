@@ -132,7 +132,7 @@ async fn names_cannot_steer_a_terminal() {
 #[test]
 fn a_closed_pipe_is_not_a_failure() {
     let cluster = Cluster::start();
-    let workload = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads/halvard-small.json");
+    let workload = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/workloads/halvard-small.json");
     for (args, code) in [
         (&["status"][..], 0),
         (&["--help"], 0),

@@ -174,7 +174,7 @@ async fn a_browser_shows_the_page_with_names_as_text() {
     browser.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
     browser.arg(format!("--user-data-dir={}", cluster.home.path("browser").display()));
     let Ok(output) = browser.arg(format!("http://anyone:{token}@{address}/")).output() else {
-        return reshard_bench::skip("there is no `chromium` on the PATH to show the page");
+        return reshard_kit::skip("there is no `chromium` on the PATH to show the page");
     };
     let dom = String::from_utf8_lossy(&output.stdout);
     let name = "<td>&lt;script&gt;document.title='ran'&lt;/script&gt;&lt;img src=x&gt;\"&amp;</td>";

@@ -3,14 +3,15 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use reshard_base::{Error, Result};
-use reshard_net::Pool;
+use reshard_memory::Pool;
 use reshard_plan::{ApplyPlan, DType, Demand, Destinations, Layout, Shard, View};
 use reshard_proto::{HoldId, Selector, VersionInfo, message::Resolved};
+use reshard_session::Lease;
+use reshard_stager::Need;
 use tokio::sync::OnceCell;
 
 use crate::{
     Store,
-    engine::{Lease, Need},
     local::{Kept, NodeError},
     store::private_pool,
 };
@@ -60,7 +61,7 @@ impl Held {
         };
         let (id, version, resolved, keeper) = match from_node {
             Some(Ok(hold)) => {
-                (hold.id, hold.version.clone(), None, Keeper::Node(hold.keep(store.engine(), model)))
+                (hold.id, hold.version.clone(), None, Keeper::Node(hold.keep(store.session(), model)))
             }
             Some(Err(NodeError::Refused(error))) => return Err(error),
             Some(Err(NodeError::Unreachable(_))) | None => {
@@ -101,12 +102,12 @@ impl Held {
         timeout: Duration,
     ) -> Result<()> {
         let what = || format!("reading version {} of model {:?}", self.version.number, self.model);
-        self.store.engine().within(timeout, what, self.read_into(shards, destinations)).await
+        self.store.session().within(timeout, what, self.read_into(shards, destinations)).await
     }
 
     async fn read_into(&self, shards: &[Shard], destinations: &mut Destinations<'_>) -> Result<()> {
         let (view, demand) = (View::bind(&self.layout, shards)?, Demand::of(shards)?);
-        let resolve = || self.store.engine().resolve_again(&self.model, self.version.number, self.id);
+        let resolve = || self.store.session().resolve_again(&self.model, self.version.number, self.id);
         let resolved = self.resolved.get_or_try_init(resolve).await?;
         let small = shards.iter().map(Shard::bytes).fold(0, u64::saturating_add) <= MAX_REUSED_BYTES;
         let stages =

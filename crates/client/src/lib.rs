@@ -21,7 +21,6 @@
 //!
 //! Calls run on the caller's Tokio runtime, and so do publishes and lease renewals between calls.
 
-pub mod engine;
 mod hold;
 mod local;
 mod reader;

@@ -13,12 +13,9 @@ use reshard_proto::{
     limits::HOLD_RENEWAL,
     message::{DataRequest, DataResponse},
 };
+use reshard_session::expect;
+use reshard_session::{Lease, Renewal, Session, exchange};
 use tokio::sync::oneshot;
-
-use crate::{
-    engine::{Engine, Lease, Renewal, exchange},
-    expect,
-};
 
 /// How long the node may be silent. Going on without it costs the relay, so this is generous.
 const NODE_PATIENCE: Duration = Duration::from_secs(5);
@@ -40,21 +37,21 @@ impl From<Error> for NodeError {
 }
 
 pub(crate) struct LocalNode {
-    engine: Arc<Engine>,
+    session: Arc<Session>,
     pub address: Address,
     resting_until: Mutex<Option<Instant>>,
 }
 
 impl LocalNode {
-    pub fn new(engine: Arc<Engine>, address: Address) -> Self {
-        Self { engine, address, resting_until: Mutex::default() }
+    pub fn new(session: Arc<Session>, address: Address) -> Self {
+        Self { session, address, resting_until: Mutex::default() }
     }
 
     pub async fn connect(&self) -> Result<Connection> {
         if self.resting_until.lock().is_some_and(|until| Instant::now() < until) {
             return Err(Error::unavailable("it was silent a moment ago"));
         }
-        self.watched(self.engine.endpoint.connect(&self.address, Lane::Data, NODE_PATIENCE)).await
+        self.watched(self.session.endpoint.connect(&self.address, Lane::Data, NODE_PATIENCE)).await
     }
 
     pub async fn exchange(&self, connection: &mut Connection, request: &DataRequest) -> Result<DataResponse> {
@@ -81,7 +78,7 @@ impl LocalNode {
 
     /// Has the node resolve and hold a version.
     pub async fn hold(&self, model: &str, selector: &Selector) -> Result<NodeHold> {
-        let mark = self.engine.marks.lock().of(model);
+        let mark = self.session.marks.lock().of(model);
         let mut connection = self.connect().await?;
         let request = DataRequest::Hold { model: model.to_owned(), selector: selector.clone() };
         let response = self.exchange(&mut connection, &request).await?;
@@ -89,7 +86,7 @@ impl LocalNode {
         if *selector == Selector::Latest {
             mark.check(model, version.number)?;
         }
-        self.engine.marks.lock().note_read(model, version.number);
+        self.session.marks.lock().note_read(model, version.number);
         Ok(NodeHold { connection, id, version })
     }
 }
@@ -108,10 +105,10 @@ pub(crate) struct Kept {
 
 impl NodeHold {
     /// Watches the node in the background, and takes the hold over if the node fails or can't renew it.
-    pub fn keep(self, engine: &Arc<Engine>, model: &str) -> Kept {
+    pub fn keep(self, session: &Arc<Session>, model: &str) -> Kept {
         let (sender, mut released) = oneshot::channel();
         let (mut connection, id, number) = (self.connection, self.id, self.version.number);
-        let (tasks, engine, model) = (&engine.farewells, engine.clone(), model.to_owned());
+        let (tasks, session, model) = (&session.goodbyes, session.clone(), model.to_owned());
         tasks.spawn(async move {
             loop {
                 let request = tokio::select! {
@@ -127,11 +124,11 @@ impl NodeHold {
                 }
             }
             // A version that a user has removed takes no new hold, so the node's is kept alive too.
-            let renewal = Renewal::adopt(&engine, id);
+            let renewal = Renewal::adopt(&session, id);
             // The connection stays open meanwhile: a node that wakes up takes its end as a release.
             tokio::select! {
                 _ = &mut released => {}
-                lease = Lease::take(&engine, &model, Selector::Number(number)) => {
+                lease = Lease::take(&session, &model, Selector::Number(number)) => {
                     if lease.is_err() {
                         renewal.set_version(&model, number);
                     }

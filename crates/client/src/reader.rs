@@ -12,18 +12,19 @@ use std::{
 use futures::FutureExt;
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result};
-use reshard_net::{Connection, Mapping};
+use reshard_memory::Mapping;
+use reshard_net::Connection;
 use reshard_plan::{ApplyPlan, Demand, Destinations, Layout, Plan, Shard, View};
 use reshard_proto::{
     Selector, VersionInfo,
     limits::check_name,
     message::{DataRequest, DataResponse},
 };
+use reshard_session::expect;
+use reshard_stager::{Need, Staging, Stagings, check_order};
 
 use crate::{
     Store,
-    engine::{Need, Stages, Staging, check_order},
-    expect,
     hold::Keeper,
     local::{LocalNode, NodeError},
 };
@@ -60,7 +61,7 @@ pub struct Reader {
     /// The view is in the host's demand for as long as this is open.
     registration: tokio::sync::Mutex<Option<Connection>>,
     /// For reading without the node.
-    own_stages: Mutex<Option<Arc<Stages>>>,
+    own_stages: Mutex<Option<Arc<Stagings>>>,
     warned: AtomicBool,
     cache: Mutex<Cache>,
     applied: Applied,
@@ -105,10 +106,10 @@ impl Reader {
             }
             _ => format!("staging model {:?}", self.model),
         };
-        self.store.engine().within(timeout, what, self.stage_somehow(&selector)).await
+        self.store.session().within(timeout, what, self.stage_by_node_or_alone(&selector)).await
     }
 
-    /// Stages and applies, and returns the version's number. If it fails, the destinations are as they were.
+    /// Stagings and applies, and returns the version's number. If it fails, the destinations are as they were.
     pub async fn fetch(
         &self,
         selector: Selector,
@@ -119,7 +120,7 @@ impl Reader {
         staged.apply(destinations).map(|()| staged.version.number)
     }
 
-    async fn stage_somehow(&self, selector: &Selector) -> Result<Staged> {
+    async fn stage_by_node_or_alone(&self, selector: &Selector) -> Result<Staged> {
         if let Some(node) = self.store.node() {
             match self.stage_by_node(node, selector).await.map_err(NodeError::from) {
                 Ok(staged) => {
@@ -177,7 +178,7 @@ impl Reader {
         mappings.retain(|id, _| live.contains(id));
         mappings.insert(id, mapping.clone());
         let version = hold.version.clone();
-        let keeper = Keeper::Node(hold.keep(self.store.engine(), &self.model));
+        let keeper = Keeper::Node(hold.keep(self.store.session(), &self.model));
         Ok(self.staged(version, planned, Bytes::Shared(mapping), keeper))
     }
 

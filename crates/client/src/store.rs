@@ -8,7 +8,8 @@ use futures::{
     stream::FuturesUnordered,
 };
 use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result, random_u64};
-use reshard_net::{Address, Budget, Connection, Endpoint, Lane, Pool, Traffic, Url};
+use reshard_memory::{Budget, Pool};
+use reshard_net::{Address, Connection, Endpoint, Lane, Traffic, Url};
 use reshard_plan::{Layout, Shard};
 use reshard_proto::{
     ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, SyncReport,
@@ -16,13 +17,11 @@ use reshard_proto::{
     catalog::Change,
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
 };
+use reshard_session::expect;
+use reshard_session::{PATIENCE, Session};
+use reshard_stager::Stagings;
 
-use crate::{
-    Held, Reader, Tensor, Writer, WriterOptions,
-    engine::{Engine, PATIENCE, Stages},
-    expect,
-    local::LocalNode,
-};
+use crate::{Held, Reader, Tensor, Writer, WriterOptions, local::LocalNode};
 
 /// How to find the cluster. The default follows the environment.
 #[derive(Clone, Default)]
@@ -51,7 +50,7 @@ pub struct Info {
 /// A handle on a cluster. Clones share their connections.
 #[derive(Clone)]
 pub struct Store {
-    engine: Arc<Engine>,
+    session: Arc<Session>,
     node: Option<Arc<LocalNode>>,
 }
 
@@ -65,11 +64,11 @@ impl Store {
             None => Some(reshard_net::default_socket(&url)?),
         };
         reshard_net::raise_file_limit();
-        let engine = Engine::new(Endpoint::new(&url)?, !options.no_delta, None);
-        let node = socket.map(|socket| Arc::new(LocalNode::new(engine.clone(), Address::Unix(socket))));
-        let store = Self { engine, node };
-        store.engine.within(timeout, || format!("connecting to {url}"), store.greet(timeout)).await?;
-        store.engine.follow_voters(store.node().map(|node| node.address.clone()));
+        let session = Session::new(Endpoint::new(&url)?, !options.no_delta, None);
+        let node = socket.map(|socket| Arc::new(LocalNode::new(session.clone(), Address::Unix(socket))));
+        let store = Self { session, node };
+        store.session.within(timeout, || format!("connecting to {url}"), store.greet(timeout)).await?;
+        store.session.follow_voters(store.node().map(|node| node.address.clone()));
         Ok(store)
     }
 
@@ -88,7 +87,7 @@ impl Store {
 
     /// The first voter to accept the credential, or else a refusal. It fails if none answers.
     async fn greet_voters(&self, patience: Duration) -> Result<Result<Connection>> {
-        let (endpoint, url) = (&self.engine.endpoint, self.url());
+        let (endpoint, url) = (&self.session.endpoint, self.url());
         let greet = async |address: &String| {
             endpoint.connect(&Address::Tcp(address.clone()), Lane::Catalog, patience).await
         };
@@ -115,19 +114,19 @@ impl Store {
 
     /// The cluster's URL.
     pub fn url(&self) -> &Url {
-        self.engine.endpoint.url()
+        self.session.endpoint.url()
     }
 
     /// The TCP bytes that this handle has moved.
     pub fn traffic(&self) -> Traffic {
-        self.engine.endpoint.traffic()
+        self.session.endpoint.traffic()
     }
 
     /// Waits until the catalog has heard of the holds and writers that were dropped, so that nothing is left
     /// to a lease when the process exits. Any that are still open make it wait for the whole timeout.
     pub async fn close(&self, timeout: Duration) {
-        self.engine.farewells.close();
-        _ = tokio::time::timeout(timeout, self.engine.farewells.wait()).await;
+        self.session.goodbyes.close();
+        _ = tokio::time::timeout(timeout, self.session.goodbyes.wait()).await;
     }
 
     /// Opens one rank of a writer group, and returns once all ranks have.
@@ -143,13 +142,13 @@ impl Store {
 
     /// Opens a reader. The model needn't exist yet: the shards are checked against each version's layout.
     pub async fn reader(&self, model: &str, shards: Vec<Shard>, timeout: Duration) -> Result<Reader> {
-        self.engine.within(timeout, || "opening a reader".into(), Reader::open(self, model, shards)).await
+        self.session.within(timeout, || "opening a reader".into(), Reader::open(self, model, shards)).await
     }
 
     /// Keeps a version from being deleted.
     pub async fn hold(&self, model: &str, selector: Selector, timeout: Duration) -> Result<Held> {
         let what = || format!("waiting for a version of model {model:?} to hold");
-        self.engine.within(timeout, what, Held::take(self, model, selector, true)).await
+        self.session.within(timeout, what, Held::take(self, model, selector, true)).await
     }
 
     /// Reads one tensor, or one range of it in each dimension.
@@ -162,7 +161,7 @@ impl Store {
         timeout: Duration,
     ) -> Result<Tensor> {
         let get = async { Held::take(self, model, selector, false).await?.get(tensor, ranges).await };
-        self.engine.within(timeout, || format!("reading tensor {tensor:?} of model {model:?}"), get).await
+        self.session.within(timeout, || format!("reading tensor {tensor:?} of model {model:?}"), get).await
     }
 
     /// The highest number that the model has committed. It never falls.
@@ -189,7 +188,7 @@ impl Store {
         let request = CatalogRequest::Info { model: model.to_owned(), selector };
         let info = async {
             loop {
-                let resolved = expect!(self.engine.call(&request).await?, CatalogResponse::Resolved(resolved) => resolved)?;
+                let resolved = expect!(self.session.call(&request).await?, CatalogResponse::Resolved(resolved) => resolved)?;
                 match self.layout(resolved.version.layout).await {
                     // Nothing holds the version, and it has just been deleted.
                     Err(error) if error.kind == ErrorKind::NotFound => {}
@@ -203,7 +202,7 @@ impl Store {
                 }
             }
         };
-        self.engine.within(timeout, || format!("describing model {model:?}"), info).await
+        self.session.within(timeout, || format!("describing model {model:?}"), info).await
     }
 
     /// All models.
@@ -225,7 +224,7 @@ impl Store {
 
     /// One node's counters.
     pub async fn node_stats(&self, address: &Address, timeout: Duration) -> Result<NodeStats> {
-        expect!(self.engine.ask(address, &DataRequest::Stats, timeout).await?, DataResponse::Stats(stats) => stats)
+        expect!(self.session.ask(address, &DataRequest::Stats, timeout).await?, DataResponse::Stats(stats) => stats)
     }
 
     /// Names a version, and keeps it until [`Self::unpin`]. A name that is on another version is a conflict.
@@ -288,15 +287,15 @@ impl Store {
     async fn change(&self, change: Change, timeout: Duration) -> Result<CatalogResponse> {
         let request = CatalogRequest::Change { request: random_u64(), change };
         let what = || "asking the catalog, which may still make the change".into();
-        self.engine.within(timeout, what, self.engine.call(&request)).await
+        self.session.within(timeout, what, self.session.call(&request)).await
     }
 
     pub(crate) async fn ask(&self, request: CatalogRequest, timeout: Duration) -> Result<CatalogResponse> {
-        self.engine.within(timeout, || "asking the catalog".into(), self.engine.call(&request)).await
+        self.session.within(timeout, || "asking the catalog".into(), self.session.call(&request)).await
     }
 
-    pub(crate) fn engine(&self) -> &Arc<Engine> {
-        &self.engine
+    pub(crate) fn session(&self) -> &Arc<Session> {
+        &self.session
     }
 
     pub(crate) fn node(&self) -> Option<&LocalNode> {
@@ -304,21 +303,21 @@ impl Store {
     }
 
     pub(crate) async fn layout(&self, hash: Hash) -> Result<Arc<Layout>> {
-        self.engine.layout(hash, self.node().map(|node| &node.address)).await
+        self.session.layout(hash, self.node().map(|node| &node.address)).await
     }
 
     /// Stagings in this process's own memory, pulled straight from the stores.
-    pub(crate) fn own_stages(&self, model: &str) -> Stages {
+    pub(crate) fn own_stages(&self, model: &str) -> Stagings {
         self.stages_in(model, private_pool())
     }
 
-    pub(crate) fn stages_in(&self, model: &str, pool: Arc<Pool>) -> Stages {
-        Stages::new(self.engine.clone(), model, pool, None)
+    pub(crate) fn stages_in(&self, model: &str, pool: Arc<Pool>) -> Stagings {
+        Stagings::new(self.session.clone(), model, pool, None)
     }
 }
 
 pub(crate) fn private_pool() -> Arc<Pool> {
-    Pool::new(Budget::new("this process's memory", reshard_net::memory_limit()), false)
+    Pool::new(Budget::new("this process's memory", reshard_memory::memory_limit()), false)
 }
 
 /// An environment variable that is set and not empty.

@@ -9,14 +9,14 @@ use std::{
     sync::atomic::{AtomicU8, Ordering::Relaxed},
 };
 
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Context, Error, Owner, Result};
 use rustix::{
     fs::{self, MemfdFlags, SealFlags},
     mm::{self, MapFlags, ProtFlags},
     param::page_size,
 };
 
-use crate::{fork::Owner, memory_limit};
+use crate::memory_limit;
 
 /// The size of a huge page, and so the unit of [`Memory::populate_page`].
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;

@@ -1,16 +1,30 @@
-use std::{fs::File, os::unix::fs::FileExt, ptr, thread};
+//! Private and shared mappings.
 
-use reshard_base::ErrorKind::{Full, InvalidArgument};
-use reshard_net::{Mapping, Memory, memory_limit};
+use std::{fmt::Debug, fs::File, os::unix::fs::FileExt, ptr, thread};
+
+use reshard_base::{
+    ErrorKind::{self, Full, InvalidArgument},
+    Result,
+};
+use reshard_memory::{Mapping, Memory, memory_limit};
 use rustix::{
     fs::{FallocateFlags, fallocate},
     io::Errno,
     mm::{MapFlags, MprotectFlags, ProtFlags, mmap, mprotect},
 };
 
-use crate::support::{assert_fails, pattern};
-
 const HUGE_PAGE: usize = 2 << 20;
+
+#[track_caller]
+fn assert_fails<T: Debug>(outcome: Result<T>, kind: ErrorKind, words: &str) {
+    let error = outcome.unwrap_err();
+    assert!(error.kind == kind && error.message.contains(words), "{error:?}");
+}
+
+/// Bytes that don't repeat from one page to the next.
+fn pattern(len: usize) -> Vec<u8> {
+    (0..len as u64).map(|at| (at.wrapping_mul(at).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8).collect()
+}
 
 fn map(memory: &Memory) -> Mapping {
     Mapping::open(memory.fd().unwrap().try_clone_to_owned().unwrap()).unwrap()

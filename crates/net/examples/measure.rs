@@ -5,7 +5,8 @@
 use std::{sync::Arc, time::Duration, time::Instant};
 
 use reshard_base::Result;
-use reshard_net::{Address, Endpoint, Lane, Listener, Mapping, Memory, Url};
+use reshard_memory::{Mapping, Memory};
+use reshard_net::{Address, Endpoint, Lane, Listener, Url};
 use rustix::time::{ClockId, clock_gettime};
 
 const PATIENCE: Duration = Duration::from_secs(30);

@@ -8,7 +8,7 @@ use std::{
 };
 
 /// Creates a private folder and its parents, so that they survive a loss of power.
-pub(crate) fn create_dir(dir: &Path) -> std::io::Result<()> {
+pub fn create_dir(dir: &Path) -> std::io::Result<()> {
     let dir = std::path::absolute(dir)?;
     let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) else { return Ok(()) };
     create_dir(parent)?;

@@ -18,20 +18,6 @@ use std::{
 
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
 
-/// The process that made something. A forked child must leave its parent's sockets and mappings alone.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Owner(u32);
-
-impl Owner {
-    pub fn current() -> Self {
-        Self(std::process::id())
-    }
-
-    pub fn is_current(self) -> bool {
-        self == Self::current()
-    }
-}
-
 type Listed = MutexGuard<'static, BTreeSet<RawFd>>;
 
 /// Every open [`SocketFd`]. The standard mutex, since a child can unlock it without touching other locks.

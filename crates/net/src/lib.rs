@@ -1,5 +1,4 @@
-//! Connections between reshard's processes, the credentials that open them, and the memory that
-//! payloads travel from and to.
+//! Connections between reshard's processes and the credentials that open them.
 //!
 //! A [`Url`] names a cluster and holds a credential. An [`Endpoint`] made from it connects and listens,
 //! and every [`Connection`] that it hands out has had both sides prove their [`Role`].
@@ -8,8 +7,8 @@
 //! TLS, `connection` adds frames, and `handshake` opens a connection.
 
 mod address;
-mod buffers;
 mod connection;
+mod create;
 mod credential;
 mod endpoint;
 mod fork;
@@ -17,7 +16,6 @@ mod handshake;
 mod host;
 mod listener;
 mod lock;
-mod memory;
 mod pool;
 mod role;
 mod socket;
@@ -31,17 +29,15 @@ mod url;
 mod voucher;
 
 pub use address::{Address, Lane};
-pub use buffers::{Budget, Buffer, Pool};
 pub use connection::{Connection, KEEPALIVE, MAX_FRAME_BYTES};
+pub use create::create_dir;
 pub use endpoint::Endpoint;
 pub use handshake::PROTOCOL_VERSION;
 pub use host::{
-    default_host_id, default_socket, is_damaged_metadata, knows_its_machine, memory_limit, raise_file_limit,
-    runtime_dir,
+    default_host_id, default_socket, is_damaged_metadata, knows_its_machine, raise_file_limit, runtime_dir,
 };
 pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS};
 pub use lock::FolderLock;
-pub use memory::{HUGE_PAGE_BYTES, Mapping, Memory};
 pub use role::Role;
 pub use socket::Traffic;
 pub use url::Url;

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Owner, Result};
 use rustix::{
     io::Errno,
     net::{
@@ -28,11 +28,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::{
-    Address,
-    fork::{Owner, SocketFd},
-    splice::try_splice,
-};
+use crate::{Address, fork::SocketFd, splice::try_splice};
 
 /// Patience is spent in this many slices. However long this process is paused, that costs the peer one.
 const PATIENCE_SLICES: u32 = 4;

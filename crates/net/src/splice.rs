@@ -13,7 +13,7 @@ use rustix::{
     pipe::{self, IoSliceRaw, PipeFlags, SpliceFlags},
 };
 
-use crate::fork::Owner;
+use reshard_base::Owner;
 
 /// Each thread that sends has one pipe. It counts towards `fs.pipe-user-pages-soft`, usually 64 MiB.
 const PIPE_BYTES: usize = 256 << 10;

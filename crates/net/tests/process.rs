@@ -2,7 +2,8 @@
 
 use std::{fs::File, io::Read, iter, time::Duration};
 
-use reshard_net::{Address, Connection, Endpoint, Lane, Listener, Memory, Url};
+use reshard_memory::Memory;
+use reshard_net::{Address, Connection, Endpoint, Lane, Listener, Url};
 use rustix::{
     mm::{MsyncFlags, msync},
     process::{Pid, Resource, Rlimit, WaitOptions, getrlimit, setrlimit, waitpid},

@@ -6,40 +6,13 @@ use reshard_base::{Error, NodeId, Result};
 use reshard_net::{Connection, Role};
 use reshard_proto::message::{DataRequest, DataResponse};
 
-use crate::{Node, server::require, store::Store};
+use reshard_session::serve::{Failure, Served, reply, working};
+use reshard_store::Store;
+
+use crate::{Node, server::require};
 
 /// How long a peer may stall in mid-exchange while it holds one of this node's buffers.
 const PEER_PATIENCE: Duration = Duration::from_secs(10);
-
-/// How an exchange failed.
-pub(crate) enum Failure {
-    /// The peer is told, and may send another request.
-    Refused(Error),
-    /// The connection can't be used any more.
-    Broken(Error),
-}
-
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        Self::Refused(error)
-    }
-}
-
-/// The end of an exchange whose answer has been sent, unless it failed.
-pub(crate) type Served = Result<(), Failure>;
-
-/// Answers a request.
-pub(crate) async fn reply(connection: &mut Connection, response: DataResponse, payload: &[u8]) -> Served {
-    connection.send_with(&Ok::<_, Error>(response), payload).await.map_err(Failure::Broken)
-}
-
-/// Runs `work` while showing the peer that this node lives, and stops if the peer hangs up.
-pub(crate) async fn working<T>(
-    connection: &mut Connection,
-    work: impl Future<Output = Result<T>>,
-) -> Result<T, Failure> {
-    Ok(connection.working(work).await.map_err(Failure::Broken)??)
-}
 
 pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()> {
     connection.set_patience(PEER_PATIENCE);
@@ -68,15 +41,15 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
     match request {
         Stats => reply(connection, DataResponse::Stats(node.stats()), &[]).await,
         Voters => {
-            let voters = node.engine.sighting().borrow().voters.clone();
+            let voters = node.session.sighting().borrow().voters.clone();
             reply(connection, DataResponse::Voters(voters), &[]).await
         }
         Layout(hash) => {
-            let layout = working(connection, node.engine.layout(hash, None)).await?;
+            let layout = working(connection, node.session.layout(hash, None)).await?;
             reply(connection, DataResponse::Layout(layout.encode().into()), &[]).await
         }
         Answer(hash) => {
-            let answer = working(connection, node.engine.answer(hash)).await?;
+            let answer = working(connection, node.session.answer(hash)).await?;
             reply(connection, DataResponse::Answer(answer), &[]).await
         }
         Put { store: id, turn, seal, durability, base } => {
@@ -87,7 +60,7 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             reply(connection, DataResponse::Done, &[]).await
         }
         Repair { store: id, order } => {
-            working(connection, store(node, Some(id))?.repair(&node.engine, &order)).await?;
+            working(connection, store(node, Some(id))?.repair(&node.session, &order)).await?;
             reply(connection, DataResponse::Done, &[]).await
         }
         ReadExtent { id, digest } => store(node, None)?.send_extent(connection, id, digest).await,

@@ -1,6 +1,5 @@
 //! A node's folder: its identity, and a lock so that only one process uses it.
 
-mod create;
 mod record;
 mod watch;
 
@@ -10,11 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub(crate) use create::create_dir;
 use parking_lot::Mutex;
 use record::{FORMAT, Found, Record, is_garbled};
 use reshard_base::{Context, Error, NodeId, Result, random_u64};
 use reshard_net::FolderLock;
+use reshard_net::create_dir;
 use reshard_raft::{LogState, LogSummary};
 
 const CATALOG: &str = "catalog";

@@ -11,12 +11,12 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::Result;
-use reshard_client::expect;
 use reshard_proto::{
     Condition, Generation,
     limits::HEARTBEAT,
     message::{CatalogRequest, CatalogResponse, Heartbeat},
 };
+use reshard_session::expect;
 use tokio::time::{sleep, timeout};
 
 use crate::Node;
@@ -114,7 +114,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             stagings: stagings.clone(),
         },
     };
-    let response = node.engine.call(&CatalogRequest::Heartbeat(heartbeat)).await?;
+    let response = node.session.call(&CatalogRequest::Heartbeat(heartbeat)).await?;
     let guidance = expect!(response, CatalogResponse::Guidance(guidance) => guidance)?;
 
     if unready {
@@ -129,7 +129,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         sent.changed = Some(Instant::now());
     }
     let lists = cohorts.values().map(|cohort| cohort.borrow().members.clone());
-    node.engine.set_couriers(lists.max_by_key(Vec::len).unwrap_or_default());
+    node.session.set_couriers(lists.max_by_key(Vec::len).unwrap_or_default());
     if let Some(store) = &node.store {
         store.follow(guidance.free, guidance.surplus, guidance.open_groups);
     }
@@ -144,6 +144,6 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
 /// Adds to the node's revocations. It drops none, because a deposed leader's list may be out of date.
 fn revoke(node: &Node, credentials: &BTreeSet<u64>) -> Result<()> {
     node.folder.revoke(credentials);
-    node.engine.endpoint.set_revoked(node.folder.revoked());
+    node.session.endpoint.set_revoked(node.folder.revoked());
     node.folder.save()
 }

@@ -6,11 +6,8 @@ mod data;
 mod folder;
 mod heartbeat;
 mod http;
-mod outlet;
 mod seen;
 mod server;
-mod stager;
-mod store;
 
 use std::{
     fs::{self, Permissions},
@@ -25,13 +22,14 @@ use futures::{FutureExt, future::OptionFuture};
 use heartbeat::Pulse;
 pub use http::HttpConfig;
 use reshard_base::{Context, Error, NodeId, Result};
-use reshard_client::engine::Engine;
-use reshard_net::{Address, Budget, Endpoint, Listener, Role, Url};
+use reshard_memory::Budget;
+use reshard_net::{Address, Endpoint, Listener, Role, Url};
 use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
 use reshard_raft::{LogState, LogSummary};
+use reshard_session::Session;
+use reshard_stager::Stager;
+use reshard_store::Store;
 use server::Lanes;
-use stager::Stager;
-use store::Store;
 use tokio::{
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
@@ -152,7 +150,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     let dir = config.dir.clone();
     let (node, listeners) = Node::start(config, &lanes).await?;
     let (stop_saving, saving_stopped) = oneshot::channel::<()>();
-    let saving = tokio::spawn(seen::keep(dir, node.engine.sighting(), saving_stopped));
+    let saving = tokio::spawn(seen::keep(dir, node.session.sighting(), saving_stopped));
     tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, "the node has started");
     let folder_lost = node.folder.lost(node.catalog.is_some(), node.store.is_some());
     let mut accepting = JoinSet::new();
@@ -218,7 +216,7 @@ struct Node {
     peer: Peer,
     host: String,
     folder: Arc<Folder>,
-    engine: Arc<Engine>,
+    session: Arc<Session>,
     stager: Stager,
     store: Option<Arc<Store>>,
     catalog: Option<CatalogServer>,
@@ -249,12 +247,12 @@ impl Node {
         let host = host_id(&config)?;
         check_name("host", &host)?;
 
-        let engine = Engine::new(endpoint, config.delta, Some((peer.address.clone(), socket)));
-        engine.recall(seen::load(&config.dir));
-        let memory = reshard_net::memory_limit();
+        let session = Session::new(endpoint, config.delta, Some((peer.address.clone(), socket)));
+        session.recall(seen::load(&config.dir));
+        let memory = reshard_memory::memory_limit();
         let stage_budget =
             Budget::new("the node's --stage-memory", config.stage_memory.unwrap_or(memory / 2));
-        let stager = Stager::new(engine.clone(), stage_budget, config.relay.then(|| peer.address.clone()));
+        let stager = Stager::new(session.clone(), stage_budget, config.relay.then(|| peer.address.clone()));
         let store = config.store.then(|| {
             let memory = Budget::new("the store's --store-memory", config.store_memory.unwrap_or(memory / 4));
             let disk = Budget::new("the store's --disk", config.disk.unwrap_or(u64::MAX));
@@ -262,11 +260,11 @@ impl Node {
         });
         let store = store.transpose()?;
         let catalog = match config.voter {
-            true => Some(CatalogServer::start(folder.catalog(), peer.clone(), engine.clone(), lanes).await?),
+            true => Some(CatalogServer::start(folder.catalog(), peer.clone(), session.clone(), lanes).await?),
             false => None,
         };
         Ok((
-            Arc::new(Self { peer, host, folder, engine, stager, store, catalog, pulse: Pulse::default() }),
+            Arc::new(Self { peer, host, folder, session, stager, store, catalog, pulse: Pulse::default() }),
             [tcp, unix],
         ))
     }
@@ -290,7 +288,7 @@ impl Node {
     }
 
     fn stats(&self) -> NodeStats {
-        let traffic = self.engine.endpoint.traffic();
+        let traffic = self.session.endpoint.traffic();
         let mut stats = NodeStats {
             id: self.peer.id,
             host: self.host.clone(),
@@ -298,8 +296,8 @@ impl Node {
             unready: self.is_in_transit(),
             received_bytes: traffic.received,
             sent_bytes: traffic.sent,
-            staged_bytes: self.engine.counters.staged_bytes.load(Relaxed),
-            cancelled_pulls: self.engine.counters.cancelled.load(Relaxed),
+            staged_bytes: self.session.counters.staged_bytes.load(Relaxed),
+            cancelled_pulls: self.session.counters.cancelled.load(Relaxed),
             relay_sent_bytes: self.stager.outlet.sent_bytes(),
             usage: self.usage(),
             ..Default::default()

@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use reshard_base::{Error, Result};
-use reshard_client::engine::{CatalogCall, CatalogReply};
 use reshard_net::{Connection, Greeted, Lane, Listener, Role};
 use reshard_proto::message::CatalogResponse;
+use reshard_session::{CatalogCall, CatalogReply};
 use tokio::runtime::Handle;
 
 use crate::{Node, data};
@@ -54,7 +54,7 @@ fn log(error: &Error) {
 
 async fn serve(node: &Node, greeted: Greeted) -> Result<()> {
     let mut connection = greeted.establish().await?;
-    let seen = || node.engine.sighting().borrow().clone();
+    let seen = || node.session.sighting().borrow().clone();
     match (connection.lane(), &node.catalog) {
         (Lane::Data, _) => data::serve(node, connection).await?,
         (Lane::Raft, Some(catalog)) => catalog.voter.serve(connection).await,

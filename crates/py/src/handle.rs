@@ -44,7 +44,7 @@ impl<T: Send + Sync + 'static> Handle<T> {
             closing.cancelled().await;
             drop(owner);
         };
-        process.farewells.spawn_on(own, process.control.handle());
+        process.goodbyes.spawn_on(own, process.control.handle());
         Self { noun, process, value, closed: ManuallyDrop::new(closed) }
     }
 

@@ -20,7 +20,7 @@ const BULK_BYTES: u64 = 32 << 20;
 /// The most threads that move bytes. Several ranks usually share a host.
 const MAX_BULK_THREADS: usize = 8;
 /// How long an exit, or closing a store, waits for the catalog to hear of it. Leases cover the rest.
-pub const FAREWELL_WITHIN: Duration = Duration::from_secs(3);
+pub const GOODBYES_WITHIN: Duration = Duration::from_secs(3);
 
 /// Null, or a leaked box. It isn't a lock, since a fork may happen while another thread has one.
 static LATEST: AtomicPtr<Process> = AtomicPtr::new(ptr::null_mut());
@@ -33,7 +33,7 @@ pub struct Process {
     /// The parent of every handle's token.
     pub exiting: CancellationToken,
     /// What an exit waits for.
-    pub farewells: TaskTracker,
+    pub goodbyes: TaskTracker,
     pub logs: Logs,
 }
 
@@ -53,7 +53,7 @@ impl Process {
             control: runtime("reshard", 1)?,
             bulk: PyOnceLock::new(),
             exiting: CancellationToken::new(),
-            farewells: TaskTracker::new(),
+            goodbyes: TaskTracker::new(),
             logs: Logs::default(),
         }));
         LATEST.store(ptr::from_ref(process).cast_mut(), Ordering::Release);
@@ -88,9 +88,9 @@ fn runtime(name: &str, threads: usize) -> PyResult<Runtime> {
 pub fn shut_down(py: Python<'_>) -> PyResult<()> {
     let Some(process) = Process::current() else { return Ok(()) };
     process.exiting.cancel();
-    process.farewells.close();
-    let farewells = async { tokio::time::timeout(FAREWELL_WITHIN, process.farewells.wait()).await };
-    if py.detach(|| process.control.block_on(farewells)).is_err() {
+    process.goodbyes.close();
+    let goodbyes = async { tokio::time::timeout(GOODBYES_WITHIN, process.goodbyes.wait()).await };
+    if py.detach(|| process.control.block_on(goodbyes)).is_err() {
         tracing::warn!(
             "exiting before the catalog has answered: a publish that wasn't waited for may be lost"
         );

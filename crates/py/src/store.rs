@@ -9,7 +9,7 @@ use crate::{
     arrays::Arrays,
     error::raise,
     handle::Handle,
-    process::{FAREWELL_WITHIN, Process},
+    process::{GOODBYES_WITHIN, Process},
     reader::{Held, Reader, Version},
     wait::{seconds, wait},
     writer::Writer,
@@ -47,7 +47,7 @@ impl Deref for Connected {
 impl Drop for Connected {
     fn drop(&mut self) {
         let (store, process) = (self.0.clone(), self.1);
-        process.farewells.spawn_on(async move { store.close(FOREVER).await }, process.control.handle());
+        process.goodbyes.spawn_on(async move { store.close(FOREVER).await }, process.control.handle());
     }
 }
 
@@ -195,7 +195,7 @@ impl Store {
         self.handle.close();
         let process = self.handle.process;
         wait(py, process, &process.control, async {
-            store.close(seconds(timeout).min(FAREWELL_WITHIN)).await;
+            store.close(seconds(timeout).min(GOODBYES_WITHIN)).await;
             Ok(())
         })
     }

@@ -12,7 +12,7 @@ use reshard_net::Address;
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use tokio::time::timeout;
 
-use super::Engine;
+use crate::Session;
 use crate::expect;
 
 /// With fewer hosts than this, a courier costs more round trips than it saves the leader.
@@ -20,14 +20,14 @@ const MIN_COURIERS: usize = 3;
 /// How long a courier may take before the host asks the leader itself.
 const COURIER_TIME: Duration = Duration::from_secs(1);
 
-impl Engine {
+impl Session {
     /// Gives the members of this host's cohort, itself among them.
     pub fn set_couriers(&self, members: Vec<String>) {
         *self.couriers.lock() = members;
     }
 
     /// [`Self::call`], for a request that other hosts make too and that may be made twice.
-    pub(super) async fn call_alike(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
+    pub async fn call_alike(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
         if self.couriers.lock().len() < MIN_COURIERS {
             return self.call(request).await;
         }

@@ -18,7 +18,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{CatalogCall, CatalogReply, Engine, Errand, PATIENCE, Signed, search::LeaderSearch};
+use super::{CatalogCall, CatalogReply, Errand, PATIENCE, Session, Signed, search::LeaderSearch};
 
 /// The pause before trying again, times the failures so far.
 const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
@@ -89,7 +89,7 @@ pub async fn call_voter(mut connection: Connection, call: &CatalogCall<'_>) -> R
     Ok(reply)
 }
 
-impl Engine {
+impl Session {
     /// Asks the leader, again and again until it gives an answer that trying again wouldn't change. The
     /// caller sets the deadline.
     pub async fn call(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
@@ -200,7 +200,7 @@ impl Engine {
 
     /// Keeps the list of voters fresh while this client makes no calls, since all that it knows may be replaced
     /// meanwhile. It asks its host's `node` if that answers, so that idle readers cost the leader nothing.
-    pub(crate) fn follow_voters(self: &Arc<Self>, node: Option<Address>) {
+    pub fn follow_voters(self: &Arc<Self>, node: Option<Address>) {
         self.runtime.spawn(follow_voters(Arc::downgrade(self), node));
     }
 
@@ -214,13 +214,13 @@ impl Engine {
     }
 }
 
-async fn follow_voters(engine: Weak<Engine>, node: Option<Address>) {
-    while let Some(engine) = engine.upgrade() {
-        if !engine.bearings.answered.swap(false, Relaxed) {
-            engine.refresh_voters(node.as_ref()).await;
-            engine.bearings.answered.store(false, Relaxed);
+async fn follow_voters(session: Weak<Session>, node: Option<Address>) {
+    while let Some(session) = session.upgrade() {
+        if !session.bearings.answered.swap(false, Relaxed) {
+            session.refresh_voters(node.as_ref()).await;
+            session.bearings.answered.store(false, Relaxed);
         }
-        drop(engine);
+        drop(session);
         sleep(FOLLOW_EVERY).await;
     }
 }

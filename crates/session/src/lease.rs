@@ -16,7 +16,7 @@ use reshard_proto::{
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::Engine;
+use crate::Session;
 use crate::expect;
 
 /// How long a round of renewals may take. Giving up now and then lets newer holds join in.
@@ -43,8 +43,8 @@ struct Hold {
 }
 
 /// Renews a hold until it is dropped.
-pub(crate) struct Renewal {
-    engine: Arc<Engine>,
+pub struct Renewal {
+    session: Arc<Session>,
     hold: Arc<Hold>,
     /// Whether nobody else uses the hold, so that it can be released.
     own: bool,
@@ -52,19 +52,19 @@ pub(crate) struct Renewal {
 
 impl Renewal {
     /// Renews a hold that this host's node took for several readers.
-    pub fn adopt(engine: &Arc<Engine>, id: HoldId) -> Self {
-        Self::new(engine, id, false)
+    pub fn adopt(session: &Arc<Session>, id: HoldId) -> Self {
+        Self::new(session, id, false)
     }
 
-    fn new(engine: &Arc<Engine>, id: HoldId, own: bool) -> Self {
+    fn new(session: &Arc<Session>, id: HoldId, own: bool) -> Self {
         let confirmed = Mutex::new(Instant::now());
         let hold = Arc::new(Hold { id, version: OnceLock::new(), loss: OnceLock::new(), confirmed });
-        let mut leases = engine.leases.lock();
+        let mut leases = session.leases.lock();
         leases.held.push(hold.clone());
         if !std::mem::replace(&mut leases.renewing, true) {
-            engine.runtime.spawn(renew_for_ever(Arc::downgrade(engine)));
+            session.runtime.spawn(renew_for_ever(Arc::downgrade(session)));
         }
-        Self { engine: engine.clone(), hold, own }
+        Self { session: session.clone(), hold, own }
     }
 
     /// Says which version to hold again if the hold lapses.
@@ -75,24 +75,25 @@ impl Renewal {
 
 impl Drop for Renewal {
     fn drop(&mut self) {
-        let (engine, id) = (self.engine.clone(), self.hold.id);
-        self.engine.leases.lock().held.retain(|held| !Arc::ptr_eq(held, &self.hold));
+        let (session, id) = (self.session.clone(), self.hold.id);
+        self.session.leases.lock().held.retain(|held| !Arc::ptr_eq(held, &self.hold));
         if self.own {
             // Past the lease there is nothing left to release.
-            let release = async move { timeout(HOLD_LEASE, engine.call(&CatalogRequest::Release(id))).await };
-            self.engine.farewells.spawn_on(release, &self.engine.runtime);
+            let release =
+                async move { timeout(HOLD_LEASE, session.call(&CatalogRequest::Release(id))).await };
+            self.session.goodbyes.spawn_on(release, &self.session.runtime);
         }
     }
 }
 
-async fn renew_for_ever(engine: Weak<Engine>) {
+async fn renew_for_ever(session: Weak<Session>) {
     let mut next = Instant::now() + HOLD_RENEWAL;
     loop {
         sleep_until(next).await;
         // Counted from the start of a round, so that a round that found no leader is followed by another at once.
         next = Instant::now() + HOLD_RENEWAL;
-        let Some(engine) = engine.upgrade() else { return };
-        _ = timeout(ROUND_TIME, engine.renew()).await;
+        let Some(session) = session.upgrade() else { return };
+        _ = timeout(ROUND_TIME, session.renew()).await;
     }
 }
 
@@ -105,10 +106,10 @@ pub struct Lease {
 
 impl Lease {
     /// Resolves and holds in one step. [`Selector::After`] doesn't wait here.
-    pub async fn take(engine: &Arc<Engine>, model: &str, selector: Selector) -> Result<Self> {
+    pub async fn take(session: &Arc<Session>, model: &str, selector: Selector) -> Result<Self> {
         // Made first, so that a call that is cancelled still releases.
-        let renewal = Renewal::new(engine, HoldId(random_u64()), true);
-        let resolved = engine.resolve(model, selector, renewal.hold.id).await?;
+        let renewal = Renewal::new(session, HoldId(random_u64()), true);
+        let resolved = session.resolve(model, selector, renewal.hold.id).await?;
         renewal.set_version(model, resolved.version.number);
         Ok(Self { resolved, renewal })
     }
@@ -131,7 +132,7 @@ impl Lease {
     }
 }
 
-impl Engine {
+impl Session {
     async fn resolve(&self, model: &str, selector: Selector, hold: HoldId) -> Result<Resolved> {
         let request =
             CatalogRequest::Resolve { model: model.to_owned(), selector, hold, by_node: self.own.is_some() };
@@ -139,7 +140,7 @@ impl Engine {
     }
 
     /// The current manifest of a version that was held. If the hold has lapsed, this takes it again.
-    pub(crate) async fn resolve_again(&self, model: &str, number: u64, hold: HoldId) -> Result<Resolved> {
+    pub async fn resolve_again(&self, model: &str, number: u64, hold: HoldId) -> Result<Resolved> {
         self.resolve(model, Selector::Number(number), hold).await.map_err(|error| match error.kind {
             ErrorKind::NotFound => Error::not_found(format!(
                 "version {number} of model {model:?} is gone: it was deleted while its hold had \

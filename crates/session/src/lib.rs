@@ -1,21 +1,15 @@
-//! The parts that a client and a node share: calling the catalog, holding versions and staging parcels. A
-//! client with no node on its host runs the same code as a node does.
-//!
-//! A read takes a [`Lease`] on a version, has the model's [`Stages`] open a [`Staging`] for it, and fills that.
-//! Each staging has a task that pulls its parcels into a buffer.
+//! One process's way to a cluster: its connections, the search for the leader, leases, layouts and couriers.
+//! Clients and nodes each have one [`Session`].
 
-mod ahead;
 mod answers;
 mod catalog;
 mod envelope;
 mod lease;
 mod marks;
-mod pull;
+pub mod outlet;
 mod recent;
 mod search;
-mod stages;
-mod staging;
-mod tally;
+pub mod serve;
 
 use std::{
     path::PathBuf,
@@ -27,7 +21,7 @@ use bytes::Bytes;
 pub use catalog::{call_voter, patience_for};
 pub use envelope::{CatalogCall, CatalogReply, Errand, Signed};
 pub use lease::Lease;
-pub(crate) use lease::Renewal;
+pub use lease::Renewal;
 use parking_lot::Mutex;
 pub use recent::Recent;
 use reshard_base::{Error, Hash, Result};
@@ -35,10 +29,6 @@ use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::Layout;
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use serde::{Serialize, de::DeserializeOwned};
-pub use stages::{Need, Stages};
-pub(crate) use staging::check_order;
-pub use staging::{Relayed, Staging, Want};
-pub use tally::Tally;
 use tokio_util::task::TaskTracker;
 
 /// How long a peer may be silent before another is tried. A live one sends keepalives meanwhile.
@@ -56,9 +46,14 @@ macro_rules! expect {
     ($response:expr, $pattern:pat => $value:expr) => {
         match $response {
             $pattern => Ok($value),
-            _ => Err($crate::Error::unavailable("a node's answer doesn't fit the request")),
+            _ => Err($crate::unexpected_answer()),
         }
     };
+}
+
+/// The error of [`expect`].
+pub fn unexpected_answer() -> Error {
+    Error::unavailable("a node's answer doesn't fit the request")
 }
 
 /// Counters of one process's pulls.
@@ -71,7 +66,7 @@ pub struct PullCounters {
 }
 
 /// One process's way to a cluster.
-pub struct Engine {
+pub struct Session {
     /// Its credential and connections.
     pub endpoint: Endpoint,
     /// Whether it asks for and sends deltas.
@@ -81,19 +76,20 @@ pub struct Engine {
     /// In a node, its own address and the socket that is a shorter way there.
     own: Option<(String, PathBuf)>,
     bearings: catalog::Bearings,
-    pub(crate) marks: Mutex<marks::Marks>,
+    /// The newest versions that its caller has seen.
+    pub marks: Mutex<marks::Marks>,
     leases: Mutex<lease::Leases>,
     layouts: Recent<Arc<Layout>, LAYOUTS_KEPT>,
     answers: Recent<Bytes, ANSWERS_KEPT>,
     couriers: Mutex<Vec<String>>,
     trouble: Mutex<Option<(Instant, Error)>>,
     /// Goodbyes that a clean exit waits for: releases of holds, and ranks leaving their groups.
-    pub(crate) farewells: TaskTracker,
+    pub goodbyes: TaskTracker,
     /// Handles may be dropped on any thread, and still have to start their goodbyes.
-    pub(crate) runtime: tokio::runtime::Handle,
+    pub runtime: tokio::runtime::Handle,
 }
 
-impl Engine {
+impl Session {
     /// Must be called inside the runtime that is to run its background tasks.
     pub fn new(endpoint: Endpoint, delta: bool, own: Option<(String, PathBuf)>) -> Arc<Self> {
         Arc::new(Self {
@@ -108,7 +104,7 @@ impl Engine {
             answers: Recent::default(),
             couriers: Mutex::default(),
             trouble: Mutex::default(),
-            farewells: TaskTracker::new(),
+            goodbyes: TaskTracker::new(),
             runtime: tokio::runtime::Handle::current(),
         })
     }
@@ -154,13 +150,13 @@ impl Engine {
     }
 
     /// Remembers a failure that is being retried, to explain a timeout that may follow.
-    pub(crate) fn note(&self, error: &Error) {
+    pub fn note(&self, error: &Error) {
         tracing::debug!(%error, "trying again");
         *self.trouble.lock() = Some((Instant::now(), error.clone()));
     }
 
     /// Gives `work` a deadline. `what` completes "timed out after N s ...".
-    pub(crate) async fn within<T>(
+    pub async fn within<T>(
         &self,
         timeout: Duration,
         what: impl FnOnce() -> String,
@@ -169,7 +165,8 @@ impl Engine {
         tokio::time::timeout(timeout, work).await.unwrap_or_else(|_| Err(self.timed_out(timeout, &what())))
     }
 
-    pub(crate) fn timed_out(&self, timeout: Duration, what: &str) -> Error {
+    /// The error for a deadline that has passed, with the last failure that was retried.
+    pub fn timed_out(&self, timeout: Duration, what: &str) -> Error {
         let trouble = self.trouble.lock().clone().filter(|(when, _)| when.elapsed() < TROUBLE_LASTS);
         let trouble = trouble.map(|(_, error)| format!(" (last failure: {error})")).unwrap_or_default();
         Error::timeout(format!("timed out after {} s {what}{trouble}", timeout.as_secs_f64()))

@@ -13,7 +13,7 @@ use reshard_proto::{
 
 /// What a client knew of a model when a call began.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Mark {
+pub struct Mark {
     read: u64,
     /// The last version that its own writers committed.
     committed: u64,
@@ -34,7 +34,7 @@ impl Mark {
 }
 
 #[derive(Default)]
-pub(crate) struct Marks {
+pub struct Marks {
     by_model: BTreeMap<String, Mark>,
     /// For each model, the last writer group that this client joined.
     groups: BTreeMap<String, u64>,

@@ -15,7 +15,7 @@ use reshard_net::Connection;
 use reshard_proto::message::{Body, DataResponse};
 use tokio::{sync::Semaphore, time::timeout};
 
-use crate::data::{Failure, Served, working};
+use crate::serve::{Failure, Served, working};
 
 /// How many parcels a relay has on their way out at a time.
 const RELAY_SENDS: usize = 8;
@@ -29,7 +29,7 @@ const MAX_EXPECTED_DRAIN: Duration = Duration::from_millis(160);
 
 /// What is sent for a parcel.
 #[derive(Clone, Copy)]
-pub(crate) enum Payload<'a> {
+pub enum Payload<'a> {
     /// A delta against the asker's base.
     Delta(&'a [u8]),
     /// The parcel, on the heap.
@@ -38,7 +38,8 @@ pub(crate) enum Payload<'a> {
     Pooled(&'a [u8]),
 }
 
-pub(crate) struct Outlet {
+/// The turns in which one role sends its parcels.
+pub struct Outlet {
     turns: Semaphore,
     sent_bytes: AtomicU64,
     /// How long the last parcel took to drain.
@@ -46,10 +47,12 @@ pub(crate) struct Outlet {
 }
 
 impl Outlet {
+    /// The outlet of a stager.
     pub fn of_relay() -> Self {
         Self::new(RELAY_SENDS)
     }
 
+    /// The outlet of a store.
     pub fn of_store() -> Self {
         Self::new(STORE_SENDS)
     }
@@ -58,6 +61,7 @@ impl Outlet {
         Self { turns: Semaphore::new(turns), sent_bytes: AtomicU64::new(0), drain_time: Mutex::default() }
     }
 
+    /// The bytes of all payloads that it has sent.
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes.load(Relaxed)
     }

@@ -7,11 +7,12 @@ use reshard_proto::{
     Selector,
     message::{Announcement, CatalogRequest, CatalogResponse, Cursor},
 };
+use reshard_session::expect;
 
-use super::{Lease, Need, Stages, Want};
-use crate::expect;
+use super::{Need, Stagings, Want};
+use reshard_session::Lease;
 
-impl Stages {
+impl Stagings {
     /// Takes a hold on the version that `selector` means. While it waits for a newer one, it pulls ahead
     /// what `demand` gives at that moment, and it goes on doing so while the [`Want`] lives.
     ///
@@ -28,7 +29,7 @@ impl Stages {
                 _ => None,
             };
             begin();
-            match Lease::take(&self.engine, &self.model, selector.clone()).await {
+            match Lease::take(&self.session, &self.model, selector.clone()).await {
                 // The newer version was removed as soon as it came.
                 Err(error) if error.kind == ErrorKind::NotFound && matches!(selector, Selector::After(_)) => {
                 }
@@ -41,7 +42,7 @@ impl Stages {
         let (mut seen, mut want) = (demand().map(|_| Cursor::default()), None);
         loop {
             let watch = CatalogRequest::Watch { model: self.model.clone(), after, seen };
-            let CatalogResponse::Announced(announcement) = self.engine.call_alike(&watch).await? else {
+            let CatalogResponse::Announced(announcement) = self.session.call_alike(&watch).await? else {
                 return Ok(want);
             };
             if seen
@@ -61,7 +62,7 @@ impl Stages {
         let staging = match self.find(|staging| staging.publish() == publish) {
             Some(staging) => staging,
             None => {
-                let layout = self.engine.layout(announcement.layout, None).await.ok()?;
+                let layout = self.session.layout(announcement.layout, None).await.ok()?;
                 self.open(publish, &layout, &demand?, Need::Speculative).ok()?
             }
         };
@@ -70,9 +71,9 @@ impl Stages {
 
     /// Waits until the model has a layout, then readies the buffer that `demand` will need.
     pub async fn prepare(&self, demand: impl Fn() -> Option<Demand>) -> Result<()> {
-        let response = self.engine.call(&CatalogRequest::Upcoming { model: self.model.clone() }).await?;
+        let response = self.session.call(&CatalogRequest::Upcoming { model: self.model.clone() }).await?;
         let layout = expect!(response, CatalogResponse::Upcoming(layout) => layout)?;
-        let layout = self.engine.layout(layout, None).await?;
+        let layout = self.session.layout(layout, None).await?;
         if let Some(demand) = demand() {
             self.prepare_first(&layout, &demand);
         }

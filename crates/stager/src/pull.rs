@@ -14,16 +14,14 @@ use reshard_proto::{
     message::{Base, Body, Cohort, DataRequest, DataResponse, ParcelName, Relay, delta_limit},
     pull::{Ending, Kind, Order, Scheduler},
 };
+use reshard_session::expect;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::{self, AbortHandle, JoinError, JoinSet},
 };
 
-use super::{
-    Engine, PATIENCE, exchange,
-    staging::{Filled, Input, Progress, Slots},
-};
-use crate::expect;
+use super::staging::{Filled, Input, Progress, Slots};
+use reshard_session::{PATIENCE, Session, exchange};
 
 /// How often pulls in flight are checked for falling behind.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
@@ -35,7 +33,7 @@ pub(super) struct Membership {
 }
 
 pub(super) struct Puller {
-    engine: Arc<Engine>,
+    session: Arc<Session>,
     slots: Arc<Slots>,
     /// An earlier staging of the same plan. Holding it keeps its buffer from being reused.
     base: Option<Arc<Slots>>,
@@ -55,7 +53,7 @@ pub(super) struct Puller {
 
 impl Puller {
     pub fn new(
-        engine: Arc<Engine>,
+        session: Arc<Session>,
         slots: Arc<Slots>,
         base: Option<Arc<Slots>>,
         membership: Option<Membership>,
@@ -64,7 +62,7 @@ impl Puller {
         let parcels = (0..slots.plan.parcel_count()).map(|index| slots.plan.parcel(index));
         Self {
             scheduler: Scheduler::new(parcels.map(|parcel| (parcel.extent, parcel.len)), random_u64() as u32),
-            engine,
+            session,
             slots,
             base,
             membership,
@@ -147,7 +145,7 @@ impl Puller {
         match order {
             Order::Pull { parcel, kind, address, round } => {
                 let pull = Pull {
-                    engine: self.engine.clone(),
+                    session: self.session.clone(),
                     slots: self.slots.clone(),
                     base: self.base.clone(),
                     extent: self.extents[&self.slots.plan.parcel(parcel).extent].clone(),
@@ -162,7 +160,7 @@ impl Puller {
                 self.cancels.insert(parcel, handle);
             }
             Order::Cancel(parcel) => {
-                self.engine.counters.cancelled.fetch_add(1, Relaxed);
+                self.session.counters.cancelled.fetch_add(1, Relaxed);
                 self.cancels.get(&parcel).inspect(|handle| handle.abort());
             }
             Order::Stuck { parcel, lacking } => {
@@ -181,7 +179,7 @@ impl Puller {
         let (id, ending) = match ended {
             Ok((id, Ok(()))) => (id, Ending::Staged),
             Ok((id, Err(error))) => {
-                self.engine.note(&error);
+                self.session.note(&error);
                 (id, if error.kind == ErrorKind::NotFound { Ending::Lacking } else { Ending::Failed })
             }
             Err(error) if error.is_cancelled() => (error.id(), Ending::Cancelled),
@@ -198,7 +196,7 @@ impl Puller {
 
 /// One try at one parcel.
 struct Pull {
-    engine: Arc<Engine>,
+    session: Arc<Session>,
     slots: Arc<Slots>,
     base: Option<Arc<Slots>>,
     extent: Located,
@@ -231,7 +229,7 @@ impl Pull {
         }
         let filled = filled.ok_or_else(|| Error::unavailable("its checksum is wrong")).context(what)?;
         assert!(self.slots.filled[self.parcel as usize].set(filled).is_ok(), "a parcel is staged once");
-        self.engine.counters.staged_bytes.fetch_add(u64::from(len), Relaxed);
+        self.session.counters.staged_bytes.fetch_add(u64::from(len), Relaxed);
         Ok(())
     }
 
@@ -240,7 +238,7 @@ impl Pull {
         let (demand, order) = (self.slots.demand, self.slots.plan.order());
         let name = ParcelName { digest: self.extent.digest, demand, order, index: self.parcel };
         self.slots.tally.asked(&self.address);
-        let mut connection = self.engine.connect(&self.address, self.patience).await?;
+        let mut connection = self.session.connect(&self.address, self.patience).await?;
         let response = exchange(&mut connection, &self.request(name, base.map(|(base, _)| base))).await?;
         let (sum, body) = expect!(response, DataResponse::Parcel { sum, body } => (sum, body))?;
         let mut found = name.begin_checksum();

@@ -8,16 +8,17 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, encode};
-use reshard_net::Pool;
+use reshard_memory::Pool;
 use reshard_plan::{Demand, Layout, Plan};
 use reshard_proto::{PublishId, message::Cohort};
 use tokio::sync::{mpsc, watch};
 
 use super::{
-    Engine, Recent, Staging,
+    Staging,
     pull::{Membership, Puller},
     staging::{Progress, Slots},
 };
+use reshard_session::{Recent, Session};
 
 /// How many plans a model keeps. It has several while readers come and go.
 const PLANS_KEPT: usize = 4;
@@ -32,8 +33,8 @@ pub enum Need {
 }
 
 /// The stagings of one model, in a node or in a reader of its own.
-pub struct Stages {
-    pub(super) engine: Arc<Engine>,
+pub struct Stagings {
+    pub(super) session: Arc<Session>,
     pub(super) model: String,
     pool: Arc<Pool>,
     /// This host's address, if it relays.
@@ -44,11 +45,11 @@ pub struct Stages {
     cohorts: Mutex<BTreeMap<Hash, watch::Sender<Cohort>>>,
 }
 
-impl Stages {
+impl Stagings {
     /// `relay_as` is the address at which the cohort reaches this host. Without it, all pulls go to stores.
-    pub fn new(engine: Arc<Engine>, model: &str, pool: Arc<Pool>, relay_as: Option<String>) -> Self {
+    pub fn new(session: Arc<Session>, model: &str, pool: Arc<Pool>, relay_as: Option<String>) -> Self {
         Self {
-            engine,
+            session,
             model: model.to_owned(),
             pool,
             relay_as,
@@ -111,7 +112,7 @@ impl Stages {
         }
         let plan = self.plan(layout, demand);
         let bases =
-            stagings.iter().filter(same_plan).filter(|staging| self.engine.delta && staging.is_complete());
+            stagings.iter().filter(same_plan).filter(|staging| self.session.delta && staging.is_complete());
         let mut base = bases.max_by_key(|staging| staging.publish()).cloned();
         let mut take_buffer = || {
             evict(&mut stagings, |staging| staging.publish() != publish);
@@ -154,9 +155,9 @@ impl Stages {
         });
         let ((inputs, receiver), (sender, progress)) =
             (mpsc::unbounded_channel(), watch::channel(Progress::Pulling));
-        let puller = Puller::new(self.engine.clone(), slots.clone(), base, membership, sender);
-        self.engine.runtime.spawn(puller.run(receiver));
-        Arc::new(Staging { engine: self.engine.clone(), demand, slots, inputs, progress })
+        let puller = Puller::new(self.session.clone(), slots.clone(), base, membership, sender);
+        self.session.runtime.spawn(puller.run(receiver));
+        Arc::new(Staging { session: self.session.clone(), demand, slots, inputs, progress })
     }
 
     /// Readies the buffer of the first version, so that it doesn't wait for fresh pages.
@@ -175,13 +176,13 @@ impl Stages {
         let in_use = stagings.iter().filter(|staging| staging.plan().bytes() == plan.bytes()).count();
         for touch in (in_use + self.pool.spare_ids().len()..count).map_while(|_| self.pool.prepare(len).ok())
         {
-            self.engine.runtime.spawn_blocking(touch);
+            self.session.runtime.spawn_blocking(touch);
         }
     }
 
     /// One for the version that is pulled, and one for the base of its deltas.
     fn buffers(&self) -> usize {
-        1 + usize::from(self.engine.delta)
+        1 + usize::from(self.session.delta)
     }
 }
 

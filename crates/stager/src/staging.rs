@@ -6,7 +6,7 @@ use std::{
 };
 
 use reshard_base::{Error, Hash, Result};
-use reshard_net::Buffer;
+use reshard_memory::Buffer;
 use reshard_plan::{Demand, Plan};
 use reshard_proto::{
     ExtentId, HoldId, Located, Manifest, PublishId,
@@ -15,7 +15,7 @@ use reshard_proto::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::Engine;
+use reshard_session::Session;
 
 /// How long a stuck staging waits between asking where its extents are now.
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
@@ -78,7 +78,7 @@ pub(super) enum Progress {
 
 /// One demand of one publish. Dropping it stops its pulls.
 pub struct Staging {
-    pub(super) engine: Arc<Engine>,
+    pub(super) session: Arc<Session>,
     pub(super) demand: Demand,
     pub(super) slots: Arc<Slots>,
     pub(super) inputs: mpsc::UnboundedSender<Input>,
@@ -183,11 +183,11 @@ impl Staging {
                 // The caller sees this too. The task has ended, which mustn't be taken for a failure.
                 Progress::Complete => std::future::pending().await,
             };
-            let current = self.engine.resolve_again(model, number, hold).await?.manifest;
+            let current = self.session.resolve_again(model, number, hold).await?.manifest;
             let keeps_lacking = loss.next_round(&current, lacking.is_some());
             if let Some(index) = lacking.filter(|_| keeps_lacking) {
                 let question = CatalogRequest::IsLost(ExtentId { publish: self.slots.publish, index });
-                if self.engine.call(&question).await? == CatalogResponse::Lost(true) {
+                if self.session.call(&question).await? == CatalogResponse::Lost(true) {
                     return Err(Error::not_found(format!(
                         "version {number} of model {model:?} is lost: no store has all of extent {index}"
                     )));
@@ -225,7 +225,7 @@ impl Staging {
 
 /// Refuses to share staged bytes with a process that puts them in another order. The error is transient, so the
 /// bytes then come from the stores, which cut them as they are asked to.
-pub(crate) fn check_order(plan: &Plan, theirs: Hash) -> Result<()> {
+pub fn check_order(plan: &Plan, theirs: Hash) -> Result<()> {
     let ours = plan.order();
     if ours == theirs {
         return Ok(());
@@ -235,7 +235,7 @@ pub(crate) fn check_order(plan: &Plan, theirs: Hash) -> Result<()> {
     )))
 }
 
-/// Keeps a [`Staging`] pulling, unless it has to [give way](super::Stages::give_way).
+/// Keeps a [`Staging`] pulling, unless it has to [give way](super::Stagings::give_way).
 pub struct Want(Weak<Staging>);
 
 impl Drop for Want {

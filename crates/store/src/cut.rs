@@ -3,18 +3,17 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use reshard_base::{Hash, Result};
-use reshard_net::{Budget, Buffer, Connection, Pool};
+use reshard_memory::{Budget, Buffer, Pool};
+use reshard_net::Connection;
 use reshard_plan::{Gather, delta};
 use reshard_proto::{
     ExtentId,
     message::{Base, DataResponse, ParcelName, delta_limit},
 };
+use reshard_session::outlet::Payload;
+use reshard_session::serve::{Served, reply, working};
 
 use super::{ExtentCopy, Store, read::Span};
-use crate::{
-    data::{Served, reply, working},
-    outlet::Payload,
-};
 
 /// The most bytes of deltas that are kept for other hosts with the same demand.
 const DELTA_CACHE_BYTES: usize = 16 << 20;

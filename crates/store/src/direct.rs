@@ -37,7 +37,7 @@ pub(super) fn write_from_start(file: &File, [head, body]: [&[u8]; 2]) -> io::Res
 mod tests {
     use std::io::Read;
 
-    use reshard_net::Memory;
+    use reshard_memory::Memory;
     use rustix::fs::{MemfdFlags, memfd_create};
 
     use super::*;

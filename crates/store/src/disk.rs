@@ -31,7 +31,7 @@ pub(super) struct Reader(File);
 
 impl Disk {
     pub fn open(dir: &Path) -> Result<Self> {
-        crate::folder::create_dir(dir)?;
+        reshard_net::create_dir(dir)?;
         Ok(Self { dir: dir.to_owned(), handle: File::open(dir)? })
     }
 

@@ -16,7 +16,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Context, Error, Result, checksum};
-use reshard_net::{Budget, Memory, Pool};
+use reshard_memory::{Budget, Memory, Pool};
 use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES};
 use reshard_proto::{Seal, salvage::Outline};
 

@@ -14,7 +14,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, random_u64};
-use reshard_net::Buffer;
+use reshard_memory::Buffer;
 use reshard_proto::{
     Discard, Durability, ExtentId, Generation, Inventory, Ledger, PublishId, Seal, salvage::Outline,
 };

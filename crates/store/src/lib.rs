@@ -35,11 +35,11 @@ use file::{ExtentFile, Files};
 use index::{ExtentCopy, Index};
 use parking_lot::Mutex;
 use reshard_base::{Context, Error, Hash, NodeId, Result};
-use reshard_net::{Budget, Pool};
+use reshard_memory::{Budget, Pool};
 use reshard_proto::{Discard, Durability, ExtentId, Generation, Inventory, NodeStats, PublishId, Seal};
+use reshard_session::outlet::Outlet;
+use reshard_session::serve::Failure;
 use tokio::sync::{Semaphore, watch};
-
-use crate::{data::Failure, outlet::Outlet};
 
 /// How many parcels are packed or read from the disk at a time, which bounds their scratch memory.
 const CUTS_AT_ONCE: usize = 32;
@@ -56,7 +56,8 @@ struct Counters {
     repaired: AtomicU64,
 }
 
-pub(crate) struct Store {
+/// A node's store.
+pub struct Store {
     id: NodeId,
     index: Mutex<Index>,
     files: Arc<Files>,
@@ -112,6 +113,7 @@ impl Store {
         (self.memory.used(), self.files.used())
     }
 
+    /// Adds its counters to the node's.
     pub fn report(&self, stats: &mut NodeStats) {
         stats.stored_bytes = self.counters.stored.load(Relaxed);
         stats.store_sent_bytes = self.outlet.sent_bytes();

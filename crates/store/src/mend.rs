@@ -6,10 +6,6 @@ use std::{
 };
 
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_client::{
-    engine::{Engine, PATIENCE, exchange},
-    expect,
-};
 use reshard_net::Connection;
 use reshard_plan::CHUNK_BYTES;
 use reshard_proto::{
@@ -17,6 +13,8 @@ use reshard_proto::{
     message::{DataRequest, DataResponse},
     salvage::{Remains, RepairOrder, recover_seal},
 };
+use reshard_session::expect;
+use reshard_session::{PATIENCE, Session, exchange};
 
 use super::{
     ExtentCopy, Store,
@@ -44,7 +42,7 @@ struct Rebuilt {
 
 /// The stores that a repair asks.
 struct Sources<'a> {
-    engine: &'a Engine,
+    session: &'a Session,
     order: &'a RepairOrder,
     /// Why a store that may have had more didn't answer.
     silence: Option<String>,
@@ -52,14 +50,14 @@ struct Sources<'a> {
 
 impl Store {
     /// Makes sure that this store has a sound copy of an extent.
-    pub async fn repair(self: &Arc<Self>, engine: &Engine, order: &RepairOrder) -> Result<()> {
+    pub async fn repair(self: &Arc<Self>, session: &Session, order: &RepairOrder) -> Result<()> {
         self.check_running()?;
         self.index.lock().note_repair(order.id);
         let work = async {
             if self.has_verified(order).await? {
                 return Ok(());
             }
-            let rebuilt = self.rebuild(Sources { engine, order, silence: None }).await?;
+            let rebuilt = self.rebuild(Sources { session, order, silence: None }).await?;
             let len = u64::from(rebuilt.seal.len);
             self.keep(rebuilt, order.durability).await.map_err(|error| match error.kind {
                 // The leader takes these two kinds for news of the sources.
@@ -157,7 +155,7 @@ impl Store {
 
 impl<'a> Sources<'a> {
     async fn ask(&self, source: &str, request: &DataRequest) -> Result<(Connection, DataResponse), Fault> {
-        let connected = self.engine.connect(source, 2 * PATIENCE).await;
+        let connected = self.session.connect(source, 2 * PATIENCE).await;
         let mut connection = connected.map_err(|error| Fault::Unreachable(error.message))?;
         let response = exchange(&mut connection, request).await.map_err(of_source)?;
         Ok((connection, response))

@@ -11,7 +11,7 @@ use std::{
 };
 
 use reshard_base::Result;
-use reshard_net::{Buffer, Memory};
+use reshard_memory::{Buffer, Memory};
 use reshard_plan::{CHUNK_BYTES, Gather};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 

@@ -6,16 +6,17 @@ use std::{
 };
 
 use reshard_base::{Error, Hash, Result, checksum};
-use reshard_net::{Buffer, Connection};
+use reshard_memory::Buffer;
+use reshard_net::Connection;
 use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES, delta};
 use reshard_proto::{
     Durability, ExtentId, PublishId, Seal,
     message::{Base, Body, DataResponse, delta_limit},
 };
+use reshard_session::serve::{Failure, Served, reply, working};
 use tokio::time::{Instant, sleep};
 
 use super::{ExtentCopy, Store, read::Whole};
-use crate::data::{Failure, Served, reply, working};
 
 /// How long an extent waits for memory that no arriving extent has. Readers may be about to let go of some.
 const WAIT_FOR_MEMORY: Duration = Duration::from_secs(2);

@@ -10,9 +10,9 @@ use reshard_proto::{
     message::DataResponse,
     salvage::{MAX_OUTLINES, Remains},
 };
+use reshard_session::serve::{Served, reply, working};
 
 use super::{Store, fault::Fault, receive::check_shape};
-use crate::data::{Served, reply, working};
 
 impl Store {
     /// Sends what this store knows of an extent.

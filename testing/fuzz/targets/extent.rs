@@ -6,26 +6,24 @@ use std::sync::LazyLock;
 
 use reshard_base::{checksum, encode};
 use reshard_fuzz::seed;
-use reshard_net::Budget;
+use reshard_memory::Budget;
 use reshard_proto::{ExtentId, Seal};
 
 // The store's own code, which its crate doesn't export.
 #[allow(dead_code, reason = "only `file` uses it")]
-#[path = "../../crates/reshard-node/src/store/direct.rs"]
+#[path = "../../../crates/store/src/direct.rs"]
 mod direct;
 #[allow(dead_code, reason = "nothing is written here")]
-#[path = "../../crates/reshard-node/src/store/disk.rs"]
+#[path = "../../../crates/store/src/disk.rs"]
 mod disk;
 #[allow(dead_code, reason = "nothing is written here")]
-#[path = "../../crates/reshard-node/src/store/fault.rs"]
+#[path = "../../../crates/store/src/fault.rs"]
 mod fault;
 #[allow(dead_code, reason = "nothing is written here")]
-#[path = "../../crates/reshard-node/src/store/file.rs"]
+#[path = "../../../crates/store/src/file.rs"]
 mod file;
-#[path = "../../crates/reshard-node/src/folder/create.rs"]
-mod folder;
 #[allow(dead_code, reason = "nothing is written here")]
-#[path = "../../crates/reshard-node/src/store/header.rs"]
+#[path = "../../../crates/store/src/header.rs"]
 mod header;
 
 const HEADER_BYTES: usize = 4096;

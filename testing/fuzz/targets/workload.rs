@@ -5,8 +5,8 @@
 use reshard_fuzz::seed;
 
 const SEEDS: [&[u8]; 2] = [
-    include_bytes!("../../crates/reshard-bench/src/workload/quick.json"),
-    include_bytes!("../../workloads/halvard-faults.json"),
+    include_bytes!("../../../bench/src/workload/quick.json"),
+    include_bytes!("../../../bench/workloads/halvard-faults.json"),
 ];
 
 libfuzzer_sys::fuzz_target!(init: seed(SEEDS.map(Vec::from)), |data: &[u8]| {

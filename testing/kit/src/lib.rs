@@ -10,6 +10,7 @@ mod network;
 mod probe;
 mod process;
 mod scratch;
+mod skip;
 
 use std::{
     env,
@@ -27,14 +28,15 @@ use network::Addresses;
 pub use network::{Machine, Network};
 use parking_lot::Mutex;
 use probe::Probe;
-pub(crate) use process::proc_bytes;
+pub use process::proc_bytes;
 pub use process::{Process, Usage, command};
 use reshard_base::{Context, Error, Result};
 use reshard_client::{ClusterStatus, NodeStats, Store, Url};
 use reshard_net::{Address, Role};
 use rustix::process::Signal;
 pub use scratch::Scratch;
-pub(crate) use scratch::{default_parent, is_in_memory};
+pub use scratch::{default_parent, is_in_memory};
+pub use skip::skip;
 use tokio::time::sleep;
 
 const POLL: Duration = Duration::from_millis(50);

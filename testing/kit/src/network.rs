@@ -72,7 +72,7 @@ impl Network {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Addresses {
+pub struct Addresses {
     pub listen: String,
     pub advertise: String,
 }
@@ -86,7 +86,7 @@ pub struct Machine {
 
 impl Machine {
     /// The addresses for the `place`-th port from the machine's first.
-    pub(crate) fn addresses(&self, place: usize) -> Result<Addresses> {
+    pub fn addresses(&self, place: usize) -> Result<Addresses> {
         let port = u16::try_from(usize::from(self.port) + place)
             .map_err(|_| Error::invalid(format!("machine {:?} runs out of ports", self.host)))?;
         // A machine often resolves its own name to loopback, so only a literal address says where to listen.

@@ -145,7 +145,7 @@ pub fn command(program: &[OsString]) -> Result<Command> {
 }
 
 /// Reads a line such as `VmHWM: 12 kB` from a file in `/proc`.
-pub(crate) fn proc_bytes(path: impl AsRef<Path>, key: &str) -> Option<u64> {
+pub fn proc_bytes(path: impl AsRef<Path>, key: &str) -> Option<u64> {
     let text = fs::read_to_string(path).ok()?;
     let value = text.lines().find_map(|line| line.strip_prefix(key))?;
     Some(value.split_whitespace().next()?.parse::<u64>().ok()? * 1024)

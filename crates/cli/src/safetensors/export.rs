@@ -18,7 +18,7 @@ use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use reshard_base::{Context, Error, Result};
 use reshard_client::{Destinations, Held, Layout, Selector};
-use reshard_net::Memory;
+use reshard_memory::Memory;
 use rustix::fs::{Advice, fadvise};
 use serde_json::json;
 

@@ -10,7 +10,8 @@ use std::{
 
 use reshard_base::{Error, Result};
 use reshard_client::{PublishOptions, Store};
-use reshard_net::{Memory, Role, memory_limit};
+use reshard_memory::{Memory, memory_limit};
+use reshard_net::Role;
 use reshard_proto::limits::MAX_VERSION;
 
 use crate::output;

@@ -128,7 +128,7 @@ pub fn free_addresses<const N: usize>() -> [String; N] {
 pub fn can_unshare() -> bool {
     let ran = Ran::of(Command::new("unshare").args(["--map-root-user", "--mount", "true"]));
     if ran.code != Some(0) {
-        reshard_bench::skip(&ran.stderr);
+        reshard_kit::skip(&ran.stderr);
     }
     ran.code == Some(0)
 }

@@ -2,12 +2,10 @@
 
 use futures::future::join_all;
 use reshard_base::{Error, encode};
-use reshard_client::{
-    Selector,
-    engine::{Engine, Lease},
-};
+use reshard_client::Selector;
 use reshard_net::{Address, Endpoint};
 use reshard_proto::message::{CatalogResponse, DataRequest, DataResponse, Resolved};
+use reshard_session::{Lease, Session};
 
 use crate::{
     common::{WAIT, free_addresses},
@@ -23,9 +21,9 @@ async fn open_ranks(rig: &Rig) -> Vec<Rank> {
 
 /// Holds the newest version from a new host, whose cohort is three times `courier`, or nobody.
 async fn hold_latest(rig: &Rig, courier: Option<&str>) -> Lease {
-    let engine = Engine::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
-    engine.set_couriers(courier.into_iter().flat_map(|courier| vec![courier.to_owned(); 3]).collect());
-    tokio::time::timeout(WAIT, Lease::take(&engine, MODEL, Selector::Latest)).await.unwrap().unwrap()
+    let session = Session::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
+    session.set_couriers(courier.into_iter().flat_map(|courier| vec![courier.to_owned(); 3]).collect());
+    tokio::time::timeout(WAIT, Lease::take(&session, MODEL, Selector::Latest)).await.unwrap().unwrap()
 }
 
 /// A courier that gives this answer, whatever it is asked for.

@@ -1,16 +1,14 @@
 //! Calls that reach the leader through another voter.
 
 use reshard_base::{Result, Stamp};
-use reshard_bench::cluster::{Cluster, ClusterSpec, Network};
-use reshard_client::{
-    ErrorKind::Denied,
-    engine::{CatalogCall, Engine, Errand, Signed, call_voter},
-};
+use reshard_client::ErrorKind::Denied;
+use reshard_kit::{Cluster, ClusterSpec, Network};
 use reshard_net::{Address, Connection, Endpoint, Lane, Role};
 use reshard_proto::{
     catalog::Change,
     message::{CatalogRequest, CatalogResponse, DataRequest},
 };
+use reshard_session::{CatalogCall, Errand, Session, Signed, call_voter};
 
 use crate::{
     common::{WAIT, assert_error, tensors::publish},
@@ -38,10 +36,10 @@ async fn a_call_that_is_passed_on_keeps_its_senders_role() {
     let cut_off = async |role| {
         let endpoint = endpoint(&rig, role);
         endpoint.set_revoked([connect(&rig, &endpoint, leader).await.peer_credential_id()].into());
-        Engine::new(endpoint, true, None)
+        Session::new(endpoint, true, None)
     };
     let call =
-        async |engine: &Engine, request| tokio::time::timeout(WAIT, engine.call(&request)).await.unwrap();
+        async |session: &Session, request| tokio::time::timeout(WAIT, session.call(&request)).await.unwrap();
     let (reader, latest) = (cut_off(Role::Reader).await, CatalogRequest::Latest { model: MODEL.into() });
     assert_eq!(call(&reader, latest).await, Ok(CatalogResponse::Numbers(vec![1])));
     assert_error(call(&reader, removal()).await, Denied, &["reader"]);
@@ -86,7 +84,7 @@ async fn one_of_two_stores_keeps_working_without_a_link_to_the_leader() {
     let cluster = match Cluster::new(ClusterSpec { network: Network::Namespaces { link_mbit: None }, ..spec })
     {
         Ok(cluster) => cluster,
-        Err(error) => return reshard_bench::skip(error),
+        Err(error) => return reshard_kit::skip(error),
     };
     cluster.start_all(cluster.init().await.unwrap()).unwrap();
     cluster.wait_ready(WAIT).await.unwrap();

@@ -8,7 +8,7 @@ use std::{
     process::Command,
 };
 
-use reshard_bench::{cluster::Cluster, skip};
+use reshard_kit::{Cluster, skip};
 
 use crate::{
     common::WAIT,

@@ -2,12 +2,12 @@
 
 use std::{fs, path::PathBuf, process::Command, time::Duration};
 
-use reshard_bench::cluster::Process;
 use reshard_client::{
     ConnectOptions,
     ErrorKind::{Conflict, NotFound, Timeout},
     Selector, Store,
 };
+use reshard_kit::Process;
 use reshard_net::{Address, Endpoint, Role};
 use reshard_proto::{
     catalog::BAND,
@@ -84,9 +84,9 @@ async fn until_voting(rig: &Rig, count: usize) {
 
 /// Waits until a node has heard that the group has this many voters.
 async fn until_known(rig: &Rig, host: usize, voters: usize) {
-    let engine = reshard_client::engine::Engine::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
+    let session = reshard_session::Session::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
     until("the node has heard of the voters", async || {
-        let answer = engine.ask(&Address::Unix(rig.socket(host)), &DataRequest::Voters, WAIT).await;
+        let answer = session.ask(&Address::Unix(rig.socket(host)), &DataRequest::Voters, WAIT).await;
         matches!(answer, Ok(DataResponse::Voters(known)) if known.len() == voters)
     })
     .await;

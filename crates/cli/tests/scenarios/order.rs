@@ -2,7 +2,8 @@
 
 use reshard_base::{Error, Hash, Result};
 use reshard_client::{ConnectOptions, Selector, Store, VersionInfo};
-use reshard_net::{Address, Connection, Endpoint, Lane, Memory};
+use reshard_memory::Memory;
+use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::{Demand, Plan};
 use reshard_proto::{
     HoldId,

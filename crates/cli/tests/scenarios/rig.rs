@@ -6,8 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reshard_bench::cluster::{Cluster, ClusterSpec, HostSpec, Roles};
 use reshard_client::*;
+use reshard_kit::{Cluster, ClusterSpec, HostSpec, Roles};
 use safetensors::Dtype;
 use tokio::{runtime::Runtime, task::spawn_blocking, time::sleep};
 

@@ -6,8 +6,8 @@ use std::{
     process::Command,
 };
 
-use reshard_bench::cluster::Cluster;
 use reshard_client::{Durability, PublishOptions, Selector, Url};
+use reshard_kit::Cluster;
 
 use crate::{
     common::{

@@ -46,7 +46,7 @@ impl Launch {
             }
             _ => String::new(),
         };
-        Err(self.store.engine().timed_out(timeout, &format!("{what}{blame}")))
+        Err(self.store.session().timed_out(timeout, &format!("{what}{blame}")))
     }
 }
 

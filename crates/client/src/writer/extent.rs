@@ -15,6 +15,7 @@ use reshard_proto::{
     message::{Base, Body, DataRequest, DataResponse, delta_limit},
     placement::StoreEntry,
 };
+use reshard_session::{PATIENCE, exchange};
 use tokio::time::sleep;
 
 use super::{
@@ -22,7 +23,6 @@ use super::{
     snapshots::Snapshot,
     waiting::{Shortfall, Waiting},
 };
-use crate::engine::{PATIENCE, exchange};
 
 /// A version with fewer extents than this commits too soon for an early report to gain anything.
 const MIN_EXTENTS_TO_HURRY: u32 = 16;
@@ -105,7 +105,7 @@ impl<'a> Extent<'a> {
             if !waiting.goes_on(&shortfall, began.elapsed()) {
                 return Err(error);
             }
-            self.shared.rank.engine.note(&error);
+            self.shared.rank.session.note(&error);
             sleep(ROUND_PAUSE).await;
         }
         Ok(Stored { index: self.seal.id.index, digest: self.seal.digest(), holders, took: began.elapsed() })
@@ -215,7 +215,7 @@ impl<'a> Extent<'a> {
         delta: Option<(Base, &[u8])>,
         patience: Duration,
     ) -> Result<()> {
-        let mut connection = self.shared.rank.engine.endpoint.connect(address, Lane::Data, patience).await?;
+        let mut connection = self.shared.rank.session.endpoint.connect(address, Lane::Data, patience).await?;
         let base = delta.map(|(base, _)| base);
         let offer = DataRequest::Put {
             store,

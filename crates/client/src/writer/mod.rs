@@ -99,13 +99,13 @@ impl Writer {
                 let rank = Arc::new(launch.within(timeout, &what, join).await?);
                 // From here on the session tells the other ranks if this one fails.
                 let (jobs, receiver) = mpsc::channel(1);
-                let session = store.engine().farewells.spawn(session::run(rank.clone(), receiver));
+                let session = store.session().goodbyes.spawn(session::run(rank.clone(), receiver));
                 (rank, jobs, Some(session))
             }
         };
         let launch = Launch { store: store.clone(), model: model.to_owned(), run: rank.record.run.clone() };
         let plan = SnapshotPlan::new(&rank.layout, options.rank, &shards)?;
-        let snapshots = Snapshots::new(plan.bytes() as usize, store.engine().delta).await?;
+        let snapshots = Snapshots::new(plan.bytes() as usize, store.session().delta).await?;
         Ok(Self { launch, rank, plan, jobs: Some(jobs), session, snapshots, last: None })
     }
 

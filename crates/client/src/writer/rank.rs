@@ -17,12 +17,14 @@ use reshard_proto::{
     placement::Stores,
     rejoin::Progress,
 };
+use reshard_session::Session;
+use reshard_session::expect;
 
 use super::{
     WriterOptions,
     history::{Record, Seat},
 };
-use crate::{Store, engine::Engine, expect, store::variable};
+use crate::{Store, store::variable};
 
 /// What a rank knows of the stores.
 pub(super) struct Outlook {
@@ -34,7 +36,7 @@ pub(super) struct Outlook {
 
 /// One rank of a sealed group.
 pub(super) struct Rank {
-    pub engine: Arc<Engine>,
+    pub session: Arc<Session>,
     pub rank: u32,
     pub host: String,
     /// The host's node, and its socket.
@@ -79,7 +81,7 @@ impl Rank {
             past: seat.past(&options.run),
         });
         let Opened { group, layout, turn, stores, durability, footing } =
-            expect!(store.engine().call(&request).await?, CatalogResponse::Opened(opened) => opened)?;
+            expect!(store.session().call(&request).await?, CatalogResponse::Opened(opened) => opened)?;
         let layout = store.layout(layout).await.map_err(|error| match error.kind {
             // An open group keeps its layout.
             ErrorKind::NotFound => Error::conflict(
@@ -88,7 +90,7 @@ impl Rank {
             _ => error,
         })?;
         Ok(Self {
-            engine: store.engine().clone(),
+            session: store.session().clone(),
             rank: options.rank,
             host,
             local: node.map(|(stats, socket)| (stats.id, socket)),
@@ -123,7 +125,7 @@ impl Rank {
         loop {
             let stores = self.outlook.lock().stores.epoch();
             let response = self
-                .engine
+                .session
                 .call(&CatalogRequest::Attend { group: self.group, rank: self.rank, stores })
                 .await;
             match response.and_then(
@@ -143,7 +145,7 @@ impl Rank {
 
     pub async fn leave(&self) -> Result<()> {
         let reason = self.failure.get().map_or("has closed its writer", String::as_str).to_owned();
-        self.engine
+        self.session
             .call(&CatalogRequest::Leave { group: self.group, rank: self.rank, reason })
             .await
             .map(drop)
@@ -155,7 +157,7 @@ impl Rank {
         extents: Vec<(u32, Placed)>,
         closing: Option<Closing>,
     ) -> Result<CatalogResponse> {
-        self.engine
+        self.session
             .call(&CatalogRequest::Receipt(Receipt { publish, rank: self.rank, extents, closing }))
             .await
     }

@@ -9,13 +9,13 @@ use reshard_proto::{
     PublishId, PublishOptions,
     message::{CatalogRequest, CatalogResponse, Closing},
 };
+use reshard_session::expect;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{sleep, timeout},
 };
 
 use super::{commit::Outcome, history::Vacancy, rank::Rank, snapshots::Snapshot, upload::Upload};
-use crate::expect;
 
 /// How long a rank tries to tell the catalog that it has left.
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
@@ -123,7 +123,7 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
 /// Waits until all ranks of a group that has reopened are at this step, or gives the outcome of being behind.
 async fn align(rank: &Rank, publish: PublishId, step: Option<i64>) -> Result<Option<Outcome>> {
     let Some(step) = step.filter(|_| rank.record.progress.lock().must_align()) else { return Ok(None) };
-    let response = rank.engine.call(&CatalogRequest::Align { publish, rank: rank.rank, step }).await?;
+    let response = rank.session.call(&CatalogRequest::Align { publish, rank: rank.rank, step }).await?;
     let CatalogResponse::Behind { ahead, saved_as } = response else {
         return expect!(response, CatalogResponse::Done => None);
     };

@@ -6,7 +6,7 @@ use std::{
 };
 
 use reshard_base::Result;
-use reshard_net::Memory;
+use reshard_memory::Memory;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{Commit, commit::Outcome};

@@ -1,7 +1,8 @@
 use std::os::fd::AsFd;
 
 use reshard_base::ErrorKind::{InvalidArgument, Unavailable};
-use reshard_net::{Mapping, Memory, Role, Traffic};
+use reshard_memory::{Mapping, Memory};
+use reshard_net::{Role, Traffic};
 use rustix::io::{FdFlags, fcntl_getfd};
 
 use crate::support::{Rig, TRANSPORTS, Transport, assert_fails, pattern};

@@ -1,7 +1,8 @@
 use std::time::Duration;
 
 use reshard_base::ErrorKind::Unavailable;
-use reshard_net::{Lane, Memory};
+use reshard_memory::Memory;
+use reshard_net::Lane;
 
 use crate::support::{LONG, Rig, TRANSPORTS, Transport, assert_fails, pattern};
 

@@ -4,7 +4,6 @@ mod credentials;
 mod frames;
 mod lending;
 mod listening;
-mod memory;
 mod refusals;
 mod support;
 mod waiting;

@@ -1,9 +1,9 @@
 //! Who may ask the catalog what.
 
 use reshard_base::{Error, Result, decode};
-use reshard_client::engine::Signed;
 use reshard_net::{Connection, Role};
 use reshard_proto::{limits::MAX_NAME_BYTES, message::CatalogRequest};
+use reshard_session::Signed;
 
 use super::CatalogServer;
 use crate::server::require_role;
@@ -40,7 +40,7 @@ impl CatalogServer {
         from: String,
         through: Option<String>,
     ) -> Result<Asked> {
-        let (role, credential_id) = self.engine.endpoint.check_voucher(&signed.voucher, &signed.request)?;
+        let (role, credential_id) = self.session.endpoint.check_voucher(&signed.voucher, &signed.request)?;
         let (request, bytes) = (decode(&signed.request, "a request")?, signed.request.len() as u64);
         Ok(Asked { request, role, credential_id, bytes, from, through })
     }
@@ -66,7 +66,7 @@ impl CatalogServer {
             Heartbeat(_) => Role::Stager,
         };
         require_role(*role, needed)?;
-        let in_use = [self.engine.endpoint.url().credential_id(), *credential_id];
+        let in_use = [self.session.endpoint.url().credential_id(), *credential_id];
         match request {
             Change { change: Revoke(id), .. } if in_use.contains(id) => Err(Error::invalid(
                 "revoking the caller's or the leader's own credential would lock the cluster",

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use reshard_base::{Error, Hash, Result, encode};
-use reshard_client::engine::Recent;
 use reshard_proto::message::CatalogResponse;
+use reshard_session::Recent;
 
 /// A shorter answer is sent as it is: its packet would hardly shrink.
 const MIN_HASHED_BYTES: usize = 256;

@@ -19,7 +19,6 @@ use access::Asked;
 use futures::future::join_all;
 use lead::Input;
 use reshard_base::{Error, ErrorKind, Result, Stamp, decode};
-use reshard_client::engine::{CatalogCall, CatalogReply, Engine, Errand};
 use reshard_net::{Connection, KEEPALIVE, Role};
 use reshard_proto::{
     ClusterStatus, NodeStats, Peer, VoterStatus,
@@ -28,6 +27,7 @@ use reshard_proto::{
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
 };
 use reshard_raft::{Leadership, Machine, Voter, VoterConfig, VoterInfo};
+use reshard_session::{CatalogCall, CatalogReply, Errand, Session};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
@@ -81,7 +81,7 @@ impl Machine for Replicated {
 pub(crate) struct CatalogServer {
     pub voter: Voter<Replicated>,
     address: String,
-    engine: Arc<Engine>,
+    session: Arc<Session>,
     routes: Arc<passing::Routes>,
     /// Holds at most one request and one hang-up for each connection.
     inputs: mpsc::UnboundedSender<Input>,
@@ -112,24 +112,24 @@ fn frame_bytes(connection: &Connection) -> u64 {
 }
 
 impl CatalogServer {
-    pub async fn start(dir: PathBuf, peer: Peer, engine: Arc<Engine>, lanes: &Lanes) -> Result<Self> {
-        let (address, seen) = (peer.address, engine.sighting());
+    pub async fn start(dir: PathBuf, peer: Peer, session: Arc<Session>, lanes: &Lanes) -> Result<Self> {
+        let (address, seen) = (peer.address, session.sighting());
         let config = VoterConfig {
             dir,
             id: peer.id,
             address: address.clone(),
-            endpoint: engine.endpoint.clone(),
+            endpoint: session.endpoint.clone(),
             own_sighting: Arc::new(move || seen.borrow().clone()),
         };
         let voter = lanes.raft.spawn(Voter::start(config)).await.expect("starting doesn't panic")?;
         let (inputs, receiver) = mpsc::unbounded_channel();
         let traffic = Arc::<Traffic>::default();
-        let routes = Arc::new(passing::Routes::new(engine.clone(), traffic.clone()));
+        let routes = Arc::new(passing::Routes::new(session.clone(), traffic.clone()));
         lanes.catalog.spawn(lead::run(voter.clone(), routes.clone(), receiver));
         Ok(Self {
             voter,
             address,
-            engine,
+            session,
             routes,
             inputs,
             calls: AtomicU64::new(0),
@@ -257,7 +257,7 @@ impl CatalogServer {
             Leadership::Following { leader } => leader.clone(),
             Leadership::Leading { .. } => None,
         };
-        let voters = self.engine.sighting().borrow().voters.clone();
+        let voters = self.session.sighting().borrow().voters.clone();
         CatalogReply::unstamped(Ok(CatalogResponse::Elsewhere(leader)), voters)
     }
 

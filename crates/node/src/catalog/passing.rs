@@ -4,13 +4,13 @@ use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result, Stamp, decode, encode};
-use reshard_client::{
-    engine::{CatalogCall, CatalogReply, Engine, Errand, PATIENCE, Signed, call_voter, patience_for},
-    expect,
-};
 use reshard_net::{Address, Lane};
 use reshard_proto::message::{CatalogResponse, DataRequest, DataResponse};
 use reshard_raft::Leadership;
+use reshard_session::expect;
+use reshard_session::{
+    CatalogCall, CatalogReply, Errand, PATIENCE, Session, Signed, call_voter, patience_for,
+};
 
 use super::{CatalogServer, Traffic, frame_bytes};
 
@@ -19,15 +19,15 @@ const MAX_DETOURS: usize = 4096;
 
 /// The leader's ways to the nodes.
 pub(super) struct Routes {
-    engine: Arc<Engine>,
+    session: Arc<Session>,
     traffic: Arc<Traffic>,
     /// By a node's address, the voter that passed its last heartbeat on.
     detours: Mutex<HashMap<String, String>>,
 }
 
 impl Routes {
-    pub fn new(engine: Arc<Engine>, traffic: Arc<Traffic>) -> Self {
-        Self { engine, traffic, detours: Mutex::default() }
+    pub fn new(session: Arc<Session>, traffic: Arc<Traffic>) -> Self {
+        Self { session, traffic, detours: Mutex::default() }
     }
 
     /// Notes which way a node's heartbeat came.
@@ -47,14 +47,14 @@ impl Routes {
         let Some(voter) = self.detours.lock().get(address).cloned() else {
             return self.ask_directly(address, &request).await;
         };
-        let connection = self.engine.endpoint.connect(&Address::Tcp(voter), Lane::Catalog, PATIENCE).await?;
+        let connection = self.session.endpoint.connect(&Address::Tcp(voter), Lane::Catalog, PATIENCE).await?;
         let errand = Errand::AskNode { address: address.to_owned(), request: Box::new(request) };
         let reply = call_voter(connection, &CatalogCall { seen: Stamp::default(), errand }).await?;
         decode(&expect!(reply.response?, CatalogResponse::Answer(bytes) => bytes)?, "a node's answer")
     }
 
     async fn ask_directly(&self, address: &str, request: &DataRequest) -> Result<DataResponse> {
-        let mut connection = self.engine.connect(address, PATIENCE).await?;
+        let mut connection = self.session.connect(address, PATIENCE).await?;
         let before = frame_bytes(&connection);
         let response = connection.call(request).await?;
         if !matches!(request, DataRequest::Stats) {
@@ -82,7 +82,7 @@ impl CatalogServer {
         let carry = async {
             let patience = patience_for(&decode(&signed.request, "a request")?);
             let connection =
-                self.engine.endpoint.connect(&Address::Tcp(leader.into()), Lane::Catalog, patience).await?;
+                self.session.endpoint.connect(&Address::Tcp(leader.into()), Lane::Catalog, patience).await?;
             let errand = Errand::PassedOn { by: self.address.clone(), from, signed };
             call_voter(connection, &CatalogCall { seen, errand }).await
         };

@@ -73,7 +73,7 @@ async fn admit(
     peer: SocketAddr,
     tls: Option<TlsAcceptor>,
 ) -> io::Result<()> {
-    let trusted = peer.ip().to_canonical().is_loopback() || node.engine.endpoint.url().is_plain();
+    let trusted = peer.ip().to_canonical().is_loopback() || node.session.endpoint.url().is_plain();
     match tls {
         Some(tls) => serve(&node, tls.accept(stream).await?, true).await,
         None => serve(&node, stream, trusted).await,

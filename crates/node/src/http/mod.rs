@@ -12,11 +12,11 @@ use http_body_util::Full;
 use hyper::{Method, Request, StatusCode, body::Bytes, header};
 pub(crate) use listener::Server;
 use reshard_base::{Error, Result};
-use reshard_client::expect;
 use reshard_proto::{
     ClusterStatus, PublishId,
     message::{CatalogRequest, CatalogResponse},
 };
+use reshard_session::expect;
 
 use crate::Node;
 
@@ -73,7 +73,7 @@ async fn route<B>(node: &Node, request: Request<B>, private: bool) -> Response {
         (&Method::GET | &Method::HEAD, _) => return text(StatusCode::NOT_FOUND, "there is no such page"),
         _ => return text(StatusCode::METHOD_NOT_ALLOWED, "only GET is served"),
     }
-    if let Err((status, reason)) = access::check(&node.engine.endpoint, request.headers(), private) {
+    if let Err((status, reason)) = access::check(&node.session.endpoint, request.headers(), private) {
         return text(status, &reason);
     }
     if path == "/metrics" {
@@ -111,6 +111,6 @@ async fn cluster_status(node: &Node) -> Result<ClusterStatus> {
 }
 
 async fn ask(node: &Node, request: CatalogRequest) -> Result<CatalogResponse> {
-    let answer = tokio::time::timeout(CATALOG_DEADLINE, node.engine.call(&request)).await;
+    let answer = tokio::time::timeout(CATALOG_DEADLINE, node.session.call(&request)).await;
     answer.unwrap_or_else(|_| Err(Error::timeout("the catalog has no leader that this node can reach")))
 }

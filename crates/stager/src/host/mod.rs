@@ -13,39 +13,42 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use crate::Stagings;
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result, encode};
-use reshard_client::engine::{Engine, Stages};
-use reshard_net::{Budget, Pool};
+use reshard_memory::{Budget, Pool};
 use reshard_proto::{limits::check_name, message::Cohort};
+use reshard_session::Session;
+use reshard_session::outlet::Outlet;
 use tokio::sync::{Notify, watch};
-
-use crate::outlet::Outlet;
 
 /// One model on this host. It lives, with its buffers, while a reader is open or a version is held.
 struct Model {
-    stages: Stages,
+    stages: Stagings,
     views: Mutex<views::Views>,
     steps: steps::Steps,
     lag: Mutex<lag::Lag>,
 }
 
-pub(crate) struct Stager {
-    engine: Arc<Engine>,
+/// The stager of a node, which serves all the readers of its host.
+pub struct Stager {
+    session: Arc<Session>,
     budget: Arc<Budget>,
     relay_as: Option<String>,
     models: Mutex<HashMap<String, Weak<Model>>>,
     /// Tells the heartbeat that this host's cohorts may have changed.
     pub views_changed: Notify,
+    /// Where it sends parcels to the cohort.
     pub outlet: Outlet,
+    /// How long its readers wait.
     pub waits: waits::Waits,
 }
 
 impl Stager {
     /// `relay_as` is this node's address, if it relays.
-    pub fn new(engine: Arc<Engine>, budget: Arc<Budget>, relay_as: Option<String>) -> Self {
+    pub fn new(session: Arc<Session>, budget: Arc<Budget>, relay_as: Option<String>) -> Self {
         Self {
-            engine,
+            session,
             budget,
             relay_as,
             models: Mutex::default(),
@@ -83,7 +86,7 @@ impl Stager {
         let mut models = self.models.lock();
         Ok(models.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
             let pool = Pool::new(self.budget.clone(), true);
-            let stages = Stages::new(self.engine.clone(), name, pool, self.relay_as.clone());
+            let stages = Stagings::new(self.session.clone(), name, pool, self.relay_as.clone());
             let model = Arc::new(Model {
                 stages,
                 views: Mutex::default(),

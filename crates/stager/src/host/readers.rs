@@ -6,17 +6,17 @@ use std::{
     time::{Duration, Instant},
 };
 
+use crate::{Need, Staging};
 use reshard_base::{Error, ErrorKind, Hash, Result};
-use reshard_client::engine::{Need, Staging};
 use reshard_net::Connection;
 use reshard_plan::{Demand, Layout};
 use reshard_proto::{
     PublishId, Selector,
     message::{DataRequest, DataResponse},
 };
+use reshard_session::serve::{Failure, Served, reply, working};
 
 use super::{Model, Stager, steps::Step};
-use crate::data::{Failure, Served, reply, working};
 
 /// How many times staging waits for more readers to open.
 const MAX_SETTLES: usize = 20;
@@ -116,7 +116,7 @@ impl Stager {
         if model.lag.lock().note(resolved.version.number, resolved.newest) {
             self.views_changed.notify_one();
         }
-        let layout = self.engine.layout(resolved.version.layout, None).await?;
+        let layout = self.session.layout(resolved.version.layout, None).await?;
         for _ in 0..MAX_SETTLES {
             let Some(wait) = model.views.lock().unsettled_for() else { break };
             tokio::time::sleep(wait).await;

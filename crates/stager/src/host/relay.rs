@@ -2,20 +2,18 @@
 
 use std::sync::{Arc, Weak};
 
+use crate::{Need, Staging};
 use reshard_base::{Error, Result};
-use reshard_client::engine::{Need, Staging};
 use reshard_net::Connection;
 use reshard_plan::delta;
 use reshard_proto::{
     PublishId,
     message::{Relay, delta_limit},
 };
+use reshard_session::outlet::Payload;
+use reshard_session::serve::{Served, working};
 
 use super::{Model, Stager};
-use crate::{
-    data::{Served, working},
-    outlet::Payload,
-};
 
 impl Stager {
     /// Sends a parcel with the checksum that its store gave it, as a delta if the asker has a base.
@@ -52,7 +50,7 @@ impl Stager {
     async fn begin(&self, model: &Model, request: &Relay) -> Result<Arc<Staging>> {
         let demand = model.views.lock().demand().filter(|demand| demand.hash() == request.name.demand);
         let demand = demand.ok_or_else(|| Error::unavailable("this host has another demand now"))?;
-        let layout = self.engine.layout(request.layout, None).await?;
+        let layout = self.session.layout(request.layout, None).await?;
         model.stages.open(request.publish, &layout, &demand, Need::Speculative)
     }
 }

@@ -5,10 +5,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use crate::Want;
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
-use reshard_client::engine::{Lease, Want};
 use reshard_proto::Selector;
+use reshard_session::Lease;
 use tokio::sync::oneshot;
 
 use super::Model;

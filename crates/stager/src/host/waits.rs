@@ -6,10 +6,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use crate::{Staging, Tally};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use reshard_base::Result;
-use reshard_client::engine::{Staging, Tally};
 use reshard_proto::{PublishId, StagingReport, StagingState};
 
 /// How many versions are remembered. One that ends and is pushed out between two heartbeats goes unreported.
@@ -49,7 +49,7 @@ impl Drop for Waiter {
 /// A staging's publish, the milliseconds since readers asked, and its report.
 type Entry = (PublishId, u64, StagingReport);
 
-pub(crate) struct Waits {
+pub struct Waits {
     recent: Mutex<VecDeque<Arc<Wait>>>,
     /// The waits that ended well.
     pub seconds: Histogram,

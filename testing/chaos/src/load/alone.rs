@@ -8,7 +8,6 @@ use std::{
 };
 
 use reshard_base::Result;
-use reshard_bench::cluster;
 use reshard_client::{ConnectOptions, Store};
 
 use super::{Crew, RECOVER_WITHIN, TEND_EVERY, TIMEOUT, configure, connect};
@@ -24,7 +23,7 @@ pub fn alone(args: &ChaosArgs, seed: u64, out: &Path, program: Vec<OsString>) ->
     let store = runtime.block_on(connect(options, RECOVER_WITHIN))?;
     runtime.block_on(configure(store.clone()))?;
     let command_on = |_host| {
-        let mut command = cluster::command(&program)?;
+        let mut command = reshard_kit::command(&program)?;
         command.env("RESHARD_URL", &url);
         Ok(command)
     };

@@ -9,7 +9,7 @@ use std::{
 };
 
 use reshard_base::{Error, Result, random_u64};
-use reshard_bench::cluster::Process;
+use reshard_kit::Process;
 use rustix::process::Signal;
 
 use super::{BARE_HOST, Job, Manner, Part, STORES, cast::cast, progress_file, rank::Rank};

@@ -7,7 +7,7 @@ use std::{
 };
 
 use reshard_base::{Error, Result};
-use reshard_bench::cluster::command;
+use reshard_kit::command;
 
 use super::tool;
 

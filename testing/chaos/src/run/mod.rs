@@ -20,7 +20,7 @@ use std::{
 
 use plan::{Fault, Planner, Round};
 use reshard_base::{Context, Error, Result};
-use reshard_bench::cluster::Scratch;
+use reshard_kit::Scratch;
 use reshard_net::Role;
 use testbed::{Testbed, host_name};
 

@@ -10,7 +10,7 @@ use std::{
 
 use futures::{FutureExt, future::select_all};
 use reshard_base::Result;
-use reshard_bench::cluster::{Cluster, ClusterSpec, Fabric, HostSpec, Network, Roles};
+use reshard_kit::{Cluster, ClusterSpec, Fabric, HostSpec, Network, Roles};
 use tokio::{
     runtime::Runtime,
     time::{sleep, timeout},

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use reshard_base::{Error, NodeId, Result};
-use reshard_bench::cluster::Roles;
 use reshard_client::Store;
+use reshard_kit::Roles;
 
 use super::{Run, Step};
 use crate::{

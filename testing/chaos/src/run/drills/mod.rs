@@ -14,7 +14,7 @@ use std::{
 pub use backups::Backups;
 use fastrand::Rng;
 use reshard_base::{Error, Result};
-use reshard_bench::cluster::Process;
+use reshard_kit::Process;
 use reshard_net::Role;
 
 use super::Run;

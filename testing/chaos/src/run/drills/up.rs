@@ -8,8 +8,8 @@ use std::{
 
 use fastrand::Rng;
 use reshard_base::{Error, Result};
-use reshard_bench::cluster::{Process, Scratch, command};
 use reshard_client::{ConnectOptions, PublishOptions, Selector, Sources, Store, WriterOptions};
+use reshard_kit::{Process, Scratch, command};
 use rustix::process::Signal;
 use serde::Deserialize;
 

@@ -1,0 +1,35 @@
+//! The serving side of an exchange on the data lane.
+
+use reshard_base::{Error, Result};
+use reshard_net::Connection;
+use reshard_proto::message::DataResponse;
+
+/// How an exchange failed.
+pub enum Failure {
+    /// The peer is told, and may send another request.
+    Refused(Error),
+    /// The connection can't be used any more.
+    Broken(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Refused(error)
+    }
+}
+
+/// The end of an exchange whose answer has been sent, unless it failed.
+pub type Served = Result<(), Failure>;
+
+/// Answers a request.
+pub async fn reply(connection: &mut Connection, response: DataResponse, payload: &[u8]) -> Served {
+    connection.send_with(&Ok::<_, Error>(response), payload).await.map_err(Failure::Broken)
+}
+
+/// Runs `work` while showing the peer that this node lives, and stops if the peer hangs up.
+pub async fn working<T>(
+    connection: &mut Connection,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T, Failure> {
+    Ok(connection.working(work).await.map_err(Failure::Broken)??)
+}

@@ -1,0 +1,17 @@
+//! All of staging: bringing a version's bytes from the stores to a host.
+//!
+//! A read takes a lease on a version, has the model's [`Stagings`] open a [`Staging`] for it, and fills that. Each
+//! staging has a task that pulls its parcels into a buffer. A node's [`Stager`] does this once for all its host's
+//! readers, and relays the parcels. A client with no node on its host does it for itself.
+
+mod ahead;
+mod host;
+mod pull;
+mod stages;
+mod staging;
+mod tally;
+
+pub use host::Stager;
+pub use stages::{Need, Stagings};
+pub use staging::{Relayed, Staging, Want, check_order};
+pub use tally::Tally;
