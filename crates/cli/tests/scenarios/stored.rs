@@ -18,6 +18,8 @@ use crate::{
 };
 
 const HOSTS: usize = 2;
+/// The format that this release writes.
+const FORMAT: u32 = 2;
 
 /// Its bytes don't depend on a random number generator's version.
 fn model(version: u64) -> Model {
@@ -27,13 +29,13 @@ fn model(version: u64) -> Model {
     model
 }
 
-fn fixture() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scenarios/format-1.tar.gz")
+fn fixture(format: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/scenarios/format-{format}.tar.gz"))
 }
 
-fn tar(cluster: &Cluster, mode: &str) {
+fn tar(cluster: &Cluster, mode: &str, format: u32) {
     let mut tar = Command::new("tar");
-    tar.args([mode.as_ref(), fixture().as_os_str()]).args(["--no-same-owner", "data"]);
+    tar.args([mode.as_ref(), fixture(format).as_os_str()]).args(["--no-same-owner", "data"]);
     assert!(tar.current_dir(cluster.folder()).status().unwrap().success());
 }
 
@@ -41,9 +43,9 @@ fn empty() -> Cluster {
     Cluster::new(spec(&[BOTH, STORE], &[])).unwrap()
 }
 
-fn unpacked() -> Cluster {
+fn unpacked(format: u32) -> Cluster {
     let cluster = empty();
-    tar(&cluster, "-xzf");
+    tar(&cluster, "-xzf", format);
     cluster
 }
 
@@ -65,10 +67,15 @@ fn extent_files(cluster: &Cluster, host: usize) -> impl Iterator<Item = PathBuf>
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stored_cluster_opens_and_carries_on() {
-    let rig = running(unpacked()).await;
+    tokio::join!(open_and_carry_on(1, None), open_and_carry_on(2, Some(7)));
+}
+
+async fn open_and_carry_on(format: u32, step: Option<i64>) {
+    let rig = running(unpacked(format)).await;
     assert_eq!(rig.versions().await, [1, 3]);
     let first = rig.store.info(MODEL, Selector::Pin("first".into()), WAIT).await.unwrap().version;
     assert_eq!((first.number, first.meta.as_deref()), (1, Some("{\"step\":7}")));
+    assert_eq!(first.step, step);
     rig.check(3, &model(3)).await;
     assert_eq!(rig.publish(&model(4)).await, Ok(4));
     until("version 3 goes", async || rig.versions().await == [1, 4]).await;
@@ -77,7 +84,7 @@ async fn a_stored_cluster_opens_and_carries_on() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_log_of_two_formats_opens_and_its_folder_has_the_newer_number() {
-    let rig = running(unpacked()).await;
+    let rig = running(unpacked(1)).await;
     let options = PublishOptions { step: Some(-5), ..Default::default() };
     publish_ranks(std::slice::from_ref(&rig.store), MODEL, &[cut(&model(4), &[])], options).await.unwrap();
     for host in 0..HOSTS {
@@ -97,7 +104,7 @@ async fn a_log_of_two_formats_opens_and_its_folder_has_the_newer_number() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn damaged_extent_files_are_never_served_and_are_repaired() {
-    let cluster = unpacked();
+    let cluster = unpacked(1);
     for (place, path) in extent_files(&cluster, 1).enumerate() {
         let mut bytes = fs::read(&path).unwrap();
         match place % 3 {
@@ -116,7 +123,7 @@ async fn damaged_extent_files_are_never_served_and_are_repaired() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_folder_from_a_later_release_is_refused() {
-    let cluster = unpacked();
+    let cluster = unpacked(1);
     let path = cluster.data_dir(1).join("node.json");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"format\":1", "\"format\":99")).unwrap();
     let files = extent_files(&cluster, 1).count();
@@ -128,13 +135,17 @@ async fn a_folder_from_a_later_release_is_refused() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "writes the fixture of a new format"]
 async fn write_fixture() {
-    assert!(!fixture().exists(), "a format's fixture is never rewritten");
+    assert!(!fixture(FORMAT).exists(), "a format's fixture is never rewritten");
     let cluster = empty();
     reshard_node::init(&cluster.data_dir(0)).unwrap();
     let rig = running(cluster).await;
     rig.configure(1, Durability::Disk).await;
-    let options =
-        PublishOptions { meta: Some("{\"step\":7}".into()), pin: Some("first".into()), ..Default::default() };
+    let options = PublishOptions {
+        meta: Some("{\"step\":7}".into()),
+        pin: Some("first".into()),
+        step: Some(7),
+        ..Default::default()
+    };
     let pieces = [0, 1].map(|rank| cut(&model(1), &[(rank, 2)]));
     publish_ranks(std::slice::from_ref(&rig.store), MODEL, &pieces, options).await.unwrap();
     for version in [2, 3] {
@@ -144,5 +155,5 @@ async fn write_fixture() {
     for host in 0..HOSTS {
         rig.stop(host, WAIT).await.unwrap();
     }
-    tar(&rig, "-czf");
+    tar(&rig, "-czf", FORMAT);
 }

@@ -3,10 +3,11 @@
 
 use std::{fs, path::PathBuf};
 
-use reshard_base::{Error, ErrorKind::InvalidArgument, NodeId};
+use reshard_base::{Error, ErrorKind::InvalidArgument, NodeId, decode, encode};
 use reshard_proto::{
     Durability, ExtentId, HoldId, PublishOptions, Selector,
     catalog::{Catalog, Change, Command, Commit},
+    rejoin::Footing,
 };
 
 use crate::{
@@ -15,10 +16,10 @@ use crate::{
 };
 
 fn fixture(name: &str) -> PathBuf {
-    [env!("CARGO_MANIFEST_DIR"), "tests/fixtures/format-1", name].iter().collect()
+    [env!("CARGO_MANIFEST_DIR"), "tests/fixtures", name].iter().collect()
 }
 
-/// Every kind of entry, selector and error.
+/// Every kind of entry, selector and error that format 1 has.
 fn history() -> Vec<Command> {
     let model = || String::from(MODEL);
     let options = PublishOptions {
@@ -65,6 +66,22 @@ fn history() -> Vec<Command> {
     history
 }
 
+/// [`history`], and then what format 2 added.
+fn format_2_history() -> Vec<Command> {
+    let mut history = history();
+    for (token, footing) in [(4, Footing::Reopened), (5, Footing::Apart)] {
+        let Command::OpenGroup { mut group, layout } = open("c", &[token]) else { unreachable!() };
+        group.footing = footing;
+        history.push(Command::OpenGroup { group, layout });
+    }
+    let options =
+        PublishOptions { step: Some(-400), pin: Some("first".into()), move_pin: true, ..Default::default() };
+    history.push(Command::Commit(Commit { options, ..commit(4, 0) }));
+    let change = Change::MovePin { model: MODEL.into(), version: 41, name: "first".into() };
+    history.push(Command::Change { request: 99, change });
+    history
+}
+
 fn replay(commands: Vec<Command>) -> Catalog {
     let mut catalog = Catalog::default();
     commands.into_iter().for_each(|command| drop(catalog.apply(command)));
@@ -73,7 +90,7 @@ fn replay(commands: Vec<Command>) -> Catalog {
 
 /// The fixture of format 1 is one list, in which only decoding shows where each command ends.
 fn format_1_commands() -> Vec<Command> {
-    let stored = fs::read(fixture("commands.bin")).unwrap();
+    let stored = fs::read(fixture("format-1/commands.bin")).unwrap();
     let (count, mut rest) = stored.split_first().unwrap();
     let mut commands = Vec::new();
     while !rest.is_empty() {
@@ -99,13 +116,21 @@ fn stored_entries_keep_their_meaning() {
 }
 
 #[test]
-fn what_is_stored_now_reads_back() {
-    for command in history() {
-        assert_eq!(Command::from_stored(&command.to_stored()), Ok(command));
-    }
-    for catalog in [Catalog::default(), replay(history())] {
-        assert_eq!(Catalog::from_stored(&catalog.to_stored()), Ok(catalog));
-    }
+fn entries_of_format_2_keep_their_meaning_and_their_bytes() {
+    let stored: Vec<Vec<u8>> = decode(&fs::read(fixture("format-2/commands.bin")).unwrap(), "it").unwrap();
+    let commands: Vec<_> = stored.iter().map(|bytes| Command::from_stored(bytes).unwrap()).collect();
+    assert_eq!(commands, format_2_history());
+    assert_eq!(commands.iter().map(Command::to_stored).collect::<Vec<_>>(), stored);
+}
+
+#[test]
+fn a_snapshot_of_format_2_keeps_its_meaning_and_its_bytes() {
+    let stored = fs::read(fixture("format-2/catalog.bin")).unwrap();
+    let (catalog, replayed) = (Catalog::from_stored(&stored).unwrap(), replay(format_2_history()));
+    assert_eq!(catalog.to_stored(), stored);
+    assert_eq!((&catalog.models, &catalog.holds), (&replayed.models, &replayed.holds));
+    assert_eq!(catalog.models[MODEL].versions[&43].info.step, Some(-400));
+    assert_eq!(catalog.groups[&4].sealed.footing, Footing::Apart);
 }
 
 #[test]
@@ -117,7 +142,7 @@ fn a_later_format_is_refused() {
 
 #[test]
 fn a_stored_snapshot_opens_and_carries_on() {
-    let mut catalog = Catalog::from_stored(&fs::read(fixture("catalog.bin")).unwrap()).unwrap();
+    let mut catalog = Catalog::from_stored(&fs::read(fixture("format-1/catalog.bin")).unwrap()).unwrap();
     let numbers = |catalog: &Catalog| catalog.models[MODEL].versions.keys().copied().collect::<Vec<_>>();
     let replayed = replay(history());
     assert_eq!(
@@ -128,4 +153,14 @@ fn a_stored_snapshot_opens_and_carries_on() {
     catalog.apply(Command::Release(vec![HoldId(1)])).unwrap();
     catalog.apply(Command::Commit(commit(2, 0))).unwrap();
     assert_eq!(numbers(&catalog), [41, 43]);
+}
+
+#[test]
+#[ignore = "writes the fixtures of a new format"]
+fn write_fixtures() {
+    let commands: Vec<_> = format_2_history().iter().map(Command::to_stored).collect();
+    let catalog = replay(format_2_history()).to_stored();
+    fs::create_dir(fixture("format-2")).expect("a format's fixtures are never rewritten");
+    fs::write(fixture("format-2/commands.bin"), encode(&commands)).unwrap();
+    fs::write(fixture("format-2/catalog.bin"), catalog).unwrap();
 }
