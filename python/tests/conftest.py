@@ -85,6 +85,12 @@ def running(nodes: int = 3) -> Iterator[Cluster]:
             cluster.stop()
 
 
+@pytest.fixture(scope="session", autouse=True)
+def ctrl_c_interrupts() -> None:
+    """A shell's background job inherits SIGINT ignored, and Python leaves it so."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
 @pytest.fixture(scope="session")
 def cluster() -> Iterator[Cluster]:
     """Shared by all tests, so don't harm it."""

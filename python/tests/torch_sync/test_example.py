@@ -38,7 +38,8 @@ def small_llama(tmp_path_factory) -> Path:
 def test_both_replicas_equal_the_trainer_after_every_step(own_cluster, small_llama, kill_a_store):
     options = {"model": small_llama, "name": "policy", "steps": STEPS, "join-at": JOIN_AT}
     command = [sys.executable, RUN, *(f"--{key}={value}" for key, value in options.items())]
-    environment = {**os.environ, "PYTHONUNBUFFERED": "1"}
+    # On a busy machine, threads that spin for each other make the example many times slower.
+    environment = {**os.environ, "PYTHONUNBUFFERED": "1", "OMP_WAIT_POLICY": "passive"}
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=environment) as example:
         seen = []
         for line in example.stdout:
