@@ -67,4 +67,8 @@ only if the step's tasks are the whole group. Real torchrun was run on one node.
 ## Evidence
 
 The simulation's trainers now reopen, with and without steps, waits and retries. 100 seeds reopen about 2,500 times, skip
-119 publishes and refuse 194. 5,000 seeds are clean.
+119 publishes and refuse 194. 5,000 seeds are clean. With the ranks' pasts ignored, 33 of 100 seeds mix two steps.
+
+Nine trainers of four processes, each with other habits, ran for 100 s on three nodes. About 1% of their publishes failed
+on purpose, a node was killed five times, and the disk filled up near the end. None of 4,634 versions held two steps. The
+six that gave steps committed until the disk was full. The three that gave none were refused from their first seconds on.
