@@ -30,7 +30,7 @@ These runs were on 32 cores at a load average of 60 to 180, so they only show wh
 - pytest-xdist is safe, since each worker has its own cluster and runtime folder. Workers take whole files, which keeps
   the fixtures of a module together.
 - With 8 workers, 95% of the Python tests ended in about two minutes. The example's two tests were the slowest of the
-  rest: it gives torch all cores, whose threads spin. With `OMP_WAIT_POLICY=passive` one took 56 s, against about 100.
+  rest: it gives torch all cores, whose threads spin. With `OMP_WAIT_POLICY=passive` one took 56 s, against 93 s.
 - One test of Ctrl-C never ended, which I first took for slowness. A shell's background job inherits SIGINT ignored, and
   the Python half now runs as one. A fixture puts the handler back.
 - The Rust tests took 398 s, one binary after another. Chaos took 84 s of that.
