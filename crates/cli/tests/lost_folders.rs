@@ -230,9 +230,10 @@ fn the_last_log_stays_where_it_is() {
     let (home, args) = sole_voter();
     LogDamaged.inflict(&home.path("n"));
     let args = Vec::from_iter(args.iter().map(String::as_str));
+    let names = || Vec::from_iter(contents(&home.path("n/catalog")).into_keys());
+    let before = names();
     home.run(&args).fails(InvalidArgument, &["damaged", "no other", "backup"]);
-    let names = Vec::from_iter(contents(&home.path("n/catalog")).into_keys());
-    assert_eq!(names, ["log.mark", "log.redb"].map(|name| home.path("n/catalog").join(name)));
+    assert_eq!(names(), before);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::LogId;
 
-const FILE: &str = "log.progress";
+pub(crate) const FILE: &str = "log.progress";
 
 /// The last entry that is known to be committed. This is a stored type.
 #[derive(Clone, Copy, Serialize, Deserialize)]

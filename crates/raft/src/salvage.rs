@@ -12,6 +12,7 @@ use reshard_base::{Context, Error, NodeId, Result};
 
 use crate::{
     file::{DATABASE, Failure, Files, WATERMARK},
+    progress,
     storage::{Contents, owner},
 };
 
@@ -78,8 +79,8 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
 
 fn move_files(dir: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir(to)?;
-    // After a crash between the two, the mark alone is a damaged log, which is set aside in its turn.
-    for name in [DATABASE, WATERMARK] {
+    // After a crash part way, the mark alone is a damaged log, which is set aside in its turn.
+    for name in [DATABASE, progress::FILE, WATERMARK] {
         match fs::rename(dir.join(name), to.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             moved => moved?,
