@@ -85,7 +85,7 @@ impl Run<'_> {
             self.refusing = Some(host);
             cluster.start(host)?;
             let ended = |run: &mut Self| run.refusal.take().ok_or_else(|| Error::timeout("it still runs"));
-            let refusal = self.require(Event::Stall, "a voter that can't write its log", ended)?;
+            let refusal = self.require(Event::Misadvice, "a voter that can't write its sound log", ended)?;
             self.refusing = None;
             if BAD_ADVICE.iter().any(|word| refusal.contains(word)) {
                 let what = format!(
