@@ -225,6 +225,22 @@ async fn a_forced_majority_gives_no_number_twice_and_no_lower_latest() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_trainer_whose_last_commit_was_lost_is_told_to_open_again() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &[]).await;
+    let mut ranks = [Rank::open(&rig.store, &weights(0), 0, 1).await];
+    assert_eq!(commit(&mut ranks, &weights(1)).await, 1);
+    let backup = back_up(&rig, 0).await;
+    rig.start(0).unwrap();
+    assert_eq!(commit(&mut ranks, &weights(2)).await, 2);
+    restore(&rig, 0, &backup);
+    force(&rig, 0);
+    let outcome = ranks[0].publish(&weights(3), None).await.wait(WAIT).await;
+    assert_error(outcome, Conflict, &["lost its last commit", "open a new writer"]);
+    let mut ranks = [Rank::open(&rig.store, &weights(0), 0, 1).await];
+    assert_eq!(commit(&mut ranks, &weights(3)).await, BAND + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_second_force_passes_the_numbers_of_one_that_it_never_heard_of() {
     let rig = Rig::launch(&[VOTER, VOTER, VOTER, STORE, STORE], &[]).await;
     assert_eq!(rig.publish(&weights(1)).await, Ok(1));

@@ -9,7 +9,7 @@ use reshard_base::{Error, Hash, Result};
 
 use super::{Call, Pending, Step, durability, nodes::Nodes, publishing::Publishes};
 use crate::{
-    Time,
+    PublishId, Time,
     catalog::Command,
     limits::check_rank,
     message::{CatalogResponse, Opening},
@@ -145,5 +145,17 @@ impl Presence {
             step.reply(*call, response);
             false
         });
+    }
+}
+
+/// Ends the group if a rank has gone on from a commit that the catalog lacks. A rank begins a publish only once the one
+/// before was acknowledged, so a forced majority has lost that commit, and this publish would wait for ever.
+pub(super) fn end_if_commit_lost(step: &mut Step, publish: PublishId) {
+    let open = step.catalog.groups.get(&publish.group).filter(|group| group.ended.is_none());
+    if open.is_some_and(|group| publish.sequence > group.committed) {
+        let reason = Error::conflict(
+            "the writer group has ended: a forced majority has lost its last commit; open a new writer on every rank",
+        );
+        step.propose(Pending::Nothing, Command::EndGroup { group: publish.group, reason });
     }
 }
