@@ -50,7 +50,7 @@ pub enum DataRequest {
     /// Resolves and holds a version for a local reader, until `Release` or the connection's end.
     /// Answered with `Held`.
     Hold { model: String, selector: Selector },
-    /// Stagings the held version for a registered view. Answered with `Staged`, then the buffer's
+    /// Stages the held version for a registered view. Answered with `Staged`, then the buffer's
     /// descriptor. `known` is a demand that the reader has, and needn't be sent.
     Stage { view: Hash, known: Option<Hash> },
     /// Answered with `Done` while the node's renewals of the hold reach the catalog.
