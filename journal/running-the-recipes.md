@@ -16,7 +16,7 @@ within what the copies and the catalog survive, no call failed and no pin was lo
 | Replacing all three voters in turn stranded the running nodes. | It passes since nodes learn new voters. |
 | "Stop it, then `remove-node`" can't remove one of two voters. | It has its own recipe. |
 | Three voters that restart while one loses its disk had only `force-majority`, which can lose commits. | [`--voter-id`](lost-folders.md) |
-| After a forced majority on a survivor that lagged, the trainer's next commit waited out its whole timeout. | The trials that lose commits give it 20 s. |
+| After a forced majority on a survivor that lagged, the trainer's next commit waited out its whole timeout. | It now gets `Conflict`, and opens its writer again. |
 | Such a survivor lists versions whose files retention had already freed. | They read as lost until newer ones push them out. |
 
 The first trial of a double loss wiped five stores and lost nothing, since no pinned version had both copies there. It now

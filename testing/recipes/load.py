@@ -14,8 +14,6 @@ WORDS = 1 << 16
 # Retention keeps only the last few versions, so every tenth is pinned.
 PIN_EVERY = 10
 PAUSE_SECONDS = 0.1
-# A trainer whose last commit was lost hears only of a timeout, and then opens its writer again.
-LOST_COMMIT_SECONDS = 20
 
 
 def first_bytes():
@@ -27,7 +25,6 @@ class Load:
     def __init__(self, site, *, may_lose):
         self.site = site
         self.may_lose = may_lose
-        self.commit_seconds = LOST_COMMIT_SECONDS if may_lose else WAIT_SECONDS
         self.steps = {}  # The step that each version was acknowledged or read with.
         self.pinned = []
         self.acknowledged = 0
@@ -54,7 +51,7 @@ class Load:
             weights[:] = step
             try:
                 writer = writer or store.writer(MODEL, [reshard.Shard("w", weights)], timeout=WAIT_SECONDS)
-                version = writer.publish(timeout=WAIT_SECONDS).wait(self.commit_seconds)
+                version = writer.publish(timeout=WAIT_SECONDS).wait(WAIT_SECONDS)
                 if version <= self.acknowledged:
                     self.wrong.append(f"version {version} was acknowledged after {self.acknowledged}")
                 self._note(version, step)
