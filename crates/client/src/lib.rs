@@ -21,6 +21,8 @@
 //!
 //! Calls run on the caller's Tokio runtime, and so do publishes and lease renewals between calls.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod hold;
 mod local;
 mod reader;

@@ -1,9 +1,6 @@
 //! The node on this host, which a client uses when it can and does without when it can't.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
@@ -15,7 +12,7 @@ use reshard_proto::{
 };
 use reshard_session::expect;
 use reshard_session::{Lease, Renewal, Session, exchange};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 /// How long the node may be silent. Going on without it costs the relay, so this is generous.
 const NODE_PATIENCE: Duration = Duration::from_secs(5);
@@ -108,10 +105,11 @@ impl NodeHold {
     pub fn keep(self, session: &Arc<Session>, model: &str) -> Kept {
         let (sender, mut released) = oneshot::channel();
         let (mut connection, id, number) = (self.connection, self.id, self.version.number);
-        let (tasks, session, model) = (&session.goodbyes, session.clone(), model.to_owned());
-        tasks.spawn(async move {
+        let (spawner, session, model) = (session, session.clone(), model.to_owned());
+        spawner.spawn_goodbye(async move {
             loop {
                 let request = tokio::select! {
+                    biased;
                     _ = &mut released => DataRequest::Release,
                     () = connection.closed() => break,
                     () = tokio::time::sleep(HOLD_RENEWAL) => DataRequest::Ping,
@@ -127,6 +125,7 @@ impl NodeHold {
             let renewal = Renewal::adopt(&session, id);
             // The connection stays open meanwhile: a node that wakes up takes its end as a release.
             tokio::select! {
+                biased;
                 _ = &mut released => {}
                 lease = Lease::take(&session, &model, Selector::Number(number)) => {
                     if lease.is_err() {

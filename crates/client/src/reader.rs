@@ -1,7 +1,7 @@
 //! Staging a view of a version, and applying it.
 
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -49,7 +49,7 @@ struct Cache {
     bound: Option<Arc<Bound>>,
     planned: Option<Arc<Planned>>,
     /// The node's buffers, by id. Mapping one again would cost a page fault for every few pages.
-    mappings: HashMap<u64, Arc<Mapping>>,
+    mappings: BTreeMap<u64, Arc<Mapping>>,
 }
 
 /// One worker's view of a model. Dropping it takes the view out of its host's demand.

@@ -7,7 +7,7 @@ use futures::{
     future::{Either, ready, select},
     stream::FuturesUnordered,
 };
-use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result, random_u64};
+use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result};
 use reshard_memory::{Budget, Pool};
 use reshard_net::{Address, Connection, Endpoint, Lane, Traffic, Url};
 use reshard_plan::{Layout, Shard};
@@ -18,7 +18,7 @@ use reshard_proto::{
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
 };
 use reshard_session::expect;
-use reshard_session::{PATIENCE, Session};
+use reshard_session::{Environment, PATIENCE, Session};
 use reshard_stager::Stagings;
 
 use crate::{Held, Reader, Tensor, Writer, WriterOptions, local::LocalNode};
@@ -57,17 +57,31 @@ pub struct Store {
 impl Store {
     /// Connects, and checks that some node accepts the credential.
     pub async fn connect(options: ConnectOptions, timeout: Duration) -> Result<Self> {
-        let url = find_url(options.url)?;
-        let socket = match options.socket.or_else(|| variable("RESHARD_SOCKET").map(PathBuf::from)) {
-            _ if options.no_node => None,
-            Some(socket) => Some(socket),
-            None => Some(reshard_net::default_socket(&url)?),
-        };
+        let (environment, url) = (Environment::real(), find_url(options.url)?);
+        let socket =
+            match options.socket.or_else(|| environment.variable("RESHARD_SOCKET").map(PathBuf::from)) {
+                _ if options.no_node => None,
+                Some(socket) => Some(socket),
+                None => Some(reshard_net::default_socket(&url)?),
+            };
         reshard_net::raise_file_limit();
-        let session = Session::new(Endpoint::new(&url)?, !options.no_delta, None);
+        let session = Session::new_in(environment, Endpoint::new(&url)?, !options.no_delta, None);
+        Self::connect_through(session, socket, timeout).await
+    }
+
+    /// [`Store::connect`] with a session that has an environment and a transport of the caller's choice.
+    #[doc(hidden)]
+    pub async fn connect_through(
+        session: Arc<Session>,
+        socket: Option<PathBuf>,
+        timeout: Duration,
+    ) -> Result<Self> {
         let node = socket.map(|socket| Arc::new(LocalNode::new(session.clone(), Address::Unix(socket))));
         let store = Self { session, node };
-        store.session.within(timeout, || format!("connecting to {url}"), store.greet(timeout)).await?;
+        store
+            .session
+            .within(timeout, || format!("connecting to {}", store.url()), store.greet(timeout))
+            .await?;
         store.session.follow_voters(store.node().map(|node| node.address.clone()));
         Ok(store)
     }
@@ -285,7 +299,7 @@ impl Store {
     }
 
     async fn change(&self, change: Change, timeout: Duration) -> Result<CatalogResponse> {
-        let request = CatalogRequest::Change { request: random_u64(), change };
+        let request = CatalogRequest::Change { request: self.session.environment.random_u64(), change };
         let what = || "asking the catalog, which may still make the change".into();
         self.session.within(timeout, what, self.session.call(&request)).await
     }
@@ -318,11 +332,6 @@ impl Store {
 
 pub(crate) fn private_pool() -> Arc<Pool> {
     Pool::new(Budget::new("this process's memory", reshard_memory::memory_limit()), false)
-}
-
-/// An environment variable that is set and not empty.
-pub(crate) fn variable(name: &str) -> Option<String> {
-    std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
 fn find_url(given: Option<String>) -> Result<Url> {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Error, Result, Sighting, Stamp, random_u64};
+use reshard_base::{Error, Result, Sighting, Stamp};
 use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use tokio::{
@@ -138,7 +138,7 @@ impl Session {
                 answer => return answer,
             }
             search.lock().move_on(&address, hint);
-            let jitter = 0.5 + (random_u64() % 1000) as f64 / 1000.0;
+            let jitter = 0.5 + (self.environment.random_u64() % 1000) as f64 / 1000.0;
             sleep((PAUSE_PER_FAILURE * failures).mul_f64(jitter)).await;
             failures = (failures + 1).min(MAX_FAILURES);
         }
@@ -180,7 +180,7 @@ impl Session {
         let search = self.bearings.search.clone();
         let Some(leader) = search.lock().take_probe() else { return };
         let endpoint = self.endpoint.clone();
-        self.runtime.spawn(async move {
+        self.environment.spawn(async move {
             if probe(&endpoint, &leader).await.is_ok() {
                 search.lock().heard(&leader);
             }
@@ -201,7 +201,7 @@ impl Session {
     /// Keeps the list of voters fresh while this client makes no calls, since all that it knows may be replaced
     /// meanwhile. It asks its host's `node` if that answers, so that idle readers cost the leader nothing.
     pub fn follow_voters(self: &Arc<Self>, node: Option<Address>) {
-        self.runtime.spawn(follow_voters(Arc::downgrade(self), node));
+        self.environment.spawn(follow_voters(Arc::downgrade(self), node));
     }
 
     async fn refresh_voters(&self, node: Option<&Address>) {

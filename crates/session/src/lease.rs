@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, Result, random_u64};
+use reshard_base::{Error, ErrorKind, Result};
 use reshard_proto::{
     HoldId, Selector,
     limits::{HOLD_LEASE, HOLD_RENEWAL},
@@ -62,7 +62,7 @@ impl Renewal {
         let mut leases = session.leases.lock();
         leases.held.push(hold.clone());
         if !std::mem::replace(&mut leases.renewing, true) {
-            session.runtime.spawn(renew_for_ever(Arc::downgrade(session)));
+            session.environment.spawn(renew_for_ever(Arc::downgrade(session)));
         }
         Self { session: session.clone(), hold, own }
     }
@@ -81,7 +81,7 @@ impl Drop for Renewal {
             // Past the lease there is nothing left to release.
             let release =
                 async move { timeout(HOLD_LEASE, session.call(&CatalogRequest::Release(id))).await };
-            self.session.goodbyes.spawn_on(release, &self.session.runtime);
+            self.session.spawn_goodbye(release);
         }
     }
 }
@@ -108,7 +108,7 @@ impl Lease {
     /// Resolves and holds in one step. [`Selector::After`] doesn't wait here.
     pub async fn take(session: &Arc<Session>, model: &str, selector: Selector) -> Result<Self> {
         // Made first, so that a call that is cancelled still releases.
-        let renewal = Renewal::new(session, HoldId(random_u64()), true);
+        let renewal = Renewal::new(session, HoldId(session.environment.random_u64()), true);
         let resolved = session.resolve(model, selector, renewal.hold.id).await?;
         renewal.set_version(model, resolved.version.number);
         Ok(Self { resolved, renewal })

@@ -1,9 +1,12 @@
 //! One process's way to a cluster: its connections, the search for the leader, leases, layouts and couriers.
 //! Clients and nodes each have one [`Session`].
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod answers;
 mod catalog;
 mod envelope;
+mod environment;
 mod lease;
 mod marks;
 pub mod outlet;
@@ -14,12 +17,13 @@ pub mod serve;
 use std::{
     path::PathBuf,
     sync::{Arc, atomic::AtomicU64},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
 pub use catalog::{call_voter, patience_for};
 pub use envelope::{CatalogCall, CatalogReply, Errand, Signed};
+pub use environment::{Environment, Globals, Process};
 pub use lease::Lease;
 pub use lease::Renewal;
 use parking_lot::Mutex;
@@ -29,6 +33,7 @@ use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::Layout;
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::{task::JoinHandle, time::Instant};
 use tokio_util::task::TaskTracker;
 
 /// How long a peer may be silent before another is tried. A live one sends keepalives meanwhile.
@@ -85,13 +90,23 @@ pub struct Session {
     trouble: Mutex<Option<(Instant, Error)>>,
     /// Goodbyes that a clean exit waits for: releases of holds, and ranks leaving their groups.
     pub goodbyes: TaskTracker,
-    /// Handles may be dropped on any thread, and still have to start their goodbyes.
-    pub runtime: tokio::runtime::Handle,
+    /// Its tasks, randomness and surroundings.
+    pub environment: Environment,
 }
 
 impl Session {
     /// Must be called inside the runtime that is to run its background tasks.
     pub fn new(endpoint: Endpoint, delta: bool, own: Option<(String, PathBuf)>) -> Arc<Self> {
+        Self::new_in(Environment::real(), endpoint, delta, own)
+    }
+
+    /// [`Session::new`] in any environment.
+    pub fn new_in(
+        environment: Environment,
+        endpoint: Endpoint,
+        delta: bool,
+        own: Option<(String, PathBuf)>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             bearings: catalog::Bearings::new(endpoint.url().addresses()),
             marks: Mutex::default(),
@@ -105,8 +120,16 @@ impl Session {
             couriers: Mutex::default(),
             trouble: Mutex::default(),
             goodbyes: TaskTracker::new(),
-            runtime: tokio::runtime::Handle::current(),
+            environment,
         })
+    }
+
+    /// Starts a task that a clean exit waits for.
+    pub fn spawn_goodbye<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        self.environment.spawn(self.goodbyes.track_future(task))
     }
 
     /// Connects to the store or stager at an advertised address.

@@ -6,14 +6,17 @@
 use std::{
     pin::pin,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use reshard_base::Error;
 use reshard_net::Connection;
 use reshard_proto::message::{Body, DataResponse};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use crate::serve::{Failure, Served, working};
 

@@ -2,8 +2,10 @@
 
 use std::{
     collections::{BTreeSet, VecDeque},
-    time::{Duration, Instant},
+    time::Duration,
 };
+
+use tokio::time::Instant;
 
 /// The most voters' addresses that are remembered.
 const MAX_CANDIDATES: usize = 64;

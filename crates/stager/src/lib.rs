@@ -4,6 +4,8 @@
 //! staging has a task that pulls its parcels into a buffer. A node's [`Stager`] does this once for all its host's
 //! readers, and relays the parcels. A client with no node on its host does it for itself.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod ahead;
 mod host;
 mod pull;

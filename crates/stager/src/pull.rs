@@ -1,12 +1,12 @@
 //! The task that carries out a staging's schedule, and the single pulls that it starts.
 
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use reshard_base::{Checksum, Context, Error, ErrorKind, Result, random_u64};
+use reshard_base::{Checksum, Context, Error, ErrorKind, Result};
 use reshard_net::Connection;
 use reshard_plan::{Parcel, copy_past_cache, delta};
 use reshard_proto::{
@@ -18,6 +18,7 @@ use reshard_session::expect;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::{self, AbortHandle, JoinError, JoinSet},
+    time::Instant,
 };
 
 use super::staging::{Filled, Input, Progress, Slots};
@@ -41,14 +42,14 @@ pub(super) struct Puller {
     progress: watch::Sender<Progress>,
     scheduler: Scheduler,
     began: Instant,
-    extents: HashMap<u32, Located>,
+    extents: BTreeMap<u32, Located>,
     wants: usize,
     /// An extent has gone, as after an aborted publish. Pulling rests until extents are located again.
     halted: bool,
     pulls: JoinSet<Result<()>>,
-    parcels: HashMap<task::Id, u32>,
-    cancels: HashMap<u32, AbortHandle>,
-    waiters: HashMap<u32, Vec<oneshot::Sender<()>>>,
+    parcels: BTreeMap<task::Id, u32>,
+    cancels: BTreeMap<u32, AbortHandle>,
+    waiters: BTreeMap<u32, Vec<oneshot::Sender<()>>>,
 }
 
 impl Puller {
@@ -61,20 +62,23 @@ impl Puller {
     ) -> Self {
         let parcels = (0..slots.plan.parcel_count()).map(|index| slots.plan.parcel(index));
         Self {
-            scheduler: Scheduler::new(parcels.map(|parcel| (parcel.extent, parcel.len)), random_u64() as u32),
+            scheduler: Scheduler::new(
+                parcels.map(|parcel| (parcel.extent, parcel.len)),
+                session.environment.random_u64() as u32,
+            ),
             session,
             slots,
             base,
             membership,
             progress,
             began: Instant::now(),
-            extents: HashMap::new(),
+            extents: BTreeMap::new(),
             wants: 0,
             halted: false,
             pulls: JoinSet::new(),
-            parcels: HashMap::new(),
-            cancels: HashMap::new(),
-            waiters: HashMap::new(),
+            parcels: BTreeMap::new(),
+            cancels: BTreeMap::new(),
+            waiters: BTreeMap::new(),
         }
     }
 
@@ -155,7 +159,7 @@ impl Puller {
                     kind,
                     address,
                 };
-                let handle = self.pulls.spawn(pull.run());
+                let handle = self.session.environment.spawn_in(&mut self.pulls, pull.run());
                 self.parcels.insert(handle.id(), parcel);
                 self.cancels.insert(parcel, handle);
             }
@@ -212,7 +216,7 @@ impl Pull {
     async fn run(self) -> Result<()> {
         let Parcel { offset, len, .. } = self.slots.plan.parcel(self.parcel);
         if let Some(touch) = self.slots.buffer.touching(offset as usize..offset as usize + len as usize) {
-            _ = task::spawn_blocking(touch).await;
+            self.session.environment.blocking(touch).await;
         }
         // SAFETY: the slot is inside the buffer, which `self.slots` keeps alive. The scheduler gives an
         // unfilled parcel to one pull at a time, and nothing reads a slot before it is filled.

@@ -156,7 +156,7 @@ impl Stagings {
         let ((inputs, receiver), (sender, progress)) =
             (mpsc::unbounded_channel(), watch::channel(Progress::Pulling));
         let puller = Puller::new(self.session.clone(), slots.clone(), base, membership, sender);
-        self.session.runtime.spawn(puller.run(receiver));
+        self.session.environment.spawn(puller.run(receiver));
         Arc::new(Staging { session: self.session.clone(), demand, slots, inputs, progress })
     }
 
@@ -176,7 +176,7 @@ impl Stagings {
         let in_use = stagings.iter().filter(|staging| staging.plan().bytes() == plan.bytes()).count();
         for touch in (in_use + self.pool.spare_ids().len()..count).map_while(|_| self.pool.prepare(len).ok())
         {
-            self.session.runtime.spawn_blocking(touch);
+            drop(self.session.environment.blocking(touch));
         }
     }
 

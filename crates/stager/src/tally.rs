@@ -1,16 +1,12 @@
 //! Where one staging's bytes came from, for operators.
 
-use std::{
-    cmp::Reverse,
-    collections::HashMap,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use reshard_proto::{
     MAX_SOURCES, SourceKey, SourceShare, StagingReport, StagingState, message::Body, pull::Kind,
 };
+use tokio::time::Instant;
 
 use super::Staging;
 
@@ -21,7 +17,7 @@ struct Counts {
     store_bytes: u64,
     relay_bytes: u64,
     /// Each source's bytes, and its pulls that haven't delivered.
-    sources: HashMap<SourceKey, (u64, u32)>,
+    sources: BTreeMap<SourceKey, (u64, u32)>,
 }
 
 /// Counts one staging's pulls. Keeping it doesn't keep the buffer.

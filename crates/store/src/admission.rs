@@ -3,13 +3,13 @@
 //! An extent is only announced once both its stores have it. So all stores take waiting extents in the same
 //! order, by the writer's turn, and not in the order in which they happened to arrive.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, futures::Notified};
+use tokio::{
+    sync::{Notify, futures::Notified},
+    time::Instant,
+};
 
 /// How many extents are read from the network at a time.
 const ADMITTED: usize = 8;

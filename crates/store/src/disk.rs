@@ -7,94 +7,112 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use reshard_base::{Result, random_u64};
+use reshard_base::Result;
 use rustix::fs::{Advice, OFlags, fadvise, fstatvfs};
 
 use super::direct::write_from_start;
 
-const SUFFIX: &str = "extent";
+/// The folder of a store's files.
+pub trait Disk: Send + Sync {
+    /// Where it is.
+    fn dir(&self) -> &Path;
+    /// The paths of its files. An error ends the list.
+    fn list(&self) -> io::Result<Vec<io::Result<PathBuf>>>;
+    /// The size of its file system.
+    fn space(&self) -> io::Result<Space>;
+    /// Creates or overwrites a file, and returns once it would survive a loss of power.
+    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 2]) -> io::Result<()>;
+    /// Makes the files' names survive a loss of power.
+    fn sync_names(&self) -> io::Result<()>;
+    /// Opens a file for reading.
+    fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>>;
+    /// Deletes a file. A loss of power may bring it back, until the names are synced.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+}
 
-/// The folder of extent files.
-pub(super) struct Disk {
+/// A file that is open for reading.
+pub trait FileReader {
+    /// Its length in bytes.
+    fn size(&self) -> io::Result<u64>;
+    /// Fills `bytes` from `offset` on.
+    fn read_at(&self, bytes: &mut [u8], offset: usize) -> io::Result<()>;
+    /// Makes its bytes survive a loss of power.
+    fn sync(&self) -> io::Result<()>;
+    /// Makes the next reads come from the disk, and not from the page cache.
+    fn forget_cache(&self) -> io::Result<()>;
+}
+
+/// The size of a file system.
+pub struct Space {
+    /// All of it.
+    pub total_bytes: u64,
+    /// What this user may still take.
+    pub free_bytes: u64,
+}
+
+/// A folder of the operating system's.
+pub struct Folder {
     dir: PathBuf,
     handle: File,
 }
 
-/// The size of a file system.
-pub(super) struct Space {
-    pub total_bytes: u64,
-    pub free_bytes: u64,
-}
-
-/// A file that is open for reading.
-pub(super) struct Reader(File);
-
-impl Disk {
+impl Folder {
+    /// Opens the folder, and creates it if need be.
     pub fn open(dir: &Path) -> Result<Self> {
         reshard_net::create_dir(dir)?;
         Ok(Self { dir: dir.to_owned(), handle: File::open(dir)? })
     }
+}
 
-    /// The paths of the extent files. An error ends the list.
-    pub fn list(&self) -> io::Result<impl Iterator<Item = io::Result<PathBuf>> + use<>> {
-        let paths = fs::read_dir(&self.dir)?.map(|entry| Ok(entry?.path()));
-        let is_other = |path: &PathBuf| path.extension().is_none_or(|suffix| suffix != SUFFIX);
-        Ok(paths.filter(move |path| !path.as_ref().is_ok_and(is_other)))
-    }
-
-    pub fn dir(&self) -> &Path {
+impl Disk for Folder {
+    fn dir(&self) -> &Path {
         &self.dir
     }
 
-    /// A path that no file has.
-    pub fn new_path(&self) -> PathBuf {
-        self.dir.join(format!("{:016x}.{SUFFIX}", random_u64()))
+    fn list(&self) -> io::Result<Vec<io::Result<PathBuf>>> {
+        Ok(fs::read_dir(&self.dir)?.map(|entry| Ok(entry?.path())).collect())
     }
 
-    pub fn space(&self) -> io::Result<Space> {
+    fn space(&self) -> io::Result<Space> {
         let disk = fstatvfs(&self.handle)?;
         Ok(Space { total_bytes: disk.f_blocks * disk.f_frsize, free_bytes: disk.f_bavail * disk.f_frsize })
     }
 
-    /// Creates or overwrites a file, and returns once it would survive a loss of power.
-    pub fn write(&self, path: &Path, new: bool, parts: [&[u8]; 2]) -> io::Result<()> {
+    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 2]) -> io::Result<()> {
         let file = File::options().write(true).create_new(new).mode(0o600).open(path)?;
         write_from_start(&file, parts)?;
         file.sync_data()?;
         if new { self.sync_names() } else { Ok(()) }
     }
 
-    /// Makes the files' names survive a loss of power.
-    pub fn sync_names(&self) -> io::Result<()> {
+    fn sync_names(&self) -> io::Result<()> {
         self.handle.sync_all()
     }
 
-    pub fn read(&self, path: &Path) -> io::Result<Reader> {
+    fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
         // A wrong bit in an inode can turn a file into a pipe, and opening a pipe would wait for ever.
-        File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path).map(Reader)
+        Ok(Box::new(File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path)?))
     }
 
-    pub fn remove(&self, path: &Path) -> io::Result<()> {
+    fn remove(&self, path: &Path) -> io::Result<()> {
         fs::remove_file(path)
     }
 }
 
-impl Reader {
-    pub fn len(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+impl FileReader for File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
     }
 
-    /// Fills `bytes` from `offset` on.
-    pub fn read_at(&self, bytes: &mut [u8], offset: usize) -> io::Result<()> {
-        self.0.read_exact_at(bytes, offset as u64)
+    fn read_at(&self, bytes: &mut [u8], offset: usize) -> io::Result<()> {
+        self.read_exact_at(bytes, offset as u64)
     }
 
-    pub fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
     }
 
-    /// Makes the next reads come from the disk, and not from the page cache.
-    pub fn forget_cache(&self) -> io::Result<()> {
-        Ok(fadvise(&self.0, 0, None, Advice::DontNeed)?)
+    fn forget_cache(&self) -> io::Result<()> {
+        Ok(fadvise(self, 0, None, Advice::DontNeed)?)
     }
 }

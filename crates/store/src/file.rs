@@ -11,7 +11,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -19,13 +19,16 @@ use reshard_base::{Context, Error, Result, checksum};
 use reshard_memory::{Budget, Memory, Pool};
 use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES};
 use reshard_proto::{Seal, salvage::Outline};
+use reshard_session::Environment;
+use tokio::time::Instant;
 
 use super::{
-    disk::{Disk, Reader},
+    disk::{Disk, FileReader},
     fault::Fault,
     header::{HEADER_BYTES, Header, Label},
 };
 
+const SUFFIX: &str = "extent";
 /// The most that is left free on the disk, so that the catalog's log can still be written.
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 
@@ -49,7 +52,8 @@ pub(super) enum Found {
 
 /// The store's files.
 pub(super) struct Files {
-    disk: Disk,
+    environment: Environment,
+    disk: Box<dyn Disk>,
     budget: Arc<Budget>,
     spares: Mutex<Vec<Slot>>,
     /// Freed files that mustn't be reused. They go with the next unwanted spares, on a thread that may wait for a disk.
@@ -70,12 +74,18 @@ pub(super) struct ExtentFile {
 
 impl Files {
     /// Opens the folder, and lists the files in it.
-    pub fn open(dir: &Path, budget: Arc<Budget>) -> Result<(Arc<Self>, Vec<Found>)> {
-        let (disk, (spares, condemned, overdraft)) = (Disk::open(dir)?, Default::default());
+    pub fn open(
+        environment: Environment,
+        disk: Box<dyn Disk>,
+        budget: Arc<Budget>,
+    ) -> Result<(Arc<Self>, Vec<Found>)> {
+        let (spares, condemned, overdraft) = Default::default();
         let chunks = Pool::new(Budget::new("the buffers for reading", u64::MAX), false);
-        let files = Arc::new(Self { disk, budget, spares, condemned, chunks, overdraft });
+        let files = Arc::new(Self { environment, disk, budget, spares, condemned, chunks, overdraft });
         let mut found = Vec::new();
-        for path in files.disk.list()? {
+        let dir = files.disk.dir();
+        let is_other = |path: &PathBuf| path.extension().is_none_or(|suffix| suffix != SUFFIX);
+        for path in files.disk.list()?.into_iter().filter(|path| !path.as_ref().is_ok_and(is_other)) {
             match path.map_err(|error| Fault::of_file(format!("listing {dir:?}"), error)) {
                 Ok(path) => found.extend(files.adopt(path)?),
                 Err(Fault::Damaged(why)) => {
@@ -91,8 +101,8 @@ impl Files {
     fn adopt(self: &Arc<Self>, path: PathBuf) -> Result<Option<Found>> {
         let mut len = 0;
         let header = self.disk.read(&path).and_then(|file| {
-            len = file.len()?.saturating_sub(HEADER_BYTES as u64).min(MAX_EXTENT_BYTES as u64) as usize;
-            read_header(&file)
+            len = file.size()?.saturating_sub(HEADER_BYTES as u64).min(MAX_EXTENT_BYTES as u64) as usize;
+            read_header(&*file)
         });
         let (label, why) = match header.map_err(|error| unreadable(&path, error)) {
             Ok(header) => {
@@ -178,7 +188,8 @@ impl Files {
     }
 
     fn claim(&self, len: usize, credit_bytes: u64) -> Result<Slot> {
-        let slot = Slot { path: self.disk.new_path(), len, since: Instant::now() };
+        let path = self.disk.dir().join(format!("{:016x}.{SUFFIX}", self.environment.random_u64()));
+        let slot = Slot { path, len, since: Instant::now() };
         let space = self.disk.space()?;
         let reserve = (space.total_bytes / 32).min(MAX_RESERVE_BYTES);
         if space.free_bytes + credit_bytes.min(reserve / 2) < slot.bytes() + reserve {
@@ -262,7 +273,7 @@ impl ExtentFile {
 
     /// Syncs the file and its name, which a process that crashed may have left unsynced.
     pub fn sync(&self) -> Result<(), Fault> {
-        self.with_reader(Reader::sync)?;
+        self.with_reader(|file| file.sync())?;
         Ok(self.files.disk.sync_names().context(|| format!("syncing {:?}", self.files.disk.dir()))?)
     }
 
@@ -293,8 +304,8 @@ impl ExtentFile {
         Ok(Outline { len: len as u32, sums })
     }
 
-    fn with_reader<T>(&self, read: impl FnOnce(&Reader) -> io::Result<T>) -> Result<T, Fault> {
-        let result = self.files.disk.read(self.path()).and_then(|file| read(&file));
+    fn with_reader<T>(&self, read: impl FnOnce(&dyn FileReader) -> io::Result<T>) -> Result<T, Fault> {
+        let result = self.files.disk.read(self.path()).and_then(|file| read(&*file));
         result.map_err(|error| unreadable(self.path(), error))
     }
 
@@ -325,14 +336,14 @@ fn unreadable(path: &Path, error: io::Error) -> Fault {
 }
 
 /// A file that ends within its header may still have the seal, so zeros stand in for the rest.
-fn read_header(file: &Reader) -> io::Result<Header> {
+fn read_header(file: &dyn FileReader) -> io::Result<Header> {
     let mut header = Header([0; HEADER_BYTES]);
-    let len = file.len()?.min(HEADER_BYTES as u64) as usize;
+    let len = file.size()?.min(HEADER_BYTES as u64) as usize;
     file.read_at(&mut header.0[..len], 0)?;
     Ok(header)
 }
 
-fn read_chunks(file: &Reader, seal: &Seal, first: usize, bytes: &mut [u8]) -> io::Result<()> {
+fn read_chunks(file: &dyn FileReader, seal: &Seal, first: usize, bytes: &mut [u8]) -> io::Result<()> {
     file.read_at(bytes, HEADER_BYTES + first * CHUNK_BYTES)?;
     match seal.matches(first, bytes) {
         true => Ok(()),

@@ -13,7 +13,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Error, Hash, Result, random_u64};
+use reshard_base::{Error, Hash, Result};
 use reshard_memory::Buffer;
 use reshard_proto::{
     Discard, Durability, ExtentId, Generation, Inventory, Ledger, PublishId, Seal, salvage::Outline,
@@ -94,10 +94,10 @@ pub(super) struct Index {
 }
 
 impl Index {
-    /// Lists the files that were on the disk at the start.
-    pub fn new(files: Vec<Found>) -> Self {
+    /// Lists the files that were on the disk at the start. `process` is random, and names this start.
+    pub fn new(files: Vec<Found>, process: u64) -> Self {
         let (sound, damaged, nameless, damage_found) = Default::default();
-        let mut index = Self { sound, damaged, nameless, ledger: Ledger::new(random_u64()), damage_found };
+        let mut index = Self { sound, damaged, nameless, ledger: Ledger::new(process), damage_found };
         for found in files {
             match found {
                 // A crash can leave an extent twice, and either may be the torn or damaged one.

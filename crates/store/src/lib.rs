@@ -3,6 +3,8 @@
 //! It knows nothing of tensors or versions. It takes extents, cuts parcels by the strides that a reader
 //! sends, and frees an extent only on the catalog's word.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod admission;
 mod cut;
 mod direct;
@@ -30,6 +32,7 @@ use std::{
     },
 };
 
+pub use disk::{Disk, FileReader, Folder, Space};
 use fault::Fault;
 use file::{ExtentFile, Files};
 use index::{ExtentCopy, Index};
@@ -37,8 +40,8 @@ use parking_lot::Mutex;
 use reshard_base::{Context, Error, Hash, NodeId, Result};
 use reshard_memory::{Budget, Pool};
 use reshard_proto::{Discard, Durability, ExtentId, Generation, Inventory, NodeStats, PublishId, Seal};
-use reshard_session::outlet::Outlet;
 use reshard_session::serve::Failure;
+use reshard_session::{Environment, outlet::Outlet};
 use tokio::sync::{Semaphore, watch};
 
 /// How many parcels are packed or read from the disk at a time, which bounds their scratch memory.
@@ -59,6 +62,7 @@ struct Counters {
 /// A node's store.
 pub struct Store {
     id: NodeId,
+    environment: Environment,
     index: Mutex<Index>,
     files: Arc<Files>,
     memory: Arc<Budget>,
@@ -82,10 +86,23 @@ pub struct Store {
 impl Store {
     /// Lists the extents on the disk, and starts the background work.
     pub fn open(id: NodeId, dir: &Path, memory: Arc<Budget>, disk: Arc<Budget>) -> Result<Arc<Self>> {
-        let (files, found) = Files::open(dir, disk).context(|| format!("the store's folder {dir:?}"))?;
+        let open = |folder| Self::open_on(Environment::real(), Box::new(folder), id, memory, disk);
+        Folder::open(dir).and_then(open).context(|| format!("the store's folder {dir:?}"))
+    }
+
+    /// [`Store::open`] in any environment and on any disk.
+    pub fn open_on(
+        environment: Environment,
+        disk: Box<dyn Disk>,
+        id: NodeId,
+        memory: Arc<Budget>,
+        disk_budget: Arc<Budget>,
+    ) -> Result<Arc<Self>> {
+        let (files, found) = Files::open(environment.clone(), disk, disk_budget)?;
         let store = Arc::new(Self {
             id,
-            index: Mutex::new(Index::new(found)),
+            index: Mutex::new(Index::new(found, environment.random_u64())),
+            environment,
             files,
             pool: Pool::new(memory.clone(), false),
             memory,
@@ -103,8 +120,8 @@ impl Store {
             outlet: Outlet::of_store(),
             counters: Counters::default(),
         });
-        tokio::spawn(store.clone().keep_spares());
-        tokio::spawn(store.clone().scrub());
+        store.environment.spawn(store.clone().keep_spares());
+        store.environment.spawn(store.clone().scrub());
         Ok(store)
     }
 
@@ -244,11 +261,6 @@ impl Store {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let store = self.clone();
-        match tokio::task::spawn_blocking(move || work(&store)).await {
-            Ok(result) => result,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The process is exiting.
-            Err(_) => std::future::pending().await,
-        }
+        self.environment.blocking(move || work(&store)).await
     }
 }

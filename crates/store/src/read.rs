@@ -7,13 +7,16 @@
 use std::{
     ops::Deref,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use reshard_base::Result;
 use reshard_memory::{Buffer, Memory};
 use reshard_plan::{CHUNK_BYTES, Gather};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
 
 use super::{ExtentCopy, Store, fault::Fault};
 

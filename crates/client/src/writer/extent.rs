@@ -1,9 +1,9 @@
 //! Getting one extent onto two stores.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -16,7 +16,7 @@ use reshard_proto::{
     placement::StoreEntry,
 };
 use reshard_session::{PATIENCE, exchange};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{
     rank::Rank,
@@ -121,7 +121,7 @@ impl<'a> Extent<'a> {
         let history = self.shared.history.as_ref();
         let mut slow_after =
             history.map_or(SLOW_AT_FIRST, |history| (history.slowest * SLOW_FACTOR).max(SLOW_AT_LEAST));
-        let (mut puts, mut trying, mut failed) = (FuturesUnordered::new(), Vec::new(), HashMap::new());
+        let (mut puts, mut trying, mut failed) = (FuturesUnordered::new(), Vec::new(), BTreeMap::new());
         let mut wanted = 2;
         while holders.len() < 2 {
             while holders.len() + trying.len() < wanted {
@@ -167,7 +167,7 @@ impl<'a> Extent<'a> {
         if self.turn == 0 && rank.layout.extent_count() >= MIN_EXTENTS_TO_HURRY {
             let extents =
                 vec![(self.seal.id.index, Placed { digest: self.seal.digest(), holders: [holder; 2] })];
-            tokio::spawn(tokio::time::timeout(PATIENCE, async move {
+            self.shared.rank.session.environment.spawn(tokio::time::timeout(PATIENCE, async move {
                 rank.send_receipt(publish, extents, None).await
             }));
         }

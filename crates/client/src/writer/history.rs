@@ -18,12 +18,17 @@ use crate::Store;
 /// How many writers are remembered. A process is usually one rank of a few models.
 const MAX_RECORDS: usize = 4096;
 
-/// Oldest first, with one for each seat and run.
-static RECORDS: Mutex<VecDeque<Arc<Record>>> = Mutex::new(VecDeque::new());
+/// A process's records, oldest first, with one for each seat and run.
+type Records = Mutex<VecDeque<Arc<Record>>>;
 
 /// A place that a process takes in one group after another.
-#[derive(Clone, PartialEq, Eq)]
 pub(super) struct Seat {
+    name: SeatName,
+    records: Arc<Records>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+struct SeatName {
     /// A forked child doesn't continue its parent's writers.
     process: u32,
     cluster: u64,
@@ -34,7 +39,7 @@ pub(super) struct Seat {
 
 /// One writer's part in its group. It outlives the writer.
 pub(super) struct Record {
-    seat: Seat,
+    seat: SeatName,
     pub run: String,
     /// The hash of the rank's declaration.
     declaration: Hash,
@@ -56,13 +61,18 @@ pub(super) struct Vacancy {
 impl Seat {
     pub fn new(store: &Store, model: &str, rank: u32, world_size: u32) -> Self {
         let (process, cluster) = (std::process::id(), store.url().cluster_id());
-        Self { process, cluster, model: model.to_owned(), rank, world_size }
+        let name = SeatName { process, cluster, model: model.to_owned(), rank, world_size };
+        Self { name, records: store.session().environment.global() }
     }
 
     /// The last writer in this seat under `run`, or else under any name.
     fn last(&self, run: &str) -> Option<Arc<Record>> {
-        let records = RECORDS.lock();
-        records.iter().filter(|record| record.seat == *self).max_by_key(|record| record.run == run).cloned()
+        let records = self.records.lock();
+        records
+            .iter()
+            .filter(|record| record.seat == self.name)
+            .max_by_key(|record| record.run == run)
+            .cloned()
     }
 
     pub fn past(&self, run: &str) -> Option<Past> {
@@ -73,10 +83,10 @@ impl Seat {
     /// Starts the record of a writer that has just opened.
     pub fn record(self, run: &str, declaration: Hash, progress: Progress) -> Arc<Record> {
         let (run, progress, vacancy) = (run.to_owned(), Mutex::new(progress), Mutex::default());
-        let record = Arc::new(Record { seat: self, run, declaration, progress, vacancy });
+        let record = Arc::new(Record { seat: self.name, run, declaration, progress, vacancy });
         // A rank that is alone is always in step.
         if record.seat.world_size > 1 {
-            let mut records = RECORDS.lock();
+            let mut records = self.records.lock();
             records.retain(|other| other.seat != record.seat || other.run != record.run);
             if records.len() == MAX_RECORDS {
                 records.pop_front();
@@ -87,12 +97,12 @@ impl Seat {
     }
 
     pub fn forget(&self) {
-        RECORDS.lock().retain(|record| record.seat != *self);
+        self.records.lock().retain(|record| record.seat != self.name);
     }
 
     /// The last writer in this seat, if its session waits for a successor.
     pub fn vacant(&self) -> Option<Arc<Record>> {
-        let last = RECORDS.lock().iter().rfind(|record| record.seat == *self).cloned();
+        let last = self.records.lock().iter().rfind(|record| record.seat == self.name).cloned();
         last.filter(|record| record.is_vacant())
     }
 

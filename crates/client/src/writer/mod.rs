@@ -19,7 +19,7 @@ pub use commit::Commit;
 use commit::{Launch, Outcome};
 use history::Seat;
 use rank::Rank;
-use reshard_base::{Error, Hash, Result, encode, random_u64};
+use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Declaration, Shard, SnapshotPlan, Sources};
 use reshard_proto::{
     PublishOptions,
@@ -49,8 +49,14 @@ pub struct WriterOptions {
 }
 
 impl Default for WriterOptions {
+    #[expect(clippy::disallowed_methods, reason = "the simulation names its runs")]
     fn default() -> Self {
-        Self { rank: 0, world_size: 1, run: format!("{:016x}", random_u64()), aliases: Vec::new() }
+        Self {
+            rank: 0,
+            world_size: 1,
+            run: format!("{:016x}", reshard_base::random_u64()),
+            aliases: Vec::new(),
+        }
     }
 }
 
@@ -99,13 +105,15 @@ impl Writer {
                 let rank = Arc::new(launch.within(timeout, &what, join).await?);
                 // From here on the session tells the other ranks if this one fails.
                 let (jobs, receiver) = mpsc::channel(1);
-                let session = store.session().goodbyes.spawn(session::run(rank.clone(), receiver));
+                let session = store.session().spawn_goodbye(session::run(rank.clone(), receiver));
                 (rank, jobs, Some(session))
             }
         };
         let launch = Launch { store: store.clone(), model: model.to_owned(), run: rank.record.run.clone() };
         let plan = SnapshotPlan::new(&rank.layout, options.rank, &shards)?;
-        let snapshots = Snapshots::new(plan.bytes() as usize, store.session().delta).await?;
+        let snapshots =
+            Snapshots::new(store.session().environment.clone(), plan.bytes() as usize, store.session().delta)
+                .await?;
         Ok(Self { launch, rank, plan, jobs: Some(jobs), session, snapshots, last: None })
     }
 

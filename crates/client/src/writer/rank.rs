@@ -1,14 +1,13 @@
 //! A rank's place in its group, and what it says to the catalog.
 
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     fmt::Display,
     sync::{Arc, OnceLock},
-    time::Instant,
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, checksum, random_u64};
+use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, checksum};
 use reshard_net::Address;
 use reshard_plan::{Declaration, Layout};
 use reshard_proto::{
@@ -19,19 +18,20 @@ use reshard_proto::{
 };
 use reshard_session::Session;
 use reshard_session::expect;
+use tokio::time::Instant;
 
 use super::{
     WriterOptions,
     history::{Record, Seat},
 };
-use crate::{Store, store::variable};
+use crate::Store;
 
 /// What a rank knows of the stores.
 pub(super) struct Outlook {
     pub stores: Arc<Stores>,
     pub durability: Durability,
     /// When each store last failed this rank.
-    pub failed: HashMap<NodeId, Instant>,
+    pub failed: BTreeMap<NodeId, Instant>,
 }
 
 /// One rank of a sealed group.
@@ -63,18 +63,20 @@ impl Rank {
         seat: Seat,
         (declaration, declared): (Declaration, Hash),
     ) -> Result<Self> {
+        let environment = &store.session().environment;
+        let variable = |name: &str| environment.variable(name);
         let node = match store.node() {
             Some(node) => node.identify().await.map(|stats| (stats, node.address.clone())),
             None => None,
         };
         let host = node.as_ref().map(|(stats, _)| stats.host.clone()).or_else(|| variable("RESHARD_HOST_ID"));
-        let host = host.map_or_else(reshard_net::default_host_id, Ok)?;
+        let host = host.map_or_else(|| environment.host_id(), Ok)?;
         let request = CatalogRequest::Open(Opening {
             model: model.to_owned(),
             run: options.run.clone(),
             rank: options.rank,
             world_size: options.world_size,
-            token: random_u64(),
+            token: environment.random_u64(),
             host: host.clone(),
             declaration,
             attempt: Attempt::of(variable, &host, options.world_size),
@@ -97,7 +99,7 @@ impl Rank {
             layout,
             turn,
             spread: u32::from(checksum(model.as_bytes()) as u16),
-            outlook: Mutex::new(Outlook { stores: Arc::new(stores), durability, failed: HashMap::new() }),
+            outlook: Mutex::new(Outlook { stores: Arc::new(stores), durability, failed: BTreeMap::new() }),
             group,
             record: seat.record(&options.run, declared, Progress::new(group, footing)),
             failure: OnceLock::new(),

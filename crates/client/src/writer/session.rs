@@ -81,6 +81,7 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
         };
         let Some(Job { snapshot, options, replicas, outcome }) = job else { break };
         let behind = tokio::select! {
+            biased;
             behind = align(&rank, publish, options.step) => behind.unwrap_or_else(|error| Some(Outcome::Failed(error))),
             ended = &mut attending => Some(Outcome::Failed(ended)),
         };
@@ -98,6 +99,7 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
         }
         let mut upload = Upload::new(rank.clone(), publish, snapshot, history.take());
         let (result, ended) = tokio::select! {
+            biased;
             result = commit(&rank, &mut upload, options, replicas) => (result, false),
             // The group may have ended just after this publish committed.
             _ = &mut attending => (final_outcome(&rank, publish).await, true),

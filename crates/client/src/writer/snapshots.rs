@@ -7,7 +7,8 @@ use std::{
 
 use reshard_base::Result;
 use reshard_memory::Memory;
-use tokio::{task::spawn_blocking, time::sleep};
+use reshard_session::Environment;
+use tokio::time::sleep;
 
 use super::{Commit, commit::Outcome};
 
@@ -22,6 +23,7 @@ pub(super) struct Snapshot {
 }
 
 pub(super) struct Snapshots {
+    environment: Environment,
     len: usize,
     delta: bool,
     last: Option<Arc<Memory>>,
@@ -31,9 +33,9 @@ pub(super) struct Snapshots {
 
 impl Snapshots {
     /// Prepares the first buffer, so that the first publish takes no page faults.
-    pub async fn new(len: usize, delta: bool) -> Result<Self> {
-        let first = spawn_blocking(move || touched(len)).await.expect("it doesn't panic")?;
-        Ok(Self { len, delta, last: None, spare: Arc::new(first.into()) })
+    pub async fn new(environment: Environment, len: usize, delta: bool) -> Result<Self> {
+        let first = environment.blocking(move || touched(len)).await?;
+        Ok(Self { environment, len, delta, last: None, spare: Arc::new(first.into()) })
     }
 
     /// Has `fill` write the next snapshot. A buffer that an upload may still read is never reused.
@@ -57,13 +59,14 @@ impl Snapshots {
             return;
         }
         let (spare, len) = (Arc::downgrade(&self.spare), self.len);
-        tokio::spawn(async move {
+        let environment = self.environment.clone();
+        self.environment.spawn(async move {
             if let Outcome::Failed(_) = first.outcome().await {
                 return None;
             }
             sleep(PREPARE_AFTER).await;
             spare.upgrade()?;
-            let memory = spawn_blocking(move || touched(len)).await.ok()?.ok()?;
+            let memory = environment.blocking(move || touched(len)).await.ok()?;
             spare.upgrade()?.set(memory).ok()
         });
     }
@@ -90,15 +93,17 @@ mod tests {
 
     #[tokio::test]
     async fn buffers_take_turns_with_deltas_and_one_is_reused_without() {
-        let (mut two, mut one) =
-            (Snapshots::new(1, true).await.unwrap(), Snapshots::new(1, false).await.unwrap());
+        let (mut two, mut one) = (
+            Snapshots::new(Environment::real(), 1, true).await.unwrap(),
+            Snapshots::new(Environment::real(), 1, false).await.unwrap(),
+        );
         assert_eq!([1, 2, 3].map(|value| write(&mut two, value)), [(0, None), (0, Some(1)), (1, Some(2))]);
         assert_eq!([1, 2, 3].map(|value| write(&mut one, value)), [(0, None), (1, None), (2, None)]);
     }
 
     #[tokio::test]
     async fn a_buffer_that_is_still_read_is_left_alone() {
-        let mut snapshots = Snapshots::new(1, false).await.unwrap();
+        let mut snapshots = Snapshots::new(Environment::real(), 1, false).await.unwrap();
         write(&mut snapshots, 1);
         let uploading = snapshots.last.clone().unwrap();
         assert_eq!((write(&mut snapshots, 2), uploading[0]), ((0, None), 1));

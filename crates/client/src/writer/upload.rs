@@ -1,15 +1,11 @@
 //! One rank's part of one publish: sending its extents a few at a time, and reporting them.
 
-use std::{
-    collections::BTreeMap,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::OptionFuture};
 use reshard_base::{Hash, NodeId, Result};
 use reshard_proto::{Durability, Placed, PublishId, placement::StoreEntry};
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::Instant};
 
 use super::{
     extent::{Extent, History, Shared},
@@ -73,7 +69,8 @@ impl Upload {
             for index in waiting.by_ref().take(EXTENTS_IN_FLIGHT - running.len()) {
                 let holders = self.copies.remove(&index).map(|(_, holders)| holders).unwrap_or_default();
                 let (shared, durability) = (shared.clone(), self.durability);
-                running.spawn(async move { Extent::new(&shared, index, durability).store(holders).await });
+                let store = async move { Extent::new(&shared, index, durability).store(holders).await };
+                self.shared.rank.session.environment.spawn_in(&mut running, store);
             }
             if running.is_empty() {
                 return Ok((extents.filter_map(|index| self.placed(index)).collect(), self.durability));
@@ -84,6 +81,7 @@ impl Upload {
                 );
             }
             tokio::select! {
+                biased;
                 Some(stored) = running.join_next() => {
                     let stored = stored.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
                     self.slowest = self.slowest.max(stored.took);

@@ -9,7 +9,7 @@ mod views;
 mod waits;
 
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     sync::{Arc, Weak},
 };
 
@@ -35,7 +35,7 @@ pub struct Stager {
     session: Arc<Session>,
     budget: Arc<Budget>,
     relay_as: Option<String>,
-    models: Mutex<HashMap<String, Weak<Model>>>,
+    models: Mutex<BTreeMap<String, Weak<Model>>>,
     /// Tells the heartbeat that this host's cohorts may have changed.
     pub views_changed: Notify,
     /// Where it sends parcels to the cohort.

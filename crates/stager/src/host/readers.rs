@@ -1,10 +1,7 @@
 //! The conversations with this host's readers. Each lasts as long as its connection, so the kernel tells
 //! the node when a reader dies, and a paused reader keeps what it has.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use crate::{Need, Staging};
 use reshard_base::{Error, ErrorKind, Hash, Result};
@@ -15,6 +12,7 @@ use reshard_proto::{
     message::{DataRequest, DataResponse},
 };
 use reshard_session::serve::{Failure, Served, reply, working};
+use tokio::time::Instant;
 
 use super::{Model, Stager, steps::Step};
 
@@ -57,6 +55,7 @@ impl Stager {
                 std::future::pending().await
             };
             tokio::select! {
+                biased;
                 () = connection.closed() => {}
                 () = prepare => {}
             }

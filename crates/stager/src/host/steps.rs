@@ -41,7 +41,7 @@ impl Model {
     pub async fn step(self: &Arc<Self>, selector: Selector) -> Result<Arc<Step>> {
         let (caller, step) = oneshot::channel();
         let start = |selector: &Selector| {
-            tokio::spawn(self.clone().run_steps(selector.clone()));
+            self.stages.session.environment.spawn(self.clone().run_steps(selector.clone()));
             Vec::new()
         };
         self.steps.0.lock().entry(selector).or_insert_with_key(start).push(caller);
@@ -66,6 +66,7 @@ impl Model {
                 }
             };
             let resolved = tokio::select! {
+                biased;
                 resolved = self.stages.resolve(&selector, || self.views.lock().demand(), admit) => Some(resolved),
                 () = abandoned => None,
             };

@@ -1,12 +1,10 @@
 //! The views of one model's readers on this host, and their union.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::Hash;
 use reshard_plan::Demand;
+use tokio::time::Instant;
 
 /// How long after a reader has opened the host waits for more. Readers that start together then share one
 /// demand, and their hosts one cohort.

@@ -1,16 +1,13 @@
 //! How long this host's readers wait for each version, for the leader's timeline and for the metrics.
 
-use std::{
-    collections::VecDeque,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use crate::{Staging, Tally};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use reshard_base::Result;
 use reshard_proto::{PublishId, StagingReport, StagingState};
+use tokio::time::Instant;
 
 /// How many versions are remembered. One that ends and is pushed out between two heartbeats goes unreported.
 const WAITS_KEPT: usize = 16;
