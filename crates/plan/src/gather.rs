@@ -17,17 +17,17 @@ const MAX_LOOPS: usize = MAX_DIMS + 1;
 /// Nested strides over one extent's bytes. It travels to the store, so stores need no layouts.
 ///
 /// One that came from a peer must pass [`Gather::check`] first. The other methods may panic otherwise.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Gather {
-    pieces: Vec<Piece>,
+    pub(crate) pieces: Vec<Piece>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Piece {
-    offset: u32,
-    run: u32,
+    pub offset: u32,
+    pub run: u32,
     /// Counts and strides, innermost first.
-    loops: SmallVec<[(u32, u32); 2]>,
+    pub loops: SmallVec<[(u32, u32); 2]>,
 }
 
 impl Piece {
@@ -45,11 +45,11 @@ impl Piece {
         piece
     }
 
-    fn len(&self) -> u64 {
+    pub fn len(&self) -> u64 {
         self.loops.iter().fold(self.run.into(), |len, &(count, _)| len.saturating_mul(count.into()))
     }
 
-    fn end(&self) -> u64 {
+    pub fn end(&self) -> u64 {
         let reach = self.loops.iter().map(|&(count, stride)| u64::from(count.max(1) - 1) * u64::from(stride));
         reach.fold(u64::from(self.offset) + u64::from(self.run), u64::saturating_add)
     }
@@ -123,7 +123,7 @@ impl Gather {
         Ok(len as u32)
     }
 
-    fn len(&self) -> u64 {
+    pub(crate) fn len(&self) -> u64 {
         self.pieces.iter().map(Piece::len).fold(0, u64::saturating_add)
     }
 

@@ -5,10 +5,11 @@ use std::{fmt, ops::Range, sync::OnceLock};
 use reshard_base::{Hash, encode};
 
 use crate::{
-    Demand, Gather, Layout, MAX_PARCEL_BYTES,
+    Demand, Gather, Layout, MAX_PARCEL_BYTES, Stencil,
     gather::Piece,
     region::{self, Dims},
     selection::Selection,
+    stencil::WIDTHS,
 };
 
 /// Enough parcels to deal out evenly among a cohort, unless that would make them too small to move in bulk.
@@ -49,6 +50,12 @@ struct Share {
     staged: u64,
     /// Where the extent starts in its rank's snapshot.
     extent_offset: u64,
+}
+
+impl Share {
+    fn staged(&self) -> Range<u64> {
+        self.staged..self.staged + u64::from(self.len)
+    }
 }
 
 /// One unit of transfer.
@@ -158,15 +165,44 @@ impl Plan {
     /// If `index` is not below [`Plan::parcel_count`].
     pub fn gather(&self, index: u32) -> Gather {
         let Parcel { offset: start, len, .. } = self.parcel(index);
-        let (end, extent_offset) = (start + u64::from(len), self.share_of(index).extent_offset);
-        let first = self.segments.partition_point(|segment| segment.staged <= start) - 1;
+        let extent_offset = self.share_of(index).extent_offset;
         let mut gather = Gather::default();
-        for segment in self.segments[first..].iter().take_while(|segment| segment.staged < end) {
-            let packed_at = |staged: u64| segment.packed.start + staged.saturating_sub(segment.staged);
-            let packed = packed_at(start)..packed_at(end).min(segment.packed.end);
-            self.add_pieces(segment.take, packed, extent_offset, &mut gather);
+        for (take, packed) in self.takes_at(start..start + u64::from(len)) {
+            self.add_pieces(take, packed, extent_offset, &mut gather);
         }
         gather
+    }
+
+    /// The extents that it takes bytes of, in order, each with the place of those bytes in the staging buffer.
+    pub fn extents(&self) -> impl ExactSizeIterator<Item = (u32, Range<u64>)> {
+        self.shares.iter().map(|share| (share.extent, share.staged()))
+    }
+
+    /// What it takes of an extent, unless that is nothing.
+    ///
+    /// # Panics
+    /// If the plan was made for another layout.
+    pub fn stencil(&self, layout: &Layout, extent: u32) -> Option<Stencil> {
+        assert_eq!(self.layout, layout.hash(), "the plan was made for another layout");
+        let share = &self.shares[self.shares.binary_search_by_key(&extent, |share| share.extent).ok()?];
+        let mut stencil = Stencil::default();
+        for (take, packed) in self.takes_at(share.staged()) {
+            let element_bytes = self.selection.takes[take as usize].element_bytes;
+            let kind = WIDTHS.iter().position(|&width| u64::from(width) <= element_bytes);
+            let gather = &mut stencil.gathers[kind.expect("an element has a byte")];
+            self.add_pieces(take, packed, share.extent_offset, gather);
+        }
+        Some(stencil)
+    }
+
+    /// The takes that fill a range of the staging buffer, each with that range of its packed bytes.
+    pub(crate) fn takes_at(&self, staged: Range<u64>) -> impl Iterator<Item = (u32, Range<u64>)> {
+        let Range { start, end } = staged;
+        let first = self.segments.partition_point(|segment| segment.staged <= start) - 1;
+        self.segments[first..].iter().take_while(move |segment| segment.staged < end).map(move |segment| {
+            let packed_at = |staged: u64| segment.packed.start + staged.saturating_sub(segment.staged);
+            (segment.take, packed_at(start)..packed_at(end).min(segment.packed.end))
+        })
     }
 
     fn share_of(&self, parcel: u32) -> &Share {

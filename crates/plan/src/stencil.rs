@@ -1,0 +1,120 @@
+//! Which elements of one extent a view takes.
+
+use std::ops::Range;
+
+use reshard_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Gather, MAX_EXTENT_BYTES, Sum,
+    gather::Piece,
+    sums::{Key, Products},
+};
+
+/// The bytes in a lane, in the order in which lanes lie in an extent.
+pub(crate) const WIDTHS: [u32; 3] = [4, 2, 1];
+
+/// The elements that a view takes of one extent, in their packed order. It travels to stores.
+///
+/// One that came from a peer must pass [`Stencil::check`] first. The other methods may panic otherwise.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stencil {
+    /// One gather for each of [`WIDTHS`].
+    pub(crate) gathers: [Gather; 3],
+}
+
+impl Stencil {
+    /// Checks it against its extent, and returns the packed length. That length bounds the work of packing,
+    /// summing and cutting, and is at most the extent's.
+    pub fn check(&self, extent_len: u64) -> Result<u32> {
+        let extent_len = extent_len.min(MAX_EXTENT_BYTES as u64);
+        if self.pieces().any(|(_, piece)| piece.end() > extent_len) {
+            return Err(Error::invalid(format!("a stencil reaches past its extent of {extent_len} bytes")));
+        }
+        if !self.pieces().all(|(width, piece)| piece.is_box_of(width)) {
+            return Err(Error::invalid("a piece of a stencil is no box of whole elements"));
+        }
+        let len = self.bytes();
+        if !(1..=extent_len).contains(&len) {
+            return Err(Error::invalid(format!("a stencil must take 1 to {extent_len} bytes, not {len}")));
+        }
+        Ok(len as u32)
+    }
+
+    /// The packed length.
+    pub fn bytes(&self) -> u64 {
+        self.gathers.iter().map(Gather::len).fold(0, u64::saturating_add)
+    }
+
+    /// From the lowest byte that it reads to just past the highest.
+    pub fn span(&self) -> Range<usize> {
+        let spans = self.gathers.iter().map(Gather::span).filter(|span| !span.is_empty());
+        spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
+    }
+
+    /// Packs those of its bytes that are in `source`, which holds the extent's from `source_start` on. It
+    /// leaves the rest of `out` as it is.
+    ///
+    /// # Panics
+    /// If `out` doesn't have the packed length.
+    pub fn pack_window(&self, source: &[u8], source_start: usize, mut out: &mut [u8]) {
+        assert_eq!(out.len() as u64, self.bytes(), "the output must have the stencil's length");
+        for gather in &self.gathers {
+            let to = out.split_off_mut(..gather.len() as usize).expect("the lengths add up");
+            gather.pack_window(source, source_start, to);
+        }
+    }
+
+    /// The sum of its packed bytes.
+    ///
+    /// # Panics
+    /// If `packed` doesn't have the packed length.
+    pub fn sum(&self, packed: &[u8]) -> Sum {
+        assert_eq!(packed.len() as u64, self.bytes(), "the bytes must have the stencil's length");
+        let (mut products, mut bytes) = (Products::default(), packed.iter());
+        for (_, piece) in self.pieces() {
+            piece.for_each_row(|start, count, stride| {
+                for offset in
+                    (0..count).flat_map(|row| (0..piece.run).map(move |at| start + row * stride + at))
+                {
+                    products.add((*bytes.next().expect("the lengths add up")).into(), Key::at(offset));
+                }
+            });
+        }
+        products.sum()
+    }
+
+    /// Each piece with the width of its lanes, in packed order.
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = (u32, &Piece)> {
+        let gathers = WIDTHS.into_iter().zip(&self.gathers);
+        gathers.flat_map(|(width, gather)| gather.pieces.iter().map(move |piece| (width, piece)))
+    }
+}
+
+impl Piece {
+    /// Whether its runs are whole lanes, and lie one after another.
+    fn is_box_of(&self, width: u32) -> bool {
+        let mut reach = u64::from(self.run);
+        for &(count, stride) in &self.loops {
+            if count < 2 || u64::from(stride) < reach || !stride.is_multiple_of(width) {
+                return false;
+            }
+            reach += u64::from(count - 1) * u64::from(stride);
+        }
+        self.run > 0 && self.run.is_multiple_of(width) && self.offset.is_multiple_of(width)
+    }
+
+    /// Visits the innermost loops in order, each as its first run's offset, its count and its stride.
+    #[inline(always)]
+    pub fn for_each_row(&self, mut visit: impl FnMut(u32, u32, u32)) {
+        let (&(count, stride), outer) = self.loops.split_first().unwrap_or((&(1, 0), &[]));
+        for mut index in 0..outer.iter().map(|&(count, _)| count).product() {
+            let mut start = self.offset;
+            for &(count, stride) in outer {
+                start += index % count * stride;
+                index /= count;
+            }
+            visit(start, count, stride);
+        }
+    }
+}
