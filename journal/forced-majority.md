@@ -13,11 +13,22 @@ A survivor that had missed versions 5 and 6 gave those numbers out again. One re
 | Reserve numbers ahead in the log | The survivor may have missed the reservation. Waiting for all voters makes one dead voter stop commits. |
 | Leap to the wall clock | Unreadable, and it trusts a clock. |
 | Commit the survivor's newest version again under a high number | Old weights would pass for new ones. |
-| **Each force opens a band of 10^12 numbers, for all models** | Chosen. 1000000000001 reads as "first force, first version", and 9,000 forces stay under 2^53. |
+| **Each force opens a band of 10^12 numbers, for the models that exist** | Chosen. 1000000000001 reads as "first force, first version", and 9,000 forces stay under 2^53. |
 
 An explicit `version=` can stray into a later band. So each stamp says how far the numbers have reached, and a force that
 has not led yet goes above whatever a store reports. A model that counts from 2^52 up leaps by itself, so that it doesn't
 take the others past 2^53.
+
+## Models that the survivor doesn't know
+
+At first they all leapt too, which is the only rule that can never reuse a number. But then every new model starts at
+1000000000001 for ever and refuses `version=5`, even after a force that lost nothing. So they leap only on a sign of loss: a
+doubtful last entry, a caller whose stamp is past the survivor's log, or a store with extents of a group that it lacks. The
+sign is committed before that call is served, and a new model's first writer waits for the stores' inventories, for up to 8 s.
+
+What is given up: a model that was born on the lost voters, with its extents only on lost stores, and seen by no process
+that calls in time, starts from 1 again. A client that saw it notices by the writer group, since a lower number never comes
+from a later era, and gets an error. A new client can't tell.
 
 ## Two forces
 

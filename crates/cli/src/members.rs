@@ -116,7 +116,7 @@ pub fn force_majority(args: ForceMajorityArgs) -> Result<()> {
     }
     reshard_node::force_majority(&args.dir)?;
     args.format.print(json!({ "dir": args.dir.to_string_lossy() }), || {
-        "This voter is now the only one. Start it, then add other voters. New versions get numbers above \
+        "This voter is now the only one. Start it, then add other voters. Its models go on with numbers above \
          1000000000000."
             .into()
     })

@@ -83,6 +83,7 @@ impl LocalNode {
         if *selector == Selector::Latest {
             mark.check(model, version.number)?;
         }
+        self.session.marks.lock().note_contents(model, version.number, version.publish.group)?;
         self.session.marks.lock().note_read(model, version.number);
         Ok(NodeHold { connection, id, version })
     }

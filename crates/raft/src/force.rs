@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use openraft::{EntryPayload, LogIdOptionExt};
-use reshard_base::{Era, Error, NodeId, Result};
+use reshard_base::{Era, Error, NodeId, Result, Stamp};
 
 use crate::{
     disk::Change,
@@ -58,7 +58,6 @@ impl Contents {
         let certain = self.certain_count(id);
         let mut applied = Applied::restore(state, self.snapshot.as_ref())?;
         apply_all(state, &mut applied, self.past_snapshot().filter(|entry| entry.log_id.index < certain))?;
-        state.note_lost_commands(era.number);
         let doubtful = self.past_snapshot().filter(|entry| entry.log_id.index >= certain);
         let commands = doubtful.filter(|entry| matches!(entry.payload, EntryPayload::Normal(_)));
         let rewrite = |(index, entry): (u64, &Entry)| Entry {
@@ -66,6 +65,10 @@ impl Contents {
             payload: entry.payload.clone(),
         };
         let entries = Vec::from_iter((log_id.index + 1..).zip(commands).map(rewrite));
+        let may_be_whole = entries.is_empty() && certain > 0 && self.standing.rival.is_none();
+        let line = self.standing.lineage.line_at(log_id.index);
+        let end = Stamp { line, entries: log_id.index, ..Stamp::default() };
+        state.note_lost_commands(era.number, may_be_whole.then_some(end));
 
         // The era keeps the lost voters' logs out. Without those they may join again.
         let retired = applied.retired.clone();

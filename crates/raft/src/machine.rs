@@ -9,7 +9,7 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::{Mutex, RwLock};
-use reshard_base::{Result, decode, encode};
+use reshard_base::{Result, Stamp, decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -31,8 +31,8 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
 
     /// Runs when a majority is forced. Commands after this state may be lost, and yet have been answered. So may those
-    /// of any other era below `era`.
-    fn note_lost_commands(&mut self, _era: u64) {}
+    /// of any other era below `era`. `end` is where the log ended, unless there are signs of such commands already.
+    fn note_lost_commands(&mut self, _era: u64, _end: Option<Stamp>) {}
 
     /// An era that a forced majority must exceed, because this state uses names that belong to it.
     fn reach(&self) -> u64 {
@@ -70,7 +70,7 @@ pub(crate) trait State: Send + Sync {
     fn apply(&self, command: &[u8]) -> Result<Bytes>;
     fn save(&self) -> Vec<u8>;
     fn load(&self, saved: &[u8]) -> Result<()>;
-    fn note_lost_commands(&self, era: u64);
+    fn note_lost_commands(&self, era: u64, end: Option<Stamp>);
     fn reach(&self) -> u64;
     fn witnesses(&self) -> Vec<String>;
     /// Another state of the same type, to which nothing has been applied.
@@ -93,8 +93,8 @@ impl<M: Machine> State for RwLock<M> {
         Ok(())
     }
 
-    fn note_lost_commands(&self, era: u64) {
-        self.write().note_lost_commands(era);
+    fn note_lost_commands(&self, era: u64, end: Option<Stamp>) {
+        self.write().note_lost_commands(era, end);
     }
 
     fn reach(&self) -> u64 {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use reshard_base::{Error, Result};
 use reshard_proto::{
     Selector,
+    catalog::GROUPS_PER_ERA,
     message::{CatalogRequest, CatalogResponse},
 };
 
@@ -38,6 +39,8 @@ pub struct Marks {
     by_model: BTreeMap<String, Mark>,
     /// For each model, the last writer group that this client joined.
     groups: BTreeMap<String, u64>,
+    /// For each model, the highest version that this client has read or committed, and its writer group.
+    contents: BTreeMap<String, (u64, u64)>,
 }
 
 impl Marks {
@@ -49,6 +52,23 @@ impl Marks {
         if number > self.of(model).read {
             self.by_model.entry(model.to_owned()).or_default().read = number;
         }
+    }
+
+    /// Notes which writer group a version is from, and refuses it if this client may know other contents for its number.
+    ///
+    /// That takes a model which only lost voters knew, and which has started again. Its groups are of a later era.
+    pub fn note_contents(&mut self, model: &str, number: u64, group: u64) -> Result<()> {
+        match self.contents.get(model) {
+            Some(&(seen, by)) if number <= seen && group / GROUPS_PER_ERA > by / GROUPS_PER_ERA => {
+                return Err(Error::conflict(format!(
+                    "this client has seen versions of model {model:?} up to {seen}, which a forced majority of the \
+                     voters has lost, and {number} now names other contents; connect again to use it"
+                )));
+            }
+            Some(&(seen, _)) if number <= seen => {}
+            _ => _ = self.contents.insert(model.to_owned(), (number, group)),
+        }
+        Ok(())
     }
 
     /// The mark against which the answer to `request` is checked.
@@ -86,6 +106,7 @@ impl Marks {
             }
             (Info { model, .. } | Resolve { model, .. }, Resolved(resolved)) => {
                 mark.check(model, resolved.version.number)?;
+                self.note_contents(model, resolved.version.number, resolved.version.publish.group)?;
                 self.note_read(model, resolved.version.number);
             }
             (CatalogRequest::Models, CatalogResponse::Models(models)) => {
@@ -96,12 +117,29 @@ impl Marks {
                 if let Some((model, _)) =
                     self.groups.iter().find(|(_, group)| **group == receipt.publish.group)
                 {
-                    let mark = self.by_model.entry(model.clone()).or_default();
+                    let model = model.clone();
+                    // The commit stands whatever this client knew, so it is not refused.
+                    _ = self.note_contents(&model, *version, receipt.publish.group);
+                    let mark = self.by_model.entry(model).or_default();
                     mark.committed = mark.committed.max(*version);
                 }
             }
             _ => {}
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_that_was_seen_is_refused_from_a_later_era() {
+        let mut marks = Marks::default();
+        assert_eq!(marks.note_contents("m", 2, 7), Ok(()));
+        assert_eq!(marks.note_contents("m", 1, 5), Ok(()));
+        assert!(marks.note_contents("m", 2, GROUPS_PER_ERA + 1).is_err());
+        assert_eq!(marks.note_contents("m", 3, GROUPS_PER_ERA + 1), Ok(()));
     }
 }

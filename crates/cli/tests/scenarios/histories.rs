@@ -225,6 +225,26 @@ async fn a_forced_majority_gives_no_number_twice_and_no_lower_latest() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_new_model_leaps_only_if_a_store_shows_that_the_force_lost_something() {
+    for is_lost in [false, true] {
+        let rig = Rig::launch(&[VOTER, STORE, STORE], &[]).await;
+        assert_eq!(rig.publish(&weights(1)).await, Ok(1));
+        rig.store.close(WAIT).await;
+        let backup = back_up(&rig, 0).await;
+        if is_lost {
+            rig.start(0).unwrap();
+            let client = newcomer(&rig, 0).await;
+            assert_eq!(publish(&client, "unheard", &weights(2)).await, Ok(1));
+        }
+        restore(&rig, 0, &backup);
+        force(&rig, 0);
+        let (client, first) = (newcomer(&rig, 0).await, if is_lost { BAND + 1 } else { 1 });
+        assert_eq!(publish(&client, "unheard", &weights(3)).await, Ok(first));
+        assert_eq!(publish(&client, MODEL, &weights(3)).await, Ok(BAND + 1));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_trainer_whose_last_commit_was_lost_is_told_to_open_again() {
     let rig = Rig::launch(&[VOTER, STORE, STORE], &[]).await;
     let mut ranks = [Rank::open(&rig.store, &weights(0), 0, 1).await];

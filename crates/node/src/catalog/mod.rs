@@ -4,6 +4,7 @@ mod access;
 mod answers;
 mod direct_reads;
 mod lead;
+mod losses;
 mod passing;
 
 use std::{
@@ -49,8 +50,8 @@ impl Machine for Replicated {
         self.0.apply(command)
     }
 
-    fn note_lost_commands(&mut self, era: u64) {
-        self.0.skip_lost_names(era);
+    fn note_lost_commands(&mut self, era: u64, end: Option<Stamp>) {
+        self.0.skip_lost_names(era, end);
     }
 
     fn reach(&self) -> u64 {
@@ -89,6 +90,7 @@ pub(crate) struct CatalogServer {
     traffic: Arc<Traffic>,
     direct: direct_reads::DirectReaders,
     answers: answers::Answers,
+    reports: losses::Reports,
 }
 
 /// Messages to and from the catalog, heartbeats aside.
@@ -136,6 +138,7 @@ impl CatalogServer {
             traffic,
             direct: Default::default(),
             answers: Default::default(),
+            reports: Default::default(),
         })
     }
 
@@ -206,6 +209,10 @@ impl CatalogServer {
             return Ok(refusal);
         }
         let Asked { request, from, through, .. } = asked;
+        // A reply with no stamp leaves the caller's as it is, so that it can show a loss again.
+        if let Err(error) = connection.working(self.watch_for_losses(seen, &request)).await? {
+            return Ok(CatalogReply::unstamped(Err(error), Vec::new()));
+        }
         if let CatalogRequest::Heartbeat(beat) = &request {
             self.routes.note(&beat.peer.address, through.as_deref());
         }

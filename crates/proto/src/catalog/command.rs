@@ -31,6 +31,8 @@ pub enum Command {
     Move { extent: ExtentId, from: NodeId, to: NodeId },
     /// A user's change, applied once for each `request` number.
     Change { request: u64, change: Change },
+    /// Records a sign that the last forced majority lost entries, so that every model's numbers leap.
+    NoteLoss,
 }
 
 /// What users and operators change.

@@ -15,9 +15,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 pub use command::{Change, Command, Commit, NewGroup, Outcome};
 pub use model::{Model, Version};
-pub use numbering::BAND;
 use numbering::Numbering;
-use reshard_base::{Error, Hash, NodeId, Result};
+pub use numbering::{BAND, Fork};
+use reshard_base::{Error, Hash, NodeId, Result, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -31,7 +31,7 @@ const ENDED_GROUPS_KEPT: usize = 256;
 /// How many changes are remembered, so that a retry isn't applied again.
 const CHANGES_KEPT: usize = 1024;
 /// More groups than lost voters can have opened without the survivor.
-const LOST_GROUP_IDS: u64 = 1 << 32;
+pub const GROUPS_PER_ERA: u64 = 1 << 32;
 
 /// A registered store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +107,7 @@ impl Catalog {
             Command::Hold { id, model, selector, by_node } => {
                 return self.hold(id, model, &selector, by_node).map(Outcome::Version);
             }
+            Command::NoteLoss => self.numbering.note_loss(),
             Command::Release(ids) => self.release(&ids),
             Command::Move { extent, from, to } => self.move_copy(extent, from, to)?,
             Command::Change { request, change } => return self.change_once(request, change),
@@ -117,10 +118,17 @@ impl Catalog {
     /// Passes over the group ids and the version numbers that lost voters, or any era before `era`, may have given out.
     ///
     /// If a group's id were given out again, the lost group's ranks, which may still run, would publish into the new
-    /// group.
-    pub fn skip_lost_names(&mut self, era: u64) {
-        self.last_group = (self.last_group + LOST_GROUP_IDS).max(era.saturating_mul(LOST_GROUP_IDS));
-        self.numbering.leap(era, &self.models);
+    /// group. `end` is where the survivor's log ended, unless it is known that entries were lost.
+    pub fn skip_lost_names(&mut self, era: u64, end: Option<Stamp>) {
+        let known = self.last_group;
+        self.last_group = (self.last_group + GROUPS_PER_ERA).max(era.saturating_mul(GROUPS_PER_ERA));
+        let fork = end.map(|end| Fork { end, era, groups: (known, self.last_group) });
+        self.numbering.leap(era, fork, &self.models);
+    }
+
+    /// The last forced majority, as long as nothing has shown that it lost entries.
+    pub fn fork(&self) -> Option<Fork> {
+        self.numbering.fork()
     }
 
     /// The highest era whose version numbers this catalog has used, or come close to.

@@ -1,10 +1,11 @@
 //! Keeping version numbers unique when a forced majority has lost the commits that used them.
 //!
 //! Each era has a band of numbers. A force opens a band above all that any earlier era is known to have reached, and
-//! every model goes on from there, whether or not the survivor has heard of it.
+//! every model that the survivor knows goes on from there. So do all others, once there is a sign that entries were lost.
 
 use std::collections::BTreeMap;
 
+use reshard_base::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::Model;
@@ -14,12 +15,45 @@ pub const BAND: u64 = 1_000_000_000_000;
 /// A model whose numbers are this high leaps by itself. The others then stay under 2^53, where JSON is exact.
 const OUTLIER: u64 = 1 << 52;
 
+/// Where the survivor's log ended when a majority was forced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fork {
+    pub(super) end: Stamp,
+    /// The number of the era that the force opened.
+    pub(super) era: u64,
+    /// The last group that the survivor knew, and the last id that it passed over.
+    pub(super) groups: (u64, u64),
+}
+
+impl Fork {
+    /// Whether a catalog from before the force, with this stamp, may have had more than the survivor.
+    pub fn is_passed_by(&self, seen: Stamp) -> bool {
+        let is_older_era = seen.entries > 0 && seen.line.era.number < self.era;
+        is_older_era && (seen.line != self.end.line || seen.entries > self.end.entries)
+    }
+
+    /// Whether only the lost voters can have opened this writer group.
+    pub fn has_lost(&self, group: u64) -> bool {
+        self.groups.0 < group && group <= self.groups.1
+    }
+}
+
+/// The number up to which no model may commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Floor {
+    /// No majority has been forced.
+    #[default]
+    None,
+    At(u64),
+    /// It rises to the band of the fork's era at the first sign of a loss.
+    Watching(u64, Fork),
+}
+
 /// The numbers that may have been used and lost. This is a stored type.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Numbering {
-    /// No model may commit a number up to this.
-    floor: u64,
-    /// The floors of the outliers.
+    floor: Floor,
+    /// The floors of the models that existed at a force.
     own_floors: BTreeMap<String, u64>,
     /// The highest number of any model, outliers aside.
     highest: u64,
@@ -44,15 +78,43 @@ impl Numbering {
         (self.highest + BAND / 2) / BAND
     }
 
-    pub fn floor(&self, model: &str) -> u64 {
-        self.own_floors.get(model).map_or(self.floor, |own| self.floor.max(*own))
-    }
-
-    pub fn leap(&mut self, era: u64, models: &BTreeMap<String, Model>) {
-        self.floor = era.saturating_mul(BAND);
-        for (name, model) in models.iter().filter(|(_, model)| model.latest >= OUTLIER) {
-            let used = model.latest.max(self.floor(name));
-            self.own_floors.insert(name.clone(), used.saturating_add(self.floor));
+    fn common_floor(&self) -> u64 {
+        match self.floor {
+            Floor::None => 0,
+            Floor::At(floor) | Floor::Watching(floor, _) => floor,
         }
     }
+
+    pub fn floor(&self, model: &str) -> u64 {
+        self.own_floors.get(model).copied().unwrap_or(0).max(self.common_floor())
+    }
+
+    pub fn fork(&self) -> Option<Fork> {
+        match self.floor {
+            Floor::Watching(_, fork) => Some(fork),
+            Floor::None | Floor::At(_) => None,
+        }
+    }
+
+    pub fn note_loss(&mut self) {
+        if let Some(fork) = self.fork() {
+            self.floor = Floor::At(band_start(fork.era));
+        }
+    }
+
+    /// Without a `fork`, entries are known to be lost.
+    pub fn leap(&mut self, era: u64, fork: Option<Fork>, models: &BTreeMap<String, Model>) {
+        for (name, model) in models {
+            let own = if model.latest >= OUTLIER { model.latest.max(self.floor(name)) } else { 0 };
+            self.own_floors.insert(name.clone(), own.saturating_add(band_start(era)));
+        }
+        self.floor = match fork {
+            Some(fork) => Floor::Watching(self.common_floor(), fork),
+            None => Floor::At(band_start(era)),
+        };
+    }
+}
+
+fn band_start(era: u64) -> u64 {
+    era.saturating_mul(BAND)
 }

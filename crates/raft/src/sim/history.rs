@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use reshard_base::Era;
+use reshard_base::{Era, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Leadership, Machine, Voter, types::Id};
@@ -46,7 +46,7 @@ impl Machine for List {
         (self.values.len(), self.number(self.values.len() - 1))
     }
 
-    fn note_lost_commands(&mut self, era: u64) {
+    fn note_lost_commands(&mut self, era: u64, _end: Option<Stamp>) {
         self.leaps.push((self.values.len(), era * BAND));
     }
 

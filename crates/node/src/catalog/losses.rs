@@ -1,0 +1,61 @@
+//! Watching, after a forced majority, for signs that the lost voters had more than the survivor.
+//!
+//! Until there is one, a model that the survivor never heard of is taken to be new, and starts from 1.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use parking_lot::Mutex;
+use reshard_base::{NodeId, Result, Stamp};
+use reshard_proto::{catalog::Command, message::CatalogRequest};
+use tokio::time::{Instant, sleep};
+
+use super::CatalogServer;
+
+/// How long a leader waits for a store's first inventory before it takes the store to be out of reach. A store may
+/// first have to try four lost voters.
+const REPORTS_WITHIN: Duration = Duration::from_secs(8);
+const POLL: Duration = Duration::from_millis(50);
+
+/// What this voter has heard as the leader, while the catalog watches.
+#[derive(Default)]
+pub(super) struct Reports {
+    since: Mutex<Option<Instant>>,
+    stores: Mutex<BTreeSet<NodeId>>,
+}
+
+impl CatalogServer {
+    /// Comes before the leader serves `request`, from a caller that has seen `seen`.
+    pub(super) async fn watch_for_losses(&self, seen: Stamp, request: &CatalogRequest) -> Result<()> {
+        let Some(fork) = self.voter.read(|catalog| catalog.0.fork()) else { return Ok(()) };
+        let since = *self.reports.since.lock().get_or_insert_with(Instant::now);
+        let report = match request {
+            CatalogRequest::Heartbeat(beat) => {
+                beat.inventory.as_ref().map(|has| (beat.peer.id, has.publishes()))
+            }
+            _ => None,
+        };
+        let mut publishes = report.iter().flat_map(|(_, publishes)| publishes);
+        if fork.is_passed_by(seen) || publishes.any(|publish| fork.has_lost(publish.group)) {
+            tracing::warn!(
+                "the lost voters had entries that the survivor lacked, so new models' numbers leap too"
+            );
+            self.voter.propose(Command::NoteLoss).await??;
+        }
+        self.reports.stores.lock().extend(report.map(|(store, _)| store));
+        if let CatalogRequest::Open(opening) = request {
+            while since.elapsed() < REPORTS_WITHIN && self.awaits_reports(&opening.model) {
+                sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a store that has not reported yet could show that `model` is not as new as it seems.
+    fn awaits_reports(&self, model: &str) -> bool {
+        let reported = self.reports.stores.lock().clone();
+        self.voter.read(|catalog| {
+            let is_new = catalog.0.fork().is_some() && !catalog.0.models.contains_key(model);
+            is_new && catalog.0.stores.keys().any(|store| !reported.contains(store))
+        })
+    }
+}
