@@ -4,7 +4,10 @@ use std::marker::PhantomData;
 
 use reshard_base::{Error, Result};
 
-use crate::{DType, Shard, overlap, region::Dims};
+use crate::{
+    DType, Shard, overlap,
+    region::{self, Dims},
+};
 
 /// An array in memory that the caller owns.
 #[derive(Clone, Debug)]
@@ -111,6 +114,22 @@ impl<'a> Sources<'a> {
     /// must be readable for `'a`, and not be written during a call that takes these sources.
     pub unsafe fn strided(arrays: Vec<RawArray>) -> Self {
         Self(Arrays(arrays.into_iter().map(|array| Array::Strided(array, None)).collect()), PhantomData)
+    }
+
+    /// An array's bytes, if it is row-major with no gaps.
+    ///
+    /// # Safety
+    /// The array must have passed [`Arrays::check`] with this form, which must not be empty.
+    pub(crate) unsafe fn row_major(&self, index: u32, form: &Form) -> Option<&[u8]> {
+        let (data, strides) = self.0.get(index);
+        let is_row_major = |strides: &[isize]| {
+            let expected = region::strides(&form.size, form.dtype.bytes());
+            (0..strides.len()).all(|axis| form.size[axis] == 1 || strides[axis] == expected[axis] as isize)
+        };
+        // SAFETY: the array has this form and no gaps, so it is these bytes, which the sources borrow.
+        strides
+            .is_none_or(is_row_major)
+            .then(|| unsafe { std::slice::from_raw_parts(data, form.bytes() as usize) })
     }
 }
 

@@ -55,7 +55,11 @@ pub(crate) struct Snapshot {
     pub extents: Range<u32>,
     /// The length of every extent but the last.
     pub extent_bytes: u64,
+    pub width_ends: WidthEnds,
 }
+
+/// Where a snapshot's elements of at least 4 bytes end, and where those of at least 2 do.
+pub(crate) type WidthEnds = [u64; 2];
 
 /// A tensor or an alias in a [`Layout`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -241,9 +245,9 @@ fn place_tensors(record: &LayoutRecord, count: usize) -> Result<(Vec<Slot>, Vec<
     Ok((slots, members))
 }
 
-/// Fills in the blocks' offsets, and returns the size of each rank's snapshot.
-fn place_blocks(classes: &mut [Class], world_size: u32) -> Result<Vec<u64>> {
-    let (mut sizes, mut total) = (vec![0; world_size as usize], 0u64);
+/// Fills in the blocks' offsets, and returns the size of each rank's snapshot, and where its widths end.
+fn place_blocks(classes: &mut [Class], world_size: u32) -> Result<Vec<(u64, WidthEnds)>> {
+    let (mut sizes, mut total) = (vec![(0, [0; 2]); world_size as usize], 0u64);
     // With the widest dtypes first, every element is aligned and nothing needs padding.
     let mut classes: Vec<_> = classes.iter_mut().collect();
     classes.sort_by_key(|class| Reverse(class.dtype.size()));
@@ -256,22 +260,29 @@ fn place_blocks(classes: &mut [Class], world_size: u32) -> Result<Vec<u64>> {
                     "the model is over the limit of {MAX_MODEL_BYTES} bytes"
                 )));
             }
-            offsets.push(sizes[owner as usize]);
-            sizes[owner as usize] += bytes;
+            let (size, [wide_end, half_end]) = &mut sizes[owner as usize];
+            offsets.push(*size);
+            *size += bytes;
+            if class.dtype.size() >= 4 {
+                *wide_end = *size;
+            }
+            if class.dtype.size() >= 2 {
+                *half_end = *size;
+            }
         }
         class.offsets = offsets;
     }
     Ok(sizes)
 }
 
-fn cut_snapshots(sizes: &[u64], limit: u64) -> Result<Vec<Snapshot>> {
+fn cut_snapshots(sizes: &[(u64, WidthEnds)], limit: u64) -> Result<Vec<Snapshot>> {
     if !(1..=MAX_EXTENT_BYTES as u64).contains(&limit) || !limit.is_multiple_of(8) {
         return Err(Error::invalid(format!(
             "the extent size is {limit}, but must be a multiple of 8 up to {MAX_EXTENT_BYTES}"
         )));
     }
     let mut next = 0;
-    let cut = |&bytes: &u64| {
+    let cut = |&(bytes, width_ends): &(u64, WidthEnds)| {
         let even = bytes.div_ceil(bytes.div_ceil(limit).max(1));
         let extent_bytes = even.max(1).next_multiple_of(EXTENT_ALIGNMENT).min(limit);
         let first = next;
@@ -279,7 +290,7 @@ fn cut_snapshots(sizes: &[u64], limit: u64) -> Result<Vec<Snapshot>> {
         if next > MAX_EXTENTS {
             return Err(Error::invalid(format!("the model is over the limit of {MAX_EXTENTS} extents")));
         }
-        Ok(Snapshot { bytes, extents: first as u32..next as u32, extent_bytes })
+        Ok(Snapshot { bytes, extents: first as u32..next as u32, extent_bytes, width_ends })
     };
     sizes.iter().map(cut).collect()
 }

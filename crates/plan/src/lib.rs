@@ -14,6 +14,7 @@
 mod apply;
 mod arrays;
 mod cast;
+pub mod changes;
 mod class;
 mod codec;
 mod declaration;
@@ -43,6 +44,7 @@ mod view;
 
 pub use apply::ApplyPlan;
 pub use arrays::{Destinations, RawArray, Sources};
+pub use changes::{Delta, Lanes};
 pub use declaration::Declaration;
 pub use demand::Demand;
 pub use dtype::DType;
@@ -53,7 +55,7 @@ pub use limits::*;
 pub use plan::{Parcel, Plan};
 pub use replicas::ReplicaSums;
 pub use shard::Shard;
-pub use snapshot::SnapshotPlan;
+pub use snapshot::{SnapshotPlan, Updated};
 pub use stencil::Stencil;
 pub use sums::Sum;
 pub use view::View;

@@ -104,15 +104,11 @@ impl Summer<'_> {
         if let Some(start) = packed {
             return checksum(&self.snapshot[start as usize..][..len]);
         }
-        let (data, strides) = self.sources.0.get(shard);
-        let row_major = region::strides(&form.size, form.dtype.bytes());
-        let is_row_major =
-            |strides: &[isize]| strides.iter().copied().eq(row_major.iter().map(|&it| it as isize));
-        if form.dtype == stored_dtype && strides.is_none_or(is_row_major) {
-            // SAFETY: the array has this form and no gaps, so it is `len` bytes, which `sources` borrows.
-            return checksum(unsafe { std::slice::from_raw_parts(data, len) });
+        // SAFETY: the array has been checked against this form, and no shared box is empty.
+        match unsafe { self.sources.row_major(shard, form) } {
+            Some(bytes) if form.dtype == stored_dtype => checksum(bytes),
+            _ => self.pack_and_sum(shard, stored_dtype),
         }
-        self.pack_and_sum(shard, stored_dtype)
     }
 
     fn pack_and_sum(&mut self, shard: u32, stored_dtype: DType) -> u64 {

@@ -1,6 +1,9 @@
 //! The writer's copy: from its arrays to its snapshot.
 
-use reshard_base::{Error, Result};
+mod update;
+
+use reshard_base::{Error, Hash, Result};
+pub use update::Updated;
 
 use crate::{
     Layout, Shard, Sources,
@@ -15,8 +18,11 @@ use crate::{
 /// How one rank's arrays become its snapshot: the bytes of its extents, end to end.
 #[derive(Debug)]
 pub struct SnapshotPlan {
+    layout: Hash,
+    rank: u32,
     forms: Forms,
     bundles: Vec<Bundle>,
+    stretches: Vec<update::Stretch>,
     replicas: Replicas,
     bytes: u64,
 }
@@ -67,9 +73,14 @@ impl SnapshotPlan {
                 Batch::dense(members.len(), &Dims::from_elem(0, size.len()), size, class.dtype, packed);
             Bundle { stored_dtype: class.dtype, members, batches: vec![batch] }
         };
+        let bundles: Vec<_> = blocks.into_iter().map(bundle).collect();
+        let stretches = update::stretches(&bundles);
         Ok(Self {
+            layout: layout.hash(),
+            rank,
             forms: Forms::of(shards),
-            bundles: blocks.into_iter().map(bundle).collect(),
+            bundles,
+            stretches,
             replicas,
             bytes,
         })
@@ -95,7 +106,8 @@ impl SnapshotPlan {
         Ok(())
     }
 
-    /// Checksums the boxes that other ranks hold too. `snapshot` is what [`Self::run`] made of `sources`.
+    /// Checksums the boxes that other ranks hold too. `snapshot` is what [`Self::run`], or
+    /// [`Self::update`] of every extent, made of `sources`.
     pub fn replica_sums(&self, sources: &Sources<'_>, snapshot: &[u8]) -> Result<ReplicaSums> {
         self.replicas.sums(&self.forms, sources, snapshot)
     }

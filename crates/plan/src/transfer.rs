@@ -39,8 +39,13 @@ impl Forms {
     }
 
     pub fn check(&self, arrays: &Arrays) -> Result<()> {
+        self.check_some(arrays, 0..self.numbers.len() as u32)
+    }
+
+    /// Checks the number of arrays, and the arrays of some shards.
+    pub fn check_some(&self, arrays: &Arrays, mut shards: impl Iterator<Item = u32>) -> Result<()> {
         arrays::check_count(arrays.len(), self.numbers.len())?;
-        (0..self.numbers.len() as u32).try_for_each(|shard| {
+        shards.try_for_each(|shard| {
             arrays.check(shard as usize, self.get(shard)).context(|| format!("tensor {:?}", self.name(shard)))
         })
     }

@@ -25,7 +25,30 @@ pub fn snapshot(layout: &Layout, rank: u32, shards: &[Shard], sources: &Sources<
         next += extent.len;
     }
     assert_eq!(next, plan.bytes());
+    for extent in layout.extents_of(rank) {
+        let info = layout.extent(extent);
+        check_update(layout, &plan, extent, sources, &snapshot[info.offset as usize..][..info.len as usize]);
+    }
     snapshot
+}
+
+/// Checks that an update gives the bytes of a whole copy, both as a copy and through a delta.
+fn check_update(layout: &Layout, plan: &SnapshotPlan, extent: u32, sources: &Sources<'_>, expected: &[u8]) {
+    let sums: Vec<_> = expected.chunks(CHUNK_BYTES).map(reshard_base::checksum).collect();
+    let mut bytes = vec![0xee; expected.len()];
+    let copied = plan.update(layout, extent, sources, &mut bytes, false).unwrap();
+    assert_eq!(copied, Updated { sums: sums.clone(), delta: None });
+    assert!(bytes == expected);
+
+    let changes = bytes.iter_mut().skip(19).step_by(37).map(|byte| *byte ^= 0x81).count();
+    let mut old = bytes.clone();
+    let updated = plan.update(layout, extent, sources, &mut bytes, true).unwrap();
+    assert!(updated.sums == sums && bytes == expected);
+    let delta = updated.delta.expect("under a quarter changed");
+    let delta = Delta::parse(&delta).unwrap();
+    assert_eq!((delta.changes(), delta.lanes()), (changes as u64, &layout.lanes(extent)));
+    delta.patch(0, &mut old).unwrap();
+    assert!(old == expected);
 }
 
 pub fn stage(layout: &Layout, plan: &Plan, snapshots: &[Vec<u8>]) -> Vec<u8> {

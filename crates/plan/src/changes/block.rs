@@ -1,0 +1,356 @@
+//! The code of up to [`BLOCK`] changes.
+//!
+//! A *gap* is the number of unchanged lanes before a change, and has a Rice code. A step is a sign and a
+//! magnitude. A magnitude over 1 is *large*, and has an exponential Golomb code. Each block chooses the
+//! parameters of both codes, so they follow the density from row to row. The parts of the codes are kept in
+//! separate streams, so that no change's bits have to be parsed to find the next one's:
+//!
+//! 1. One byte: the gaps' `shift`, and above it the place of the magnitudes' `order` in [`ORDERS`].
+//! 2. Planes, each with one bit for each change: is negative, is large, and each of the gap's low `shift` bits.
+//! 3. Unary numbers, as zeros ended by a one: each gap's high part, then each large magnitude's class.
+//! 4. Each large magnitude's low `order + class` bits.
+//!
+//! Each stream and plane is padded to whole bytes. Bits are counted from a byte's lowest.
+
+use std::ops::Range;
+
+use reshard_base::Result;
+
+use super::{
+    ensure,
+    vectors::{GROUP, Vectors},
+};
+use crate::MAX_EXTENT_BYTES;
+
+/// The most changes in a block. It is part of the stored format.
+pub(super) const BLOCK: usize = 128;
+const GROUPS: usize = BLOCK / GROUP;
+
+const SHIFT_BITS: u32 = 5;
+const MAX_SHIFT: u32 = MAX_EXTENT_BYTES.ilog2() - 1;
+/// The orders that a block chooses from. They reach from training's steps to redrawn lanes of each width.
+const ORDERS: [u32; 8] = [1, 4, 6, 9, 12, 14, 22, 30];
+const MIN_LARGE: u64 = 2;
+/// The most bits that a magnitude has in the last stream.
+const MAX_TAIL_BITS: u32 = 32;
+/// The choice of `shift` keeps the gaps' unary numbers under three bits each on average.
+const MAX_UNARY_BITS: usize = BLOCK * (3 + MAX_TAIL_BITS as usize);
+/// The room for unary bits is a power of two, so that a mask can stand in for a bounds check.
+const UNARY_ROOM: usize = MAX_UNARY_BITS.next_power_of_two();
+const MAX_BLOCK_BYTES: usize =
+    1 + (BLOCK * (2 + MAX_SHIFT + MAX_TAIL_BITS) as usize + MAX_UNARY_BITS).div_ceil(8);
+
+const NEGATIVE: u8 = 1;
+const LARGE: u8 = 2;
+
+/// A byte for each change, as the groups from which planes are made.
+type Bytes = [[u8; GROUP]; GROUPS];
+
+/// The scratch memory for coding blocks.
+#[repr(C, align(64))]
+pub(super) struct BlockCodec {
+    indices: [u32; BLOCK],
+    steps: [i64; BLOCK],
+    /// A byte for each unary bit. All are zero between calls.
+    unary: [u8; UNARY_ROOM],
+    /// The number of unary bits up to the end of each unary number, after a first entry of zero.
+    ends: [u16; 2 * (BLOCK + GROUP)],
+    /// The places of the large steps in the block.
+    large: [u16; BLOCK + GROUP],
+    /// Whole words are written, so there is room for one past the end.
+    encoded: [u8; MAX_BLOCK_BYTES + 8],
+    tails: [u8; BLOCK * MAX_TAIL_BITS as usize / 8 + 8],
+}
+
+impl Default for BlockCodec {
+    fn default() -> Self {
+        Self {
+            indices: [0; _],
+            steps: [0; _],
+            unary: [0; _],
+            ends: [0; _],
+            large: [0; _],
+            encoded: [0; _],
+            tails: [0; _],
+        }
+    }
+}
+
+impl BlockCodec {
+    /// Encodes from 1 to [`BLOCK`] changes, whose indices are at least `start`.
+    #[inline(always)]
+    pub fn encode(&mut self, vectors: impl Vectors, start: u32, indices: &[u32], steps: &[i64]) -> &[u8] {
+        let count = indices.len();
+        let gaps = gaps_of(start, indices);
+        let shift = ((indices[count - 1] + 1 - start) / count as u32 - 1).max(1).ilog2();
+        let kinds = kinds_of(steps);
+
+        let mut len = 1;
+        self.write_plane(vectors, &kinds, NEGATIVE, count, &mut len);
+        let large = self.write_plane(vectors, &kinds, LARGE, count, &mut len);
+        for lowest in (0..shift).step_by(8) {
+            let mut bytes: Bytes = [[0; GROUP]; GROUPS];
+            for (byte, gap) in bytes.as_flattened_mut().iter_mut().zip(&gaps) {
+                *byte = (gap >> lowest) as u8;
+            }
+            for bit in 0..(shift - lowest).min(8) {
+                self.write_plane(vectors, &bytes, 1 << bit, count, &mut len);
+            }
+        }
+
+        let mut lasts = gaps;
+        lasts.iter_mut().for_each(|gap| *gap = (*gap >> shift) + 1);
+        vectors.accumulate(&mut lasts, u32::MAX);
+        lasts[..count].iter().for_each(|&last| self.unary[last as usize % UNARY_ROOM] = 1);
+        let mut unary_bits = lasts[count - 1] as usize + 1;
+
+        let large_count = self.list_large(vectors, large);
+        let order_place = choose_order(&self.large[..large_count], steps);
+        let tail_bytes = self.write_large(ORDERS[order_place], large_count, steps, &mut unary_bits);
+        self.encoded[0] = shift as u8 | (order_place as u8) << SHIFT_BITS;
+
+        for (word, bits) in self.unary.as_chunks_mut().0[..unary_bits.div_ceil(GROUP)].iter_mut().enumerate()
+        {
+            store(&mut self.encoded, len + 8 * word, vectors.test(bits, 1));
+            *bits = [0; GROUP];
+        }
+        len += unary_bits.div_ceil(8);
+        self.encoded[len..][..tail_bytes].copy_from_slice(&self.tails[..tail_bytes]);
+        &self.encoded[..len + tail_bytes]
+    }
+
+    /// Writes one bit of each byte at `len`, which it advances, and returns the plane.
+    #[inline(always)]
+    fn write_plane(
+        &mut self,
+        vectors: impl Vectors,
+        bytes: &Bytes,
+        bit: u8,
+        count: usize,
+        len: &mut usize,
+    ) -> [u64; GROUPS] {
+        let mut plane = [0; GROUPS];
+        for group in 0..GROUPS {
+            plane[group] = vectors.test(&bytes[group], bit);
+            store(&mut self.encoded, *len + 8 * group, plane[group]);
+        }
+        *len += count.div_ceil(8);
+        plane
+    }
+
+    /// Fills `large` from its plane, and returns how many there are.
+    #[inline(always)]
+    fn list_large(&mut self, vectors: impl Vectors, plane: [u64; GROUPS]) -> usize {
+        let mut count = 0;
+        for (group, word) in plane.into_iter().enumerate() {
+            count += vectors.list_many(word, (group * GROUP) as u16, &mut self.large[count..]);
+        }
+        count
+    }
+
+    /// Adds the large magnitudes to `unary` and `tails`, and returns the bytes of the latter.
+    #[inline(always)]
+    fn write_large(&mut self, order: u32, count: usize, steps: &[i64], unary_bits: &mut usize) -> usize {
+        let (mut len, mut pending, mut pending_bits) = (0, 0u64, 0);
+        for &place in &self.large[..count] {
+            let biased = steps[usize::from(place)].unsigned_abs() - MIN_LARGE + (1 << order);
+            let tail_bits = (biased | 1).ilog2();
+            *unary_bits += (tail_bits - order) as usize + 1;
+            self.unary[(*unary_bits - 1) % UNARY_ROOM] = 1;
+            pending |= (biased ^ 1 << tail_bits) << pending_bits;
+            pending_bits += tail_bits;
+            store(&mut self.tails, len, pending);
+            len += pending_bits as usize / 8;
+            pending >>= pending_bits & !7;
+            pending_bits &= 7;
+        }
+        len + usize::from(pending_bits > 0)
+    }
+
+    /// Decodes from 1 to [`BLOCK`] changes, whose indices must lie `within`, and advances `input` past them.
+    #[inline(always)]
+    pub fn decode(
+        &mut self,
+        vectors: impl Vectors,
+        input: &mut &[u8],
+        within: Range<u32>,
+        count: usize,
+    ) -> Result<(&[u32], &[i64])> {
+        let header = load(input, 0) as u8;
+        let (shift, order) =
+            (u32::from(header) % (1 << SHIFT_BITS), ORDERS[usize::from(header >> SHIFT_BITS)]);
+        ensure(shift <= MAX_SHIFT, "its gaps are too wide")?;
+        let planes = Planes { input, count };
+
+        let mut signs: Bytes = [[0; GROUP]; GROUPS];
+        planes.add_to(vectors, 0, u8::MAX, &mut signs);
+        for (step, &sign) in self.steps.iter_mut().zip(signs.as_flattened()) {
+            *step = i64::from((sign | 1).cast_signed());
+        }
+        let large_count = self.list_large(vectors, planes.without_padding(1));
+
+        let unary_start = planes.start(2 + shift);
+        let unary_bytes = self.read_unary(vectors, input, unary_start, count + large_count)?;
+        let high_sum = u64::from(self.ends[count]) - count as u64;
+        ensure(high_sum << shift < u64::from(within.end), "a change is out of range")?;
+        self.read_indices(vectors, &planes, shift, within.start);
+        ensure(self.indices[count - 1] < within.end, "a change is out of range")?;
+
+        let len = self.read_large(input, unary_start + unary_bytes, order, count, large_count)?;
+        ensure(len <= input.len(), "it is cut short")?;
+        *input = &input[len..];
+        Ok((&self.indices[..count], &self.steps[..count]))
+    }
+
+    /// Fills `ends` for `count` unary numbers, and returns the bytes that they take.
+    #[inline(always)]
+    fn read_unary(
+        &mut self,
+        vectors: impl Vectors,
+        input: &[u8],
+        start: usize,
+        count: usize,
+    ) -> Result<usize> {
+        let (mut found, mut bits) = (0, 0);
+        while found < count {
+            ensure(bits < MAX_UNARY_BITS, "it is cut short, or a gap is too long")?;
+            found += vectors.list_many(
+                load(input, start + bits / 8),
+                bits as u16 + 1,
+                &mut self.ends[1 + found..],
+            );
+            bits += GROUP;
+        }
+        Ok(usize::from(self.ends[count]).div_ceil(8))
+    }
+
+    /// Fills `indices`. Those past the block's end mean nothing, and only they can wrap around.
+    #[inline(always)]
+    fn read_indices(&mut self, vectors: impl Vectors, planes: &Planes<'_>, shift: u32, start: u32) {
+        for place in 0..BLOCK {
+            let high = self.ends[place + 1].wrapping_sub(self.ends[place]).wrapping_sub(1);
+            self.indices[place] = (u32::from(high) << shift).wrapping_add(1);
+        }
+        for lowest in (0..shift).step_by(8) {
+            let mut bytes: Bytes = [[0; GROUP]; GROUPS];
+            for bit in 0..(shift - lowest).min(8) {
+                planes.add_to(vectors, 2 + lowest + bit, 1 << bit, &mut bytes);
+            }
+            for (index, &byte) in self.indices.iter_mut().zip(bytes.as_flattened()) {
+                *index = index.wrapping_add(u32::from(byte) << lowest);
+            }
+        }
+        vectors.accumulate(&mut self.indices, start.wrapping_sub(1));
+    }
+
+    /// Gives the large steps their magnitudes, whose tails begin at `start`, and returns where those end.
+    #[inline(always)]
+    fn read_large(
+        &mut self,
+        input: &[u8],
+        start: usize,
+        order: u32,
+        count: usize,
+        large_count: usize,
+    ) -> Result<usize> {
+        let (mut bit, mut all_magnitudes) = (8 * start, 0);
+        for (&place, ends) in self.large[..large_count].iter().zip(self.ends[count..].windows(2)) {
+            // One bit more than the most gives a magnitude that is refused below.
+            let tail_bits = (order + u32::from(ends[1] - ends[0]) - 1).min(MAX_TAIL_BITS + 1);
+            let tail = load(input, bit / 8) >> (bit % 8) & ((1 << tail_bits) - 1);
+            let magnitude = (tail | 1 << tail_bits) - (1 << order) + MIN_LARGE;
+            self.steps[usize::from(place) % BLOCK] *= magnitude.cast_signed();
+            all_magnitudes |= magnitude;
+            bit += tail_bits as usize;
+        }
+        ensure(all_magnitudes <= u64::from(u32::MAX), "a step is too large")?;
+        Ok(bit.div_ceil(8))
+    }
+}
+
+/// The planes of the block at the start of `input`.
+struct Planes<'a> {
+    input: &'a [u8],
+    count: usize,
+}
+
+impl Planes<'_> {
+    #[inline(always)]
+    fn start(&self, plane: u32) -> usize {
+        1 + plane as usize * self.count.div_ceil(8)
+    }
+
+    /// Sets `bits` in the bytes of the changes that a plane marks, and perhaps in those past the block's end.
+    #[inline(always)]
+    fn add_to(&self, vectors: impl Vectors, plane: u32, bits: u8, bytes: &mut Bytes) {
+        for (group, bytes) in bytes.iter_mut().enumerate() {
+            vectors.set(bytes, load(self.input, self.start(plane) + 8 * group), bits);
+        }
+    }
+
+    #[inline(always)]
+    fn without_padding(&self, plane: u32) -> [u64; GROUPS] {
+        let mut words = [0; GROUPS];
+        for (group, word) in words.iter_mut().enumerate() {
+            let padding = ((group + 1) * GROUP).saturating_sub(self.count);
+            *word = load(self.input, self.start(plane) + 8 * group) & u64::MAX.unbounded_shr(padding as u32);
+        }
+        words
+    }
+}
+
+/// The gap before each index, and then zeros.
+#[inline(always)]
+fn gaps_of(start: u32, indices: &[u32]) -> [u32; BLOCK] {
+    let mut gaps = [0; BLOCK];
+    gaps[0] = indices[0].wrapping_sub(start);
+    let mut all = gaps[0] | indices[0];
+    for ((gap, &index), &before) in gaps[1..].iter_mut().zip(&indices[1..]).zip(indices) {
+        *gap = index.wrapping_sub(before).wrapping_sub(1);
+        all |= *gap | index;
+    }
+    assert!((all as usize) < MAX_EXTENT_BYTES, "indices must rise, and lie within an extent");
+    gaps
+}
+
+/// Whether each step is [`NEGATIVE`] and [`LARGE`], and then zeros.
+#[inline(always)]
+fn kinds_of(steps: &[i64]) -> Bytes {
+    let mut kinds: Bytes = [[0; GROUP]; GROUPS];
+    let mut all = 0;
+    for (kind, &step) in kinds.as_flattened_mut().iter_mut().zip(steps) {
+        let magnitude = step.unsigned_abs();
+        *kind = u8::from(step < 0) * NEGATIVE + u8::from(magnitude != 1) * LARGE;
+        all |= magnitude | magnitude.wrapping_sub(1);
+    }
+    assert!(all <= u64::from(u32::MAX), "steps must be differences of two unequal lanes");
+    kinds
+}
+
+/// The place of the order that is nearest to the mean logarithm of the large magnitudes.
+#[inline(always)]
+fn choose_order(large: &[u16], steps: &[i64]) -> usize {
+    let mut logarithms = 0;
+    for &place in large {
+        logarithms += (steps[usize::from(place)].unsigned_abs() | 1).ilog2();
+    }
+    ORDERS.windows(2).filter(|pair| (pair[0] + pair[1]) * (large.len() as u32) < 2 * logarithms).count()
+}
+
+/// The word at a byte offset, with zeros for whatever is past the end.
+#[inline(always)]
+fn load(bytes: &[u8], at: usize) -> u64 {
+    #[cold]
+    fn load_end(bytes: &[u8], at: usize) -> u64 {
+        bytes.iter().skip(at).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+    }
+    match bytes.get(at..at + 8) {
+        Some(word) => u64::from_le_bytes(word.try_into().expect("a word has 8 bytes")),
+        None => load_end(bytes, at),
+    }
+}
+
+#[inline(always)]
+fn store(bytes: &mut [u8], at: usize, word: u64) {
+    bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
+}

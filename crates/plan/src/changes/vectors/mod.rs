@@ -1,0 +1,141 @@
+//! The few operations that the codec takes from the processor's vector instructions.
+//!
+//! The codec is written once, generic over [`Vectors`], and compiled for each [`Level`].
+
+/// The number of lanes or bytes that one word of bits stands for.
+pub(super) const GROUP: usize = u64::BITS as usize;
+/// [`Vectors::accumulate`] takes a multiple of this many numbers.
+const ACCUMULATED: usize = 16;
+
+/// The instructions to use. The default is the best that this processor has.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Level {
+    Portable(Portable),
+}
+
+impl Default for Level {
+    fn default() -> Self {
+        Self::Portable(Portable)
+    }
+}
+
+/// Evaluates `$body`, compiled for a level's instructions. So is whatever it calls that is always inlined.
+macro_rules! with_vectors {
+    ($level:expr, |$vectors:ident| $body:expr) => {
+        match $level {
+            Level::Portable($vectors) => $vectors.enable(
+                #[inline(always)]
+                || $body,
+            ),
+        }
+    };
+}
+pub(super) use with_vectors;
+
+const LOW_BITS: u64 = u64::from_le_bytes([1; 8]);
+const HIGH_BITS: u64 = LOW_BITS << 7;
+
+/// For each byte, the places of its ones.
+static ONES: [[u16; 8]; 256] = {
+    let mut table = [[0; 8]; 256];
+    let mut byte = 0;
+    while byte < table.len() {
+        let (mut rest, mut count) = (byte, 0);
+        while rest != 0 {
+            table[byte][count] = rest.trailing_zeros() as u16;
+            rest &= rest - 1;
+            count += 1;
+        }
+        byte += 1;
+    }
+    table
+};
+
+/// A proof that the processor has a set of instructions. The default methods are the portable ones.
+pub(super) trait Vectors: Copy {
+    /// Calls `work` where these instructions may be used.
+    #[inline(always)]
+    fn enable<T>(self, work: impl FnOnce() -> T) -> T {
+        work()
+    }
+
+    /// Marks the bytes that have `bit`, which is a power of two.
+    #[inline(always)]
+    fn test(self, bytes: &[u8; GROUP], bit: u8) -> u64 {
+        let mut marks = 0;
+        for (place, word) in bytes.as_chunks().0.iter().enumerate() {
+            let ones = u64::from_le_bytes(*word) >> bit.trailing_zeros() & LOW_BITS;
+            // The product has the lowest bit of each byte in its top byte.
+            marks |= ones.wrapping_mul(0x0102_0408_1020_4080) >> 56 << (8 * place);
+        }
+        marks
+    }
+
+    /// Sets `bits` in the marked bytes.
+    #[inline(always)]
+    fn set(self, bytes: &mut [u8; GROUP], marks: u64, bits: u8) {
+        for (word, marks) in bytes.as_chunks_mut().0.iter_mut().zip(marks.to_le_bytes()) {
+            let own_marks = (u64::from(marks) * LOW_BITS) & 0x8040_2010_0804_0201;
+            let ones = ((own_marks + !HIGH_BITS) & HIGH_BITS) >> 7;
+            *word = (u64::from_le_bytes(*word) | (ones * u64::from(bits))).to_le_bytes();
+        }
+    }
+
+    /// Marks which of a group of lanes differ.
+    #[inline(always)]
+    fn differing<const WIDTH: usize>(self, old: &[[u8; WIDTH]; GROUP], new: &[[u8; WIDTH]; GROUP]) -> u64 {
+        let mut differs = [0; GROUP];
+        for lane in 0..GROUP {
+            differs[lane] = u8::from(old[lane] != new[lane]);
+        }
+        self.test(&differs, 1)
+    }
+
+    /// Lists the places of the marks, counted from `first`, and returns their number. It may write anything
+    /// to the rest of the first [`GROUP`] entries of `out`.
+    #[inline(always)]
+    fn list_many(self, marks: u64, first: u16, out: &mut [u16]) -> usize {
+        let (out, mut count) = (&mut out[..GROUP], 0);
+        for (place, byte) in marks.to_le_bytes().into_iter().enumerate() {
+            let mut places = ONES[usize::from(byte)];
+            places.iter_mut().for_each(|one| *one += first + 8 * place as u16);
+            out[count..][..8].copy_from_slice(&places);
+            count += byte.count_ones() as usize;
+        }
+        count
+    }
+
+    /// [`Self::list_many`] for marks that are likely to be few.
+    #[inline(always)]
+    fn list_few(self, marks: u64, first: u16, out: &mut [u16]) -> usize {
+        /// This many are listed whether or not they exist, which spares a branch that can't be predicted.
+        const FEW: usize = 4;
+        let count = marks.count_ones() as usize;
+        if count > FEW {
+            return self.list_many(marks, first, out);
+        }
+        let mut rest = marks;
+        for place in &mut out[..FEW] {
+            *place = first.wrapping_add(rest.trailing_zeros() as u16);
+            rest &= rest.wrapping_sub(1);
+        }
+        count
+    }
+
+    /// Replaces each number by the wrapping sum of `start`, itself and those before it.
+    #[inline(always)]
+    fn accumulate<const LEN: usize>(self, numbers: &mut [u32; LEN], start: u32) {
+        const { assert!(LEN.is_multiple_of(ACCUMULATED)) };
+        let mut sum = start;
+        for number in numbers {
+            sum = sum.wrapping_add(*number);
+            *number = sum;
+        }
+    }
+}
+
+/// What every processor has.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Portable;
+
+impl Vectors for Portable {}

@@ -1,0 +1,188 @@
+//! The writer's one pass over an extent: pack, compare, encode, decode, prove and checksum.
+
+use std::ops::Range;
+
+use reshard_base::{Checksum, Error, Result};
+
+use super::SnapshotPlan;
+use crate::{
+    CHUNK_BYTES, Layout, Sources,
+    changes::{Encoder, Lanes, SECTION_BYTES, Sample},
+    region,
+    transfer::{Batch, Bundle, Direction, Transfer},
+};
+
+/// What [`SnapshotPlan::update`] made of an extent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Updated {
+    /// The checksum of each chunk of its new bytes.
+    pub sums: Vec<u64>,
+    /// The [`Delta`](crate::Delta) from its old bytes, unless it was copied whole.
+    pub delta: Option<Vec<u8>>,
+}
+
+/// Where one array is in the snapshot.
+#[derive(Debug)]
+pub(super) struct Stretch {
+    bytes: Range<u64>,
+    bundle: u32,
+    member: u32,
+}
+
+/// The stretches of all members, in the snapshot's order.
+pub(super) fn stretches(bundles: &[Bundle]) -> Vec<Stretch> {
+    let mut stretches = Vec::new();
+    for (bundle, number) in bundles.iter().zip(0..) {
+        let Batch { cut, places } = &bundle.batches[0];
+        for (member, place) in bundle.members.iter().zip(0..) {
+            let skipped = u64::from(member.position - bundle.members[0].position) * cut.position_stride;
+            let start = places[0].packed + skipped;
+            stretches.push(Stretch {
+                bytes: start..start + cut.position_stride,
+                bundle: number,
+                member: place,
+            });
+        }
+    }
+    stretches.sort_unstable_by_key(|stretch| stretch.bytes.start);
+    stretches
+}
+
+impl SnapshotPlan {
+    /// Checks every array against its shard, as [`Self::update`] does for those of one extent.
+    pub fn check(&self, sources: &Sources<'_>) -> Result<()> {
+        self.forms.check(&sources.0)
+    }
+
+    /// Brings one extent of the snapshot up to date with the arrays. On an error it writes nothing.
+    ///
+    /// If asked to `compare`, it gives the delta from the extent's old bytes, unless over about a quarter of
+    /// them changed. The delta is proved: the snapshot is updated by decoding it, and is then compared with the
+    /// arrays. Several threads may update different extents at once.
+    pub fn update(
+        &self,
+        layout: &Layout,
+        extent: u32,
+        sources: &Sources<'_>,
+        snapshot_of_extent: &mut [u8],
+        compare: bool,
+    ) -> Result<Updated> {
+        let mut packer = self.packer(layout, extent, sources, snapshot_of_extent.len())?;
+        let lanes = layout.lanes(extent);
+        let is_sparse = compare && !packer.sample(&lanes, snapshot_of_extent).is_dense();
+        let mut encoder = is_sparse.then(|| Encoder::new(&lanes));
+        let mut sums = Vec::new();
+        for start in (0..snapshot_of_extent.len()).step_by(CHUNK_BYTES) {
+            let mut sum = Checksum::default();
+            for (section, width) in lanes.sections(start..start + CHUNK_BYTES) {
+                let (old, new) = (&mut snapshot_of_extent[section.clone()], packer.bytes(section.clone()));
+                if !encoder.as_mut().is_some_and(|it| it.add_and_prove(section.start, width, old, new)) {
+                    encoder = None;
+                    old.copy_from_slice(new);
+                }
+                sum.update(old);
+            }
+            sums.push(sum.finish());
+        }
+        Ok(Updated { sums, delta: encoder.map(Encoder::finish) })
+    }
+
+    /// Checks the arguments of [`Self::update`], and the arrays that it will read.
+    fn packer<'a>(
+        &'a self,
+        layout: &Layout,
+        extent: u32,
+        sources: &'a Sources<'a>,
+        len: usize,
+    ) -> Result<Packer<'a>> {
+        if layout.hash() != self.layout || !layout.extents_of(self.rank).contains(&extent) {
+            return Err(Error::invalid(format!(
+                "extent {extent} is not in the snapshot of rank {}",
+                self.rank
+            )));
+        }
+        let info = layout.extent(extent);
+        if info.len != len as u64 {
+            return Err(Error::invalid(format!("extent {extent} has {} bytes, not {len}", info.len)));
+        }
+        let stretches = overlapping(&self.stretches, info.offset..info.offset + info.len);
+        let shard = |it: &Stretch| self.bundles[it.bundle as usize].members[it.member as usize].shard;
+        self.forms.check_some(&sources.0, stretches.iter().map(shard))?;
+        let transfer = Transfer::new(&self.forms, &sources.0, Direction::Pack);
+        let buffer = vec![0; len.min(SECTION_BYTES)];
+        Ok(Packer { plan: self, sources, stretches, offset: info.offset, transfer, buffer })
+    }
+}
+
+fn overlapping(stretches: &[Stretch], bytes: Range<u64>) -> &[Stretch] {
+    let stretches = &stretches[stretches.partition_point(|stretch| stretch.bytes.end <= bytes.start)..];
+    &stretches[..stretches.partition_point(|stretch| stretch.bytes.start < bytes.end)]
+}
+
+/// Gives an extent's new bytes, from arrays that have been checked.
+struct Packer<'a> {
+    plan: &'a SnapshotPlan,
+    sources: &'a Sources<'a>,
+    stretches: &'a [Stretch],
+    /// Where the extent starts in the snapshot.
+    offset: u64,
+    transfer: Transfer<'a>,
+    buffer: Vec<u8>,
+}
+
+impl<'a> Packer<'a> {
+    fn sample(&mut self, lanes: &Lanes, old: &[u8]) -> Sample {
+        let mut sample = Sample::default();
+        for (window, width) in Sample::windows(lanes) {
+            sample.add(width, &old[window.clone()], self.bytes(window));
+        }
+        sample
+    }
+
+    /// Whole elements of the extent, of at most a section. They are copied only if no array has them as is.
+    fn bytes(&mut self, range: Range<usize>) -> &[u8] {
+        let wanted = self.offset + range.start as u64..self.offset + range.end as u64;
+        for stretch in overlapping(self.stretches, wanted.clone()) {
+            let (start, end) = (stretch.bytes.start.max(wanted.start), stretch.bytes.end.min(wanted.end));
+            let within = start - stretch.bytes.start..end - stretch.bytes.start;
+            let target = (start - wanted.start) as usize..(end - wanted.start) as usize;
+            match self.as_stored(stretch).map(|array| &array[within.start as usize..within.end as usize]) {
+                Some(bytes) if bytes.len() == range.len() => return bytes,
+                Some(bytes) => self.buffer[target].copy_from_slice(bytes),
+                None => self.pack(stretch, within, target),
+            }
+        }
+        &self.buffer[..range.len()]
+    }
+
+    /// An array's own bytes, if they are its stored form.
+    fn as_stored(&self, stretch: &Stretch) -> Option<&'a [u8]> {
+        let bundle = &self.plan.bundles[stretch.bundle as usize];
+        let shard = bundle.members[stretch.member as usize].shard;
+        let form = self.plan.forms.get(shard);
+        // SAFETY: the array has been checked against this form.
+        (form.dtype == bundle.stored_dtype).then(|| unsafe { self.sources.row_major(shard, form) })?
+    }
+
+    /// Packs some bytes of an array's stored form into the buffer.
+    fn pack(&mut self, stretch: &Stretch, within: Range<u64>, target: Range<usize>) {
+        let bundle = &self.plan.bundles[stretch.bundle as usize];
+        let (member, dtype) = (stretch.member as usize, bundle.stored_dtype);
+        // The extra axis gives a scalar one to be split along.
+        let mut size = self.plan.forms.get(bundle.members[member].shard).size.clone();
+        size.insert(0, 1);
+        let mut unfilled = &mut self.buffer[target];
+        region::split_range(
+            &size,
+            within.start / dtype.bytes()..within.end / dtype.bytes(),
+            |origin, size| {
+                let mut batch = Batch::dense(1, &origin[1..], &size[1..], dtype, 0);
+                batch.cut.members = member..member + 1;
+                let room =
+                    unfilled.split_off_mut(..batch.cut.position_stride as usize).expect("the boxes fit");
+                // SAFETY: the box is part of a checked array, and `room` has its packed size.
+                unsafe { self.transfer.run(bundle, &batch, room.as_mut_ptr()) };
+            },
+        );
+    }
+}
