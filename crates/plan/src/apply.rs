@@ -8,7 +8,6 @@ use reshard_base::{Error, Result};
 use crate::{
     Destinations, Layout, Plan, View,
     codec::OrderedMap,
-    layout::Slot,
     plan::Segment,
     region::{self, Region, Span},
     selection::Take,
@@ -42,7 +41,7 @@ impl ApplyPlan {
             let (name, region) = (view.forms.name(shard), &view.boxes[wanted_box as usize].0);
             Error::invalid(format!("tensor {name:?}: the box {region:?} is not all staged"))
         };
-        let staged = staged_tensors(plan);
+        let staged = plan.staged_tensors();
         let mut alike = OrderedMap::<(u32, u32), Vec<Member>>::default();
         for want in &view.wants {
             let found = staged.binary_search_by_key(&want.slot, |&(slot, ..)| slot);
@@ -124,17 +123,6 @@ impl ApplyPlan {
             (0..count).filter_map(slice).map(move |slice| (bundle, slice))
         })
     }
-}
-
-/// Each staged tensor with its group and position, sorted.
-fn staged_tensors(plan: &Plan) -> Vec<(Slot, u32, u32)> {
-    let mut staged = Vec::new();
-    for (group, number) in plan.selection.groups.iter().zip(0..) {
-        let entry = |(&member, position)| (Slot { class: group.class, member }, number, position);
-        staged.extend(group.members.iter().zip(0..).map(entry));
-    }
-    staged.sort_unstable();
-    staged
 }
 
 /// Collects the copies that fill one box of several tensors.

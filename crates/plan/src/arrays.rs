@@ -68,6 +68,26 @@ impl Arrays {
         }
     }
 
+    /// Whether two arrays of one form have the same strides.
+    #[inline]
+    pub fn have_same_strides(&self, a: u32, b: u32) -> bool {
+        match (self.get(a).1, self.get(b).1) {
+            // A loop is faster than a call of `memcmp` for so few.
+            (Some(a), Some(b)) => a.iter().zip(b).all(|(a, b)| a == b),
+            (a, b) => a.is_none() && b.is_none(),
+        }
+    }
+
+    /// Checks that they are one contiguous buffer of at least this length.
+    pub fn check_buffer(&self, bytes: u64) -> Result<()> {
+        match self.0[..] {
+            [Array::Contiguous { len, .. }] if len as u64 >= bytes => Ok(()),
+            _ => Err(Error::invalid(format!(
+                "a mirror must be one contiguous buffer of {bytes} bytes or more"
+            ))),
+        }
+    }
+
     /// Checks an array against its shard's form, as far as can be known.
     pub fn check(&self, index: usize, form: &Form) -> Result<()> {
         let found = match &self.0[index] {

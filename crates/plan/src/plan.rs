@@ -7,6 +7,7 @@ use reshard_base::{Hash, encode};
 use crate::{
     Demand, Gather, Layout, MAX_PARCEL_BYTES, Stencil,
     gather::Piece,
+    layout::Slot,
     region::{self, Dims},
     selection::Selection,
     stencil::WIDTHS,
@@ -203,6 +204,17 @@ impl Plan {
             let packed_at = |staged: u64| segment.packed.start + staged.saturating_sub(segment.staged);
             (segment.take, packed_at(start)..packed_at(end).min(segment.packed.end))
         })
+    }
+
+    /// Each staged tensor with its group and position, sorted.
+    pub(crate) fn staged_tensors(&self) -> Vec<(Slot, u32, u32)> {
+        let mut staged = Vec::new();
+        for (group, number) in self.selection.groups.iter().zip(0..) {
+            let entry = |(&member, position)| (Slot { class: group.class, member }, number, position);
+            staged.extend(group.members.iter().zip(0..).map(entry));
+        }
+        staged.sort_unstable();
+        staged
     }
 
     fn share_of(&self, parcel: u32) -> &Share {

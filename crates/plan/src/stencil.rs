@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{
     Gather, MAX_EXTENT_BYTES, Sum,
     gather::Piece,
-    sums::{Key, Products},
+    sums::{Corner, Stride, Summer},
 };
 
 /// The bytes in a lane, in the order in which lanes lie in an extent.
@@ -71,17 +72,20 @@ impl Stencil {
     /// If `packed` doesn't have the packed length.
     pub fn sum(&self, packed: &[u8]) -> Sum {
         assert_eq!(packed.len() as u64, self.bytes(), "the bytes must have the stencil's length");
-        let (mut products, mut bytes) = (Products::default(), packed.iter());
+        let (mut summer, mut sum, mut at) = (Summer::default(), Sum::default(), 0);
         for (_, piece) in self.pieces() {
-            piece.for_each_row(|start, count, stride| {
-                for offset in
-                    (0..count).flat_map(|row| (0..piece.run).map(move |at| start + row * stride + at))
-                {
-                    products.add((*bytes.next().expect("the lengths add up")).into(), Key::at(offset));
-                }
-            });
+            let mut len = piece.run as usize;
+            let mut strides = SmallVec::<[Stride; 4]>::new();
+            for &(count, extent) in &piece.loops {
+                strides.push(Stride { count, memory: len as isize, extent });
+                len *= count as usize;
+            }
+            let corner = Corner { memory: packed[at..at + len].as_ptr(), extent: piece.offset };
+            // SAFETY: the strides reach exactly the `len` bytes that were just sliced.
+            sum += unsafe { summer.sum(piece.run, &mut strides, &[corner]) };
+            at += len;
         }
-        products.sum()
+        sum
     }
 
     /// Each piece with the width of its lanes, in packed order.
@@ -108,13 +112,16 @@ impl Piece {
     #[inline(always)]
     pub fn for_each_row(&self, mut visit: impl FnMut(u32, u32, u32)) {
         let (&(count, stride), outer) = self.loops.split_first().unwrap_or((&(1, 0), &[]));
+        let (&(rows, row_stride), outer) = outer.split_first().unwrap_or((&(1, 0), &[]));
         for mut index in 0..outer.iter().map(|&(count, _)| count).product() {
             let mut start = self.offset;
             for &(count, stride) in outer {
                 start += index % count * stride;
                 index /= count;
             }
-            visit(start, count, stride);
+            for row in 0..rows {
+                visit(start + row * row_stride, count, stride);
+            }
         }
     }
 }

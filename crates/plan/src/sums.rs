@@ -1,11 +1,18 @@
 //! Sums that are linear in the elements, and keyed by their places. See `journal/linear-sums.md`.
 
+mod boxes;
+mod tiles;
+
 use std::{
     iter,
     ops::{Add, AddAssign, Mul, Neg, Sub},
 };
 
+use reshard_base::Hash;
 use serde::{Deserialize, Serialize};
+
+pub(crate) use self::boxes::{Corner, Stride, Summer};
+use crate::MAX_EXTENT_BYTES;
 
 /// The first safe prime from 2^63 divided by the golden ratio on. A prime near a power of two would not do,
 /// since a small change at one byte could then cancel a small change at another.
@@ -48,34 +55,37 @@ const fn reduce(value: u128) -> u64 {
 #[inline(always)]
 const fn subtract(from: u64, value: u64) -> u64 {
     let (difference, borrowed) = from.overflowing_sub(value);
-    if borrowed { difference.wrapping_add(PRIME) } else { difference }
+    // The borrow is as likely as not, so a branch would be slow.
+    difference.wrapping_add(PRIME & (borrowed as u64).wrapping_neg())
 }
 
-/// The keys of the offsets that have one byte other than zero, by that byte's place and value.
-static DIGIT_KEYS: [[Key; 256]; 4] = {
-    let mut keys = [[Key::ONE; 256]; 4];
-    let mut factor = Key(((256u128 << 64) % PRIME as u128) as u64);
-    let mut place = 0;
-    while place < keys.len() {
-        let mut digit = 1;
-        while digit < 256 {
-            keys[place][digit] = keys[place][digit - 1].times(factor);
-            digit += 1;
-        }
-        factor = keys[place][255].times(factor);
-        place += 1;
-    }
-    keys
-};
+/// An offset's key is the product of one for its low bits and one for the rest.
+const LOW_BITS: u32 = 11;
+const BYTE_KEY: Key = Key(((256u128 << 64) % PRIME as u128) as u64);
+static LOW_KEYS: [Key; 1 << LOW_BITS] = BYTE_KEY.powers();
+static HIGH_KEYS: [Key; MAX_EXTENT_BYTES >> LOW_BITS] =
+    LOW_KEYS[(1 << LOW_BITS) - 1].times(BYTE_KEY).powers();
 
 impl Key {
     /// The key of offset zero.
-    pub const ONE: Self = Self(((1u128 << 64) % PRIME as u128) as u64);
+    const ONE: Self = Self(((1u128 << 64) % PRIME as u128) as u64);
+    /// The key of offset 8, which is 2^64.
+    const WORD: Self = Self((((Self::ONE.0 as u128) << 64) % PRIME as u128) as u64);
 
-    /// The key of a byte offset.
+    /// The key of a byte offset in an extent.
+    #[inline(always)]
     pub fn at(offset: u32) -> Self {
-        let key = |place: usize| DIGIT_KEYS[place][usize::from(offset.to_le_bytes()[place])];
-        key(0).times(key(1)).times(key(2).times(key(3)))
+        LOW_KEYS[offset as usize % LOW_KEYS.len()].times(HIGH_KEYS[(offset >> LOW_BITS) as usize])
+    }
+
+    const fn powers<const N: usize>(self) -> [Self; N] {
+        let mut powers = [Self::ONE; N];
+        let mut exponent = 1;
+        while exponent < N {
+            powers[exponent] = powers[exponent - 1].times(self);
+            exponent += 1;
+        }
+        powers
     }
 
     /// The key of the sum of two keys' offsets.
@@ -88,17 +98,45 @@ impl Key {
 impl Products {
     #[inline(always)]
     pub fn add(&mut self, word: u64, key: Key) {
-        let (low, carried) = self.low.overflowing_add(u128::from(word) * u128::from(key.0));
+        self.add_wide(u128::from(word) * u128::from(key.0));
+    }
+
+    /// Adds what a step changes at a byte offset.
+    #[inline(always)]
+    pub fn add_step(&mut self, step: i64, offset: u32) {
+        self.add(Sum::of_small(step).0, Key::at(offset));
+    }
+
+    #[inline(always)]
+    fn add_wide(&mut self, product: u128) {
+        let (low, carried) = self.low.overflowing_add(product);
         self.low = low;
         self.high += u64::from(carried);
     }
 
     #[inline(always)]
     pub fn sum(self) -> Sum {
-        // The upper two words count 2^64 times, and `Key::ONE` is 2^64 modulo the prime.
         let upper = Sum(reduce(u128::from(self.high) << 64 | self.low >> 64));
-        const SHIFT: Key = Key(((Key::ONE.0 as u128) << 64).rem_euclid(PRIME as u128) as u64);
-        upper * SHIFT + Sum(reduce(u128::from(self.low as u64)))
+        upper * Key::WORD + Sum(reduce(u128::from(self.low as u64)))
+    }
+}
+
+impl Sum {
+    /// What a step changes at a byte offset.
+    #[inline(always)]
+    pub(crate) fn of_step(step: i64, offset: u32) -> Self {
+        Self::of_small(step) * Key::at(offset)
+    }
+
+    /// A value that stands for one state of one extent.
+    pub(crate) fn of_digest(digest: Hash) -> Self {
+        Self((u128::from_le_bytes(digest.0) % u128::from(PRIME)) as u64)
+    }
+
+    /// The magnitude of `value` must be below the prime.
+    #[inline(always)]
+    fn of_small(value: i64) -> Self {
+        Self((value as u64).wrapping_add(PRIME & (value >> 63) as u64))
     }
 }
 

@@ -1,6 +1,8 @@
 //! Takes bytes along the whole path, checking what every step promises.
 #![allow(dead_code, reason = "each test program uses a part")]
 
+pub mod model;
+
 use reshard_base::{Hash, Result, decode, encode};
 use reshard_plan::*;
 

@@ -1,0 +1,224 @@
+//! Which boxes of which arrays hold a piece's packed bytes.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use crate::{
+    Plan, View,
+    codec::OrderedMap,
+    layout::Slot,
+    region::{self, Dims, Region, Span},
+    selection::Take,
+    sweep::Sweep,
+};
+
+/// One tensor's array.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Holder {
+    /// The tensor's position in its group, and its number in its class.
+    position: u32,
+    pub member: u32,
+    pub shard: u32,
+}
+
+/// One box of several tensors that follow one another in the packed order.
+#[derive(Debug)]
+pub(super) struct Part {
+    /// The tensors, as a range of [`Holders::all`].
+    pub holders: Range<usize>,
+    pub element_bytes: u32,
+    /// Where the first tensor's box starts in the piece's packed bytes, and the distance to the next tensor's.
+    pub packed: u32,
+    pub packed_stride: u32,
+    /// Where the box would start in the extent for member zero, and the bytes of one member. Both wrap around.
+    extent: u32,
+    member_bytes: u32,
+    /// Innermost first.
+    pub axes: SmallVec<[Axis; 2]>,
+}
+
+/// One axis of a [`Part`]'s box. The strides are in bytes, and mean nothing if the count is one.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Axis {
+    pub count: u32,
+    pub packed: u32,
+    pub extent: u32,
+    /// Where the box starts in the array.
+    pub origin: u64,
+}
+
+impl Part {
+    /// Where one tensor's box starts in the extent.
+    #[inline(always)]
+    pub fn extent_of(&self, holder: Holder) -> u32 {
+        self.extent.wrapping_add(holder.member.wrapping_mul(self.member_bytes))
+    }
+
+    /// The packed bytes from its first to its last, which may include other parts'.
+    pub fn packed_span(&self) -> Range<u32> {
+        let boxes = (self.holders.len() as u32 - 1) * self.packed_stride;
+        let within: u32 = self.axes.iter().map(|axis| (axis.count - 1) * axis.packed).sum();
+        self.packed..self.packed + boxes + within + self.element_bytes
+    }
+}
+
+/// The arrays that hold a plan's tensors.
+pub(super) struct Holders {
+    pub all: Vec<Holder>,
+    /// For each group, the arrays' distinct boxes, and for each box a range of `all` in the order of position.
+    groups: Vec<(Sweep, Vec<Range<usize>>)>,
+}
+
+impl Holders {
+    /// The arrays of a view, unless it casts or its shards aren't one to one with the plan's bytes.
+    pub fn of_view(plan: &Plan, view: &View) -> Option<Self> {
+        let groups = &plan.selection.groups;
+        let staged = plan.staged_tensors();
+        let mut by_group = vec![OrderedMap::<u32, Vec<Holder>>::default(); groups.len()];
+        let mut wants: Vec<_> = view.wants.iter().collect();
+        wants.sort_unstable_by_key(|want| want.slot);
+        let mut staged = staged.iter();
+        // Tensors that are held in the same boxes are checked once.
+        let mut tilings = OrderedMap::<(u32, SmallVec<[u32; 2]>), bool>::default();
+        for wants in wants.chunk_by(|a, b| a.slot == b.slot) {
+            let Slot { member, .. } = wants[0].slot;
+            let &(_, group, position) = staged.next().filter(|(slot, ..)| *slot == wants[0].slot)?;
+            let boxes = wants.iter().map(|want| want.wanted_box).collect();
+            let is_tiled = tilings.entry((group, boxes)).or_insert_with_key(|(_, boxes)| {
+                let boxes = boxes.iter().map(|&number| view.boxes[number as usize].0.clone());
+                tile(&Sweep::new(boxes.collect()), &groups[group as usize].boxes)
+            });
+            if !*is_tiled {
+                return None;
+            }
+            for want in wants {
+                let holder = Holder { position, member, shard: want.shard };
+                by_group[group as usize].entry(want.wanted_box).or_default().push(holder);
+            }
+        }
+        let mut holders = Self { all: Vec::new(), groups: Vec::new() };
+        for boxes in by_group {
+            let regions = boxes.keys().map(|&number| view.boxes[number as usize].0.clone()).collect();
+            let ranges = boxes.into_values().map(|alike| holders.add(alike)).collect();
+            holders.groups.push((Sweep::new(regions), ranges));
+        }
+        staged.next().is_none().then_some(holders)
+    }
+
+    /// Holders for the plan's own boxes, whose shards and origins mean nothing.
+    pub fn of_plan(plan: &Plan) -> Self {
+        let mut holders = Self { all: Vec::new(), groups: Vec::new() };
+        for group in &plan.selection.groups {
+            let holder = |(&member, position)| Holder { position, member, shard: 0 };
+            let range = holders.add(group.members.iter().zip(0..).map(holder));
+            holders.groups.push((group.boxes.clone(), vec![range; group.boxes.boxes().len()]));
+        }
+        holders
+    }
+
+    fn add(&mut self, holders: impl IntoIterator<Item = Holder>) -> Range<usize> {
+        let start = self.all.len();
+        self.all.extend(holders);
+        start..self.all.len()
+    }
+
+    /// The parts of the bytes at `staged`, which all come from the extent at this offset in its snapshot.
+    pub fn parts(&self, plan: &Plan, staged: Range<u64>, extent_offset: u64) -> Box<[Part]> {
+        let (mut parts, mut packed_before) = (Vec::new(), 0);
+        for (take, packed) in plan.takes_at(staged) {
+            let take = &plan.selection.takes[take as usize];
+            let mut size = take.region.size();
+            size.insert(0, take.positions.len() as u64);
+            let elements = packed.start / take.element_bytes..packed.end / take.element_bytes;
+            region::split_range(&size, elements, |origin, size| {
+                let spans = take.region.0.iter().zip(&origin[1..]).zip(&size[1..]);
+                let span = |((span, at), len): ((&Span, &u64), &u64)| Span {
+                    start: span.start + at,
+                    end: span.start + at + len,
+                };
+                let first = take.positions.start + origin[0] as u32;
+                let (positions, region) = (first..first + size[0] as u32, spans.map(span).collect());
+                self.add_parts(
+                    &Slab { take, positions, region, packed: packed_before, extent_offset },
+                    &mut parts,
+                );
+                packed_before += size.iter().product::<u64>() * take.element_bytes;
+            });
+        }
+        parts.into()
+    }
+
+    fn add_parts(&self, slab: &Slab<'_>, parts: &mut Vec<Part>) {
+        let (boxes, ranges) = &self.groups[slab.take.group as usize];
+        for index in boxes.overlapping(&slab.region) {
+            let range = &ranges[index];
+            let before = |position| {
+                range.start + self.all[range.clone()].partition_point(|holder| holder.position < position)
+            };
+            let (mut start, end) = (before(slab.positions.start), before(slab.positions.end));
+            while start < end {
+                let (first, rest) = (self.all[start], &self.all[start..end]);
+                let has_gaps = (rest[rest.len() - 1].position - first.position) as usize >= rest.len();
+                let follows = |(holder, position): &(&Holder, u32)| holder.position == *position;
+                let count = if has_gaps {
+                    rest.iter().zip(first.position..).take_while(follows).count()
+                } else {
+                    rest.len()
+                };
+                parts.push(slab.part(&boxes.boxes()[index], start..start + count, first.position));
+                start += count;
+            }
+        }
+    }
+}
+
+/// One box of some of a take's tensors, which is row-major and unbroken in the packed bytes.
+struct Slab<'a> {
+    take: &'a Take,
+    positions: Range<u32>,
+    region: Region,
+    packed: u64,
+    extent_offset: u64,
+}
+
+impl Slab<'_> {
+    /// What arrays with this box hold of it, for the tensors from `position` on.
+    fn part(&self, array: &Region, holders: Range<usize>, position: u32) -> Part {
+        let Take { element_bytes, cell_region, block_offset, first_member, .. } = self.take;
+        let common = self.region.intersect(array).expect("they overlap");
+        let packed_strides = region::strides(&self.region.size(), *element_bytes);
+        let extent_strides = region::strides(&cell_region.size(), *element_bytes);
+        let (packed_stride, member_bytes) =
+            (self.region.volume() * element_bytes, cell_region.volume() * element_bytes);
+        let packed = self.packed
+            + u64::from(position - self.positions.start) * packed_stride
+            + region::dot(&common.origin_in(&self.region), &packed_strides);
+        let in_snapshot = block_offset + region::dot(&common.origin_in(cell_region), &extent_strides);
+        let origin: Dims = common.origin_in(array);
+        let axis = |axis: usize| Axis {
+            count: common.0[axis].len() as u32,
+            packed: packed_strides[axis] as u32,
+            extent: extent_strides[axis] as u32,
+            origin: origin[axis],
+        };
+        Part {
+            holders,
+            element_bytes: *element_bytes as u32,
+            packed: packed as u32,
+            packed_stride: packed_stride as u32,
+            extent: in_snapshot.wrapping_sub(self.extent_offset + u64::from(*first_member) * member_bytes)
+                as u32,
+            member_bytes: member_bytes as u32,
+            axes: (0..common.dims()).rev().map(axis).collect(),
+        }
+    }
+}
+
+/// Whether `boxes` are disjoint, and together are the same elements as `outline`.
+fn tile(boxes: &Sweep, outline: &Sweep) -> bool {
+    let volume = |sweep: &Sweep| sweep.boxes().iter().map(Region::volume).fold(0, u64::saturating_add);
+    let fits =
+        |region| boxes.overlapping(region).nth(1).is_none() && outline.volume_in(region) == region.volume();
+    volume(boxes) == volume(outline) && boxes.boxes().iter().all(fits)
+}
