@@ -112,6 +112,21 @@ waiting reader fall back to the latest version when no newer one comes, but that
 
 All are fixed. No run of unmodified code has shown a wrong byte, a lost version or a stale `latest`.
 
+The drills were built before the directed faults were mended, and first ran on the code that had them:
+
+| Drill or client | What the record showed |
+|---|---|
+| `force-majority` | One number was two publishes, and a client's `latest` fell from 152 to 139. |
+| `regrow` | With four of five voters up, the readers on the stagers had no success in 90 s. |
+| `broken-link` | Nor had those of a host that was cut from the leader alone. |
+| `flip-both` | An extent was on no node, and a retained version was "lost". |
+| `drain` | The drained store kept its copy. A run of only kills, pauses and partitions showed the same. |
+| `lose-up-folder` | `reshard up` was not ready after 90 s. |
+| The recovering trainer | Versions mixed two steps within 3 s of the start, with no fault at all. |
+
+Writing `regrow` showed that the recipe for removing a voter couldn't go from two to one: it stopped that voter first.
+Lapsed holds, sound logs and old backups were first reached as mutants.
+
 ## On separate machines
 
 The same 47 faults ran twice on 12 VMs, before and after the last fixes, and neither record had a violation. They found
@@ -140,4 +155,9 @@ fork, or a change of protocol version. [The changelog](../CHANGELOG.md) lists th
 | Packet noise used netem | The kernel had none | nftables rules |
 | Nothing checked that `rm` and `unpin` last, or that retention deletes | Listing the documents' promises again, against the rules | Curators record the acknowledgement and ask again. Two new mutants are caught. |
 | A part of `--load` left as soon as its own clients had succeeded | Two readers of another part stalled, waiting for a version after the last | The parts wait for each other |
+| The recovering trainer had a replicated tensor | Replicas that differed refused each mixed publish, so no mix ever committed | Its model has no replicas |
+| Two keepers could hold the same version | The mutant that never takes a hold again survived | One holds even numbers, and the other odd ones |
+| `flip-both` drew its places at random | All six extents got a damaged header, and the mutant that deletes damaged files survived | Two of three extents are damaged in two chunks |
+| A step had to have a lower number than the next, even after a forced majority | One violation in 6,861 versions: the survivor's last commit had taken a second number, as is documented | Its first number counts. Only a commit in the lapse may have two. |
+| The recovering trainer also ran in `--load` | The test of rolling restarts, which allows no failed call, met that trainer's own failures | It runs only in whole runs, and that test is as it was |
 | `--load` gave up if no voter was listening yet | All five parts exited when started together with the nodes | It waits 90 s |

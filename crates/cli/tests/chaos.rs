@@ -2,7 +2,7 @@
 
 mod common;
 
-use std::{fs, process::Stdio};
+use std::{fs, process::Stdio, sync::Mutex};
 
 use common::{Cluster, Home, Ran};
 use reshard_client::ErrorKind;
@@ -16,10 +16,13 @@ fn assert_checked(report: &Value, counts: &[&str]) {
     }
 }
 
+/// Two whole clusters under load are too much for a small machine.
+static ONE_RUN_AT_A_TIME: Mutex<()> = Mutex::new(());
+
 /// Without root, the faults that need it are skipped.
 #[test]
 fn a_seeded_run_keeps_every_promise_and_leaves_nothing_behind() {
-    let home = Home::new();
+    let (home, _turn) = (Home::new(), ONE_RUN_AT_A_TIME.lock());
     let report = home.run(&["chaos", "--seed", "1", "--seconds", "40", "--dir", "disks", "--json"]).json();
     assert_checked(&report, &["versions", "reads", "ordered_calls", "versions_on_disk"]);
     assert!(report["fault_count"].as_u64() > Some(0), "{report}");
@@ -27,6 +30,16 @@ fn a_seeded_run_keeps_every_promise_and_leaves_nothing_behind() {
     for (kind, why) in report["skipped"].as_object().unwrap() {
         reshard_kit::skip(format!("{kind}: {why}"));
     }
+}
+
+#[test]
+fn a_drill_under_load_keeps_every_promise() {
+    let (home, _turn) = (Home::new(), ONE_RUN_AT_A_TIME.lock());
+    let drill =
+        ["chaos", "--seed", "1", "--seconds", "1", "--voters", "3", "--faults", "flip-both", "--json"];
+    let report = home.run(&drill).json();
+    assert_checked(&report, &["versions", "reads", "ordered_calls", "versions_on_disk"]);
+    assert_eq!(report["faults"]["flip-both"], 1, "{report}");
 }
 
 #[test]

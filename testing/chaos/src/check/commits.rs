@@ -81,7 +81,7 @@ fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -
         || publish.wanted.is_some_and(|wanted| wanted != number)
     {
         Some(format!("which asked for {:?} and became {:?}", publish.wanted, publish.numbers))
-    } else if before.is_some_and(|before| before.numbers.last().is_none_or(|it| *it >= number)) {
+    } else if before.is_some_and(|before| before.numbers.first().is_none_or(|it| *it >= number)) {
         Some("and the step before it is no earlier version".into())
     } else if !may_skip && before.is_some_and(|it| !it.numbers.contains(&(number - 1))) {
         Some("and a number was skipped that nobody asked to skip".into())

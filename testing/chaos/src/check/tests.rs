@@ -285,6 +285,16 @@ fn a_forced_majority_may_skip_numbers_but_not_reuse_one_or_lower_a_clients_lates
 }
 
 #[test]
+fn only_a_commit_in_the_lapse_of_a_forced_majority_may_get_a_second_number() {
+    let renumbered = |from| {
+        let record = Record::good().commit(230, stamp(1, 2), 3).forced(from, 250);
+        record.found(300, Selector::Latest, 9, stamp(1, 1)).broken()
+    };
+    assert_eq!(renumbered(190), []);
+    assert!(renumbered(210).contains(&Rule::Commits));
+}
+
+#[test]
 fn a_forced_majority_may_undo_only_the_pins_and_deletions_of_its_lapse() {
     let pinned = || Record::good().call(130, Call::Pinned { name: "p".into(), version: 1 });
     for selector in [Selector::Pin("p".into()), Selector::Number(1)] {

@@ -10,7 +10,7 @@ use std::{
 use reshard_base::Result;
 use reshard_client::{ConnectOptions, Store};
 
-use super::{Crew, RECOVER_WITHIN, TEND_EVERY, TIMEOUT, configure, connect};
+use super::{Crew, RECOVER_WITHIN, TEND_EVERY, TIMEOUT, Troupe, configure, connect};
 use crate::{
     ChaosArgs,
     args::Share,
@@ -21,14 +21,14 @@ pub fn alone(args: &ChaosArgs, seed: u64, out: &Path, program: Vec<OsString>) ->
     let (url, runtime) = (args.url.clone().unwrap_or_default(), crate::runtime()?);
     let options = ConnectOptions { url: Some(url.clone()), no_node: true, ..Default::default() };
     let store = runtime.block_on(connect(options, RECOVER_WITHIN))?;
-    runtime.block_on(configure(store.clone()))?;
+    runtime.block_on(configure(store.clone(), Troupe::Orderly))?;
     let command_on = |_host| {
         let mut command = reshard_kit::command(&program)?;
         command.env("RESHARD_URL", &url);
         Ok(command)
     };
     let recorder = Recorder::create(out, "load", Clock::set_now())?;
-    let mut crew = Crew::new(&recorder, out, seed, args.part, Box::new(command_on))?;
+    let mut crew = Crew::new(&recorder, out, seed, args.part, Troupe::Orderly, Box::new(command_on))?;
     tend(&mut crew, Duration::from_secs(args.seconds), |_| false)?;
 
     let since = recorder.now();

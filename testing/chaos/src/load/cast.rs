@@ -47,7 +47,7 @@ pub fn cast() -> Vec<(usize, Part)> {
         (second, Part::Curator(Large)),
         (BARE_HOST, Part::Curator(Value)),
     ]);
-    cast.extend(KEEPER_HOSTS.map(|host| (host, Part::Keeper(Adapter))));
+    cast.extend(KEEPER_HOSTS.map(|host| (host, Part::Keeper(Adapter, host as u64 % 2))));
     // One beside each voter, so that a leader that is cut off still has someone to mislead.
     cast.extend((0..STORES).chain([BARE_HOST]).map(|host| (host, Part::Poller)));
     cast

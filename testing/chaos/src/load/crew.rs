@@ -29,6 +29,23 @@ const LEAVE_WITHIN: Time = 5 * SECOND;
 
 type CommandOn<'a> = Box<dyn Fn(usize) -> Result<Command> + 'a>;
 
+/// Which clients run.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Troupe {
+    /// All of them.
+    Whole,
+    /// No trainer recovers from its failures or starts without a rank. Such trainers cause many errors of their
+    /// own, among which those of a cluster that is meant to fail no call would be lost.
+    Orderly,
+}
+
+impl Troupe {
+    /// The models that it publishes.
+    pub fn models(self) -> impl Iterator<Item = Model> {
+        Model::ALL.into_iter().filter(move |model| self == Self::Whole || *model != Model::Adapter)
+    }
+}
+
 struct Member {
     name: String,
     host: usize,
@@ -62,6 +79,7 @@ struct Launcher<'a> {
     recorder: &'a Recorder,
     out: PathBuf,
     random: fastrand::Rng,
+    troupe: Troupe,
     command_on: CommandOn<'a>,
 }
 
@@ -130,7 +148,7 @@ impl Launcher<'_> {
             trainer.restarts = trainer.restarts.map(|count| count + 1);
         } else {
             trainer.run = super::fresh_run(launch);
-            trainer.restarts = self.random.bool().then_some(0);
+            trainer.restarts = (self.troupe == Troupe::Whole && self.random.bool()).then_some(0);
         }
         if trainer.cut.pieces == 0 || self.random.bool() {
             trainer.cut = Cut {
@@ -166,6 +184,7 @@ impl<'a> Crew<'a> {
         out: &Path,
         seed: u64,
         share: Share,
+        troupe: Troupe,
         command_on: CommandOn<'a>,
     ) -> Result<Self> {
         ["logs", "progress"].iter().try_for_each(|folder| fs::create_dir_all(out.join(folder)))?;
@@ -173,14 +192,17 @@ impl<'a> Crew<'a> {
             let what = match &part {
                 Part::Reader(model, _, habit) => format!("{model:?}-{habit:?}-reader"),
                 Part::Holder(model) => format!("{model:?}-holder"),
-                Part::Keeper(model) => format!("{model:?}-keeper"),
+                Part::Keeper(model, _) => format!("{model:?}-keeper"),
                 Part::Curator(model) => format!("{model:?}-curator"),
                 _ => "poller".into(),
             };
             let name = format!("{}-{at}-on-host{host}", what.to_lowercase());
             Member { name, host, part, process: None, seed: 0, hit: false }
         };
-        let is_ours = |member: &Member| member.host % share.count == share.index;
+        let is_played = |model| troupe.models().any(|played| played == model);
+        let is_ours = |member: &Member| {
+            member.host % share.count == share.index && member.part.model().is_none_or(is_played)
+        };
         let trainer = |model| Trainer {
             model,
             run: String::new(),
@@ -195,9 +217,9 @@ impl<'a> Crew<'a> {
         };
         let random = fastrand::Rng::with_seed(seed ^ (share.index as u64) << 32);
         Ok(Self {
-            launcher: Launcher { recorder, out: std::path::absolute(out)?, random, command_on },
+            launcher: Launcher { recorder, out: std::path::absolute(out)?, random, troupe, command_on },
             readers: cast().into_iter().enumerate().map(member).filter(is_ours).collect(),
-            trainers: Model::ALL.into_iter().skip(share.index).step_by(share.count).map(trainer).collect(),
+            trainers: troupe.models().skip(share.index).step_by(share.count).map(trainer).collect(),
             calm: false,
         })
     }

@@ -21,13 +21,13 @@ const WATCHED_FOR: Time = 4 * SECOND;
 const MEAN_PAUSE_MS: u64 = 300;
 
 impl Client {
-    pub(super) async fn keep_through_cuts(&mut self, model: Model) -> Result<()> {
+    pub(super) async fn keep_through_cuts(&mut self, model: Model, parity: u64) -> Result<()> {
         loop {
             self.pause(MEAN_PAUSE_MS).await;
             let heard = self.now();
-            let Some(pinned) = self.hold(model, Selector::Latest).await? else { continue };
+            let Some(pinned) = self.hold_next(model, 0, parity).await? else { continue };
             let number = pinned.version().number;
-            let Some(unpinned) = self.hold(model, Selector::After(number)).await? else { continue };
+            let Some(unpinned) = self.hold_next(model, number, parity).await? else { continue };
             let Some(pin) = self.pin(model, number).await? else { continue };
             self.watch_holds(model, &[&pinned, &unpinned], heard, Time::MAX).await?;
 
@@ -40,6 +40,16 @@ impl Client {
             }
             self.unpin(model, pin).await?;
             self.watch_holds(model, &alive, heard, self.now() + WATCHED_FOR).await?;
+        }
+    }
+
+    /// Holds a version that is newer than `after`, and has this parity. Gives up if a call fails.
+    async fn hold_next(&self, model: Model, mut after: u64, parity: u64) -> Result<Option<Held>> {
+        loop {
+            match self.hold(model, Selector::After(after)).await? {
+                Some(held) if held.version().number % 2 != parity => after = held.version().number,
+                held => return Ok(held),
+            }
         }
     }
 

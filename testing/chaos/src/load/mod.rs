@@ -18,7 +18,7 @@ use std::{
 
 pub use alone::alone;
 pub use cast::{BARE_HOST, HOSTS, KEEPER_HOSTS, STORES};
-pub use crew::{Crew, TEND_EVERY};
+pub use crew::{Crew, TEND_EVERY, Troupe};
 pub use keeper::RETAKEN_WITHIN;
 pub use recovering::Manner;
 use reshard_base::{Result, checksum};
@@ -45,9 +45,23 @@ pub enum Part {
     Rank(rank::Rank),
     Reader(Model, Cut, reader::Habit),
     Holder(Model),
-    Keeper(Model),
+    /// It holds only versions whose numbers leave this remainder by two, so that no other keeper hides a lapse.
+    Keeper(Model, u64),
     Poller,
     Curator(Model),
+}
+
+impl Part {
+    /// The one model that it uses.
+    fn model(&self) -> Option<Model> {
+        match self {
+            Self::Rank(rank) => Some(rank.model),
+            Self::Reader(model, ..) | Self::Holder(model) | Self::Keeper(model, _) | Self::Curator(model) => {
+                Some(*model)
+            }
+            Self::Poller => None,
+        }
+    }
 }
 
 /// What one process is to do.
@@ -147,7 +161,7 @@ impl Client {
         match part {
             Part::Rank(rank) if rank.model == Model::Adapter => self.train_and_recover(rank).await,
             Part::Reader(model, cut, reader::Habit::Impatient) => self.fetch_and_cancel(model, cut).await,
-            Part::Keeper(model) => self.keep_through_cuts(model).await,
+            Part::Keeper(model, parity) => self.keep_through_cuts(model, parity).await,
             Part::Rank(rank) => self.train(rank).await,
             Part::Reader(model, cut, habit) => self.follow(model, cut, habit).await,
             Part::Holder(model) => self.keep_holding(model).await,
@@ -191,8 +205,8 @@ async fn connect(options: ConnectOptions, patience: Duration) -> Result<Store> {
 }
 
 /// Gives the models the settings that the checker assumes.
-pub async fn configure(store: Store) -> Result<()> {
-    for spec in Model::ALL.map(Model::spec) {
+pub async fn configure(store: Store, troupe: Troupe) -> Result<()> {
+    for spec in troupe.models().map(Model::spec) {
         store.configure(spec.name, Some(spec.retain), Some(spec.durability), RECOVER_WITHIN).await?;
     }
     Ok(())

@@ -28,7 +28,7 @@ use crate::{
     ChaosArgs,
     args::Share,
     check, extents,
-    load::{BARE_HOST, Crew, TEND_EVERY},
+    load::{BARE_HOST, Crew, TEND_EVERY, Troupe},
     record::{self, Clock, Event, Recorder},
     report::Report,
 };
@@ -87,7 +87,7 @@ fn play(args: &ChaosArgs, seed: u64, program: &[OsString], folder: &Path, out: &
     let mut run = Run {
         bed: &bed,
         recorder: &recorder,
-        crew: Crew::new(&recorder, out, seed, Share { index: 0, count: 1 }, command_on)?,
+        crew: Crew::new(&recorder, out, seed, Share { index: 0, count: 1 }, Troupe::Whole, command_on)?,
         full: BTreeSet::new(),
         last_full: BTreeMap::new(),
         refusing: None,

@@ -92,7 +92,7 @@ impl Testbed {
         runtime.block_on(async {
             cluster.start_all(cluster.init().await?)?;
             cluster.wait_ready(READY_WITHIN).await?;
-            cluster.admin(load::configure).await
+            cluster.admin(|store| load::configure(store, load::Troupe::Whole)).await
         })?;
         Ok(Self { cluster, runtime, disks, voters, skipped })
     }

@@ -24,6 +24,8 @@ use crate::{
 
 /// The end of a header is padding, in the extents of this load.
 const PADDING_AT: u64 = HEADER_BYTES as u64 - 1;
+/// Of the extents with several chunks, one in this many gets a damaged header.
+const PADDING_ONE_IN: u64 = 3;
 /// Words that would make an operator destroy a sound log.
 const BAD_ADVICE: [&str; 2] = ["damaged", "empty"];
 
@@ -47,11 +49,11 @@ impl Run<'_> {
         let held = self.require(Event::Stall, "with no fault", |run| run.bed.admin(hold))?;
         let (version, before) = (held.version(), self.copies_of(held.version())?);
         let mut hosts = Vec::new();
-        for copies in before.values() {
-            let mut places = places_in(&copies[0].1, random)?;
+        for (index, copies) in &before {
+            let mut places = places_in(&copies[0].1, index % PADDING_ONE_IN == 1, random)?;
             // A third copy is one that lost a race to be stored, and its file may soon hold another extent.
             for (host, path) in copies.iter().filter(|_| copies.len() == 2) {
-                flip_bit(path, places.pop().expect("a file has padding and a chunk"))?;
+                flip_bit(path, places.pop().expect("there are two places"))?;
                 hosts.push(*host);
             }
         }
@@ -119,11 +121,14 @@ impl Run<'_> {
     }
 }
 
-/// One offset in each chunk of an extent's file, and one in its header's padding, in a random order.
-fn places_in(path: &Path, random: &mut Rng) -> Result<Vec<u64>> {
+/// Two offsets in an extent's file: in different chunks, or in one chunk and the header's padding.
+fn places_in(path: &Path, with_padding: bool, random: &mut Rng) -> Result<Vec<u64>> {
     let len = fs::metadata(path)?.len();
     let chunks = (HEADER_BYTES as u64..len).step_by(CHUNK_BYTES);
-    let mut places = Vec::from_iter(chunks.chain([PADDING_AT]));
+    let mut places = random.choose_multiple(chunks, if with_padding { 1 } else { 2 });
+    if places.len() == 1 {
+        places.push(PADDING_AT);
+    }
     random.shuffle(&mut places);
     Ok(places)
 }
