@@ -8,10 +8,10 @@ use std::{
 use reshard_base::{Error, Hash, Result, checksum};
 use reshard_memory::Buffer;
 use reshard_net::Connection;
-use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES, delta};
+use reshard_plan::{CHUNK_BYTES, Delta, MAX_EXTENT_BYTES};
 use reshard_proto::{
     Durability, ExtentId, PublishId, Seal,
-    message::{Base, Body, DataResponse, delta_limit},
+    message::{Base, Body, DataResponse, Descent},
 };
 use reshard_session::serve::{Failure, Served, reply, working};
 use tokio::time::{Instant, sleep};
@@ -42,7 +42,7 @@ impl Store {
         turn: u32,
         seal: Seal,
         durability: Durability,
-        base: Option<Base>,
+        base: Option<Descent>,
     ) -> Served {
         self.traffic.note();
         if !working(connection, self.has(seal.id, seal.digest(), durability)).await? {
@@ -52,7 +52,7 @@ impl Store {
             self.counters.stored.fetch_add(len, Relaxed);
             self.traffic.note();
         }
-        reply(connection, DataResponse::Done, &[]).await
+        reply(connection, DataResponse::Kept { is_delta: false }, &[]).await
     }
 
     async fn take_body(
@@ -60,13 +60,17 @@ impl Store {
         connection: &mut Connection,
         turn: u32,
         seal: &Seal,
-        base: Option<Base>,
+        base: Option<Descent>,
     ) -> Result<Arrival, Failure> {
         // The host's own writers don't use the link.
         let remote = !connection.is_local();
         let admitted = async {
             let permit = if remote { Some(self.admission.enter(turn).await) } else { None };
-            Ok((permit, self.buffer_for(seal).await?, self.base_for(seal, base).await))
+            Ok((
+                permit,
+                self.buffer_for(seal).await?,
+                self.base_for(seal, base.map(|descent| descent.base)).await,
+            ))
         };
         let (_permit, mut arrival, base) = working(connection, admitted).await?;
         let buffer = &mut arrival.buffer;
@@ -76,10 +80,11 @@ impl Store {
                 let sums = read_chunks(connection, buffer).await.map_err(Failure::Broken)?;
                 Ok(check_arrival(seal, &sums).map(|()| arrival)?)
             }
-            (Body::Delta(len), Some(base)) if len as usize <= delta_limit(buffer.len()) => {
+            (Body::Delta(len), Some(base)) if len as usize <= buffer.len() => {
                 let mut delta = vec![0; len as usize];
                 connection.read_payload(&mut delta).await.map_err(Failure::Broken)?;
-                delta::apply(&base, &delta, buffer)?;
+                buffer.copy_from_slice(&base);
+                Delta::parse(&delta)?.patch(0, buffer)?;
                 if !seal.matches(0, buffer) {
                     return Err(
                         Error::invalid(format!("the delta for {} gave the wrong bytes", seal.id)).into()

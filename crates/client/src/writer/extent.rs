@@ -9,10 +9,10 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use reshard_base::{Context, ErrorKind, Hash, NodeId, Result};
 use reshard_net::{Address, Lane};
-use reshard_plan::delta;
+use reshard_plan::changes;
 use reshard_proto::{
     Durability, ExtentId, Placed, PublishId, Seal,
-    message::{Base, Body, DataRequest, DataResponse, delta_limit},
+    message::{Base, Body, Change, DataRequest, DataResponse, Descent},
     placement::StoreEntry,
 };
 use reshard_session::{PATIENCE, exchange};
@@ -202,8 +202,7 @@ impl<'a> Extent<'a> {
     fn delta(&self) -> Option<(Base, &[u8])> {
         let (base, base_bytes) = self.base?;
         let delta = self.delta.get_or_init(|| {
-            let mut delta = Vec::new();
-            delta::encode(base_bytes, self.bytes, delta_limit(self.bytes.len()), &mut delta).then_some(delta)
+            changes::encode(&self.shared.rank.layout.lanes(self.seal.id.index), base_bytes, self.bytes)
         });
         Some((base, delta.as_ref()?))
     }
@@ -216,7 +215,8 @@ impl<'a> Extent<'a> {
         patience: Duration,
     ) -> Result<()> {
         let mut connection = self.shared.rank.session.endpoint.connect(address, Lane::Data, patience).await?;
-        let base = delta.map(|(base, _)| base);
+        let base =
+            delta.map(|(base, delta)| Descent { base, holders: Vec::new(), change: Change::of_delta(delta) });
         let offer = DataRequest::Put {
             store,
             turn: self.turn,

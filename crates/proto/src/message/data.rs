@@ -5,6 +5,7 @@ use reshard_base::{Checksum, Hash, NodeId, encode};
 use reshard_plan::{Demand, Gather};
 use serde::{Deserialize, Serialize};
 
+use super::Descent;
 use crate::{
     Durability, ExtentId, HoldId, Located, NodeStats, PublishId, Seal, Selector, VersionInfo,
     salvage::{Remains, RepairOrder},
@@ -23,10 +24,10 @@ pub enum DataRequest {
     /// Answered with `Voters`: their addresses, as the leader last gave them to this node.
     Voters,
 
-    /// Offers this store an extent. It answers `Admitted` when it has room, reads a [`Body`] and its bytes,
-    /// and answers `Done`, which it does at once if it has the extent. `base` is an extent against which the writer can send a delta.
+    /// Offers this store an extent. If it needs bytes that the request doesn't carry, it answers `Admitted` when it
+    /// has room, and reads a [`Body`] and its bytes. It answers `Kept` once the extent is as safe as asked.
     /// `turn` counts the extents of the writer's host, and orders those that wait.
-    Put { store: NodeId, turn: u32, seal: Seal, durability: Durability, base: Option<Base> },
+    Put { store: NodeId, turn: u32, seal: Seal, durability: Durability, base: Option<Descent> },
     /// Answered with `Done` if the node is this store and has all these extents, checked since it started.
     Confirm { store: NodeId, publish: PublishId, extents: Vec<(u32, Hash)>, durability: Durability },
     /// Has this store read its copy back, or make one. Answered with `Done`. `NotFound` means that every source
@@ -68,9 +69,13 @@ pub enum DataResponse {
     Layout(Bytes),
     Answer(Bytes),
     Voters(Vec<String>),
-    /// `delta` tells whether the store has the base.
+    /// `delta` asks for the delta that was offered. Otherwise the store needs the whole extent.
     Admitted {
         delta: bool,
+    },
+    /// `is_delta` tells whether the store has a delta from the base that was offered.
+    Kept {
+        is_delta: bool,
     },
     Extent(Seal),
     Remains(Remains),

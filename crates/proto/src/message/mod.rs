@@ -3,6 +3,8 @@
 
 mod catalog;
 mod data;
+mod put;
 
 pub use catalog::*;
 pub use data::*;
+pub use put::*;

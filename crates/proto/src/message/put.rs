@@ -1,0 +1,46 @@
+//! What a writer says about an extent's past when it offers the extent to a store.
+
+use bytes::Bytes;
+use reshard_base::checksum;
+use reshard_plan::Lanes;
+use serde::{Deserialize, Serialize};
+
+use super::Base;
+
+/// The longest delta that travels inside its request, and so needs one round trip.
+const MAX_INLINE_DELTA_BYTES: usize = 768 << 10;
+
+/// How an offered extent follows from an earlier one with the same index and layout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Descent {
+    /// The earlier extent.
+    pub base: Base,
+    /// The addresses of the stores that have it. A store that lacks it takes its chain from one of them.
+    pub holders: Vec<String>,
+    /// What the writer knows of the changes.
+    pub change: Change,
+}
+
+/// What a writer knows of an extent's changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// Nothing, as after a relaunch. It sends the whole, and a store that has the base finds the delta.
+    Unknown(Lanes),
+    /// It has the delta.
+    Delta {
+        /// The delta's length.
+        len: u32,
+        /// The delta's checksum.
+        sum: u64,
+        /// The delta, unless it is long. Then it is sent once the store asks.
+        inline: Option<Bytes>,
+    },
+}
+
+impl Change {
+    /// Offers a delta.
+    pub fn of_delta(delta: &[u8]) -> Self {
+        let inline = (delta.len() <= MAX_INLINE_DELTA_BYTES).then(|| Bytes::copy_from_slice(delta));
+        Self::Delta { len: delta.len() as u32, sum: checksum(delta), inline }
+    }
+}
