@@ -52,6 +52,7 @@ These are still outside chaos:
 | A refused `import` fences nobody; `export` mixes no versions | The load uses no files | The commands' tests |
 | Bad inodes, locks across NFS clients, containers on one kernel | They need other mounts and hosts | Scenarios and the commands' tests |
 | `status --check` fails when repair or the scrub is overdue | Chaos bounds repair, but doesn't judge that warning | Scenarios |
+| No number is used twice by a model that was first made in the lapse of a forced majority | All of the load's models are older than any drill | Scenarios |
 | Pins that move | The rule for pins relies on each name being used once | Tests of the catalog |
 | No call *fails* during a change of members | Chaos allows timeouts and refusals at any time | `scripts/recipes`, the test of rolling restarts |
 | Credentials, TLS, budgets and speed | They are no promises about faults | Their own tests, and the benchmark |
@@ -126,6 +127,9 @@ The drills were built before the directed faults were mended, and first ran on t
 
 Writing `regrow` showed that the recipe for removing a voter couldn't go from two to one: it stopped that voter first.
 Lapsed holds, sound logs and old backups were first reached as mutants.
+
+Once the faults were mended, the drills found nothing new. Two runs of 900 s, with five voters and with three, each had
+every kind at least twice, and no violation in 39,755 versions and 183,840 reads.
 
 ## On separate machines
 
