@@ -34,7 +34,7 @@ const MIN_LOAN_BYTES: usize = 128 << 10;
 /// Which end this is.
 pub(crate) enum Side {
     Client { pool: Weak<ConnectionPool> },
-    Server { _slot: OwnedSemaphorePermit },
+    Server { _slot: Option<OwnedSemaphorePermit> },
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -3,10 +3,11 @@ use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 use reshard_base::{Context, Result};
 
 use crate::{
-    Address, Connection, Lane, Listener, MAX_CONNECTIONS, Role, Traffic, Url, Voucher,
+    Address, Connection, Lane, Link, Listener, MAX_CONNECTIONS, Role, Traffic, Transport, Url, Voucher,
     connection::Side,
     credential::Grant,
     handshake,
+    listener::SERVER_PATIENCE,
     pool::ConnectionPool,
     socket::{Meter, Socket},
     stream::Stream,
@@ -21,6 +22,8 @@ pub(crate) struct Shared {
     pub trust: Arc<Trust>,
     pub meter: Arc<Meter>,
     pool: Arc<ConnectionPool>,
+    /// What it dials in place of the kernel's sockets.
+    transport: Option<Box<dyn Transport>>,
 }
 
 impl Shared {
@@ -31,6 +34,7 @@ impl Shared {
             trust: Arc::new(Trust::new(url.credential().grant.terms.cluster)),
             meter: Arc::default(),
             pool: Arc::default(),
+            transport: None,
         }
     }
 }
@@ -43,6 +47,18 @@ impl Endpoint {
     /// An endpoint that proves the URL's credential, and trusts the URL's cluster.
     pub fn new(url: &Url) -> Result<Self> {
         Ok(Self(Arc::new(Shared::new(url))))
+    }
+
+    /// An endpoint that dials through `transport`. Its links stay in this process, so they have no TLS and no
+    /// handshake, and each peer has the URL's own credential.
+    pub fn over(url: &Url, transport: Box<dyn Transport>) -> Self {
+        Self(Arc::new(Shared { transport: Some(transport), ..Shared::new(url) }))
+    }
+
+    /// The server's end of a link that a [`Transport`] has dialled.
+    pub fn adopt(&self, link: Box<dyn Link>, peer: Address, lane: Lane) -> Connection {
+        let (stream, terms) = (Stream::new(link, SERVER_PATIENCE), self.url().credential().grant.terms);
+        Connection::new(stream, peer, terms, lane, Side::Server { _slot: None }, self.0.trust.clone())
     }
 
     /// The URL that the endpoint was made from.
@@ -63,8 +79,15 @@ impl Endpoint {
     }
 
     async fn dial(&self, address: &Address, lane: Lane, patience: Duration) -> Result<Connection> {
-        let mut stream = Stream::new(Socket::connect(address, &self.0.meter, patience).await?);
-        let terms = handshake::open(&mut stream, lane, &self.0).await?;
+        let link = match &self.0.transport {
+            Some(transport) => transport.dial(address, lane, patience).await?,
+            None => Box::new(Socket::connect(address, &self.0.meter, patience).await?),
+        };
+        let mut stream = Stream::new(link, patience);
+        let terms = match self.0.transport {
+            Some(_) => self.url().credential().grant.terms,
+            None => handshake::open(&mut stream, lane, &self.0).await?,
+        };
         let side = Side::Client { pool: Arc::downgrade(&self.0.pool) };
         Ok(Connection::new(stream, address.clone(), terms, lane, side, self.0.trust.clone()))
     }

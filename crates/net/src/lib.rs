@@ -3,7 +3,7 @@
 //! A [`Url`] names a cluster and holds a credential. An [`Endpoint`] made from it connects and listens,
 //! and every [`Connection`] that it hands out has had both sides prove their [`Role`].
 //!
-//! From the kernel up: `socket` makes system calls and measures silence, `stream` adds a read buffer and
+//! From the kernel up: `socket` makes system calls, `link` measures silence, `stream` adds a read buffer and
 //! TLS, `connection` adds frames, and `handshake` opens a connection.
 
 mod address;
@@ -14,6 +14,7 @@ mod endpoint;
 mod fork;
 mod handshake;
 mod host;
+mod link;
 mod listener;
 mod lock;
 mod pool;
@@ -36,6 +37,7 @@ pub use handshake::PROTOCOL_VERSION;
 pub use host::{
     default_host_id, default_socket, is_damaged_metadata, knows_its_machine, raise_file_limit, runtime_dir,
 };
+pub use link::{Dialling, Link, Transport};
 pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS};
 pub use lock::FolderLock;
 pub use role::Role;

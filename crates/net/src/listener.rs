@@ -33,7 +33,7 @@ pub const MAX_CONNECTIONS: usize = 32_768;
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
 /// The patience that an accepted connection starts with.
-const SERVER_PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const SERVER_PATIENCE: Duration = Duration::from_secs(30);
 /// The most that each step of a handshake may take in all, so that trickling bytes can't hold a slot.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(20);
 /// The pause after running out of file descriptors or memory.
@@ -109,13 +109,13 @@ impl Listener {
 
     fn take_in(&self, fd: SocketFd, from: Option<SocketAddrAny>) -> Result<Incoming> {
         let (socket, peer) = match (&self.address, from) {
-            (Address::Unix(_), _) => (Socket::unix(fd, SERVER_PATIENCE)?, self.address.clone()),
+            (Address::Unix(_), _) => (Socket::unix(fd)?, self.address.clone()),
             (Address::Tcp(_), from) => {
                 let from = ip_address(from.ok_or_else(|| Error::unavailable("it has no address"))?)?;
-                (Socket::tcp(fd, from, &self.shared.meter, SERVER_PATIENCE)?, Address::Tcp(from.to_string()))
+                (Socket::tcp(fd, from, &self.shared.meter)?, Address::Tcp(from.to_string()))
             }
         };
-        let mut stream = Stream::new(socket);
+        let mut stream = Stream::new(Box::new(socket), SERVER_PATIENCE);
         let Ok(slot) = self.slots.clone().try_acquire_owned() else {
             handshake::turn_away(&mut stream)?;
             return Err(Error::full(format!("{peer} is past the limit of connections")));
@@ -167,7 +167,14 @@ impl Greeted {
         let Incoming { mut stream, peer, slot, shared } = self.incoming;
         let terms =
             handshake_step(&peer, Box::pin(handshake::admit(&mut stream, self.hello, &shared))).await?;
-        Ok(Connection::new(stream, peer, terms, lane, Side::Server { _slot: slot }, shared.trust.clone()))
+        Ok(Connection::new(
+            stream,
+            peer,
+            terms,
+            lane,
+            Side::Server { _slot: Some(slot) },
+            shared.trust.clone(),
+        ))
     }
 }
 

@@ -1,4 +1,4 @@
-//! A non-blocking TCP or Unix socket, and the one loop that waits on it.
+//! A non-blocking TCP or Unix socket.
 
 use std::{
     collections::VecDeque,
@@ -11,6 +11,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
@@ -25,15 +26,16 @@ use rustix::{
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{Interest, unix::AsyncFd},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, timeout},
 };
 
-use crate::{Address, fork::SocketFd, splice::try_splice};
+use crate::{
+    Address,
+    fork::SocketFd,
+    link::{Link, Patient, silent},
+    splice::try_splice,
+};
 
-/// Patience is spent in this many slices. However long this process is paused, that costs the peer one.
-const PATIENCE_SLICES: u32 = 4;
-/// Stands in for longer slices, which could overflow the clock.
-const MAX_SLICE: Duration = Duration::from_secs(365 * 24 * 3600);
 /// File descriptors that have arrived and have not been asked for.
 const MAX_WAITING_FDS: usize = 16;
 /// The size of `sun_path`, less its terminator.
@@ -45,10 +47,6 @@ const BACKLOG_POLL: Duration = Duration::from_millis(10);
 /// A reader that expects at least the first of these is woken for up to the second at a time.
 const MIN_LOW_WATER_BYTES: usize = 16 << 10;
 const MAX_LOW_WATER_BYTES: usize = 256 << 10;
-/// A receiver may put off acknowledging this much.
-const DRAINED_BYTES: libc::c_int = 20 << 10;
-/// Draining is noticed late by at most its time, so far or expected, over this, or a tick of the timer.
-const DRAIN_POLLS: u32 = 8;
 /// With these three, a peer whose host has vanished is noticed within a minute.
 const PROBE_AFTER: Duration = Duration::from_secs(30);
 const PROBE_EVERY: Duration = Duration::from_secs(10);
@@ -89,9 +87,6 @@ pub(crate) struct Socket {
     fd: SocketFd,
     kind: Kind,
     owner: Owner,
-    pub patience: Duration,
-    /// How many bytes are sure to arrive, so that a wait needn't end for fewer.
-    pub coming: usize,
     low_water: usize,
 }
 
@@ -124,29 +119,25 @@ pub(crate) fn unix_address(path: &Path) -> Result<SocketAddrUnix> {
     SocketAddrUnix::new(path).map_err(|error| Error::invalid(format!("not a socket's path: {error}")))
 }
 
-fn silent(patience: Duration) -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, format!("silent for {patience:.1?}"))
-}
-
 impl Socket {
-    fn new(fd: SocketFd, kind: Kind, patience: Duration) -> Self {
-        Self { registration: None, fd, kind, owner: Owner::current(), patience, coming: 0, low_water: 1 }
+    fn new(fd: SocketFd, kind: Kind) -> Self {
+        Self { registration: None, fd, kind, owner: Owner::current(), low_water: 1 }
     }
 
-    pub fn tcp(fd: SocketFd, peer: SocketAddr, meter: &Arc<Meter>, patience: Duration) -> io::Result<Self> {
+    pub fn tcp(fd: SocketFd, peer: SocketAddr, meter: &Arc<Meter>) -> io::Result<Self> {
         sockopt::set_tcp_nodelay(&fd, true)?;
         sockopt::set_socket_keepalive(&fd, true)?;
         sockopt::set_tcp_keepidle(&fd, PROBE_AFTER)?;
         sockopt::set_tcp_keepintvl(&fd, PROBE_EVERY)?;
         sockopt::set_tcp_keepcnt(&fd, PROBE_COUNT)?;
         let kind = Kind::Tcp { loopback: peer.ip().to_canonical().is_loopback(), meter: meter.clone() };
-        Ok(Self::new(fd, kind, patience))
+        Ok(Self::new(fd, kind))
     }
 
-    pub fn unix(fd: SocketFd, patience: Duration) -> io::Result<Self> {
+    pub fn unix(fd: SocketFd) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&fd, UNIX_BUFFER_BYTES)?;
         let kind = Kind::Unix { fds: VecDeque::new() };
-        Ok(Self::new(fd, kind, patience))
+        Ok(Self::new(fd, kind))
     }
 
     pub async fn connect(address: &Address, meter: &Arc<Meter>, patience: Duration) -> Result<Self> {
@@ -169,8 +160,8 @@ impl Socket {
     }
 
     async fn connect_tcp(peer: SocketAddr, meter: &Arc<Meter>, patience: Duration) -> io::Result<Self> {
-        let mut socket = Self::tcp(open_tcp(peer)?, peer, meter, patience)?;
-        let attempt = |socket: &mut Self| match net::connect(&socket.fd, &peer) {
+        let mut socket = Patient::new(Box::new(Self::tcp(open_tcp(peer)?, peer, meter)?), patience);
+        let attempt = |socket: &mut Patient<Self>| match net::connect(&socket.fd, &peer) {
             Ok(()) | Err(Errno::ISCONN) => Ok(()),
             Err(Errno::INPROGRESS | Errno::ALREADY) => Err(WouldBlock.into()),
             Err(error) => Err(error.into()),
@@ -181,11 +172,11 @@ impl Socket {
             socket.discard_unsent_on_close();
             return Err(Errno::CONNREFUSED.into());
         }
-        Ok(socket)
+        Ok(*socket.into_link())
     }
 
     async fn connect_unix(address: &SocketAddrUnix, patience: Duration) -> io::Result<Self> {
-        let socket = Self::unix(open_unix()?, patience)?;
+        let socket = Self::unix(open_unix()?)?;
         let start = Instant::now();
         loop {
             match net::connect(&socket.fd, address) {
@@ -196,72 +187,10 @@ impl Socket {
         }
     }
 
-    pub fn is_unix(&self) -> bool {
-        matches!(self.kind, Kind::Unix { .. })
-    }
-
-    pub fn is_loopback(&self) -> bool {
-        matches!(self.kind, Kind::Unix { .. } | Kind::Tcp { loopback: true, .. })
-    }
-
-    /// Leaves the runtime that last waited, so that any other can take the socket on.
-    pub fn detach(&mut self) {
-        self.registration = None;
-    }
-
-    /// Repeats `attempt` until it no longer would block, or the peer has been silent for too long.
-    ///
-    /// An attempt follows every wait, so the peer is never blamed for bytes that this process was too
-    /// starved to see. Cancel-safe.
-    pub async fn patiently<T>(
-        &mut self,
-        interest: Interest,
-        mut attempt: impl FnMut(&mut Self) -> io::Result<T>,
-    ) -> io::Result<T> {
-        tokio::task::coop::consume_budget().await;
-        let slice = (self.patience / PATIENCE_SLICES).min(MAX_SLICE);
-        let (mut silent_slices, mut slice_end, mut queues) = (0, None, None);
-        loop {
-            match attempt(self) {
-                Err(error) if error.kind() == WouldBlock => {}
-                outcome => return outcome,
-            }
-            if silent_slices == PATIENCE_SLICES {
-                return Err(silent(self.patience));
-            }
-            if interest.is_readable() {
-                self.set_low_water()?;
-            }
-            let end = *slice_end.get_or_insert_with(|| Instant::now() + slice);
-            if let Ok(ready) = timeout_at(end, self.register()?.ready(interest)).await {
-                ready?.clear_ready();
-                continue;
-            }
-            // Bytes may be moving the other way: a request still draining into a slow link, or
-            // keepalives from a peer that isn't reading yet.
-            let now = self.queued_bytes()?;
-            let moved = queues.replace(now).is_some_and(|before| before != now);
-            silent_slices = if moved { 0 } else { silent_slices + 1 };
-            slice_end = None;
-        }
-    }
-
-    /// Resolves when the peer has hung up. It reads nothing, and is cancel-safe.
-    pub async fn closed(&mut self) {
-        let Ok(registration) = self.register() else { return };
-        while let Ok(mut ready) = registration.readable().await {
-            if ready.ready().is_read_closed() {
-                return;
-            }
-            // Unread bytes aren't forgotten, because `patiently` tries before it waits.
-            ready.clear_ready();
-        }
-    }
-
     /// On a link that is slower than the reader, each packet would otherwise wake a thread.
-    fn set_low_water(&mut self) -> io::Result<()> {
-        let batches = !self.is_unix() && self.coming >= MIN_LOW_WATER_BYTES;
-        let bytes = if batches { self.coming.min(MAX_LOW_WATER_BYTES) } else { 1 };
+    fn set_low_water(&mut self, coming: usize) -> io::Result<()> {
+        let batches = !self.is_unix() && coming >= MIN_LOW_WATER_BYTES;
+        let bytes = if batches { coming.min(MAX_LOW_WATER_BYTES) } else { 1 };
         if std::mem::replace(&mut self.low_water, bytes) == bytes {
             return Ok(());
         }
@@ -284,31 +213,64 @@ impl Socket {
         })
     }
 
-    /// The bytes in the kernel's receive and send queues.
-    fn queued_bytes(&self) -> io::Result<(u64, libc::c_int)> {
+    fn count_sent(&self, count: usize) -> usize {
+        if let Kind::Tcp { meter, .. } = &self.kind {
+            meter.sent.fetch_add(count as u64, Relaxed);
+        }
+        count
+    }
+}
+
+impl Link for Socket {
+    fn is_unix(&self) -> bool {
+        matches!(self.kind, Kind::Unix { .. })
+    }
+
+    fn is_loopback(&self) -> bool {
+        matches!(self.kind, Kind::Unix { .. } | Kind::Tcp { loopback: true, .. })
+    }
+
+    fn is_quiet(&self) -> bool {
+        self.owner.is_current() && net::recv(&self.fd, &mut [0; 1], RecvFlags::PEEK) == Err(Errno::AGAIN)
+    }
+
+    fn queued_bytes(&self) -> io::Result<(u64, u64)> {
         let mut unsent: libc::c_int = 0;
         // SAFETY: TIOCOUTQ writes one int through the pointer.
         if unsafe { libc::ioctl(self.fd.as_raw_fd(), libc::TIOCOUTQ, &raw mut unsent) } != 0 {
             return Err(io::Error::last_os_error());
         }
-        Ok((rustix::io::ioctl_fionread(&self.fd)?, unsent))
+        Ok((rustix::io::ioctl_fionread(&self.fd)?, unsent as u64))
     }
 
-    /// Waits until the peer has acknowledged nearly all that was written. The kernel has no event for that.
-    pub async fn drained(&self, expected: Duration) {
-        let began = Instant::now();
-        while self.queued_bytes().is_ok_and(|(_, unacknowledged)| unacknowledged > DRAINED_BYTES) {
-            sleep(began.elapsed().max(expected) / DRAIN_POLLS).await;
+    fn poll_ready(
+        &mut self,
+        context: &mut Context<'_>,
+        interest: Interest,
+        coming: usize,
+    ) -> Poll<io::Result<()>> {
+        let ready = if interest.is_readable() {
+            self.set_low_water(coming)?;
+            self.register()?.poll_read_ready(context)
+        } else {
+            self.register()?.poll_write_ready(context)
+        };
+        ready.map_ok(|mut ready| ready.clear_ready())
+    }
+
+    fn poll_closed(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let Ok(registration) = self.register() else { return Poll::Ready(()) };
+        while let Ok(mut ready) = ready!(registration.poll_read_ready(context)) {
+            if ready.ready().is_read_closed() {
+                break;
+            }
+            // Unread bytes aren't forgotten, because `patiently` tries before it waits.
+            ready.clear_ready();
         }
+        Poll::Ready(())
     }
 
-    /// Whether the socket is this process's, is open, and has nothing to read.
-    pub fn is_quiet(&self) -> bool {
-        self.owner.is_current() && net::recv(&self.fd, &mut [0; 1], RecvFlags::PEEK) == Err(Errno::AGAIN)
-    }
-
-    /// Reads at least one byte; the end of the stream is an error. Passed descriptors are queued.
-    pub fn try_read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+    fn try_read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let count = match &mut self.kind {
             Kind::Tcp { meter, .. } => {
                 let (count, _) = net::recv(&self.fd, into, RecvFlags::empty())?;
@@ -337,8 +299,7 @@ impl Socket {
         Ok(count)
     }
 
-    /// Writes what fits. `fd` travels with the first byte.
-    pub fn try_write(&self, slices: &[IoSlice<'_>], fd: Option<BorrowedFd<'_>>) -> io::Result<usize> {
+    fn try_write(&self, slices: &[IoSlice<'_>], fd: Option<BorrowedFd<'_>>) -> io::Result<usize> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         if fd.is_some() {
@@ -348,55 +309,33 @@ impl Socket {
         Ok(self.count_sent(count))
     }
 
-    /// Writes what fits of `head`, which leaves together with the next bytes.
-    pub fn try_write_ahead(&self, head: &[u8]) -> io::Result<usize> {
-        Ok(self.count_sent(net::send(&self.fd, head, SendFlags::NOSIGNAL | SendFlags::MORE)?))
-    }
-
-    /// Writes what fits, without copying it where the kernel allows that.
-    pub fn try_lend(&self, bytes: &[u8]) -> io::Result<usize> {
-        match try_splice(self.fd.as_fd(), bytes) {
-            Some(count) => Ok(self.count_sent(count?)),
-            None => self.try_write(&[IoSlice::new(bytes)], None),
-        }
-    }
-
-    fn count_sent(&self, count: usize) -> usize {
-        if let Kind::Tcp { meter, .. } = &self.kind {
-            meter.sent.fetch_add(count as u64, Relaxed);
-        }
-        count
-    }
-
-    /// The oldest descriptor that reads have brought in.
-    pub fn take_fd(&mut self) -> Option<OwnedFd> {
+    fn take_fd(&mut self) -> Option<OwnedFd> {
         match &mut self.kind {
             Kind::Unix { fds } => fds.pop_front(),
             Kind::Tcp { .. } => None,
         }
     }
 
-    /// Frees the link at once when the socket closes.
-    pub fn discard_unsent_on_close(&self) {
+    fn discard_unsent_on_close(&self) {
         if self.owner.is_current() {
             // Failing costs only the bandwidth of an ordinary close.
             let _ = sockopt::set_socket_linger(&self.fd, Some(Duration::ZERO));
         }
     }
-}
 
-/// For rustls, which writes its records through this trait.
-impl io::Write for Socket {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.try_write(&[IoSlice::new(bytes)], None)
+    fn try_write_ahead(&self, head: &[u8]) -> io::Result<usize> {
+        Ok(self.count_sent(net::send(&self.fd, head, SendFlags::NOSIGNAL | SendFlags::MORE)?))
     }
 
-    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        self.try_write(slices, None)
+    fn try_lend(&self, bytes: &[u8]) -> io::Result<usize> {
+        match try_splice(self.fd.as_fd(), bytes) {
+            Some(count) => Ok(self.count_sent(count?)),
+            None => self.try_write(&[IoSlice::new(bytes)], None),
+        }
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    fn detach(&mut self) {
+        self.registration = None;
     }
 }
 

@@ -4,11 +4,12 @@ use std::{
     cell::Cell,
     io::{self, BufRead, ErrorKind::WouldBlock, IoSlice, Read, Write},
     os::fd::BorrowedFd,
+    time::Duration,
 };
 
 use tokio::io::Interest;
 
-use crate::socket::Socket;
+use crate::link::{Link, Patient};
 
 /// The read buffer of an idle connection. Without TLS, longer reads bypass it.
 const SMALL_BUFFER_BYTES: usize = 4 << 10;
@@ -41,7 +42,7 @@ impl Inbox {
     }
 
     /// Reads from the socket, with room for `room` bytes or more, unless some are still unread.
-    fn try_fill(&mut self, socket: &mut Socket, room: usize) -> io::Result<()> {
+    fn try_fill(&mut self, socket: &mut Patient, room: usize) -> io::Result<()> {
         if self.start == self.end {
             if self.bytes.len() < room {
                 self.bytes = if room > SMALL_BUFFER_BYTES { SPARE.take() } else { Vec::new() };
@@ -52,7 +53,7 @@ impl Inbox {
         Ok(())
     }
 
-    fn try_read(&mut self, socket: &mut Socket, into: &mut [u8]) -> io::Result<usize> {
+    fn try_read(&mut self, socket: &mut Patient, into: &mut [u8]) -> io::Result<usize> {
         if self.start == self.end && into.len() >= SMALL_BUFFER_BYTES {
             return socket.try_read(into);
         }
@@ -64,7 +65,7 @@ impl Inbox {
 
     fn try_visit(
         &mut self,
-        socket: &mut Socket,
+        socket: &mut Patient,
         most: usize,
         visit: impl FnOnce(&[u8]),
     ) -> io::Result<usize> {
@@ -80,7 +81,7 @@ impl Inbox {
     /// Hands rustls some more ciphertext, in the hope of `wanted` bytes of plaintext.
     fn try_feed(
         &mut self,
-        socket: &mut Socket,
+        socket: &mut Patient,
         tls: &mut rustls::Connection,
         wanted: usize,
     ) -> io::Result<()> {
@@ -104,7 +105,7 @@ fn decrypted(tls: &mut rustls::Connection) -> &[u8] {
 }
 
 pub(crate) struct Stream {
-    pub socket: Socket,
+    pub socket: Patient,
     tls: Option<Box<rustls::Connection>>,
     inbox: Inbox,
     /// What the socket didn't take of an [`Stream::offer`]. With TLS, rustls keeps it instead.
@@ -112,8 +113,8 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    pub fn new(socket: Socket) -> Self {
-        Self { socket, tls: None, inbox: Inbox::default(), owed: Vec::new() }
+    pub fn new(link: Box<dyn Link>, patience: Duration) -> Self {
+        Self { socket: Patient::new(link, patience), tls: None, inbox: Inbox::default(), owed: Vec::new() }
     }
 
     pub fn is_encrypted(&self) -> bool {
@@ -176,7 +177,7 @@ impl Stream {
         &mut self,
         mut left: usize,
         mut attempt: impl FnMut(
-            &mut Socket,
+            &mut Patient,
             Option<&mut rustls::Connection>,
             &mut Inbox,
             usize,
@@ -280,7 +281,7 @@ impl Stream {
 
 /// Decrypts what one read from the socket brings. Part of a record yields no bytes, but counts as progress.
 fn try_decrypt(
-    socket: &mut Socket,
+    socket: &mut Patient,
     tls: &mut rustls::Connection,
     inbox: &mut Inbox,
     most: usize,

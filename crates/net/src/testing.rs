@@ -18,7 +18,7 @@ fn listed(fd: OwnedFd) -> SocketFd {
 
 pub fn unix_pair() -> (Stream, Stream) {
     let (left, right) = socketpair(AddressFamily::UNIX, SocketType::STREAM, SOCKET_FLAGS, None).unwrap();
-    let stream = |fd| Stream::new(Socket::unix(listed(fd), PATIENCE).unwrap());
+    let stream = |fd| Stream::new(Box::new(Socket::unix(listed(fd)).unwrap()), PATIENCE);
     (stream(left), stream(right))
 }
 
@@ -29,7 +29,7 @@ pub fn remote_pair() -> (Stream, Stream) {
     let stream = |tcp: std::net::TcpStream| {
         tcp.set_nonblocking(true).unwrap();
         let label = "192.0.2.1:1".parse().unwrap();
-        Stream::new(Socket::tcp(listed(tcp.into()), label, &Arc::default(), PATIENCE).unwrap())
+        Stream::new(Box::new(Socket::tcp(listed(tcp.into()), label, &Arc::default()).unwrap()), PATIENCE)
     };
     (stream(left), stream(listener.accept().unwrap().0))
 }

@@ -1,12 +1,14 @@
 //! Reporting to the leader, and doing what it answers.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -17,7 +19,7 @@ use reshard_proto::{
     message::{CatalogRequest, CatalogResponse, Heartbeat},
 };
 use reshard_session::expect;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 
@@ -143,7 +145,8 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
 
 /// Adds to the node's revocations. It drops none, because a deposed leader's list may be out of date.
 fn revoke(node: &Node, credentials: &BTreeSet<u64>) -> Result<()> {
-    node.folder.revoke(credentials);
-    node.session.endpoint.set_revoked(node.folder.revoked());
-    node.folder.save()
+    let Some(folder) = &node.folder else { return Ok(()) };
+    folder.revoke(credentials);
+    node.session.endpoint.set_revoked(folder.revoked());
+    folder.save()
 }

@@ -6,6 +6,8 @@ mod data;
 mod folder;
 mod heartbeat;
 mod http;
+#[doc(hidden)]
+pub mod parts;
 mod seen;
 mod server;
 
@@ -21,11 +23,12 @@ use folder::{Folder, Seat};
 use futures::{FutureExt, future::OptionFuture};
 use heartbeat::Pulse;
 pub use http::HttpConfig;
+use parts::Parts;
 use reshard_base::{Context, Error, NodeId, Result};
 use reshard_memory::Budget;
 use reshard_net::{Address, Endpoint, Listener, Role, Url};
 use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
-use reshard_raft::{LogState, LogSummary};
+use reshard_raft::{LogState, LogSummary, Voter, VoterConfig};
 use reshard_session::Session;
 use reshard_stager::Stager;
 use reshard_store::Store;
@@ -148,20 +151,21 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let web = OptionFuture::from(config.http.as_ref().map(http::Server::bind)).await.transpose()?;
     let dir = config.dir.clone();
-    let (node, listeners) = Node::start(config, &lanes).await?;
+    let Started { node, folder, voter, listeners } = Node::start(config, &lanes).await?;
     let (stop_saving, saving_stopped) = oneshot::channel::<()>();
     let saving = tokio::spawn(seen::keep(dir, node.session.sighting(), saving_stopped));
     tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, "the node has started");
-    let folder_lost = node.folder.lost(node.catalog.is_some(), node.store.is_some());
+    let folder_lost = folder.lost(node.catalog.is_some(), node.store.is_some());
     let mut accepting = JoinSet::new();
     for listener in listeners {
-        accepting.spawn_on(server::accept(node.clone(), listener, lanes.clone()), &lanes.catalog);
+        accepting
+            .spawn_on(server::accept(node.clone(), voter.clone(), listener, lanes.clone()), &lanes.catalog);
     }
     if let Some(web) = web {
         accepting.spawn(web.run(node.clone()));
     }
     let beating = lanes.catalog.spawn(heartbeat::run(node.clone()));
-    let voter_failed = async { Some(node.catalog.as_ref()?.voter.failed().await) };
+    let voter_failed = async { Some(voter.as_ref()?.failed().await) };
     let result = tokio::select! {
         _ = terminate.recv() => Ok(Ending::Stopped),
         _ = interrupt.recv() => Ok(Ending::Stopped),
@@ -179,13 +183,13 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     if let Some(store) = &node.store {
         store.stop().await;
     }
-    if let Some(catalog) = &node.catalog {
-        catalog.voter.shutdown().await;
+    if let Some(voter) = &voter {
+        voter.shutdown().await;
     }
     // Waited for, since that is what removes the socket's file.
     accepting.shutdown().await;
     tracing::info!("the node has stopped");
-    let result = result.or_else(|error| after_voter_failed(&node.folder, error));
+    let result = result.or_else(|error| after_voter_failed(&folder, error));
     let told_to_stop = terminate.recv().now_or_never().or_else(|| interrupt.recv().now_or_never()).is_some();
     result.map(|ending| if told_to_stop { Ending::Stopped } else { ending })
 }
@@ -215,7 +219,8 @@ fn host_id(config: &NodeConfig) -> Result<String> {
 struct Node {
     peer: Peer,
     host: String,
-    folder: Arc<Folder>,
+    /// A simulated node has none.
+    folder: Option<Arc<Folder>>,
     session: Arc<Session>,
     stager: Stager,
     store: Option<Arc<Store>>,
@@ -223,8 +228,16 @@ struct Node {
     pulse: Pulse,
 }
 
+/// A node, and what its process has besides.
+struct Started {
+    node: Arc<Node>,
+    folder: Arc<Folder>,
+    voter: Option<Voter<Replicated>>,
+    listeners: [Listener; 2],
+}
+
 impl Node {
-    async fn start(config: NodeConfig, lanes: &Lanes) -> Result<(Arc<Self>, [Listener; 2])> {
+    async fn start(config: NodeConfig, lanes: &Lanes) -> Result<Started> {
         let mut folder = Folder::open(&config.dir)?;
         folder.join(config.url.cluster_id())?;
         let endpoint = Endpoint::new(&config.url)?;
@@ -252,21 +265,21 @@ impl Node {
         let memory = reshard_memory::memory_limit();
         let stage_budget =
             Budget::new("the node's --stage-memory", config.stage_memory.unwrap_or(memory / 2));
-        let stager = Stager::new(session.clone(), stage_budget, config.relay.then(|| peer.address.clone()));
         let store = config.store.then(|| {
             let memory = Budget::new("the store's --store-memory", config.store_memory.unwrap_or(memory / 4));
             let disk = Budget::new("the store's --disk", config.disk.unwrap_or(u64::MAX));
             Store::open(folder.id, &folder.extents(), memory, disk)
         });
         let store = store.transpose()?;
-        let catalog = match config.voter {
-            true => Some(CatalogServer::start(folder.catalog(), peer.clone(), session.clone(), lanes).await?),
+        let voter = match config.voter {
+            true => Some(start_voter(folder.catalog(), &peer, &session, lanes).await?),
             false => None,
         };
-        Ok((
-            Arc::new(Self { peer, host, folder, session, stager, store, catalog, pulse: Pulse::default() }),
-            [tcp, unix],
-        ))
+        let consensus = voter.clone().map(|voter| Arc::new(voter) as _);
+        let parts = Parts { peer, host, session, stage_budget, relay: config.relay, store, consensus };
+        let (node, lead) = parts.assemble(Some(folder.clone()));
+        lanes.catalog.spawn(lead);
+        Ok(Started { node, folder, voter, listeners: [tcp, unix] })
     }
 
     /// Whether it is stopping, or has a voter that doesn't count yet.
@@ -306,6 +319,23 @@ impl Node {
         self.catalog.as_ref().inspect(|catalog| catalog.report(&mut stats));
         stats
     }
+}
+
+async fn start_voter(
+    dir: PathBuf,
+    peer: &Peer,
+    session: &Session,
+    lanes: &Lanes,
+) -> Result<Voter<Replicated>> {
+    let seen = session.sighting();
+    let config = VoterConfig {
+        dir,
+        id: peer.id,
+        address: peer.address.clone(),
+        endpoint: session.endpoint.clone(),
+        own_sighting: Arc::new(move || seen.borrow().clone()),
+    };
+    lanes.raft.spawn(Voter::start(config)).await.expect("starting doesn't panic")
 }
 
 /// A second node of the cluster on one machine leaves the default socket to the first.

@@ -5,10 +5,11 @@ use std::{sync::Arc, time::Duration};
 use reshard_base::{Error, Result};
 use reshard_net::{Connection, Greeted, Lane, Listener, Role};
 use reshard_proto::message::CatalogResponse;
+use reshard_raft::Voter;
 use reshard_session::{CatalogCall, CatalogReply};
 use tokio::runtime::Handle;
 
-use crate::{Node, data};
+use crate::{Node, catalog::Replicated, data};
 
 /// The pause after accepting has failed.
 pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -21,7 +22,12 @@ pub(crate) struct Lanes {
     pub data: Handle,
 }
 
-pub(crate) async fn accept(node: Arc<Node>, listener: Listener, lanes: Lanes) {
+pub(crate) async fn accept(
+    node: Arc<Node>,
+    voter: Option<Voter<Replicated>>,
+    listener: Listener,
+    lanes: Lanes,
+) {
     loop {
         let incoming = match listener.accept().await {
             Ok(incoming) => incoming,
@@ -31,7 +37,7 @@ pub(crate) async fn accept(node: Arc<Node>, listener: Listener, lanes: Lanes) {
                 continue;
             }
         };
-        let (node, lanes) = (node.clone(), lanes.clone());
+        let (node, voter, lanes) = (node.clone(), voter.clone(), lanes.clone());
         tokio::spawn(async move {
             let greeted = incoming.greet().await.inspect_err(log).ok()?;
             let runtime = match greeted.lane() {
@@ -39,7 +45,7 @@ pub(crate) async fn accept(node: Arc<Node>, listener: Listener, lanes: Lanes) {
                 Lane::Catalog => lanes.catalog,
                 Lane::Data => lanes.data,
             };
-            Some(runtime.spawn(async move { serve(&node, greeted).await.inspect_err(log) }))
+            Some(runtime.spawn(async move { serve(&node, voter, greeted).await.inspect_err(log) }))
         });
     }
 }
@@ -52,14 +58,22 @@ fn log(error: &Error) {
     }
 }
 
-async fn serve(node: &Node, greeted: Greeted) -> Result<()> {
-    let mut connection = greeted.establish().await?;
+async fn serve(node: &Node, voter: Option<Voter<Replicated>>, greeted: Greeted) -> Result<()> {
+    let connection = greeted.establish().await?;
+    match (connection.lane(), voter) {
+        (Lane::Raft, Some(voter)) => voter.serve(connection).await,
+        _ => serve_lane(node, connection).await?,
+    }
+    Ok(())
+}
+
+/// Serves any connection that isn't for this node's own Raft.
+pub(crate) async fn serve_lane(node: &Node, mut connection: Connection) -> Result<()> {
     let seen = || node.session.sighting().borrow().clone();
     match (connection.lane(), &node.catalog) {
         (Lane::Data, _) => data::serve(node, connection).await?,
-        (Lane::Raft, Some(catalog)) => catalog.voter.serve(connection).await,
         (Lane::Catalog, Some(catalog)) => catalog.serve(connection).await?,
-        (Lane::Raft, None) => reshard_raft::serve_as_witness(connection, seen).await?,
+        (Lane::Raft, _) => reshard_raft::serve_as_witness(connection, seen).await?,
         (Lane::Catalog, None) => {
             while connection.next_request::<CatalogCall>().await?.is_some() {
                 connection

@@ -6,6 +6,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
+mod audit;
 mod cut;
 mod direct;
 mod disk;
@@ -32,6 +33,7 @@ use std::{
     },
 };
 
+pub use audit::Audit;
 pub use disk::{Disk, FileReader, Folder, Space};
 use fault::Fault;
 use file::{ExtentFile, Files};

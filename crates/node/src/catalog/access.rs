@@ -49,7 +49,7 @@ impl CatalogServer {
     pub(super) fn admit(&self, Asked { request, role, credential_id, bytes, .. }: &Asked) -> Result<()> {
         use CatalogRequest::*;
         use reshard_proto::catalog::Change::{MovePin, Pin, Revoke, Unpin};
-        let is_store = |id| self.voter.read(|catalog| catalog.0.stores.contains_key(id));
+        let is_store = |id| self.voter.read(|catalog| catalog.stores.contains_key(id));
         let needed = match request {
             Resolve { .. } | Renew(_) | Release(_) | Watch { .. } | Upcoming { .. } | Layout(_) => {
                 Role::Reader

@@ -1,13 +1,11 @@
 //! The clients that have lately read without a node, and so without the relay. Their holds last only as long
 //! as a read, which is too short for an operator to catch.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 use reshard_proto::DirectReads;
+use tokio::time::Instant;
 
 /// How long after its last read a host is still listed.
 const LISTED_FOR: Duration = Duration::from_secs(600);

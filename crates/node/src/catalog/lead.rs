@@ -1,10 +1,6 @@
 //! The task that runs the [`Leader`] while this voter leads, and carries out its actions.
 
-use std::{
-    collections::HashMap,
-    sync::Arc,
-    time::{Duration, Instant, SystemTime},
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use reshard_base::{Error, Result};
@@ -13,10 +9,14 @@ use reshard_proto::{
     leader::{Action, Call, Clock, Event, Leader, TICK, Ticket},
     message::{CatalogRequest, CatalogResponse, DataRequest},
 };
-use reshard_raft::{Leadership, Voter};
-use tokio::sync::{mpsc, oneshot};
+use reshard_raft::Leadership;
+use reshard_session::Environment;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
 
-use super::{Replicated, passing::Routes};
+use super::{Consensus, passing::Routes};
 
 /// The most that the leader's clock moves between two events. A leader that was paused or starved must not
 /// blame others for the silence.
@@ -33,13 +33,14 @@ pub(super) enum Input {
 }
 
 pub(super) async fn run(
-    voter: Voter<Replicated>,
+    environment: Environment,
+    voter: Arc<dyn Consensus>,
     routes: Arc<Routes>,
     mut inputs: mpsc::UnboundedReceiver<Input>,
 ) {
     let mut leadership = voter.leadership();
     // Announcements are counted from the start of each `Leader`, which a Raft term may have several of.
-    let mut epoch = reshard_base::random_u64();
+    let mut epoch = environment.random_u64();
     loop {
         let now = leadership.borrow_and_update().clone();
         let work = async {
@@ -49,7 +50,8 @@ pub(super) async fn run(
             }
             epoch = epoch.wrapping_add(1);
             tracing::info!("this voter leads the catalog");
-            let term = Term { voter: &voter, routes: &routes, replies: HashMap::new() };
+            let term =
+                Term { environment: &environment, voter: &*voter, routes: &routes, replies: BTreeMap::new() };
             let error = term.lead(Leader::new(epoch, Time::ZERO), &mut inputs).await;
             tracing::warn!(%error, "the leader starts afresh");
             tokio::time::sleep(TICK).await;
@@ -63,9 +65,10 @@ pub(super) async fn run(
 }
 
 struct Term<'a> {
-    voter: &'a Voter<Replicated>,
+    environment: &'a Environment,
+    voter: &'a dyn Consensus,
     routes: &'a Routes,
-    replies: HashMap<Call, Reply>,
+    replies: BTreeMap<Call, Reply>,
 }
 
 impl<'a> Term<'a> {
@@ -77,17 +80,18 @@ impl<'a> Term<'a> {
         let (mut now, mut last) = (Time::ZERO, Instant::now());
         loop {
             let event = tokio::select! {
+                biased;
+                _ = tick.tick() => Event::Tick,
                 Some(event) = running.next() => match event {
                     Ok(event) => event,
                     Err(error) => return error,
                 },
                 Some(input) = inputs.recv() => self.event(input),
-                _ = tick.tick() => Event::Tick,
             };
             let before = std::mem::replace(&mut last, Instant::now());
             now += (last - before).min(MAX_CLOCK_STEP);
-            let unix_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-            let actions = self.voter.read(|catalog| leader.handle(Clock { now, unix_ms }, &catalog.0, event));
+            let clock = Clock { now, unix_ms: self.environment.unix_ms() };
+            let actions = self.voter.decide(&mut leader, clock, event);
             running.extend(actions.into_iter().filter_map(|action| self.start(action)));
         }
     }
@@ -118,14 +122,7 @@ impl<'a> Term<'a> {
             Action::Barrier(ticket) => {
                 async move { voter.read_barrier().await.map(|()| Event::Passed(ticket)) }.boxed()
             }
-            Action::Seal(ticket, job) => async move {
-                let sealed = tokio::task::spawn_blocking(|| job.run()).await;
-                Ok(Event::Sealed(
-                    ticket,
-                    sealed.unwrap_or_else(|error| Err(Error::invalid(error.to_string()))),
-                ))
-            }
-            .boxed(),
+            Action::Seal(ticket, job) => voter.seal(ticket, job).map(Ok).boxed(),
             Action::Confirm { ticket, store, publish, extents, durability } => self.ask(
                 ticket,
                 store.address,

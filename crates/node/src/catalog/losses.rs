@@ -26,7 +26,7 @@ pub(super) struct Reports {
 impl CatalogServer {
     /// Comes before the leader serves `request`, from a caller that has seen `seen`.
     pub(super) async fn watch_for_losses(&self, seen: Stamp, request: &CatalogRequest) -> Result<()> {
-        let Some(fork) = self.voter.read(|catalog| catalog.0.fork()) else { return Ok(()) };
+        let Some(fork) = self.voter.read(|catalog| catalog.fork()) else { return Ok(()) };
         let since = *self.reports.since.lock().get_or_insert_with(Instant::now);
         let report = match request {
             CatalogRequest::Heartbeat(beat) => {
@@ -54,8 +54,8 @@ impl CatalogServer {
     fn awaits_reports(&self, model: &str) -> bool {
         let reported = self.reports.stores.lock().clone();
         self.voter.read(|catalog| {
-            let is_new = catalog.0.fork().is_some() && !catalog.0.models.contains_key(model);
-            is_new && catalog.0.stores.keys().any(|store| !reported.contains(store))
+            let is_new = catalog.fork().is_some() && !catalog.models.contains_key(model);
+            is_new && catalog.stores.keys().any(|store| !reported.contains(store))
         })
     }
 }

@@ -1,14 +1,16 @@
 //! A voter's side of the catalog: it passes each request to the leader's task, and adds what only a voter knows.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
 mod access;
 mod answers;
+mod consensus;
 mod direct_reads;
 mod lead;
 mod losses;
 mod passing;
 
 use std::{
-    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -17,22 +19,23 @@ use std::{
 };
 
 use access::Asked;
+pub use consensus::Consensus;
 use futures::future::join_all;
 use lead::Input;
 use reshard_base::{Error, ErrorKind, Result, Stamp, decode};
 use reshard_net::{Connection, KEEPALIVE, Role};
 use reshard_proto::{
-    ClusterStatus, NodeStats, Peer, VoterStatus,
+    ClusterStatus, NodeStats, VoterStatus,
     catalog::{Catalog, Change, Command, Outcome},
     leader::Call,
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
 };
-use reshard_raft::{Leadership, Machine, Voter, VoterConfig, VoterInfo};
+use reshard_raft::{Leadership, Machine, VoterInfo};
 use reshard_session::{CatalogCall, CatalogReply, Errand, Session};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::server::{Lanes, require};
+use crate::server::require;
 
 /// Every rank always has an `Attend` open, and is patient with it. At the usual period, their keepalives would be
 /// most of the leader's packets.
@@ -80,7 +83,7 @@ impl Machine for Replicated {
 }
 
 pub(crate) struct CatalogServer {
-    pub voter: Voter<Replicated>,
+    pub voter: Arc<dyn Consensus>,
     address: String,
     session: Arc<Session>,
     routes: Arc<passing::Routes>,
@@ -114,32 +117,18 @@ fn frame_bytes(connection: &Connection) -> u64 {
 }
 
 impl CatalogServer {
-    pub async fn start(dir: PathBuf, peer: Peer, session: Arc<Session>, lanes: &Lanes) -> Result<Self> {
-        let (address, seen) = (peer.address, session.sighting());
-        let config = VoterConfig {
-            dir,
-            id: peer.id,
-            address: address.clone(),
-            endpoint: session.endpoint.clone(),
-            own_sighting: Arc::new(move || seen.borrow().clone()),
-        };
-        let voter = lanes.raft.spawn(Voter::start(config)).await.expect("starting doesn't panic")?;
+    /// Gives the server, and the task that leads whenever its voter does.
+    pub fn new(
+        voter: Arc<dyn Consensus>,
+        address: String,
+        session: Arc<Session>,
+    ) -> (Self, impl Future<Output = ()> + Send + use<>) {
         let (inputs, receiver) = mpsc::unbounded_channel();
         let traffic = Arc::<Traffic>::default();
         let routes = Arc::new(passing::Routes::new(session.clone(), traffic.clone()));
-        lanes.catalog.spawn(lead::run(voter.clone(), routes.clone(), receiver));
-        Ok(Self {
-            voter,
-            address,
-            session,
-            routes,
-            inputs,
-            calls: AtomicU64::new(0),
-            traffic,
-            direct: Default::default(),
-            answers: Default::default(),
-            reports: Default::default(),
-        })
+        let lead = lead::run(session.environment.clone(), voter.clone(), routes.clone(), receiver);
+        let (calls, direct, answers, reports) = Default::default();
+        (Self { voter, address, session, routes, inputs, calls, traffic, direct, answers, reports }, lead)
     }
 
     pub fn report(&self, stats: &mut NodeStats) {
@@ -271,7 +260,7 @@ impl CatalogServer {
     /// The model, if a client takes a new hold by itself.
     fn begins_direct_read(&self, request: &CatalogRequest) -> Option<String> {
         let CatalogRequest::Resolve { model, hold, by_node: false, .. } = request else { return None };
-        (!self.voter.read(|catalog| catalog.0.holds.contains_key(hold))).then(|| model.clone())
+        (!self.voter.read(|catalog| catalog.holds.contains_key(hold))).then(|| model.clone())
     }
 
     /// A heartbeat may be from a process that has since been killed, or wiped and started again. Whoever waits

@@ -1,6 +1,6 @@
 //! Carrying calls around a broken link: a client's to the leader, and the leader's to a node.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result, Stamp, decode, encode};
@@ -22,7 +22,7 @@ pub(super) struct Routes {
     session: Arc<Session>,
     traffic: Arc<Traffic>,
     /// By a node's address, the voter that passed its last heartbeat on.
-    detours: Mutex<HashMap<String, String>>,
+    detours: Mutex<BTreeMap<String, String>>,
 }
 
 impl Routes {
@@ -88,6 +88,7 @@ impl CatalogServer {
         };
         let mut leadership = self.voter.leadership();
         let carried = tokio::select! {
+            biased;
             carried = carry => carried,
             _ = leadership.wait_for(|now| !is_led_by(now, leader)) => Err(Error::unavailable("the leader changed")),
         };
@@ -111,7 +112,7 @@ impl CatalogServer {
         request: &DataRequest,
     ) -> Result<CatalogResponse> {
         let is_store =
-            self.voter.read(|catalog| catalog.0.stores.values().any(|store| store.address == address));
+            self.voter.read(|catalog| catalog.stores.values().any(|store| store.address == address));
         if !is_store && !self.voter.voters().iter().any(|voter| voter.address == address) {
             return Err(Error::unavailable(format!(
                 "{} knows no store or voter at {address:?}",

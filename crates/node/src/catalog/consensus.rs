@@ -1,0 +1,110 @@
+//! What the catalog's server needs of a replicated log. A node has Raft's, and the simulation a model of it.
+
+use futures::{FutureExt, future::BoxFuture};
+use reshard_base::{Error, NodeId, Result, Sighting, Stamp};
+use reshard_proto::{
+    catalog::{Catalog, Command, Outcome},
+    leader::{Action, Clock, Event, Leader, SealJob, Ticket},
+};
+use reshard_raft::{Leadership, Voter, VoterInfo};
+use tokio::sync::watch;
+
+use super::Replicated;
+
+/// One voter's log and applied catalog. The methods without a description are [`Voter`]'s.
+#[allow(missing_docs, reason = "they are described there")]
+pub trait Consensus: Send + Sync {
+    /// Shows `look` the applied catalog.
+    fn look(&self, look: &mut dyn FnMut(&Catalog));
+    /// Has the leader handle an event, with the applied catalog.
+    fn decide(&self, leader: &mut Leader, clock: Clock, event: Event) -> Vec<Action>;
+    /// Works a group's layout out, off the leader's thread.
+    fn seal(&self, ticket: Ticket, job: SealJob) -> BoxFuture<'_, Event>;
+    fn propose(&self, command: Command) -> BoxFuture<'_, Result<Result<Outcome>>>;
+    fn read_barrier(&self) -> BoxFuture<'_, Result<()>>;
+    fn remove_voter(&self, id: NodeId) -> BoxFuture<'_, Result<()>>;
+    fn leadership(&self) -> watch::Receiver<Leadership>;
+    fn has_recovered(&self) -> bool;
+    fn sighting(&self, seen: Stamp) -> Sighting;
+    fn covers(&self, stamp: Stamp) -> bool;
+    fn hear_node(&self, address: &str, seen: Stamp) -> bool;
+    fn outweighs(&self, stamp: Stamp) -> bool;
+    fn voters(&self) -> Vec<VoterInfo>;
+    fn traffic(&self) -> (u64, u64);
+    fn log_entries(&self) -> u64;
+}
+
+impl dyn Consensus {
+    /// Takes something from the applied catalog.
+    pub(super) fn read<T>(&self, take: impl Fn(&Catalog) -> T) -> T {
+        let mut taken = None;
+        self.look(&mut |catalog| taken = Some(take(catalog)));
+        taken.expect("the catalog is shown once")
+    }
+}
+
+impl Consensus for Voter<Replicated> {
+    fn look(&self, look: &mut dyn FnMut(&Catalog)) {
+        self.read(|catalog| look(&catalog.0));
+    }
+
+    fn decide(&self, leader: &mut Leader, clock: Clock, event: Event) -> Vec<Action> {
+        self.read(|catalog| leader.handle(clock, &catalog.0, event))
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "the simulation has its own")]
+    fn seal(&self, ticket: Ticket, job: SealJob) -> BoxFuture<'_, Event> {
+        Box::pin(async move {
+            let sealed = tokio::task::spawn_blocking(|| job.run()).await;
+            Event::Sealed(ticket, sealed.unwrap_or_else(|error| Err(Error::invalid(error.to_string()))))
+        })
+    }
+
+    fn propose(&self, command: Command) -> BoxFuture<'_, Result<Result<Outcome>>> {
+        Voter::propose(self, command).boxed()
+    }
+
+    fn read_barrier(&self) -> BoxFuture<'_, Result<()>> {
+        Voter::read_barrier(self).boxed()
+    }
+
+    fn remove_voter(&self, id: NodeId) -> BoxFuture<'_, Result<()>> {
+        Voter::remove_voter(self, id).boxed()
+    }
+
+    fn leadership(&self) -> watch::Receiver<Leadership> {
+        Voter::leadership(self)
+    }
+
+    fn has_recovered(&self) -> bool {
+        Voter::has_recovered(self)
+    }
+
+    fn sighting(&self, seen: Stamp) -> Sighting {
+        Voter::sighting(self, seen)
+    }
+
+    fn covers(&self, stamp: Stamp) -> bool {
+        Voter::covers(self, stamp)
+    }
+
+    fn hear_node(&self, address: &str, seen: Stamp) -> bool {
+        Voter::hear_node(self, address, seen)
+    }
+
+    fn outweighs(&self, stamp: Stamp) -> bool {
+        Voter::outweighs(self, stamp)
+    }
+
+    fn voters(&self) -> Vec<VoterInfo> {
+        Voter::voters(self)
+    }
+
+    fn traffic(&self) -> (u64, u64) {
+        Voter::traffic(self)
+    }
+
+    fn log_entries(&self) -> u64 {
+        Voter::log_entries(self)
+    }
+}

@@ -1,0 +1,68 @@
+//! Putting a node together from parts that touch no socket, folder or thread, so that the simulation can run it.
+
+use std::sync::Arc;
+
+use futures::future::OptionFuture;
+use reshard_base::Result;
+use reshard_memory::Budget;
+use reshard_net::Connection;
+use reshard_proto::Peer;
+pub use reshard_raft::{Leadership, VoterInfo};
+use reshard_session::Session;
+use reshard_stager::Stager;
+use reshard_store::Store;
+
+pub use crate::catalog::Consensus;
+use crate::{Node, catalog::CatalogServer, folder::Folder, heartbeat, server};
+
+/// What a node is made of.
+pub struct Parts {
+    /// Its id and address.
+    pub peer: Peer,
+    /// Its failure domain.
+    pub host: String,
+    /// Its way to the cluster.
+    pub session: Arc<Session>,
+    /// The memory of its stager.
+    pub stage_budget: Arc<Budget>,
+    /// Whether it shares parcels with its cohort.
+    pub relay: bool,
+    /// Its store, if it has one.
+    pub store: Option<Arc<Store>>,
+    /// Its log, if it votes.
+    pub consensus: Option<Arc<dyn Consensus>>,
+}
+
+impl Parts {
+    /// Gives the node, and the task that leads the catalog whenever its voter does.
+    pub(crate) fn assemble(
+        self,
+        folder: Option<Arc<Folder>>,
+    ) -> (Arc<Node>, impl Future<Output = ()> + Send) {
+        let Self { peer, host, session, stage_budget, relay, store, consensus } = self;
+        let stager = Stager::new(session.clone(), stage_budget, relay.then(|| peer.address.clone()));
+        let server = |consensus| CatalogServer::new(consensus, peer.address.clone(), session.clone());
+        let (catalog, lead) = consensus.map(server).unzip();
+        let node = Node { peer, host, folder, session, stager, store, catalog, pulse: Default::default() };
+        (Arc::new(node), async { _ = OptionFuture::from(lead).await })
+    }
+
+    /// Runs a node that has no folder in its session's environment, for as long as that runs its tasks.
+    pub fn start(self) -> Embedded {
+        let (node, lead) = self.assemble(None);
+        node.session.environment.spawn(lead);
+        node.session.environment.spawn(heartbeat::run(node.clone()));
+        Embedded(node)
+    }
+}
+
+/// A node to which its owner brings the connections.
+#[derive(Clone)]
+pub struct Embedded(Arc<Node>);
+
+impl Embedded {
+    /// Serves a connection on the data or the catalog lane, until it ends.
+    pub async fn serve(self, connection: Connection) -> Result<()> {
+        server::serve_lane(&self.0, connection).await
+    }
+}
