@@ -158,6 +158,8 @@ pub struct Placed {
     pub digest: Hash,
     /// Stores on different hosts.
     pub holders: [NodeId; 2],
+    /// Whether the holders were given, or made, a delta from the model's previous version. It is only a hint.
+    pub is_delta: bool,
 }
 
 /// A node and where to reach it.
@@ -187,6 +189,8 @@ pub struct ManifestEntry {
     pub digest: Hash,
     /// Indices into [`Manifest::stores`].
     pub holders: [u32; 2],
+    /// See [`Placed::is_delta`].
+    pub is_delta: bool,
 }
 
 /// Where to read one extent.

@@ -61,7 +61,7 @@ struct Extent {
 impl Extent {
     fn placed(&self) -> (u32, Placed) {
         let holders = [0, 1].map(|copy| self.holders[copy].peer.id);
-        (self.seal.id.index, Placed { digest: self.seal.digest(), holders })
+        (self.seal.id.index, Placed { digest: self.seal.digest(), holders, is_delta: false })
     }
 }
 

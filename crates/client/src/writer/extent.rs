@@ -165,8 +165,10 @@ impl<'a> Extent<'a> {
     fn report_first_copy(&self, holder: NodeId) {
         let (rank, publish) = (self.shared.rank.clone(), self.shared.publish);
         if self.turn == 0 && rank.layout.extent_count() >= MIN_EXTENTS_TO_HURRY {
-            let extents =
-                vec![(self.seal.id.index, Placed { digest: self.seal.digest(), holders: [holder; 2] })];
+            let extents = vec![(
+                self.seal.id.index,
+                Placed { digest: self.seal.digest(), holders: [holder; 2], is_delta: false },
+            )];
             self.shared.rank.session.environment.spawn(tokio::time::timeout(PATIENCE, async move {
                 rank.send_receipt(publish, extents, None).await
             }));

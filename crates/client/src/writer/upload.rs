@@ -54,7 +54,7 @@ impl Upload {
     fn placed(&self, index: u32) -> Option<(u32, Placed)> {
         let (digest, holders) = self.copies.get(&index)?;
         let [first, second] = &holders[..] else { return None };
-        Some((index, Placed { digest: *digest, holders: [first.peer.id, second.peer.id] }))
+        Some((index, Placed { digest: *digest, holders: [first.peer.id, second.peer.id], is_delta: false }))
     }
 
     /// Brings every extent to two copies, and lists them. Early ones are reported on the way, so that

@@ -194,6 +194,7 @@ impl Catalog {
             index,
             digest: placed.digest,
             holders: placed.holders.map(&mut position),
+            is_delta: placed.is_delta,
         };
         let extents = extents.map(entry).collect();
         Manifest { stores, extents }

@@ -76,7 +76,9 @@ fn format_2_history() -> Vec<Command> {
     }
     let options =
         PublishOptions { step: Some(-400), pin: Some("first".into()), move_pin: true, ..Default::default() };
-    history.push(Command::Commit(Commit { options, ..commit(4, 0) }));
+    let mut with_deltas = Commit { options, ..commit(4, 0) };
+    with_deltas.extents[0].is_delta = true;
+    history.push(Command::Commit(with_deltas));
     let change = Change::MovePin { model: MODEL.into(), version: 41, name: "first".into() };
     history.push(Command::Change { request: 99, change });
     history

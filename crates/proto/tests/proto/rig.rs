@@ -32,7 +32,7 @@ pub fn with_stores() -> Catalog {
 }
 
 pub fn placed(holders: [u64; 2]) -> Placed {
-    Placed { digest: Hash([7; 16]), holders: holders.map(NodeId) }
+    Placed { digest: Hash([7; 16]), holders: holders.map(NodeId), is_delta: false }
 }
 
 /// Each rank has one row, and so one extent.

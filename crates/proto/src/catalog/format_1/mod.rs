@@ -14,7 +14,7 @@ use bytes::Bytes;
 use reshard_base::{Error, Hash, NodeId, Result};
 use serde::Deserialize;
 
-use crate::{Durability, ExtentId, HoldId, Peer, Placed, PublishId};
+use crate::{Durability, ExtentId, HoldId, Peer, PublishId};
 
 #[derive(Deserialize)]
 pub(super) enum Command {
@@ -65,6 +65,12 @@ pub(super) struct Commit {
     time_ms: u64,
     durability: Durability,
     extents: Vec<Placed>,
+}
+
+#[derive(Deserialize)]
+struct Placed {
+    digest: Hash,
+    holders: [NodeId; 2],
 }
 
 #[derive(Deserialize)]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super as old;
 use crate::catalog::numbering::Numbering;
 use crate::{
-    PublishOptions, Selector, Settings, VersionInfo,
+    Placed, PublishOptions, Selector, Settings, VersionInfo,
     catalog::{Catalog, Change, Command, Commit, Group, Hold, Model, NewGroup, Outcome, Store, Version},
     rejoin::Footing,
 };
@@ -63,7 +63,14 @@ impl From<old::NewGroup> for NewGroup {
 
 impl From<old::Commit> for Commit {
     fn from(old::Commit { publish, options, time_ms, durability, extents }: old::Commit) -> Self {
+        let extents = extents.into_iter().map(Into::into).collect();
         Self { publish, options: options.into(), time_ms, durability, extents }
+    }
+}
+
+impl From<old::Placed> for Placed {
+    fn from(old::Placed { digest, holders }: old::Placed) -> Self {
+        Self { digest, holders, is_delta: false }
     }
 }
 
@@ -108,7 +115,7 @@ impl From<old::Settings> for Settings {
 
 impl From<old::Version> for Version {
     fn from(old::Version { info, extents, holds, removed }: old::Version) -> Self {
-        Self { info: info.into(), extents, holds, removed }
+        Self { info: info.into(), extents: extents.into_iter().map(Into::into).collect(), holds, removed }
     }
 }
 
