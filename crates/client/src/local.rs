@@ -77,7 +77,7 @@ impl LocalNode {
     pub async fn hold(&self, model: &str, selector: &Selector) -> Result<NodeHold> {
         let mark = self.session.marks.lock().of(model);
         let mut connection = self.connect().await?;
-        let request = DataRequest::Hold { model: model.to_owned(), selector: selector.clone() };
+        let request = DataRequest::Hold { model: model.to_owned(), selector: selector.clone(), basis: None };
         let response = self.exchange(&mut connection, &request).await?;
         let (id, version) = expect!(response, DataResponse::Held { hold, version } => (hold, version))?;
         if *selector == Selector::Latest {

@@ -157,11 +157,15 @@ impl Reader {
         let mut hold = node.hold(&self.model, selector).await?;
         let bound = self.bind(hold.version.layout).await?;
         let known = self.cache.lock().planned.as_ref().map(|planned| planned.demand.clone());
-        let request = DataRequest::Stage { view: self.view.hash(), known: known.as_ref().map(Demand::hash) };
+        let request = DataRequest::Stage {
+            view: self.view.hash(),
+            known: known.as_ref().map(Demand::hash),
+            basis: None,
+        };
         let response = node.exchange(&mut hold.connection, &request).await?;
         let (demand, order, id, live) = expect!(
             response,
-            DataResponse::Staged { demand, order, buffer, live } => (demand, order, buffer, live)
+            DataResponse::Staged { demand, order, buffer, live, .. } => (demand, order, buffer, live)
         )?;
         let descriptor = hold.connection.recv_fd().await?;
         let demand =
@@ -189,7 +193,9 @@ impl Reader {
             .lock()
             .get_or_insert_with(|| Arc::new(self.store.own_stages(&self.model)))
             .clone();
-        let (lease, _pulling_ahead) = stages.resolve(selector, || Some(self.view.clone()), || {}).await?;
+        let (lease, _pulling_ahead) = stages
+            .resolve(selector, || Some(reshard_stager::Audience::of_one(&self.view, None)), || {})
+            .await?;
         let version = lease.resolved.version.clone();
         let bound = self.bind(version.layout).await?;
         let staging = stages.open(version.publish, &bound.layout, &self.view, Need::Reader)?;

@@ -67,9 +67,11 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         Survey { id, digest } => store(node, None)?.send_remains(connection, id, digest).await,
         ReadChunk { seal, chunk } => store(node, None)?.send_chunk(connection, seal, chunk).await,
         Cut { id, name, gather, base } => store(node, None)?.cut(connection, id, name, &gather, base).await,
+        Patches(request) => store(node, None)?.patches(connection, request).await,
+        RelayPatches(request) => node.stager.relay_patches(connection, request).await,
         Relay(relay) => node.stager.relay(connection, relay).await,
         Register { model, view } => node.stager.register(connection, &model, view).await,
-        Hold { model, selector } => node.stager.hold(connection, &model, selector).await,
+        Hold { model, selector, basis } => node.stager.hold(connection, &model, selector, basis).await,
         Stage { .. } | Ping | Release => Err(Error::invalid("this connection holds no version").into()),
     }
 }

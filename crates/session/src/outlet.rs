@@ -69,6 +69,11 @@ impl Outlet {
         self.sent_bytes.load(Relaxed)
     }
 
+    /// Counts bytes that were sent without a turn.
+    pub fn count(&self, bytes: u64) {
+        self.sent_bytes.fetch_add(bytes, Relaxed);
+    }
+
     /// Sends a parcel when its turn comes. `sum` is the whole parcel's checksum.
     pub async fn send(&self, connection: &mut Connection, sum: u64, payload: Payload<'_>) -> Served {
         // Loopback has no queue.

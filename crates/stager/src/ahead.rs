@@ -7,25 +7,24 @@ use reshard_proto::{
     Selector,
     message::{Announcement, CatalogRequest, CatalogResponse, Cursor},
 };
-use reshard_session::expect;
+use reshard_session::{Lease, expect};
 
-use super::{Need, Stagings, Want};
-use reshard_session::Lease;
+use super::{Audience, Need, Stagings, Want};
 
 impl Stagings {
     /// Takes a hold on the version that `selector` means. While it waits for a newer one, it pulls ahead
-    /// what `demand` gives at that moment, and it goes on doing so while the [`Want`] lives.
+    /// for what `audience` gives at that moment, and it goes on doing so while the [`Want`] lives.
     ///
     /// `begin` is called just before each step that resolves the version is sent.
     pub async fn resolve(
         &self,
         selector: &Selector,
-        demand: impl Fn() -> Option<Demand>,
+        audience: impl Fn() -> Option<Audience>,
         mut begin: impl FnMut(),
     ) -> Result<(Lease, Option<Want>)> {
         loop {
             let want = match selector {
-                Selector::After(after) => self.wait_for_newer(*after, &demand).await?,
+                Selector::After(after) => self.wait_for_newer(*after, &audience).await?,
                 _ => None,
             };
             begin();
@@ -38,8 +37,12 @@ impl Stagings {
         }
     }
 
-    async fn wait_for_newer(&self, after: u64, demand: &impl Fn() -> Option<Demand>) -> Result<Option<Want>> {
-        let (mut seen, mut want) = (demand().map(|_| Cursor::default()), None);
+    async fn wait_for_newer(
+        &self,
+        after: u64,
+        audience: &impl Fn() -> Option<Audience>,
+    ) -> Result<Option<Want>> {
+        let (mut seen, mut want) = (audience().map(|_| Cursor::default()), None);
         loop {
             let watch = CatalogRequest::Watch { model: self.model.clone(), after, seen };
             let CatalogResponse::Announced(announcement) = self.session.call_alike(&watch).await? else {
@@ -52,18 +55,27 @@ impl Stagings {
                 want = None;
             }
             // Whatever keeps it from pulling ahead, the reader is told when it stages.
-            want = self.pull_ahead(&announcement, demand()).await.or(want);
+            want = self.pull_ahead(&announcement, audience()).await.or(want);
         }
     }
 
-    async fn pull_ahead(&self, announcement: &Announcement, demand: Option<Demand>) -> Option<Want> {
+    async fn pull_ahead(&self, announcement: &Announcement, audience: Option<Audience>) -> Option<Want> {
         let publish = announcement.cursor.publish;
         // A demand that has changed since the first batch gets no second buffer before a reader asks for it.
         let staging = match self.find(|staging| staging.publish() == publish) {
             Some(staging) => staging,
             None => {
                 let layout = self.session.layout(announcement.layout, None).await.ok()?;
-                self.open(publish, &layout, &demand?, Need::Speculative).ok()?
+                let (audience, manifest) = (audience?, &announcement.manifest);
+                match self.patching_for(None, &audience, publish, &layout, manifest).await {
+                    Ok(patching) => {
+                        patching.locate(manifest);
+                        return None;
+                    }
+                    // One batch of dense extents doesn't show that the version is dense.
+                    Err(_) if self.is_patching(publish) => return None,
+                    Err(_) => self.open(publish, &layout, &audience.demand, Need::Speculative).ok()?,
+                }
             }
         };
         Some(staging.want(&announcement.manifest))

@@ -8,12 +8,15 @@
 
 mod ahead;
 mod host;
+mod patches;
 mod pull;
+mod repairs;
 mod stages;
 mod staging;
 mod tally;
 
 pub use host::Stager;
+pub use patches::{Audience, ViewPatches, pull_pieces, receive_patches};
 pub use stages::{Need, Stagings};
 pub use staging::{Relayed, Staging, Want, check_order};
 pub use tally::Tally;

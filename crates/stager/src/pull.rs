@@ -21,14 +21,17 @@ use tokio::{
     time::Instant,
 };
 
-use super::staging::{Filled, Input, Progress, Slots};
+use super::{
+    repairs::Progress,
+    staging::{Filled, Input, Slots},
+};
 use reshard_session::{PATIENCE, Session, exchange};
 
 /// How often pulls in flight are checked for falling behind.
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 
 /// A host's place in a cohort.
-pub(super) struct Membership {
+pub(crate) struct Membership {
     pub me: String,
     pub cohort: watch::Receiver<Cohort>,
 }
@@ -260,7 +263,11 @@ impl Pull {
             (Body::Delta(_), _) => return Ok(None),
         };
         connection.recycle();
-        self.slots.tally.received(&self.address, self.kind, body, slot.len());
+        let sent = match body {
+            Body::Full => slot.len() as u64,
+            Body::Delta(len) => len.into(),
+        };
+        self.slots.tally.received(&self.address, self.kind, sent, slot.len() as u64);
         Ok((found.finish() == sum).then_some(Filled { digest: name.digest, sum, delta }))
     }
 

@@ -15,8 +15,10 @@ use tokio::sync::{mpsc, watch};
 
 use super::{
     Staging,
+    patches::Patchings,
     pull::{Membership, Puller},
-    staging::{Progress, Slots},
+    repairs::Progress,
+    staging::Slots,
 };
 use reshard_session::{Recent, Session};
 
@@ -41,6 +43,7 @@ pub struct Stagings {
     relay_as: Option<String>,
     stagings: Mutex<Vec<Arc<Staging>>>,
     plans: Recent<Arc<Plan>, PLANS_KEPT>,
+    pub(super) patchings: Patchings,
     /// By demand.
     cohorts: Mutex<BTreeMap<Hash, watch::Sender<Cohort>>>,
 }
@@ -55,6 +58,7 @@ impl Stagings {
             relay_as,
             stagings: Mutex::default(),
             plans: Recent::default(),
+            patchings: Patchings::default(),
             cohorts: Mutex::default(),
         }
     }
@@ -148,11 +152,14 @@ impl Stagings {
         plan
     }
 
+    /// This host's place in the cohort of a demand, if it relays.
+    pub(super) fn membership(&self, demand: Hash) -> Option<Membership> {
+        let me = self.relay_as.clone()?;
+        Some(Membership { me, cohort: self.cohorts.lock().entry(demand).or_default().subscribe() })
+    }
+
     fn start(&self, slots: Arc<Slots>, base: Option<Arc<Slots>>, demand: Demand) -> Arc<Staging> {
-        let membership = self.relay_as.clone().map(|me| {
-            let cohort = self.cohorts.lock().entry(slots.demand).or_default().subscribe();
-            Membership { me, cohort }
-        });
+        let membership = self.membership(slots.demand);
         let ((inputs, receiver), (sender, progress)) =
             (mpsc::unbounded_channel(), watch::channel(Progress::Pulling));
         let puller = Puller::new(self.session.clone(), slots.clone(), base, membership, sender);

@@ -1,24 +1,18 @@
 //! One demand of one publish, on its way into a buffer.
 
-use std::{
-    sync::{Arc, OnceLock, Weak},
-    time::Duration,
-};
+use std::sync::{Arc, OnceLock, Weak};
 
 use reshard_base::{Error, Hash, Result};
 use reshard_memory::Buffer;
 use reshard_plan::{Demand, Plan};
 use reshard_proto::{
-    ExtentId, HoldId, Located, Manifest, PublishId,
-    message::{CatalogRequest, CatalogResponse, ParcelName, Resolved},
-    pull::LossCheck,
+    HoldId, Located, Manifest, PublishId,
+    message::{ParcelName, Resolved},
 };
+use reshard_session::Session;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use reshard_session::Session;
-
-/// How long a stuck staging waits between asking where its extents are now.
-const REFRESH_EVERY: Duration = Duration::from_millis(500);
+use crate::repairs::{Progress, await_completion};
 
 /// A parcel that is in its slot, verified.
 pub(super) struct Filled {
@@ -62,18 +56,6 @@ pub(super) enum Input {
     /// One more, or one fewer, wants every parcel.
     Want(bool),
     ReadThrough(u32, Located, oneshot::Sender<()>),
-}
-
-/// What it reports.
-#[derive(Clone, Debug, Default)]
-pub(super) enum Progress {
-    #[default]
-    Pulling,
-    /// No source would give some parcel. `lacking` is an extent that both its holders say they lack.
-    Stuck {
-        lacking: Option<u32>,
-    },
-    Complete,
 }
 
 /// One demand of one publish. Dropping it stops its pulls.
@@ -150,14 +132,9 @@ impl Staging {
     /// Returns once every parcel is staged, from exactly the extents that the commit names.
     pub async fn fill(self: &Arc<Self>, hold: HoldId, resolved: &Resolved) -> Result<()> {
         let _want = self.want(&resolved.manifest);
-        let mut progress = self.progress.clone();
-        let complete =
-            async { progress.wait_for(|progress| matches!(progress, Progress::Complete)).await.is_ok() };
-        tokio::select! {
-            biased;
-            true = complete => {}
-            Err(error) = self.follow_repairs(hold, resolved) => return Err(error),
-        }
+        let (model, progress) = (&self.slots.model, self.progress.clone());
+        await_completion(&self.session, model, hold, resolved, progress, |current| self.locate(current))
+            .await?;
         let committed = |parcel: u32| {
             let entry = resolved.manifest.extents.get(self.slots.plan.parcel(parcel).extent as usize);
             entry
@@ -167,34 +144,6 @@ impl Staging {
         match (0..self.slots.plan.parcel_count()).all(committed) {
             true => Ok(()),
             false => Err(Error::unavailable("what was pulled ahead isn't what was committed")),
-        }
-    }
-
-    /// Whenever a parcel is stuck, asks the catalog where the extents are now.
-    async fn follow_repairs(&self, hold: HoldId, resolved: &Resolved) -> Result<std::convert::Infallible> {
-        let (model, number) = (&self.slots.model, resolved.version.number);
-        let (mut progress, mut loss) = (self.progress.clone(), LossCheck::new(resolved.manifest.clone()));
-        loop {
-            progress.changed().await.map_err(|_| Error::unavailable("staging has stopped"))?;
-            let now = progress.borrow_and_update().clone();
-            let lacking = match now {
-                Progress::Pulling => continue,
-                Progress::Stuck { lacking } => lacking,
-                // The caller sees this too. The task has ended, which mustn't be taken for a failure.
-                Progress::Complete => std::future::pending().await,
-            };
-            let current = self.session.resolve_again(model, number, hold).await?.manifest;
-            let keeps_lacking = loss.next_round(&current, lacking.is_some());
-            if let Some(index) = lacking.filter(|_| keeps_lacking) {
-                let question = CatalogRequest::IsLost(ExtentId { publish: self.slots.publish, index });
-                if self.session.call(&question).await? == CatalogResponse::Lost(true) {
-                    return Err(Error::not_found(format!(
-                        "version {number} of model {model:?} is lost: no store has all of extent {index}"
-                    )));
-                }
-            }
-            self.locate(&current);
-            tokio::time::sleep(REFRESH_EVERY).await;
         }
     }
 

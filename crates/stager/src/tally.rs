@@ -3,9 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_proto::{
-    MAX_SOURCES, SourceKey, SourceShare, StagingReport, StagingState, message::Body, pull::Kind,
-};
+use reshard_proto::{MAX_SOURCES, SourceKey, SourceShare, StagingReport, StagingState, pull::Kind};
 use tokio::time::Instant;
 
 use super::Staging;
@@ -31,14 +29,10 @@ impl Tally {
         counts.sources.entry(SourceKey::of(address)).or_default().1 += 1;
     }
 
-    /// Follows [`Self::asked`], when a parcel of `len` bytes has come.
-    pub(super) fn received(&self, address: &str, kind: Kind, body: Body, len: usize) {
-        let sent = match body {
-            Body::Full => len as u64,
-            Body::Delta(len) => len.into(),
-        };
+    /// Follows [`Self::asked`], when `sent` bytes have come that stand for `staged` bytes of the demand.
+    pub(super) fn received(&self, address: &str, kind: Kind, sent: u64, staged: u64) {
         let counts = &mut *self.0.lock();
-        counts.staged_bytes += len as u64;
+        counts.staged_bytes += staged;
         *if kind == Kind::Store { &mut counts.store_bytes } else { &mut counts.relay_bytes } += sent;
         let (bytes, undelivered) = counts.sources.entry(SourceKey::of(address)).or_default();
         (*bytes, *undelivered) = (*bytes + sent, undelivered.saturating_sub(1));

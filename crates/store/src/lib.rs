@@ -15,6 +15,7 @@ mod file;
 mod header;
 mod index;
 mod mend;
+mod patches;
 mod read;
 mod receive;
 mod remains;
@@ -74,6 +75,7 @@ pub struct Store {
     /// Has a clone for each extent that has memory and isn't saved yet.
     arrivals: Arc<()>,
     cuts: Semaphore,
+    patch_cuts: patches::Cuts,
     reading: read::Permits,
     deltas: Mutex<cut::Deltas>,
     traffic: share::Traffic,
@@ -104,6 +106,7 @@ impl Store {
         let store = Arc::new(Self {
             id,
             index: Mutex::new(Index::new(found, environment.random_u64())),
+            patch_cuts: patches::Cuts::new(environment.threads()),
             environment,
             files,
             pool: Pool::new(memory.clone(), false),
@@ -154,6 +157,7 @@ impl Store {
     /// may publish again.
     pub fn follow(&self, dead: Vec<PublishId>, surplus: Discard, open_groups: BTreeSet<u64>) {
         self.trim_scratch();
+        self.patch_cuts.trim(&open_groups);
         let mut index = self.index.lock();
         dead.into_iter().for_each(|publish| index.free_publish(publish));
         index.discard(surplus);

@@ -24,7 +24,7 @@ fn requests() -> [DataRequest; 5] {
         DataRequest::Cut { id, name, gather: Plan::new(&LAYOUT, &demand()).gather(0), base: None },
         DataRequest::Answer(hash),
         DataRequest::Register { model: "m".into(), view: demand() },
-        DataRequest::Hold { model: "m".into(), selector: Selector::Pin("p".into()) },
+        DataRequest::Hold { model: "m".into(), selector: Selector::Pin("p".into()), basis: None },
     ]
 }
 

@@ -6,6 +6,7 @@ use reshard_plan::{Demand, Gather};
 use serde::{Deserialize, Serialize};
 
 use super::Descent;
+use super::{Basis, Bundles, PatchRelay, PatchRequest};
 use crate::{
     Durability, ExtentId, HoldId, Located, NodeStats, PublishId, Seal, Selector, VersionInfo,
     salvage::{Remains, RepairOrder},
@@ -42,18 +43,23 @@ pub enum DataRequest {
     ReadExtent { id: ExtentId, digest: Hash },
     /// Has a store cut a parcel. Answered with `Parcel`, then its bytes.
     Cut { id: ExtentId, name: ParcelName, gather: Gather, base: Option<Base> },
+    /// Has a store cut patches. Answered with `Bundles`.
+    Patches(PatchRequest),
 
+    /// Asks a member of the cohort for patches. Answered with `Bundles`.
+    RelayPatches(PatchRelay),
     /// Asks a member of the cohort for a parcel. Answered with `Parcel`, then its bytes.
     Relay(Relay),
 
     /// Adds a reader's view to its host's demand, until the connection closes. Answered with `Done`.
     Register { model: String, view: Demand },
     /// Resolves and holds a version for a local reader, until `Release` or the connection's end.
-    /// Answered with `Held`.
-    Hold { model: String, selector: Selector },
+    /// Answered with `Held`. While it waits, the node pulls ahead the patches from `basis`.
+    Hold { model: String, selector: Selector, basis: Option<Basis> },
     /// Stages the held version for a registered view. Answered with `Staged`, then the buffer's
-    /// descriptor. `known` is a demand that the reader has, and needn't be sent.
-    Stage { view: Hash, known: Option<Hash> },
+    /// descriptor. `known` is a demand that the reader has, and needn't be sent. With a `basis` it may be
+    /// answered with `Patched` instead, and then the view's patches.
+    Stage { view: Hash, known: Option<Hash>, basis: Option<Basis> },
     /// Answered with `Done` while the node's renewals of the hold reach the catalog.
     Ping,
     /// The reader has finished with the hold and the buffer. Answered with `Done`.
@@ -95,7 +101,16 @@ pub enum DataResponse {
         order: Hash,
         buffer: u64,
         live: Vec<u64>,
+        digests: Vec<Hash>,
     },
+    /// `count` patches follow, for a view whose plan has this `order`. Here and in `Staged`, `digests` are those
+    /// of all the version's extents, as the catalog has them.
+    Patched {
+        order: Hash,
+        count: usize,
+        digests: Vec<Hash>,
+    },
+    Bundles(Bundles),
 }
 
 /// A request for a parcel, with all that a member of the cohort needs to read through to a store.

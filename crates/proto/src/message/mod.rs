@@ -3,8 +3,10 @@
 
 mod catalog;
 mod data;
+mod patches;
 mod put;
 
 pub use catalog::*;
 pub use data::*;
+pub use patches::*;
 pub use put::*;

@@ -9,12 +9,13 @@ use reshard_net::Connection;
 use reshard_plan::{Demand, Layout};
 use reshard_proto::{
     PublishId, Selector,
-    message::{DataRequest, DataResponse},
+    message::{Basis, DataRequest, DataResponse},
 };
 use reshard_session::serve::{Failure, Served, reply, working};
 use tokio::time::Instant;
 
 use super::{Model, Stager, steps::Step};
+use crate::{Audience, ViewPatches, patches::send_patches};
 
 /// How many times staging waits for more readers to open.
 const MAX_SETTLES: usize = 20;
@@ -36,6 +37,16 @@ impl Drop for Lent {
     fn drop(&mut self) {
         self.0.as_ref().inspect(|staging| staging.buffer().retire());
     }
+}
+
+/// How a version has come to a reader's host.
+enum Brought {
+    Whole(Arc<Staging>),
+    Patches(ViewPatches),
+}
+
+fn unknown_view() -> Error {
+    Error::unavailable("unknown view")
 }
 
 impl Stager {
@@ -66,8 +77,15 @@ impl Stager {
     }
 
     /// Holds a version, and stages it if asked, until the reader releases it or hangs up.
-    pub async fn hold(&self, connection: &mut Connection, model: &str, selector: Selector) -> Served {
+    pub async fn hold(
+        &self,
+        connection: &mut Connection,
+        model: &str,
+        selector: Selector,
+        basis: Option<Basis>,
+    ) -> Served {
         let model = self.model(model)?;
+        model.views.lock().note_basis(basis);
         let step = working(connection, model.step(selector)).await?;
         let held = DataResponse::Held { hold: step.lease.id(), version: step.lease.resolved.version.clone() };
         reply(connection, held, &[]).await?;
@@ -89,14 +107,28 @@ impl Stager {
                     drop(step);
                     return reply(connection, DataResponse::Done, &[]).await;
                 }
-                DataRequest::Stage { view, known } if lent.0.is_none() => {
-                    let staging = lent.0.insert(working(connection, self.stage(&model, &step, view)).await?);
+                DataRequest::Stage { view, known, basis } if lent.0.is_none() => {
+                    let digests =
+                        step.lease.resolved.manifest.extents.iter().map(|entry| entry.digest).collect();
+                    let staging = match working(connection, self.stage(&model, &step, view, basis)).await? {
+                        Brought::Whole(staging) => lent.0.insert(staging),
+                        Brought::Patches(ViewPatches { order, patches }) => {
+                            let count = patches.len();
+                            reply(connection, DataResponse::Patched { order, count, digests }, &[]).await?;
+                            send_patches(connection, &patches).await.map_err(Failure::Broken)?;
+                            continue;
+                        }
+                    };
                     let demand =
                         Some(staging.demand()).filter(|demand| Some(demand.hash()) != known).cloned();
                     let (buffer, live) = (staging.buffer(), model.stages.buffer_ids());
                     let order = staging.plan().order();
-                    reply(connection, DataResponse::Staged { demand, order, buffer: buffer.id(), live }, &[])
-                        .await?;
+                    reply(
+                        connection,
+                        DataResponse::Staged { demand, order, buffer: buffer.id(), live, digests },
+                        &[],
+                    )
+                    .await?;
                     let descriptor = buffer.memory().fd().expect("staging buffers are shared");
                     connection.send_fd(descriptor).await.map_err(Failure::Broken)?;
                 }
@@ -110,7 +142,7 @@ impl Stager {
         Ok(())
     }
 
-    async fn stage(&self, model: &Model, step: &Step, view: Hash) -> Result<Arc<Staging>> {
+    async fn stage(&self, model: &Model, step: &Step, view: Hash, basis: Option<Basis>) -> Result<Brought> {
         let resolved = &step.lease.resolved;
         if model.lag.lock().note(resolved.version.number, resolved.newest) {
             self.views_changed.notify_one();
@@ -120,9 +152,59 @@ impl Stager {
             let Some(wait) = model.views.lock().unsettled_for() else { break };
             tokio::time::sleep(wait).await;
         }
+        let reason = match self.patch(model, step, view, basis, &layout).await? {
+            Ok(patches) => return Ok(Brought::Patches(patches)),
+            Err(reason) => reason,
+        };
+        if basis.is_some() {
+            let (name, number) = (&model.stages.model, resolved.version.number);
+            tracing::info!("a reader takes version {number} of model {name:?} whole: {reason}");
+        }
+        // A reader that has just started mustn't make the host pull what its neighbours get as patches.
+        let others_patch = basis.is_none() && resolved.manifest.extents.iter().any(|entry| entry.is_delta)
+            || model.stages.is_patching(resolved.version.publish);
+        self.stage_whole(model, step, view, &layout, others_patch).await.map(Brought::Whole)
+    }
+
+    /// The view's patches, or else why it must be staged whole.
+    async fn patch(
+        &self,
+        model: &Model,
+        step: &Step,
+        view: Hash,
+        basis: Option<Basis>,
+        layout: &Arc<Layout>,
+    ) -> Result<Result<ViewPatches, &'static str>> {
+        let (resolved, publish) = (&step.lease.resolved, step.lease.resolved.version.publish);
+        let audience = {
+            let mut views = model.views.lock();
+            let audience = views.get(view).and(views.audience()).ok_or_else(unknown_view)?;
+            views.note_staging(view, basis.is_some());
+            Audience { basis, ..audience }
+        };
+        let patching =
+            match model.stages.patching_for(Some(view), &audience, publish, layout, &resolved.manifest).await
+            {
+                Ok(patching) => patching,
+                Err(reason) => return Ok(Err(reason)),
+            };
+        let fill = patching.fill(step.lease.id(), resolved);
+        self.waits.time(publish, patching.view_bytes(), patching.tally(), fill).await?;
+        Ok(patching.patches_of(view))
+    }
+
+    async fn stage_whole(
+        &self,
+        model: &Model,
+        step: &Step,
+        view: Hash,
+        layout: &Layout,
+        others_patch: bool,
+    ) -> Result<Arc<Staging>> {
+        let resolved = &step.lease.resolved;
         let began = Instant::now();
         let staging = loop {
-            match model.staging_for(view, resolved.version.publish, &layout) {
+            match model.staging_for(view, resolved.version.publish, layout, others_patch) {
                 Err(error) if error.kind == ErrorKind::Full && began.elapsed() < WAIT_FOR_ROOM => {
                     self.models().iter().for_each(|(_, any)| any.stages.give_way(resolved.version.publish));
                     tokio::time::sleep(ROOM_POLL).await;
@@ -130,17 +212,24 @@ impl Stager {
                 staging => break staging?,
             }
         };
-        self.waits.time(&staging, staging.fill(step.lease.id(), resolved)).await.map(|()| staging)
+        let fill = staging.fill(step.lease.id(), resolved);
+        self.waits.time(staging.publish(), staging.plan().bytes(), staging.tally(), fill).await?;
+        Ok(staging)
     }
 }
 
 impl Model {
-    /// A staging that covers the view, begun if need be.
-    fn staging_for(&self, view: Hash, publish: PublishId, layout: &Layout) -> Result<Arc<Staging>> {
+    /// A staging that covers the view, begun if need be. If `others_patch`, it leaves out the views that can be patched.
+    fn staging_for(
+        &self,
+        view: Hash,
+        publish: PublishId,
+        layout: &Layout,
+        others_patch: bool,
+    ) -> Result<Arc<Staging>> {
         // Locked throughout, so that readers that come together agree on what is staged already.
         let mut views = self.views.lock();
-        let (view, whole) =
-            views.get(view).zip(views.demand()).ok_or_else(|| Error::unavailable("unknown view"))?;
+        let (view, whole) = views.get(view).zip(views.demand()).ok_or_else(unknown_view)?;
         let of_version =
             |staging: &Staging| (staging.publish(), staging.layout()) == (publish, layout.hash());
         let serves = |staging: &Staging, view: &Demand| {
@@ -153,12 +242,11 @@ impl Model {
         // What readers that have closed left of this version would otherwise stay until the next one.
         self.stages.evict(|staging| of_version(staging) && !views.all().any(|view| serves(staging, view)));
         // A reader that opened late gets what the others haven't pulled.
-        let rest = || {
-            let uncovered =
-                views.all().filter(|other| other.hash() == view.hash() || covering(other).is_none());
-            Demand::union(uncovered)
-        };
-        let demand = if self.stages.find(of_version).is_some() { rest() } else { whole.clone() };
+        let is_served = |other: &Demand| covering(other).is_some() || others_patch && views.has_basis(other);
+        let rest: Vec<_> =
+            views.all().filter(|other| other.hash() == view.hash() || !is_served(other)).collect();
+        let is_first = self.stages.find(of_version).is_none() && rest.len() == views.all().count();
+        let demand = if is_first { whole.clone() } else { Demand::union(rest) };
         self.stages.open(publish, layout, &demand, Need::Reader)
     }
 }

@@ -1,4 +1,4 @@
-//! Serving parcels to the rest of the cohort.
+//! Serving parcels and patches to the rest of the cohort.
 
 use std::sync::{Arc, Weak};
 
@@ -8,23 +8,17 @@ use reshard_net::Connection;
 use reshard_plan::delta;
 use reshard_proto::{
     PublishId,
-    message::{Relay, delta_limit},
+    message::{Bundle, DataResponse, PatchRelay, Relay, delta_limit},
 };
 use reshard_session::outlet::Payload;
-use reshard_session::serve::{Served, working};
+use reshard_session::serve::{Served, reply, working};
 
 use super::{Model, Stager};
 
 impl Stager {
     /// Sends a parcel with the checksum that its store gave it, as a delta if the asker has a base.
     pub async fn relay(&self, connection: &mut Connection, request: Relay) -> Served {
-        let model = self
-            .models
-            .lock()
-            .get(&request.model)
-            .and_then(Weak::upgrade)
-            .filter(|_| self.relay_as.is_some());
-        let model = model.ok_or_else(|| Error::unavailable("this host doesn't relay the model"))?;
+        let model = self.relayed(&request.model)?;
         let staging = match find(&model, &request, request.publish) {
             Some(staging) => staging,
             None => working(connection, self.begin(&model, &request)).await?,
@@ -44,6 +38,26 @@ impl Stager {
         self.outlet
             .send(connection, parcel.sum, delta.map_or(Payload::Pooled(parcel.bytes), Payload::Delta))
             .await
+    }
+
+    /// Sends the patches that have come of those that are asked for, as soon as any has.
+    pub async fn relay_patches(&self, connection: &mut Connection, request: PatchRelay) -> Served {
+        let PatchRelay { model, publish, basis, views, extents } = request;
+        let model = self.relayed(&model)?;
+        let gather = async {
+            let audience = model.views.lock().audience();
+            model.stages.patching_to_relay(views, audience, publish, basis).await?.relay(extents).await
+        };
+        let bundles = working(connection, gather).await?;
+        let bytes = bundles.found.iter().map(Bundle::bytes).sum();
+        reply(connection, DataResponse::Bundles(bundles), &[]).await?;
+        self.outlet.count(bytes);
+        Ok(())
+    }
+
+    fn relayed(&self, model: &str) -> Result<Arc<Model>> {
+        let model = self.models.lock().get(model).and_then(Weak::upgrade).filter(|_| self.relay_as.is_some());
+        model.ok_or_else(|| Error::unavailable("this host doesn't relay the model"))
     }
 
     /// Begins to stage a publish that this host's own readers haven't asked for yet.

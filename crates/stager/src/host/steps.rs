@@ -67,7 +67,7 @@ impl Model {
             };
             let resolved = tokio::select! {
                 biased;
-                resolved = self.stages.resolve(&selector, || self.views.lock().demand(), admit) => Some(resolved),
+                resolved = self.stages.resolve(&selector, || self.views.lock().audience(), admit) => Some(resolved),
                 () = abandoned => None,
             };
             if let Some(resolved) = resolved {

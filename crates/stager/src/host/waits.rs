@@ -2,12 +2,13 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use crate::{Staging, Tally};
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use reshard_base::Result;
 use reshard_proto::{PublishId, StagingReport, StagingState};
 use tokio::time::Instant;
+
+use crate::Tally;
 
 /// How many versions are remembered. One that ends and is pushed out between two heartbeats goes unreported.
 const WAITS_KEPT: usize = 16;
@@ -57,9 +58,15 @@ impl Waits {
         Self { recent: Mutex::default(), seconds: Histogram::new(exponential_buckets(0.01, 2.0, 14)) }
     }
 
-    /// Times one reader's wait for a staging to `fill`.
-    pub async fn time(&self, staging: &Staging, fill: impl Future<Output = Result<()>>) -> Result<()> {
-        let waiter = self.join(staging);
+    /// Times one reader's wait for pulls of `needed_bytes` to `fill`.
+    pub async fn time(
+        &self,
+        publish: PublishId,
+        needed_bytes: u64,
+        tally: &Tally,
+        fill: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let waiter = self.join(publish, needed_bytes, tally);
         fill.await?;
         let mut progress = waiter.0.progress.lock();
         if progress.state != StagingState::Done {
@@ -69,12 +76,12 @@ impl Waits {
         Ok(())
     }
 
-    fn join(&self, staging: &Staging) -> Waiter {
-        let (mut recent, publish) = (self.recent.lock(), staging.publish());
+    fn join(&self, publish: PublishId, needed_bytes: u64, tally: &Tally) -> Waiter {
+        let mut recent = self.recent.lock();
         recent
             .retain(|wait| wait.publish != publish || wait.progress.lock().state != StagingState::Abandoned);
         let wait = recent.iter().find(|wait| wait.publish == publish).cloned().unwrap_or_else(|| {
-            let (needed_bytes, tally) = (staging.plan().bytes(), staging.tally().clone());
+            let tally = tally.clone();
             let wait =
                 Wait { publish, asked: Instant::now(), needed_bytes, tally, progress: Mutex::default() };
             recent.truncate(WAITS_KEPT - 1);

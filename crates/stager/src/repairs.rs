@@ -1,0 +1,81 @@
+//! Waiting for a version's pulls, while following its extents as repair moves them.
+
+use std::{convert::Infallible, time::Duration};
+
+use reshard_base::{Error, Result};
+use reshard_proto::{
+    ExtentId, HoldId, Manifest,
+    message::{CatalogRequest, CatalogResponse, Resolved},
+    pull::LossCheck,
+};
+use reshard_session::Session;
+use tokio::sync::watch;
+
+/// How long stuck pulls wait between asking where their extents are now.
+const REFRESH_EVERY: Duration = Duration::from_millis(500);
+
+/// What a task that pulls reports.
+#[derive(Clone, Debug, Default)]
+pub(crate) enum Progress {
+    #[default]
+    Pulling,
+    /// No source would give some part. `lacking` is an extent that both its holders say they lack.
+    Stuck {
+        lacking: Option<u32>,
+    },
+    Complete,
+}
+
+/// Returns once the pulls are complete, or the version is lost. Whenever they are stuck, `locate` gets the
+/// catalog's current manifest.
+pub(crate) async fn await_completion(
+    session: &Session,
+    model: &str,
+    hold: HoldId,
+    resolved: &Resolved,
+    mut progress: watch::Receiver<Progress>,
+    locate: impl Fn(&Manifest),
+) -> Result<()> {
+    let repairs = follow_repairs(session, model, hold, resolved, progress.clone(), locate);
+    let complete =
+        async { progress.wait_for(|progress| matches!(progress, Progress::Complete)).await.is_ok() };
+    tokio::select! {
+        biased;
+        true = complete => Ok(()),
+        Err(error) = repairs => Err(error),
+    }
+}
+
+async fn follow_repairs(
+    session: &Session,
+    model: &str,
+    hold: HoldId,
+    resolved: &Resolved,
+    mut progress: watch::Receiver<Progress>,
+    locate: impl Fn(&Manifest),
+) -> Result<Infallible> {
+    let (publish, number) = (resolved.version.publish, resolved.version.number);
+    let mut loss = LossCheck::new(resolved.manifest.clone());
+    loop {
+        progress.changed().await.map_err(|_| Error::unavailable("staging has stopped"))?;
+        let now = progress.borrow_and_update().clone();
+        let lacking = match now {
+            Progress::Pulling => continue,
+            Progress::Stuck { lacking } => lacking,
+            // The caller sees this too. The task has ended, which mustn't be taken for a failure.
+            Progress::Complete => std::future::pending().await,
+        };
+        let current = session.resolve_again(model, number, hold).await?.manifest;
+        let keeps_lacking = loss.next_round(&current, lacking.is_some());
+        if let Some(index) = lacking.filter(|_| keeps_lacking) {
+            let question = CatalogRequest::IsLost(ExtentId { publish, index });
+            if session.call(&question).await? == CatalogResponse::Lost(true) {
+                return Err(Error::not_found(format!(
+                    "version {number} of model {model:?} is lost: no store has all of extent {index}"
+                )));
+            }
+        }
+        locate(&current);
+        tokio::time::sleep(REFRESH_EVERY).await;
+    }
+}
