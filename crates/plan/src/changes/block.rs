@@ -18,7 +18,7 @@ use reshard_base::Result;
 
 use super::{
     ensure,
-    vectors::{GROUP, Vectors},
+    vectors::{GROUP, Vectors, array_mut},
 };
 use crate::MAX_EXTENT_BYTES;
 
@@ -43,8 +43,8 @@ const MAX_BLOCK_BYTES: usize =
 const NEGATIVE: u8 = 1;
 const LARGE: u8 = 2;
 
-/// A byte for each change, as the groups from which planes are made.
-type Bytes = [[u8; GROUP]; GROUPS];
+/// A byte for each change, which holds up to eight planes.
+type Bytes = [u8; BLOCK];
 
 /// The scratch memory for coding blocks.
 #[repr(C, align(64))]
@@ -77,21 +77,32 @@ impl Default for BlockCodec {
 }
 
 impl BlockCodec {
-    /// Encodes from 1 to [`BLOCK`] changes, whose indices are at least `start`.
+    /// Encodes the first `count` changes, from 1 to [`BLOCK`], whose indices are at least `start`. The
+    /// rest must come from [`pad`].
     #[inline(always)]
-    pub fn encode(&mut self, vectors: impl Vectors, start: u32, indices: &[u32], steps: &[i64]) -> &[u8] {
-        let count = indices.len();
-        let gaps = gaps_of(start, indices);
-        let shift = ((indices[count - 1] + 1 - start) / count as u32 - 1).max(1).ilog2();
-        let kinds = kinds_of(steps);
+    pub fn encode(
+        &mut self,
+        vectors: impl Vectors,
+        start: u32,
+        indices: &[u32; BLOCK],
+        steps: &[i64; BLOCK],
+        count: usize,
+    ) -> &[u8] {
+        let (gaps, end) = (gaps_of(start, indices), indices[count - 1] as usize + 1);
+        assert!(
+            (start as usize + count..=MAX_EXTENT_BYTES).contains(&end),
+            "indices must lie within an extent"
+        );
+        let shift = ((end as u32 - start) / count as u32 - 1).max(1).ilog2();
+        let (kinds, magnitudes) = split_steps(steps);
 
         let mut len = 1;
         self.write_plane(vectors, &kinds, NEGATIVE, count, &mut len);
         let large = self.write_plane(vectors, &kinds, LARGE, count, &mut len);
         for lowest in (0..shift).step_by(8) {
-            let mut bytes: Bytes = [[0; GROUP]; GROUPS];
-            for (byte, gap) in bytes.as_flattened_mut().iter_mut().zip(&gaps) {
-                *byte = (gap >> lowest) as u8;
+            let mut bytes = [0; BLOCK];
+            for place in 0..BLOCK {
+                bytes[place] = (gaps[place] >> lowest) as u8;
             }
             for bit in 0..(shift - lowest).min(8) {
                 self.write_plane(vectors, &bytes, 1 << bit, count, &mut len);
@@ -101,12 +112,16 @@ impl BlockCodec {
         let mut lasts = gaps;
         lasts.iter_mut().for_each(|gap| *gap = (*gap >> shift) + 1);
         vectors.accumulate(&mut lasts, u32::MAX);
-        lasts[..count].iter().for_each(|&last| self.unary[last as usize % UNARY_ROOM] = 1);
+        // The bits past the block's end are cleared below. Their fixed number lets the loop be unrolled.
+        for &last in &lasts {
+            self.unary[last as usize] = 1;
+        }
         let mut unary_bits = lasts[count - 1] as usize + 1;
+        *array_mut(&mut self.unary[unary_bits..]) = [0; BLOCK];
 
         let large_count = self.list_large(vectors, large);
-        let order_place = choose_order(&self.large[..large_count], steps);
-        let tail_bytes = self.write_large(ORDERS[order_place], large_count, steps, &mut unary_bits);
+        let order_place = choose_order(&self.large[..large_count], &magnitudes);
+        let tail_bytes = self.write_large(ORDERS[order_place], large_count, &magnitudes, &mut unary_bits);
         self.encoded[0] = shift as u8 | (order_place as u8) << SHIFT_BITS;
 
         for (word, bits) in self.unary.as_chunks_mut().0[..unary_bits.div_ceil(GROUP)].iter_mut().enumerate()
@@ -131,7 +146,7 @@ impl BlockCodec {
     ) -> [u64; GROUPS] {
         let mut plane = [0; GROUPS];
         for group in 0..GROUPS {
-            plane[group] = vectors.test(&bytes[group], bit);
+            plane[group] = vectors.test(&bytes.as_chunks().0[group], bit);
             store(&mut self.encoded, *len + 8 * group, plane[group]);
         }
         *len += count.div_ceil(8);
@@ -150,10 +165,16 @@ impl BlockCodec {
 
     /// Adds the large magnitudes to `unary` and `tails`, and returns the bytes of the latter.
     #[inline(always)]
-    fn write_large(&mut self, order: u32, count: usize, steps: &[i64], unary_bits: &mut usize) -> usize {
+    fn write_large(
+        &mut self,
+        order: u32,
+        count: usize,
+        magnitudes: &[u32; BLOCK],
+        unary_bits: &mut usize,
+    ) -> usize {
         let (mut len, mut pending, mut pending_bits) = (0, 0u64, 0);
         for &place in &self.large[..count] {
-            let biased = steps[usize::from(place)].unsigned_abs() - MIN_LARGE + (1 << order);
+            let biased = u64::from(magnitudes[usize::from(place) % BLOCK]) - MIN_LARGE + (1 << order);
             let tail_bits = (biased | 1).ilog2();
             *unary_bits += (tail_bits - order) as usize + 1;
             self.unary[(*unary_bits - 1) % UNARY_ROOM] = 1;
@@ -182,10 +203,10 @@ impl BlockCodec {
         ensure(shift <= MAX_SHIFT, "its gaps are too wide")?;
         let planes = Planes { input, count };
 
-        let mut signs: Bytes = [[0; GROUP]; GROUPS];
+        let mut signs = [0; BLOCK];
         planes.add_to(vectors, 0, u8::MAX, &mut signs);
-        for (step, &sign) in self.steps.iter_mut().zip(signs.as_flattened()) {
-            *step = i64::from((sign | 1).cast_signed());
+        for place in 0..BLOCK {
+            self.steps[place] = i64::from((signs[place] | 1).cast_signed());
         }
         let large_count = self.list_large(vectors, planes.without_padding(1));
 
@@ -232,12 +253,12 @@ impl BlockCodec {
             self.indices[place] = (u32::from(high) << shift).wrapping_add(1);
         }
         for lowest in (0..shift).step_by(8) {
-            let mut bytes: Bytes = [[0; GROUP]; GROUPS];
+            let mut bytes = [0; BLOCK];
             for bit in 0..(shift - lowest).min(8) {
                 planes.add_to(vectors, 2 + lowest + bit, 1 << bit, &mut bytes);
             }
-            for (index, &byte) in self.indices.iter_mut().zip(bytes.as_flattened()) {
-                *index = index.wrapping_add(u32::from(byte) << lowest);
+            for place in 0..BLOCK {
+                self.indices[place] = self.indices[place].wrapping_add(u32::from(bytes[place]) << lowest);
             }
         }
         vectors.accumulate(&mut self.indices, start.wrapping_sub(1));
@@ -254,12 +275,13 @@ impl BlockCodec {
         large_count: usize,
     ) -> Result<usize> {
         let (mut bit, mut all_magnitudes) = (8 * start, 0);
-        for (&place, ends) in self.large[..large_count].iter().zip(self.ends[count..].windows(2)) {
+        let (large, ends) = (&self.large[..large_count], &self.ends[count..][..large_count + 1]);
+        for number in 0..large_count {
             // One bit more than the most gives a magnitude that is refused below.
-            let tail_bits = (order + u32::from(ends[1] - ends[0]) - 1).min(MAX_TAIL_BITS + 1);
+            let tail_bits = (order + u32::from(ends[number + 1] - ends[number]) - 1).min(MAX_TAIL_BITS + 1);
             let tail = load(input, bit / 8) >> (bit % 8) & ((1 << tail_bits) - 1);
             let magnitude = (tail | 1 << tail_bits) - (1 << order) + MIN_LARGE;
-            self.steps[usize::from(place) % BLOCK] *= magnitude.cast_signed();
+            self.steps[usize::from(large[number]) % BLOCK] *= magnitude.cast_signed();
             all_magnitudes |= magnitude;
             bit += tail_bits as usize;
         }
@@ -283,7 +305,7 @@ impl Planes<'_> {
     /// Sets `bits` in the bytes of the changes that a plane marks, and perhaps in those past the block's end.
     #[inline(always)]
     fn add_to(&self, vectors: impl Vectors, plane: u32, bits: u8, bytes: &mut Bytes) {
-        for (group, bytes) in bytes.iter_mut().enumerate() {
+        for (group, bytes) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
             vectors.set(bytes, load(self.input, self.start(plane) + 8 * group), bits);
         }
     }
@@ -299,42 +321,68 @@ impl Planes<'_> {
     }
 }
 
-/// The gap before each index, and then zeros.
+/// Fills a block after its first `count` changes, with changes whose planes are all zeros.
 #[inline(always)]
-fn gaps_of(start: u32, indices: &[u32]) -> [u32; BLOCK] {
-    let mut gaps = [0; BLOCK];
-    gaps[0] = indices[0].wrapping_sub(start);
-    let mut all = gaps[0] | indices[0];
-    for ((gap, &index), &before) in gaps[1..].iter_mut().zip(&indices[1..]).zip(indices) {
-        *gap = index.wrapping_sub(before).wrapping_sub(1);
-        all |= *gap | index;
+pub(super) fn pad(indices: &mut [u32; BLOCK], steps: &mut [i64; BLOCK], count: usize) {
+    let last = indices[count - 1];
+    for place in count..BLOCK {
+        indices[place] = last.wrapping_add((place + 1 - count) as u32);
+        steps[place] = 1;
     }
-    assert!((all as usize) < MAX_EXTENT_BYTES, "indices must rise, and lie within an extent");
+}
+
+/// The gap before each index.
+#[inline(always)]
+fn gaps_of(start: u32, indices: &[u32; BLOCK]) -> [u32; BLOCK] {
+    let gap = |place: usize| indices[place].wrapping_sub(indices[place - 1]).wrapping_sub(1);
+    let (mut gaps, mut all) = ([0; BLOCK], 0);
+    // One gap is computed twice, which makes each loop a whole number of vectors.
+    for place in 1..BLOCK / 2 + 1 {
+        gaps[place] = gap(place);
+        all |= gaps[place];
+    }
+    for place in BLOCK / 2..BLOCK {
+        gaps[place] = gap(place);
+        all |= gaps[place];
+    }
+    gaps[0] = indices[0].wrapping_sub(start);
+    assert!(((all | gaps[0]) as usize) < MAX_EXTENT_BYTES, "indices must rise");
     gaps
 }
 
-/// Whether each step is [`NEGATIVE`] and [`LARGE`], and then zeros.
+/// Whether each step is [`NEGATIVE`] and [`LARGE`], and its magnitude.
 #[inline(always)]
-fn kinds_of(steps: &[i64]) -> Bytes {
-    let mut kinds: Bytes = [[0; GROUP]; GROUPS];
-    let mut all = 0;
-    for (kind, &step) in kinds.as_flattened_mut().iter_mut().zip(steps) {
-        let magnitude = step.unsigned_abs();
-        *kind = u8::from(step < 0) * NEGATIVE + u8::from(magnitude != 1) * LARGE;
-        all |= magnitude | magnitude.wrapping_sub(1);
+fn split_steps(steps: &[i64; BLOCK]) -> (Bytes, [u32; BLOCK]) {
+    let (mut kinds, mut magnitudes, mut flaws) = ([0; BLOCK], [0; BLOCK], 0);
+    for place in 0..BLOCK {
+        // Vectors take twice as many halves as whole steps. A sound step's high half is all its sign.
+        let (low, high) = (steps[place] as u32, (steps[place] >> 32) as u32);
+        magnitudes[place] = (low ^ high).wrapping_sub(high);
+        kinds[place] =
+            (high & u32::from(NEGATIVE) | ones_if(magnitudes[place] != 1) & u32::from(LARGE)) as u8;
+        flaws |= high.wrapping_add(1) >> 1 | ones_if(low == 0);
     }
-    assert!(all <= u64::from(u32::MAX), "steps must be differences of two unequal lanes");
-    kinds
+    assert!(flaws == 0, "steps must be differences of two unequal lanes");
+    (kinds, magnitudes)
+}
+
+#[inline(always)]
+fn ones_if(condition: bool) -> u32 {
+    u32::from(condition).wrapping_neg()
 }
 
 /// The place of the order that is nearest to the mean logarithm of the large magnitudes.
 #[inline(always)]
-fn choose_order(large: &[u16], steps: &[i64]) -> usize {
+fn choose_order(large: &[u16], magnitudes: &[u32; BLOCK]) -> usize {
     let mut logarithms = 0;
     for &place in large {
-        logarithms += (steps[usize::from(place)].unsigned_abs() | 1).ilog2();
+        logarithms += (magnitudes[usize::from(place) % BLOCK] | 1).ilog2();
     }
-    ORDERS.windows(2).filter(|pair| (pair[0] + pair[1]) * (large.len() as u32) < 2 * logarithms).count()
+    let mut nearest = 0;
+    for next in 1..ORDERS.len() {
+        nearest += usize::from((ORDERS[next - 1] + ORDERS[next]) * (large.len() as u32) < 2 * logarithms);
+    }
+    nearest
 }
 
 /// The word at a byte offset, with zeros for whatever is past the end.
@@ -344,13 +392,13 @@ fn load(bytes: &[u8], at: usize) -> u64 {
     fn load_end(bytes: &[u8], at: usize) -> u64 {
         bytes.iter().skip(at).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
     }
-    match bytes.get(at..at + 8) {
-        Some(word) => u64::from_le_bytes(word.try_into().expect("a word has 8 bytes")),
+    match bytes.get(at..at + 8).and_then(<[u8]>::first_chunk) {
+        Some(word) => u64::from_le_bytes(*word),
         None => load_end(bytes, at),
     }
 }
 
 #[inline(always)]
 fn store(bytes: &mut [u8], at: usize, word: u64) {
-    bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
+    *array_mut(&mut bytes[at..at + 8]) = word.to_le_bytes();
 }

@@ -3,7 +3,7 @@
 use reshard_base::Result;
 
 use super::{
-    block::{BLOCK, BlockCodec},
+    block::{BLOCK, BlockCodec, pad},
     damaged, ensure,
     vectors::{Level, Vectors, with_vectors},
 };
@@ -75,7 +75,7 @@ impl ListCodec {
 }
 
 #[inline(always)]
-pub(super) fn write_list(
+fn write_list(
     vectors: impl Vectors,
     blocks: &mut BlockCodec,
     indices: &[u32],
@@ -84,10 +84,21 @@ pub(super) fn write_list(
 ) {
     assert_eq!(indices.len(), steps.len());
     write_number(indices.len(), out);
-    let mut start = 0;
-    for (indices, steps) in indices.chunks(BLOCK).zip(steps.chunks(BLOCK)) {
-        out.extend_from_slice(blocks.encode(vectors, start, indices, steps));
-        start = indices[indices.len() - 1] + 1;
+    let (whole_indices, rest_indices) = indices.as_chunks();
+    let (whole_steps, rest_steps) = steps.as_chunks();
+    let (mut start, mut padded) = (0, None);
+    for block in 0..indices.len().div_ceil(BLOCK) {
+        let (indices, steps, count) = if block < whole_indices.len() {
+            (&whole_indices[block], &whole_steps[block], BLOCK)
+        } else {
+            let ((indices, steps), count) = (padded.insert(([0; BLOCK], [0; BLOCK])), rest_indices.len());
+            indices[..count].copy_from_slice(rest_indices);
+            steps[..count].copy_from_slice(rest_steps);
+            pad(indices, steps, count);
+            (&*indices, &*steps, count)
+        };
+        out.extend_from_slice(blocks.encode(vectors, start, indices, steps, count));
+        start = indices[count - 1] + 1;
     }
 }
 
@@ -131,6 +142,7 @@ const MORE: u8 = 0x80;
 /// No length or count in a delta takes more bytes.
 const MAX_NUMBER_BYTES: usize = 4;
 
+#[inline(always)]
 pub(super) fn write_number(mut number: usize, out: &mut Vec<u8>) {
     while number >= usize::from(MORE) {
         out.push(number as u8 | MORE);

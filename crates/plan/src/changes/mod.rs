@@ -5,12 +5,16 @@
 //! turns a sorted list of changes into bytes, and a [`Delta`] holds such a list for each section of an extent.
 //! `docs/formats.md` has the bytes, and `journal/delta-encoding.md` the reasons.
 
+#![allow(clippy::needless_range_loop, reason = "`vectors` says why its users index, and don't zip")]
+
 mod block;
 mod delta;
 mod encoder;
 mod lanes;
 mod list;
 mod section;
+#[cfg(test)]
+mod tests;
 mod vectors;
 
 pub use delta::Delta;
@@ -25,6 +29,7 @@ pub(crate) const SECTION_BYTES: usize = 64 << 10;
 
 const _: () = assert!(crate::CHUNK_BYTES.is_multiple_of(SECTION_BYTES) && SECTION_BYTES <= 1 << u16::BITS);
 
+#[inline(always)]
 fn ensure(sound: bool, flaw: &str) -> reshard_base::Result<()> {
     if sound { Ok(()) } else { Err(damaged(flaw)) }
 }

@@ -1,6 +1,18 @@
 //! The few operations that the codec takes from the processor's vector instructions.
 //!
-//! The codec is written once, generic over [`Vectors`], and compiled for each [`Level`].
+//! The codec is written once, generic over [`Vectors`], and compiled for each [`Level`]. The compiler
+//! leaves some of the standard library's small functions as calls there, such as those behind `zip` and
+//! `copy_from_slice`, which stops it from vectorising. So the hot loops index their arrays instead.
+
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+#[cfg(target_arch = "x86_64")]
+pub(super) use x86::prefetch;
+
+/// Other processors are left to prefetch by themselves.
+#[cfg(not(target_arch = "x86_64"))]
+pub(super) fn prefetch(_address: *const u8) {}
 
 /// The number of lanes or bytes that one word of bits stands for.
 pub(super) const GROUP: usize = u64::BITS as usize;
@@ -11,11 +23,29 @@ const ACCUMULATED: usize = 16;
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Level {
     Portable(Portable),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(x86::Avx2),
+    #[cfg(target_arch = "x86_64")]
+    Avx512(x86::Avx512),
+}
+
+impl Level {
+    /// The levels that this processor has, the best last.
+    pub fn all() -> impl Iterator<Item = Self> {
+        let levels = [
+            Some(Self::Portable(Portable)),
+            #[cfg(target_arch = "x86_64")]
+            x86::Avx2::detect().map(Self::Avx2),
+            #[cfg(target_arch = "x86_64")]
+            x86::Avx512::detect().map(Self::Avx512),
+        ];
+        levels.into_iter().flatten()
+    }
 }
 
 impl Default for Level {
     fn default() -> Self {
-        Self::Portable(Portable)
+        Self::all().last().expect("every processor has the portable level")
     }
 }
 
@@ -23,16 +53,31 @@ impl Default for Level {
 macro_rules! with_vectors {
     ($level:expr, |$vectors:ident| $body:expr) => {
         match $level {
-            Level::Portable($vectors) => $vectors.enable(
-                #[inline(always)]
-                || $body,
-            ),
+            Level::Portable($vectors) => with_vectors!(@enable $vectors, $body),
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2($vectors) => with_vectors!(@enable $vectors, $body),
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx512($vectors) => with_vectors!(@enable $vectors, $body),
         }
+    };
+    (@enable $vectors:ident, $body:expr) => {
+        $vectors.enable(
+            #[inline(always)]
+            || $body,
+        )
     };
 }
 pub(super) use with_vectors;
 
+/// The first items of a slice, to be assigned in one store.
+#[inline(always)]
+pub(super) fn array_mut<T, const LEN: usize>(items: &mut [T]) -> &mut [T; LEN] {
+    items.first_chunk_mut().expect("there is room")
+}
+
 const LOW_BITS: u64 = u64::from_le_bytes([1; 8]);
+/// Byte `k` has bit `k`.
+const RISING_BITS: u64 = 0x8040_2010_0804_0201;
 const HIGH_BITS: u64 = LOW_BITS << 7;
 
 /// For each byte, the places of its ones.
@@ -74,8 +119,8 @@ pub(super) trait Vectors: Copy {
     /// Sets `bits` in the marked bytes.
     #[inline(always)]
     fn set(self, bytes: &mut [u8; GROUP], marks: u64, bits: u8) {
-        for (word, marks) in bytes.as_chunks_mut().0.iter_mut().zip(marks.to_le_bytes()) {
-            let own_marks = (u64::from(marks) * LOW_BITS) & 0x8040_2010_0804_0201;
+        for (place, word) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
+            let own_marks = ((marks >> (8 * place) & 0xff) * LOW_BITS) & RISING_BITS;
             let ones = ((own_marks + !HIGH_BITS) & HIGH_BITS) >> 7;
             *word = (u64::from_le_bytes(*word) | (ones * u64::from(bits))).to_le_bytes();
         }
@@ -99,7 +144,7 @@ pub(super) trait Vectors: Copy {
         for (place, byte) in marks.to_le_bytes().into_iter().enumerate() {
             let mut places = ONES[usize::from(byte)];
             places.iter_mut().for_each(|one| *one += first + 8 * place as u16);
-            out[count..][..8].copy_from_slice(&places);
+            *array_mut(&mut out[count..]) = places;
             count += byte.count_ones() as usize;
         }
         count
