@@ -163,5 +163,6 @@ fork, or a change of protocol version. [The changelog](../CHANGELOG.md) lists th
 | Two keepers could hold the same version | The mutant that never takes a hold again survived | One holds even numbers, and the other odd ones |
 | `flip-both` drew its places at random | All six extents got a damaged header, and the mutant that deletes damaged files survived | Two of three extents are damaged in two chunks |
 | A step had to have a lower number than the next, even after a forced majority | One violation in 6,861 versions: the survivor's last commit had taken a second number, as is documented | Its first number counts. Only a commit in the lapse may have two. |
+| A version that was seen only by its number had to be a publish that nobody had heard of | One violation at the first number after a forced majority. Its record was not kept; a unit test gives the same message for a renumbered commit. | A commit of the lapse may be it too, until a newer publish has committed |
 | The recovering trainer also ran in `--load` | The test of rolling restarts, which allows no failed call, met that trainer's own failures | It runs only in whole runs, and that test is as it was |
 | `--load` gave up if no voter was listening yet | All five parts exited when started together with the nodes | It waits 90 s |

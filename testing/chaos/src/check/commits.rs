@@ -22,7 +22,7 @@ pub fn check(judge: &mut Judge, history: &mut History) {
                 !history.before(version.first_seen.to, publish.began)
                     && publish.wanted.is_none_or(|it| it == number)
             });
-            stamps = possible.map(|(stamp, _)| stamp).collect();
+            stamps = possible.chain(history.renumbered_as(number)).map(|(stamp, _)| stamp).collect();
         }
         let flaw = match (stamps.as_slice(), version.claims.len()) {
             ([], _) => Some("no publish that every rank had begun can be it".to_owned()),

@@ -155,6 +155,22 @@ impl<'a> History<'a> {
         })
     }
 
+    /// The publishes that a forced majority may have given this second number. They committed in its lapse, and
+    /// come before every publish that began after it.
+    pub fn renumbered_as(&self, number: u64) -> impl Iterator<Item = (Stamp, &Publish<'a>)> {
+        let seen = self.versions[&number].first_seen.to;
+        let lapse = self
+            .lapses
+            .iter()
+            .rfind(|lapse| lapse.to < seen)
+            .filter(|lapse| self.versions.range(..number).all(|(_, version)| version.began <= lapse.to));
+        self.publishes.iter().map(|(stamp, publish)| (*stamp, publish)).filter(move |(_, publish)| {
+            lapse.zip(publish.numbers.first()).is_some_and(|(lapse, first)| {
+                *first < number && lapse.overlaps(publish.began, self.versions[first].first_seen.to)
+            })
+        })
+    }
+
     /// The publishes that may have committed with nobody hearing of it, after every version below `number`.
     pub fn unheard_of(&self, number: u64) -> impl Iterator<Item = (Stamp, &Publish<'a>)> {
         let previous = self.versions.range(..number).rev().find_map(|(_, version)| version.claims.first());

@@ -292,6 +292,12 @@ fn only_a_commit_in_the_lapse_of_a_forced_majority_may_get_a_second_number() {
     };
     assert_eq!(renumbered(190), []);
     assert!(renumbered(210).contains(&Rule::Commits));
+    // Nobody heard more of it than its number.
+    let unnamed = |from| Record::good().forced(from, 250);
+    assert_eq!(unnamed(190).latest(300, 9).read(310, 9, stamp(1, 1)).broken(), []);
+    assert_eq!(unnamed(190).latest(300, 9).read(310, 9, stamp(1, 0)).broken(), [Rule::Bytes]);
+    assert_eq!(unnamed(210).latest(300, 9).broken(), [Rule::Commits]);
+    assert_eq!(unnamed(190).commit(300, stamp(1, 2), 9).latest(400, 10).broken(), [Rule::Commits]);
 }
 
 #[test]
