@@ -1,0 +1,172 @@
+//! Measures the store's cuts and the reader's sums and patches, in one thread's processor time.
+//!
+//! `cargo run --release -p reshard-plan --example patching [PART-OF-A-CASE'S-NAME]`
+
+use std::hint::black_box;
+
+use reshard_plan::*;
+use rustix::time::{ClockId, clock_gettime};
+
+const REPEATS: usize = 5;
+
+struct Case {
+    name: &'static str,
+    tensors: usize,
+    shape: &'static [u64],
+    dtype: DType,
+    /// The writers divide the first axis.
+    writers: u64,
+    /// Each kind of reader's grid. The first kind's first reader is the one that is measured.
+    grids: &'static [&'static [u64]],
+    changed: f64,
+    is_transposed: bool,
+}
+
+const REAL: Case = Case {
+    name: "columns",
+    tensors: 2000,
+    shape: &[8192, 4272],
+    dtype: DType::BF16,
+    writers: 256,
+    grids: &[&[1, 128], &[16, 8]],
+    changed: 0.02,
+    is_transposed: false,
+};
+
+const CASES: &[Case] = &[
+    REAL,
+    Case { name: "blocks", grids: &[&[16, 8], &[1, 128]], ..REAL },
+    Case { name: "rows", grids: &[&[128, 1]], ..REAL },
+    Case { name: "0.1%", changed: 0.001, ..REAL },
+    Case { name: "20%", changed: 0.2, tensors: 500, ..REAL },
+    Case { name: "fp32", dtype: DType::F32, tensors: 1000, ..REAL },
+    Case { name: "fp8", dtype: DType::F8E4M3, ..REAL },
+    Case { name: "narrow 1", grids: &[&[1, 4272]], ..REAL },
+    Case { name: "narrow 4", grids: &[&[1, 1068]], ..REAL },
+    Case { name: "transposed", is_transposed: true, tensors: 1000, ..REAL },
+    Case { name: "tiny", tensors: 250_000, shape: &[64, 64], writers: 16, grids: &[&[1, 8]], ..REAL },
+    Case { name: "4 axes", shape: &[64, 64, 32, 32], writers: 16, grids: &[&[1, 2, 2, 4]], ..REAL },
+];
+
+impl Case {
+    fn shards(&self, grid: &[u64], mut rank: u64) -> Vec<Shard> {
+        let (mut offset, mut size) = (vec![0; self.shape.len()], self.shape.to_vec());
+        for (axis, &cuts) in grid.iter().enumerate().rev() {
+            let bound = |at: u64| (self.shape[axis] * at).div_ceil(cuts);
+            (offset[axis], size[axis]) = (bound(rank % cuts), bound(rank % cuts + 1) - bound(rank % cuts));
+            rank /= cuts;
+        }
+        let shard = |index| Shard::part(format!("t.{index}"), self.dtype, self.shape, &offset, &size);
+        (0..self.tensors).map(shard).collect()
+    }
+
+    /// Nine steps in ten are one up or down.
+    fn delta(&self, layout: &Layout, extent: u32) -> Vec<u8> {
+        let old = vec![0x40u8; layout.extent(extent).len as usize];
+        let (mut new, mut random) = (old.clone(), fastrand::Rng::with_seed(extent.into()));
+        for _ in 0..((old.len() / self.dtype.size()) as f64 * self.changed) as usize {
+            let step = if random.u8(..10) == 0 { random.u8(2..12) } else { 1 };
+            let at = random.usize(..old.len() / self.dtype.size()) * self.dtype.size();
+            new[at] = if random.bool() { 0x40 + step } else { 0x40 - step };
+        }
+        changes::encode(&layout.lanes(extent), &old, &new).unwrap()
+    }
+}
+
+fn milliseconds(work: impl FnOnce()) -> f64 {
+    let now = || std::time::Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let start = now();
+    work();
+    (now() - start).as_secs_f64() * 1e3
+}
+
+fn least(mut work: impl FnMut()) -> f64 {
+    (0..REPEATS).map(|_| milliseconds(&mut work)).fold(f64::INFINITY, f64::min)
+}
+
+fn plan(layout: &Layout, shards: &[Shard]) -> Plan {
+    Plan::new(layout, &Demand::of(shards).unwrap())
+}
+
+/// Cuts the first extent for every view that takes of it.
+fn measure_store(case: &Case, layout: &Layout) {
+    let views = case.grids.iter().flat_map(|grid| (0..grid.iter().product()).map(|rank| case.shards(grid, rank)));
+    let stencils: Vec<_> = views.filter_map(|shards| plan(layout, &shards).stencil(layout, 0)).collect();
+    let (delta, mut cutter, mut out) = (case.delta(layout, 0), Cutter::default(), Vec::new());
+    let (mut load, mut all) = (f64::INFINITY, f64::INFINITY);
+    for _ in 0..4 * REPEATS {
+        out.clear();
+        let loading = milliseconds(|| cutter.load(&Delta::parse(&delta).unwrap()).unwrap());
+        let cutting = milliseconds(|| stencils.iter().for_each(|stencil| cutter.cut(stencil, &mut out).unwrap()));
+        (load, all) = (load.min(loading), all.min(loading + cutting));
+    }
+    let (views, changes) = (stencils.len(), Delta::parse(&delta).unwrap().changes());
+    println!(
+        "  store: {changes} changes in {} bytes, {views} cuts in {}; load {load:.2} ms, with the cuts {all:.2}",
+        delta.len(),
+        out.len()
+    );
+}
+
+/// Every rank's extents get the same deltas, which spares making thousands.
+fn cuts(case: &Case, layout: &Layout, patching: &PatchPlan) -> Vec<Vec<u8>> {
+    let (per_rank, mut cutter) = (layout.extents_of(0).end, Cutter::default());
+    let mut cuts = vec![Vec::new(); patching.extents().len()];
+    for first in 0..per_rank {
+        cutter.load(&Delta::parse(&case.delta(layout, first)).unwrap()).unwrap();
+        for (piece, _) in patching.extents().iter().enumerate().filter(|(_, extent)| *extent % per_rank == first) {
+            cutter.cut(patching.stencil(piece), &mut cuts[piece]).unwrap();
+        }
+    }
+    cuts
+}
+
+fn measure_reader(case: &Case, layout: &Layout) {
+    let shards = case.shards(case.grids[0], 0);
+    let (plan, view) = (plan(layout, &shards), View::bind(layout, &shards).unwrap());
+    let planning = least(|| drop(PatchPlan::in_arrays(layout, &plan, &view)));
+    let patching = PatchPlan::in_arrays(layout, &plan, &view).unwrap();
+    let cuts = cuts(case, layout, &patching);
+    let mut arrays: Vec<_> = shards.iter().map(|shard| vec![0x40u8; shard.bytes() as usize]).collect();
+    let add = |sum: u64, word: &[u8; 8]| sum.wrapping_add(u64::from_le_bytes(*word));
+    let read = least(|| arrays.iter().for_each(|array| _ = black_box(array.as_chunks().0.iter().fold(0, add))));
+    let raw = |(array, shard): (&mut Vec<u8>, &Shard)| {
+        let (mut strides, mut stride) = (vec![0; shard.size.len()], case.dtype.size() as isize);
+        for step in 0..strides.len() {
+            let axis = if case.is_transposed { step } else { strides.len() - 1 - step };
+            strides[axis] = stride;
+            stride *= shard.size[axis] as isize;
+        }
+        RawArray { data: array.as_mut_ptr(), strides }
+    };
+    let raw = arrays.iter_mut().zip(&shards).map(raw).collect();
+    // SAFETY: the arrays were made for these shards, and outlive the destinations.
+    let mut destinations = unsafe { Destinations::strided(&shards, raw) }.unwrap();
+    let sum = least(|| (0..cuts.len()).for_each(|piece| _ = black_box(patching.sum(piece, &destinations))));
+    let verify = least(|| cuts.iter().enumerate().for_each(|(piece, cut)| _ = patching.verify(piece, cut).unwrap()));
+    let mut writers = patching.writers(&mut destinations).unwrap();
+    let patch = least(|| writers.iter_mut().zip(&cuts).for_each(|(writer, cut)| writer.patch(cut)));
+    let fused = least(|| {
+        for (writer, cut) in writers.iter_mut().zip(&cuts) {
+            black_box(writer.sum());
+            writer.patch(cut);
+        }
+    });
+    println!(
+        "  reader: {} MB in {} pieces; ms: plan {planning:.1}, plain read {read:.0}, sum {sum:.0}, verify {verify:.0}, \
+         patch {patch:.0}, fused {fused:.0}",
+        plan.bytes() / 1_000_000,
+        cuts.len()
+    );
+}
+
+fn main() {
+    let wanted = std::env::args().nth(1).unwrap_or_default();
+    for case in CASES.iter().filter(|case| case.name.contains(&wanted)) {
+        println!("{}", case.name);
+        let declare = |rank| Declaration::new(&case.shards(&[case.writers], rank), &[], case.writers as u32).unwrap();
+        let layout = Layout::seal(&(0..case.writers).map(declare).collect::<Vec<_>>()).unwrap();
+        measure_store(case, &layout);
+        measure_reader(case, &layout);
+    }
+}
