@@ -90,14 +90,16 @@ fn plan(layout: &Layout, shards: &[Shard]) -> Plan {
 
 /// Cuts the first extent for every view that takes of it.
 fn measure_store(case: &Case, layout: &Layout) {
-    let views = case.grids.iter().flat_map(|grid| (0..grid.iter().product()).map(|rank| case.shards(grid, rank)));
+    let views =
+        case.grids.iter().flat_map(|grid| (0..grid.iter().product()).map(|rank| case.shards(grid, rank)));
     let stencils: Vec<_> = views.filter_map(|shards| plan(layout, &shards).stencil(layout, 0)).collect();
     let (delta, mut cutter, mut out) = (case.delta(layout, 0), Cutter::default(), Vec::new());
     let (mut load, mut all) = (f64::INFINITY, f64::INFINITY);
     for _ in 0..4 * REPEATS {
         out.clear();
         let loading = milliseconds(|| cutter.load(&Delta::parse(&delta).unwrap()).unwrap());
-        let cutting = milliseconds(|| stencils.iter().for_each(|stencil| cutter.cut(stencil, &mut out).unwrap()));
+        let cutting =
+            milliseconds(|| stencils.iter().for_each(|stencil| cutter.cut(stencil, &mut out).unwrap()));
         (load, all) = (load.min(loading), all.min(loading + cutting));
     }
     let (views, changes) = (stencils.len(), Delta::parse(&delta).unwrap().changes());
@@ -114,7 +116,9 @@ fn cuts(case: &Case, layout: &Layout, patching: &PatchPlan) -> Vec<Vec<u8>> {
     let mut cuts = vec![Vec::new(); patching.extents().len()];
     for first in 0..per_rank {
         cutter.load(&Delta::parse(&case.delta(layout, first)).unwrap()).unwrap();
-        for (piece, _) in patching.extents().iter().enumerate().filter(|(_, extent)| *extent % per_rank == first) {
+        for (piece, _) in
+            patching.extents().iter().enumerate().filter(|(_, extent)| *extent % per_rank == first)
+        {
             cutter.cut(patching.stencil(piece), &mut cuts[piece]).unwrap();
         }
     }
@@ -129,7 +133,8 @@ fn measure_reader(case: &Case, layout: &Layout) {
     let cuts = cuts(case, layout, &patching);
     let mut arrays: Vec<_> = shards.iter().map(|shard| vec![0x40u8; shard.bytes() as usize]).collect();
     let add = |sum: u64, word: &[u8; 8]| sum.wrapping_add(u64::from_le_bytes(*word));
-    let read = least(|| arrays.iter().for_each(|array| _ = black_box(array.as_chunks().0.iter().fold(0, add))));
+    let read =
+        least(|| arrays.iter().for_each(|array| _ = black_box(array.as_chunks().0.iter().fold(0, add))));
     let raw = |(array, shard): (&mut Vec<u8>, &Shard)| {
         let (mut strides, mut stride) = (vec![0; shard.size.len()], case.dtype.size() as isize);
         for step in 0..strides.len() {
@@ -143,7 +148,8 @@ fn measure_reader(case: &Case, layout: &Layout) {
     // SAFETY: the arrays were made for these shards, and outlive the destinations.
     let mut destinations = unsafe { Destinations::strided(&shards, raw) }.unwrap();
     let sum = least(|| (0..cuts.len()).for_each(|piece| _ = black_box(patching.sum(piece, &destinations))));
-    let verify = least(|| cuts.iter().enumerate().for_each(|(piece, cut)| _ = patching.verify(piece, cut).unwrap()));
+    let verify =
+        least(|| cuts.iter().enumerate().for_each(|(piece, cut)| _ = patching.verify(piece, cut).unwrap()));
     let mut writers = patching.writers(&mut destinations).unwrap();
     let patch = least(|| writers.iter_mut().zip(&cuts).for_each(|(writer, cut)| writer.patch(cut)));
     let fused = least(|| {
@@ -164,7 +170,8 @@ fn main() {
     let wanted = std::env::args().nth(1).unwrap_or_default();
     for case in CASES.iter().filter(|case| case.name.contains(&wanted)) {
         println!("{}", case.name);
-        let declare = |rank| Declaration::new(&case.shards(&[case.writers], rank), &[], case.writers as u32).unwrap();
+        let declare =
+            |rank| Declaration::new(&case.shards(&[case.writers], rank), &[], case.writers as u32).unwrap();
         let layout = Layout::seal(&(0..case.writers).map(declare).collect::<Vec<_>>()).unwrap();
         measure_store(case, &layout);
         measure_reader(case, &layout);

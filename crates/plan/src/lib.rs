@@ -37,6 +37,7 @@ mod replicas;
 mod seal;
 mod selection;
 mod shard;
+mod slab;
 mod snapshot;
 mod stencil;
 mod sums;

@@ -80,6 +80,16 @@ fn check_whole_path(seed: u64, side: u64, extent_bytes: &[usize]) {
         assert_eq!(plan.bytes(), needed_bytes);
         let staged = common::stage(&layout, &plan, &snapshots);
         views.iter().for_each(|view| read(random, &layout, &plan, &staged, view));
+        for demand in &demands {
+            let own = Plan::new(&layout, demand);
+            let (mut repacked, expected) = (vec![0; staged.len()], common::stage(&layout, &own, &snapshots));
+            own.repack(&layout, &plan, &staged, &mut repacked).unwrap();
+            assert!(repacked[..expected.len()] == expected, "wrong bytes in another order");
+            assert_eq!(
+                plan.repack(&layout, &own, &expected, &mut repacked).is_ok(),
+                own.bytes() == plan.bytes()
+            );
+        }
     }
 }
 

@@ -8,8 +8,9 @@ use crate::{
     Plan, View,
     codec::OrderedMap,
     layout::Slot,
-    region::{self, Dims, Region, Span},
+    region::{self, Dims, Region},
     selection::Take,
+    slab::Slab,
     sweep::Sweep,
 };
 
@@ -125,31 +126,12 @@ impl Holders {
 
     /// The parts of the bytes at `staged`, which all come from the extent at this offset in its snapshot.
     pub fn parts(&self, plan: &Plan, staged: Range<u64>, extent_offset: u64) -> Box<[Part]> {
-        let (mut parts, mut packed_before) = (Vec::new(), 0);
-        for (take, packed) in plan.takes_at(staged) {
-            let take = &plan.selection.takes[take as usize];
-            let mut size = take.region.size();
-            size.insert(0, take.positions.len() as u64);
-            let elements = packed.start / take.element_bytes..packed.end / take.element_bytes;
-            region::split_range(&size, elements, |origin, size| {
-                let spans = take.region.0.iter().zip(&origin[1..]).zip(&size[1..]);
-                let span = |((span, at), len): ((&Span, &u64), &u64)| Span {
-                    start: span.start + at,
-                    end: span.start + at + len,
-                };
-                let first = take.positions.start + origin[0] as u32;
-                let (positions, region) = (first..first + size[0] as u32, spans.map(span).collect());
-                self.add_parts(
-                    &Slab { take, positions, region, packed: packed_before, extent_offset },
-                    &mut parts,
-                );
-                packed_before += size.iter().product::<u64>() * take.element_bytes;
-            });
-        }
+        let (mut parts, piece) = (Vec::new(), PieceStart { staged: staged.start, extent_offset });
+        plan.slabs(staged).iter().for_each(|slab| self.add_parts(slab, piece, &mut parts));
         parts.into()
     }
 
-    fn add_parts(&self, slab: &Slab<'_>, parts: &mut Vec<Part>) {
+    fn add_parts(&self, slab: &Slab<'_>, piece: PieceStart, parts: &mut Vec<Part>) {
         let (boxes, ranges) = &self.groups[slab.take.group as usize];
         for index in boxes.overlapping(&slab.region) {
             let range = &ranges[index];
@@ -166,34 +148,29 @@ impl Holders {
                 } else {
                     rest.len()
                 };
-                parts.push(slab.part(&boxes.boxes()[index], start..start + count, first.position));
+                parts.push(piece.part(slab, &boxes.boxes()[index], start..start + count, first.position));
                 start += count;
             }
         }
     }
 }
 
-/// One box of some of a take's tensors, which is row-major and unbroken in the packed bytes.
-struct Slab<'a> {
-    take: &'a Take,
-    positions: Range<u32>,
-    region: Region,
-    packed: u64,
+/// Where a piece starts in the staging buffer, and where its extent starts in its snapshot.
+#[derive(Clone, Copy)]
+struct PieceStart {
+    staged: u64,
     extent_offset: u64,
 }
 
-impl Slab<'_> {
-    /// What arrays with this box hold of it, for the tensors from `position` on.
-    fn part(&self, array: &Region, holders: Range<usize>, position: u32) -> Part {
-        let Take { element_bytes, cell_region, block_offset, first_member, .. } = self.take;
-        let common = self.region.intersect(array).expect("they overlap");
-        let packed_strides = region::strides(&self.region.size(), *element_bytes);
+impl PieceStart {
+    /// What arrays with this box hold of a slab, for the tensors from `position` on.
+    fn part(self, slab: &Slab<'_>, array: &Region, holders: Range<usize>, position: u32) -> Part {
+        let Take { element_bytes, cell_region, block_offset, first_member, .. } = slab.take;
+        let common = slab.region.intersect(array).expect("they overlap");
+        let (packed_strides, staged) = slab.locate(&common);
         let extent_strides = region::strides(&cell_region.size(), *element_bytes);
-        let (packed_stride, member_bytes) =
-            (self.region.volume() * element_bytes, cell_region.volume() * element_bytes);
-        let packed = self.packed
-            + u64::from(position - self.positions.start) * packed_stride
-            + region::dot(&common.origin_in(&self.region), &packed_strides);
+        let (packed_stride, member_bytes) = (slab.box_bytes(), cell_region.volume() * element_bytes);
+        let packed = staged - self.staged + u64::from(position - slab.positions.start) * packed_stride;
         let in_snapshot = block_offset + region::dot(&common.origin_in(cell_region), &extent_strides);
         let origin: Dims = common.origin_in(array);
         let axis = |axis: usize| Axis {

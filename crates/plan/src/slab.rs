@@ -1,0 +1,127 @@
+//! A plan's bytes as boxes of tensors, and their copy from one plan's order to another's.
+
+use std::ops::Range;
+
+use reshard_base::{Error, Result};
+
+use crate::{
+    Layout, Plan,
+    kernel::{Axis, Element, Nest, Offsets, Pointers},
+    region::{self, Region, Span},
+    selection::Take,
+};
+
+/// One box of some of a take's tensors, which is row-major and unbroken in the staging buffer.
+pub(crate) struct Slab<'a> {
+    pub take: &'a Take,
+    pub positions: Range<u32>,
+    /// The tensors' numbers in their class.
+    members: &'a [u32],
+    pub region: Region,
+    pub staged: u64,
+}
+
+impl Slab<'_> {
+    /// The bytes of one tensor's box.
+    pub fn box_bytes(&self) -> u64 {
+        self.region.volume() * self.take.element_bytes
+    }
+
+    /// The staging buffer's strides along the box's axes, and where `inner` starts for the first tensor.
+    pub fn locate(&self, inner: &Region) -> (region::Dims, u64) {
+        let strides = region::strides(&self.region.size(), self.take.element_bytes);
+        let start = self.staged + region::dot(&inner.origin_in(&self.region), &strides);
+        (strides, start)
+    }
+}
+
+impl Plan {
+    /// The slabs that fill a range of the staging buffer, in order.
+    pub(crate) fn slabs(&self, staged: Range<u64>) -> Vec<Slab<'_>> {
+        let (mut slabs, mut at) = (Vec::new(), staged.start);
+        for (take, packed) in self.takes_at(staged) {
+            let take = &self.selection.takes[take as usize];
+            let members = &self.selection.groups[take.group as usize].members;
+            let mut size = take.region.size();
+            size.insert(0, take.positions.len() as u64);
+            let elements = packed.start / take.element_bytes..packed.end / take.element_bytes;
+            region::split_range(&size, elements, |origin, size| {
+                let span = |(axis, span): (usize, &Span)| {
+                    let start = span.start + origin[axis + 1];
+                    Span { start, end: start + size[axis + 1] }
+                };
+                let first = take.positions.start + origin[0] as u32;
+                slabs.push(Slab {
+                    take,
+                    positions: first..first + size[0] as u32,
+                    members: &members[first as usize..][..size[0] as usize],
+                    region: take.region.0.iter().enumerate().map(span).collect(),
+                    staged: at,
+                });
+                at += size.iter().product::<u64>() * take.element_bytes;
+            });
+        }
+        slabs
+    }
+
+    /// Fills the start of `out` with this plan's bytes, from the staging buffer of a plan that covers it.
+    /// On an error, `out` may be partly written.
+    pub fn repack(&self, layout: &Layout, from: &Plan, staged: &[u8], out: &mut [u8]) -> Result<()> {
+        if self.layout != layout.hash() || from.layout != layout.hash() {
+            return Err(Error::invalid("a plan was made for another layout"));
+        }
+        for (len, needed) in [(staged.len(), from.bytes()), (out.len(), self.bytes())] {
+            if (len as u64) < needed {
+                return Err(Error::invalid(format!("a staging buffer has {len} of {needed} bytes")));
+            }
+        }
+        let (mut their_extents, mut copied) = (from.extents(), 0);
+        for (extent, ours) in self.extents() {
+            let Some((_, theirs)) = their_extents.find(|&(other, _)| other == extent) else { break };
+            // An extent's slabs are in the order of their blocks.
+            let theirs = from.slabs(theirs);
+            for to in self.slabs(ours) {
+                let block = to.take.block_offset;
+                let first = theirs.partition_point(|slab| slab.take.block_offset < block);
+                for from in theirs[first..].iter().take_while(|slab| slab.take.block_offset == block) {
+                    // SAFETY: each buffer has its plan's length, and one is borrowed exclusively.
+                    copied += unsafe { copy_common(from, &to, staged.as_ptr(), out.as_mut_ptr()) };
+                }
+            }
+        }
+        if copied != self.bytes() {
+            return Err(Error::invalid("the view is not all staged"));
+        }
+        Ok(())
+    }
+}
+
+/// Copies the elements that two slabs of one block have in common, and returns their bytes.
+///
+/// # Safety
+/// Each slab must lie within its buffer. The target must be writable, and not in use by anything else.
+unsafe fn copy_common(from: &Slab<'_>, to: &Slab<'_>, source: *const u8, target: *mut u8) -> u64 {
+    let Some(common) = from.region.intersect(&to.region) else { return 0 };
+    let ((from_strides, from_start), (to_strides, to_start)) = (from.locate(&common), to.locate(&common));
+    let (from_box, to_box) = (from.box_bytes(), to.box_bytes());
+    let start = |(member, number): (&u32, u64)| {
+        let theirs = from.members.binary_search(member).ok()? as u64;
+        Some(Pointers {
+            from: source.wrapping_add((from_start + theirs * from_box) as usize),
+            to: target.wrapping_add((to_start + number * to_box) as usize),
+        })
+    };
+    let starts: Vec<_> = to.members.iter().zip(0..).filter_map(start).collect();
+    if starts.is_empty() {
+        return 0;
+    }
+    let axis = |axis: usize| Axis {
+        count: common.0[axis].len() as usize,
+        from: from_strides[axis] as isize,
+        to: to_strides[axis] as isize,
+    };
+    let nest = Nest::new(Element::Bytes(to.take.element_bytes as usize), (0..common.dims()).rev().map(axis));
+    // SAFETY: the loops reach only elements that are in both slabs.
+    unsafe { nest.copy_many(&starts, &mut vec![Offsets { from: 0, to: 0 }]) };
+    starts.len() as u64 * common.volume() * to.take.element_bytes
+}
