@@ -98,8 +98,7 @@ fn measure_store(case: &Case, layout: &Layout) {
     for _ in 0..4 * REPEATS {
         out.clear();
         let loading = milliseconds(|| cutter.load(&Delta::parse(&delta).unwrap()).unwrap());
-        let cutting =
-            milliseconds(|| stencils.iter().for_each(|stencil| cutter.cut(stencil, &mut out).unwrap()));
+        let cutting = milliseconds(|| drop(cutter.cut_all(&Vec::from_iter(&stencils), &mut out).unwrap()));
         (load, all) = (load.min(loading), all.min(loading + cutting));
     }
     let (views, changes) = (stencils.len(), Delta::parse(&delta).unwrap().changes());

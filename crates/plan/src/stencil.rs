@@ -107,21 +107,4 @@ impl Piece {
         }
         self.run > 0 && self.run.is_multiple_of(width) && self.offset.is_multiple_of(width)
     }
-
-    /// Visits the innermost loops in order, each as its first run's offset, its count and its stride.
-    #[inline(always)]
-    pub fn for_each_row(&self, mut visit: impl FnMut(u32, u32, u32)) {
-        let (&(count, stride), outer) = self.loops.split_first().unwrap_or((&(1, 0), &[]));
-        let (&(rows, row_stride), outer) = outer.split_first().unwrap_or((&(1, 0), &[]));
-        for mut index in 0..outer.iter().map(|&(count, _)| count).product() {
-            let mut start = self.offset;
-            for &(count, stride) in outer {
-                start += index % count * stride;
-                index /= count;
-            }
-            for row in 0..rows {
-                visit(start + row * row_stride, count, stride);
-            }
-        }
-    }
 }

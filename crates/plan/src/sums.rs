@@ -2,6 +2,8 @@
 
 mod boxes;
 mod tiles;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 use std::{
     iter,
@@ -105,6 +107,12 @@ impl Products {
     #[inline(always)]
     pub fn add_step(&mut self, step: i64, offset: u32) {
         self.add(Sum::of_small(step).0, Key::at(offset));
+    }
+
+    #[inline(always)]
+    fn add_products(&mut self, other: Self) {
+        self.add_wide(other.low);
+        self.high += other.high;
     }
 
     #[inline(always)]

@@ -15,7 +15,7 @@ mod list;
 mod section;
 #[cfg(test)]
 mod tests;
-mod vectors;
+pub(crate) mod vectors;
 
 pub use delta::Delta;
 pub use encoder::encode;

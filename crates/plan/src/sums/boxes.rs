@@ -48,8 +48,7 @@ impl Summer {
         let (run, strides) = simplify(run, strides);
         let single = Stride { count: 1, memory: 0, extent: 0 };
         let (&rows, outer) = strides.split_first().unwrap_or((&single, &[]));
-        let boxes = outer.iter().fold(corners.len(), |boxes, stride| boxes * stride.count as usize);
-        self.table.prepare(run, rows, boxes);
+        self.table.prepare(run, rows);
         self.sum = Sum::default();
         // SAFETY: the tiles cover exactly the boxes that the caller vouches for.
         unsafe {

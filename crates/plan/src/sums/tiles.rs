@@ -1,15 +1,25 @@
 //! The kernel of the sums: words of memory times a table of keys.
 
+use std::slice;
+
 use super::{Corner, Key, Products, Stride, Sum};
-use crate::kernel::prefetch;
+use crate::{
+    changes::vectors::{Level, Portable, Vectors, with_vectors},
+    kernel::prefetch,
+};
 
 /// The most bytes in a tile. Its table then stays in the first-level cache.
 pub(super) const TILE_BYTES: u32 = 4096;
 const WORD_BYTES: usize = 8;
+pub(super) const LINE_BYTES: usize = 64;
+const LINE_WORDS: usize = LINE_BYTES / WORD_BYTES;
+/// Vectors multiply half a word by a third of a key. A tile's products then add up within 64 bits.
+pub(super) const LIMB_BITS: u32 = 21;
+const _: () = assert!(32 + LIMB_BITS + (TILE_BYTES / WORD_BYTES as u32).ilog2() <= u64::BITS);
+const _: () = assert!(super::PRIME >> (3 * LIMB_BITS) == 0);
 /// About how far ahead memory is asked for.
 const PREFETCH_BYTES: usize = 4096;
 const MAX_PREFETCH_TILES: usize = 16;
-const LINE_BYTES: usize = 64;
 
 /// Rows of adjacent bytes, with the strides of a [`Table`].
 #[derive(Clone, Copy)]
@@ -19,59 +29,189 @@ pub(super) struct Tile {
     pub run: u32,
 }
 
+/// The keys of eight adjacent words, in thirds from the lowest.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub(super) struct Limbs(pub [[u64; LINE_WORDS]; 3]);
+
+/// A way to add up whole lines of words times their keys.
+pub(super) trait Multiplier: Vectors {
+    type Sums;
+
+    fn start(self) -> Self::Sums;
+
+    fn add_line(
+        self,
+        sums: &mut Self::Sums,
+        line: &[u8; LINE_BYTES],
+        keys: &[Key; LINE_WORDS],
+        limbs: &Limbs,
+    );
+
+    /// It may be called once at most a tile's lines have been added.
+    fn finish(self, sums: Self::Sums) -> Products;
+}
+
+impl Multiplier for Portable {
+    type Sums = Products;
+
+    #[inline(always)]
+    fn start(self) -> Products {
+        Products::default()
+    }
+
+    #[inline(always)]
+    fn add_line(self, sums: &mut Products, line: &[u8; LINE_BYTES], keys: &[Key; LINE_WORDS], _: &Limbs) {
+        let words = line.as_chunks().0;
+        for index in 0..LINE_WORDS {
+            sums.add(u64::from_le_bytes(words[index]), keys[index]);
+        }
+    }
+
+    #[inline(always)]
+    fn finish(self, sums: Products) -> Products {
+        sums
+    }
+}
+
 /// The keys of a tile's words, counted from its corner. A row's last word may be a part of one.
 #[derive(Default)]
 pub(super) struct Table {
+    pub level: Level,
+    /// The run and the stride in the extent that the keys are for.
+    shape: (u32, u32),
     keys: Vec<Key>,
+    limbs: Vec<Limbs>,
     rows: u32,
-    row_words: usize,
     row_stride: isize,
 }
 
 impl Table {
-    pub fn prepare(&mut self, run: u32, rows: Stride, _boxes: usize) {
-        self.row_words = (run.min(TILE_BYTES) as usize).div_ceil(WORD_BYTES);
-        self.rows = rows.count.min(TILE_BYTES / (self.row_words * WORD_BYTES) as u32);
+    /// Makes it fit the tiles of these rows, each of which has `run` bytes.
+    pub fn prepare(&mut self, run: u32, rows: Stride) {
+        let run = run.min(TILE_BYTES);
+        let row_words = (run as usize).div_ceil(WORD_BYTES);
+        self.rows = rows.count.min(TILE_BYTES / (row_words * WORD_BYTES) as u32);
         self.row_stride = rows.memory;
-        self.keys.clear();
-        for row in 0..self.rows {
-            let key = |word| Key::at(row * rows.extent + (word * WORD_BYTES) as u32);
-            self.keys.extend((0..self.row_words).map(key));
+        if self.shape != (run, rows.extent) {
+            self.shape = (run, rows.extent);
+            self.keys.clear();
+            self.limbs.clear();
+        }
+        for row in (self.keys.len() / row_words) as u32..self.rows {
+            let first = self.keys.len();
+            self.keys
+                .extend((0..row_words).map(|word| Key::at(row * rows.extent + (word * WORD_BYTES) as u32)));
+            let limbs = |keys: &[Key; LINE_WORDS]| {
+                Limbs(
+                    [0, 1, 2]
+                        .map(|limb| keys.map(|key| key.0 >> (limb * LIMB_BITS) & ((1 << LIMB_BITS) - 1))),
+                )
+            };
+            self.limbs
+                .extend(self.keys[first..].as_chunks().0[..run as usize / LINE_BYTES].iter().map(limbs));
         }
     }
 
+    /// The most rows in a tile.
     pub fn rows(&self) -> u32 {
         self.rows
     }
 
     /// # Safety
-    /// Each tile's rows must be readable.
+    /// Each tile's rows must be readable. Its run must be the table's, unless it has one row and a shorter run.
     pub unsafe fn sum(&self, tiles: &[Tile]) -> Sum {
-        let ahead = PREFETCH_BYTES.div_ceil(self.keys.len() * WORD_BYTES).min(MAX_PREFETCH_TILES);
-        let mut total = Products::default();
+        // SAFETY: the caller's promise is the same.
+        unsafe {
+            match self.shape.0 {
+                1 => self.sum_narrow::<1>(tiles),
+                2 => self.sum_narrow::<2>(tiles),
+                3 => self.sum_narrow::<3>(tiles),
+                4 => self.sum_narrow::<4>(tiles),
+                6 => self.sum_narrow::<6>(tiles),
+                8 => self.sum_narrow::<8>(tiles),
+                _ => with_vectors!(self.level, |vectors| self.sum_wide(vectors, tiles)),
+            }
+        }
+    }
+
+    /// How many tiles ahead memory is asked for.
+    fn ahead(&self) -> usize {
+        PREFETCH_BYTES.div_ceil((self.rows * self.shape.0) as usize).min(MAX_PREFETCH_TILES)
+    }
+
+    /// Sums tiles whose rows are one word or less.
+    unsafe fn sum_narrow<const RUN: usize>(&self, tiles: &[Tile]) -> Sum {
+        let (ahead, stride, mut total) = (self.ahead(), self.row_stride, Products::default());
+        let rows_per_line = (LINE_BYTES / stride.unsigned_abs().max(1)).max(1);
         for (index, tile) in tiles.iter().enumerate() {
-            let soon = tiles.get(index + ahead).unwrap_or(tile).corner.memory;
-            let mut products = Products::default();
-            for (row, keys) in self.keys.chunks_exact(self.row_words).take(tile.rows as usize).enumerate() {
-                let skipped = row as isize * self.row_stride;
-                (0..tile.run as usize)
-                    .step_by(LINE_BYTES)
-                    .for_each(|at| prefetch(soon.wrapping_offset(skipped).wrapping_add(at)));
-                // SAFETY: the caller vouches for the row.
-                let bytes = unsafe {
-                    std::slice::from_raw_parts(tile.corner.memory.wrapping_offset(skipped), tile.run as usize)
-                };
-                let (words, rest) = bytes.as_chunks::<WORD_BYTES>();
-                words.iter().zip(keys).for_each(|(&word, &key)| products.add(u64::from_le_bytes(word), key));
-                if !rest.is_empty() {
-                    products.add(
-                        rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
-                        keys[words.len()],
-                    );
-                }
+            let soon = tiles.get(index + ahead).unwrap_or(tile);
+            let mut row = 0;
+            while row < soon.rows as usize {
+                prefetch(soon.corner.memory.wrapping_offset(row as isize * stride));
+                row += rows_per_line;
+            }
+            prefetch(soon.corner.memory.wrapping_offset((soon.rows - 1) as isize * stride));
+            let (mut at, mut products) = (tile.corner.memory, Products::default());
+            for &key in &self.keys[..tile.rows as usize] {
+                let mut word = [0; WORD_BYTES];
+                // SAFETY: the caller vouches for the row, and an array of bytes needs no alignment.
+                word[..RUN].copy_from_slice(unsafe { &*at.cast::<[u8; RUN]>() });
+                products.add(u64::from_le_bytes(word), key);
+                at = at.wrapping_offset(stride);
             }
             total.add(products.sum().0, Key::at(tile.corner.extent));
         }
         total.sum()
+    }
+
+    #[inline(always)]
+    unsafe fn sum_wide(&self, multiplier: impl Multiplier, tiles: &[Tile]) -> Sum {
+        let (ahead, stride, mut total) = (self.ahead(), self.row_stride, Products::default());
+        let (row_words, row_lines) =
+            ((self.shape.0 as usize).div_ceil(WORD_BYTES), self.shape.0 as usize / LINE_BYTES);
+        for (index, tile) in tiles.iter().enumerate() {
+            let (mut at, mut soon) =
+                (tile.corner.memory, tiles.get(index + ahead).unwrap_or(tile).corner.memory);
+            let (mut sums, mut rests) = (multiplier.start(), Products::default());
+            for row in 0..tile.rows as usize {
+                // SAFETY: the caller vouches for the row.
+                let bytes = unsafe { slice::from_raw_parts(at, tile.run as usize) };
+                let (lines, rest) = bytes.as_chunks::<LINE_BYTES>();
+                let keys = &self.keys[row * row_words..][..bytes.len().div_ceil(WORD_BYTES)];
+                let (line_keys, limbs) =
+                    (&keys.as_chunks().0[..lines.len()], &self.limbs[row * row_lines..][..lines.len()]);
+                for line in 0..lines.len() {
+                    prefetch(soon.wrapping_add(line * LINE_BYTES));
+                    multiplier.add_line(&mut sums, &lines[line], &line_keys[line], &limbs[line]);
+                }
+                if !rest.is_empty() {
+                    prefetch(soon.wrapping_add(bytes.len() - 1));
+                    add_rest(&mut rests, bytes, lines.len() * LINE_WORDS, keys);
+                }
+                (at, soon) = (at.wrapping_offset(stride), soon.wrapping_offset(stride));
+            }
+            if row_lines > 0 {
+                rests.add_products(multiplier.finish(sums));
+            }
+            total.add(rests.sum().0, Key::at(tile.corner.extent));
+        }
+        total.sum()
+    }
+}
+
+/// Adds a row's words from `first` on. There is a key for each, and for the part of a word at its end.
+#[inline(always)]
+fn add_rest(products: &mut Products, row: &[u8], first: usize, keys: &[Key]) {
+    let (words, part) = row.as_chunks::<WORD_BYTES>();
+    for index in first..words.len() {
+        products.add(u64::from_le_bytes(words[index]), keys[index]);
+    }
+    if !part.is_empty() {
+        let word = match row.last_chunk() {
+            Some(&last) => u64::from_le_bytes(last) >> (8 * (WORD_BYTES - part.len())),
+            None => part.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        };
+        products.add(word, keys[words.len()]);
     }
 }

@@ -9,19 +9,21 @@ mod x86;
 
 #[cfg(target_arch = "x86_64")]
 pub(super) use x86::prefetch;
+#[cfg(target_arch = "x86_64")]
+pub(crate) use x86::{Avx2, Avx512};
 
 /// Other processors are left to prefetch by themselves.
 #[cfg(not(target_arch = "x86_64"))]
 pub(super) fn prefetch(_address: *const u8) {}
 
 /// The number of lanes or bytes that one word of bits stands for.
-pub(super) const GROUP: usize = u64::BITS as usize;
+pub(crate) const GROUP: usize = u64::BITS as usize;
 /// [`Vectors::accumulate`] takes a multiple of this many numbers.
 const ACCUMULATED: usize = 16;
 
 /// The instructions to use. The default is the best that this processor has.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Level {
+pub(crate) enum Level {
     Portable(Portable),
     #[cfg(target_arch = "x86_64")]
     Avx2(x86::Avx2),
@@ -67,7 +69,7 @@ macro_rules! with_vectors {
         )
     };
 }
-pub(super) use with_vectors;
+pub(crate) use with_vectors;
 
 /// The first items of a slice, to be assigned in one store.
 #[inline(always)]
@@ -97,7 +99,7 @@ static ONES: [[u16; 8]; 256] = {
 };
 
 /// A proof that the processor has a set of instructions. The default methods are the portable ones.
-pub(super) trait Vectors: Copy {
+pub(crate) trait Vectors: Copy {
     /// Calls `work` where these instructions may be used.
     #[inline(always)]
     fn enable<T>(self, work: impl FnOnce() -> T) -> T {
@@ -181,6 +183,6 @@ pub(super) trait Vectors: Copy {
 
 /// What every processor has.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Portable;
+pub(crate) struct Portable;
 
 impl Vectors for Portable {}
