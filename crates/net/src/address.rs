@@ -24,7 +24,7 @@ impl fmt::Display for Address {
 }
 
 /// What a connection is for. It is known before any costly work, so each lane can have its own threads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Between voters.
     Raft,

@@ -1,5 +1,5 @@
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
@@ -22,7 +22,7 @@ pub(crate) struct ConnectionPool(Mutex<Shelves>);
 #[derive(Default)]
 struct Shelves {
     /// Oldest first.
-    by_peer: HashMap<(Address, Lane), VecDeque<Idle>>,
+    by_peer: BTreeMap<(Address, Lane), VecDeque<Idle>>,
     swept: Option<Instant>,
 }
 

@@ -38,6 +38,7 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         }
         _ => require(connection, Role::Reader)?,
     }
+    // Work that may call the catalog or other nodes is boxed. Every idle connection would otherwise have room for it.
     match request {
         Stats => reply(connection, DataResponse::Stats(node.stats()), &[]).await,
         Voters => {
@@ -45,11 +46,11 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             reply(connection, DataResponse::Voters(voters), &[]).await
         }
         Layout(hash) => {
-            let layout = working(connection, node.session.layout(hash, None)).await?;
+            let layout = working(connection, Box::pin(node.session.layout(hash, None))).await?;
             reply(connection, DataResponse::Layout(layout.encode().into()), &[]).await
         }
         Answer(hash) => {
-            let answer = working(connection, node.session.answer(hash)).await?;
+            let answer = working(connection, Box::pin(node.session.answer(hash))).await?;
             reply(connection, DataResponse::Answer(answer), &[]).await
         }
         Put { store: id, turn, seal, durability, base } => {
@@ -60,7 +61,7 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             reply(connection, DataResponse::Done, &[]).await
         }
         Repair { store: id, order } => {
-            working(connection, store(node, Some(id))?.repair(&node.session, &order)).await?;
+            working(connection, Box::pin(store(node, Some(id))?.repair(&node.session, &order))).await?;
             reply(connection, DataResponse::Done, &[]).await
         }
         ReadExtent { id, digest } => store(node, None)?.send_extent(connection, id, digest).await,
@@ -68,10 +69,12 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         ReadChunk { seal, chunk } => store(node, None)?.send_chunk(connection, seal, chunk).await,
         Cut { id, name, gather, base } => store(node, None)?.cut(connection, id, name, &gather, base).await,
         Patches(request) => store(node, None)?.patches(connection, request).await,
-        RelayPatches(request) => node.stager.relay_patches(connection, request).await,
-        Relay(relay) => node.stager.relay(connection, relay).await,
-        Register { model, view } => node.stager.register(connection, &model, view).await,
-        Hold { model, selector, basis } => node.stager.hold(connection, &model, selector, basis).await,
+        RelayPatches(request) => Box::pin(node.stager.relay_patches(connection, request)).await,
+        Relay(relay) => Box::pin(node.stager.relay(connection, relay)).await,
+        Register { model, view } => Box::pin(node.stager.register(connection, &model, view)).await,
+        Hold { model, selector, basis } => {
+            Box::pin(node.stager.hold(connection, &model, selector, basis)).await
+        }
         Stage { .. } | Ping | Release => Err(Error::invalid("this connection holds no version").into()),
     }
 }

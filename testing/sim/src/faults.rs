@@ -1,17 +1,17 @@
 //! What goes wrong. Faults overlap, and each is undone after a while.
 
-use std::{ops::Range, rc::Rc};
+use std::{ops::Range, rc::Rc, time::Duration};
 
 use reshard_base::NodeId;
 use reshard_proto::Durability;
+use tokio::time::sleep;
 
 use crate::{
-    judge::saving,
-    log,
-    network::flip_a_bit,
-    node,
+    disk::Disk,
+    judge::{copies, saving},
+    log, node,
     process::Process,
-    store::Disk,
+    reader,
     world::{VOTERS, below, chance, note, now, random, sleep_ms, some_ms, world},
 };
 
@@ -30,9 +30,9 @@ pub async fn inject() {
             backups[store] = disk.borrow().clone();
         }
         let may_destroy = || saving::allow_loss(reckless);
-        match below(20) {
-            0..3 if !has_memory_copies(machine) || may_destroy() => crash(machine),
-            3..5 => world.node(machine).into_iter().for_each(|node| pause(node.process.clone())),
+        match below(21) {
+            0..3 if !has_memory_copies(machine) || may_destroy() => crash(machine, chance(0.5)),
+            3..5 => pause_machine(machine, chance(0.5), some_ms(duration_ms())),
             5..8 => partition(machine),
             8..10 if may_destroy() => {
                 replace_disk("wipe", store, Disk::new(NodeId(random(|random| random.u64(..)))));
@@ -43,7 +43,8 @@ pub async fn inject() {
             14..17 => upset_rank(),
             17 if chance(0.5) => cut_all_power(),
             17 if may_destroy() => lose_headers(),
-            18.. => _ = world.background.spawn(upset_leader()),
+            18 => upset_reader(),
+            19.. => world.background.spawn(upset_leader()),
             _ => {}
         }
     }
@@ -54,8 +55,8 @@ pub async fn calm_down() {
     let world = world();
     note("calm", ());
     world.calm.set(true);
-    world.network.cut.borrow_mut().clear();
-    world.ranks.borrow().iter().for_each(|rank| rank.set_paused(false));
+    world.network.edit_cuts(Vec::clear);
+    world.clients().iter().for_each(|client| client.set_paused(false));
     for (index, machine) in world.machines.iter().enumerate() {
         machine.disk.borrow_mut().full = false;
         node::start(index);
@@ -83,37 +84,54 @@ fn undo_later(undo: impl FnOnce() + 'static) {
 }
 
 fn has_memory_copies(machine: usize) -> bool {
-    world().machines[machine].disk.borrow().copies.values().any(|copy| copy.durability == Durability::Memory)
+    copies::replicas(machine).values().any(|replica| replica.durability == Durability::Memory)
 }
 
-fn crash(index: usize) {
+/// Ends the node, and with the machine's power also its readers. `aftermath` then edits the disk.
+fn stop(index: usize, loses_power: bool, aftermath: impl FnOnce(&mut Disk)) {
     let world = world();
     let machine = &world.machines[index];
-    note("crash", index);
-    machine.node.take().inspect(|node| node.process.kill());
-    let copies = std::mem::take(&mut machine.disk.borrow_mut().copies);
-    for (id, mut copy) in copies {
-        copy.checked = false;
-        match copy.durability {
-            Durability::Memory => saving::copy_lost(index, &copy),
-            Durability::Disk => _ = machine.disk.borrow_mut().copies.insert(id, copy),
+    note("crash", (index, loses_power));
+    saving::count_losses(index, || {
+        machine.node.take().inspect(|node| node.process.kill());
+        aftermath(&mut machine.disk.borrow_mut());
+        if loses_power {
+            machine.workers.take().iter().flatten().for_each(|worker| worker.kill());
+            machine.disk.borrow_mut().lose_power();
         }
-    }
+        copies::forget(index);
+    });
     undo_later(move || node::start(index));
 }
 
-fn replace_disk(what: &'static str, index: usize, other: Disk) {
+fn crash(index: usize, loses_power: bool) {
+    stop(index, loses_power, |_| {});
+}
+
+/// Comes right after a node's blocking work, before anything has heard of it. If the disk has picked one of the writes
+/// in it, the node has died during that write.
+pub fn maybe_crash_in_write(index: usize) {
     let world = world();
+    let Some(midway) = world.machines[index].disk.borrow_mut().interrupted.take() else { return };
+    if !has_memory_copies(index) {
+        note("crash during a write", index);
+        world.machines[index].disk.replace(*midway);
+        copies::forget(index);
+        crash(index, chance(0.5));
+    }
+}
+
+fn replace_disk(what: &'static str, index: usize, other: Disk) {
     note(what, index);
-    let disk = &world.machines[index].disk;
-    disk.borrow().copies.values().for_each(|copy| saving::copy_lost(index, copy));
-    disk.replace(Disk { full: false, ..other });
-    crash(index);
+    stop(index, true, |disk| {
+        *disk = other;
+        disk.full = false;
+    });
 }
 
 fn cut_all_power() {
     note("all lose power", ());
-    (0..world().machines.len()).for_each(crash);
+    (0..world().machines.len()).for_each(|index| crash(index, true));
     saving::excuse_memory();
 }
 
@@ -121,23 +139,13 @@ fn cut_all_power() {
 fn lose_headers() {
     cut_all_power();
     for (index, machine) in world().machines.iter().enumerate() {
-        let hit: Vec<_> = machine.disk.borrow_mut().copies.extract_if(.., |_, _| chance(0.4)).collect();
-        for (_, copy) in hit {
-            saving::copy_lost(index, &copy);
-            machine.disk.borrow_mut().nameless.push(copy);
-        }
+        saving::count_losses(index, || machine.disk.borrow_mut().damage_headers(0.4));
     }
 }
 
 fn damage(index: usize) {
-    let world = world();
-    let disk = &world.machines[index].disk;
     note("damage", index);
-    let ids: Vec<_> = disk.borrow().copies.keys().copied().filter(|_| chance(0.3)).collect();
-    for id in ids {
-        saving::copy_lost(index, &disk.borrow().copies[&id]);
-        disk.borrow_mut().copies.entry(id).and_modify(|copy| flip_a_bit(&mut copy.bytes));
-    }
+    saving::count_losses(index, || world().machines[index].disk.borrow_mut().damage_bodies(0.3));
 }
 
 fn fill(index: usize) {
@@ -152,6 +160,20 @@ fn pause(process: Rc<Process>) {
     undo_later(move || process.set_paused(false));
 }
 
+/// Pauses a machine's node, and with `whole` also its readers, so that nothing renews their holds.
+pub fn pause_machine(index: usize, whole: bool, lasts: Duration) {
+    let world = world();
+    note("pause", (index, whole));
+    let workers = world.machines[index].workers.borrow().clone().into_iter().flatten().filter(|_| whole);
+    let paused: Vec<_> =
+        world.node(index).map(|node| node.process.clone()).into_iter().chain(workers).collect();
+    paused.iter().for_each(|process| process.set_paused(true));
+    world.background.spawn(async move {
+        sleep(lasts).await;
+        paused.iter().for_each(|process| process.set_paused(false));
+    });
+}
+
 /// Cuts `machine` and a few others off from the rest, in one direction or both.
 fn partition(machine: usize) {
     let world = world();
@@ -162,13 +184,13 @@ fn partition(machine: usize) {
     let pairs = inside.iter().flat_map(|one| outside.iter().map(|other| (*one, *other)));
     let links = pairs.flat_map(|(a, b)| directions.iter().map(move |out| if *out { (a, b) } else { (b, a) }));
     let links: Vec<_> = links.collect();
-    world.network.cut.borrow_mut().extend(&links);
+    world.network.edit_cuts(|cut| cut.extend(&links));
     undo_later(move || {
-        let world = self::world();
-        let mut cut = world.network.cut.borrow_mut();
-        for link in links {
-            cut.iter().position(|down| *down == link).map(|at| cut.swap_remove(at));
-        }
+        self::world().network.edit_cuts(|cut| {
+            for link in links {
+                cut.iter().position(|down| *down == link).map(|at| cut.swap_remove(at));
+            }
+        });
     });
 }
 
@@ -184,6 +206,18 @@ fn upset_rank() {
     }
 }
 
+fn upset_reader() {
+    let world = world();
+    let machine = world.store_count() + below(world.machines.len() - world.store_count());
+    let Some(worker) = world.machines[machine].workers.borrow()[below(2)].clone() else { return };
+    if chance(0.5) {
+        return pause(worker);
+    }
+    note("reader killed", machine);
+    worker.kill();
+    undo_later(move || reader::start(machine));
+}
+
 pub async fn upset_leader() {
     let world = world();
     if chance(0.15) {
@@ -194,11 +228,11 @@ pub async fn upset_leader() {
     sleep_ms(0..25).await;
     let leader = world.log.borrow().leader.clone().filter(|_| !world.calm.get());
     let Some(process) = leader.map(|leader| leader.process.clone()) else { return };
-    let is_whole = world.network.cut.borrow().is_empty()
+    let is_whole = world.network.is_whole()
         && (0..VOTERS).all(|voter| world.node(voter).is_some_and(|node| node.process.is_running()));
     // Without a quorum for most of a run, little else would be tried.
     match below(6) {
-        0 if is_whole && !has_memory_copies(process.machine) => crash(process.machine),
+        0 if is_whole && !has_memory_copies(process.machine) => crash(process.machine, chance(0.5)),
         1 if is_whole => pause(process),
         2 if is_whole => partition(process.machine),
         _ => log::elect(),

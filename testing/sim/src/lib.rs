@@ -1,10 +1,10 @@
 //! A seeded simulation of a whole cluster under faults, on one thread and a virtual clock.
 //!
-//! | Real | Modelled after the real one |
+//! | The product's | Modelled |
 //! |---|---|
-//! | The catalog and its encoding, the leader, placement | Raft's log and elections |
-//! | Layouts, plans and the pull scheduler | The network, disks and processes |
-//! | Seals, parcel checksums and the delta kernel | Writers, stores, stagers and an operator |
+//! | The client: its writer, reader, holds and session | Trainers, workers and an operator, who call it |
+//! | The node: its stager, store, heartbeat, catalog and leader | Raft's log and elections |
+//! | Connections: frames, keepalives, patience and pools | Links, disks, processes and the clock |
 //!
 //! A run is [`FAULTS_FOR`] of load and faults, then calm, in which the cluster must recover. Checkers that
 //! share no code with the catalog judge each [`Promise`] throughout.
@@ -14,30 +14,34 @@
 //! RESHARD_SIM_SEEDS=1 RESHARD_SIM_FIRST=17 RESHARD_SIM_TRACE=1 cargo test -p reshard-sim promise -- --nocapture
 //! ```
 
+mod disk;
 mod faults;
 mod judge;
+mod link;
 mod log;
 mod network;
 mod node;
 mod operator;
 mod process;
+mod rank;
 mod reader;
-mod staging;
-mod store;
+mod scheduler;
+mod tap;
 mod tensor;
 mod trainer;
 mod voter;
 mod world;
-mod writer;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, panic::resume_unwind, thread, time::Duration};
 
 pub use judge::{Promise, Violation};
-use tokio::{runtime::Builder, task::LocalSet, time::timeout};
+use tokio::{runtime::Builder, time::timeout};
 use world::{World, world};
 
 /// How much virtual time has faults in it.
 pub const FAULTS_FOR: Duration = Duration::from_secs(90);
+/// A client's task makes its server's on its own stack, and an unoptimised build copies both several times.
+const STACK_BYTES: usize = 32 << 20;
 
 /// What a run did. The same seed gives the same report.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,22 +56,28 @@ pub struct Report {
 
 /// Simulates one cluster. With `trace`, prints what happens.
 pub fn run(seed: u64, trace: bool) -> Report {
+    let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_here(seed, trace));
+    thread.expect("a thread can be started").join().unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+fn run_here(seed: u64, trace: bool) -> Report {
     let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
     let runtime = runtime.expect("a runtime without threads or sockets can be built");
-    let tasks = LocalSet::new();
-    let report = tasks.block_on(&runtime, async {
+    let report = runtime.block_on(async {
         World::create(seed, trace);
         let world = world();
+        tokio::spawn(world.scheduler.clone().dispatch());
         world.background.spawn(async {
             story().await;
             self::world().finished.notify_one();
         });
         world.finished.notified().await;
-        world.report()
+        let report = world.report();
+        world.network.close_all();
+        report
     });
     // Tasks use the world as they are dropped.
-    let _context = runtime.enter();
-    drop(tasks);
+    drop(runtime);
     World::destroy();
     report
 }

@@ -12,8 +12,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     judge,
-    node::Node,
-    voter,
+    voter::Voter,
     world::{VOTERS, below, chance, note, now, sleep_ms, until, world},
 };
 
@@ -22,7 +21,7 @@ pub struct Log {
     /// The state after all committed entries. It never goes through an encoding.
     pub catalog: Catalog,
     pub term: u64,
-    pub leader: Option<Rc<Node>>,
+    pub leader: Option<Rc<Voter>>,
     /// Nothing commits before this, as when the voters' disks hang.
     pub stalled_until: Time,
     committed: Vec<Vec<u8>>,
@@ -33,7 +32,7 @@ pub struct Log {
 #[derive(Default)]
 pub struct Replica {
     pub catalog: Catalog,
-    applied: usize,
+    pub applied: usize,
 }
 
 impl Replica {
@@ -57,15 +56,18 @@ impl Log {
         }
     }
 
-    fn catch_up(&self, node: &Node) {
-        let replica = &mut *node.replica.borrow_mut();
+    pub fn catch_up(&self, voter: &Voter) {
+        let replica = &mut *voter.replica.borrow_mut();
+        if replica.applied == self.committed.len() {
+            return;
+        }
         for entry in &self.committed[replica.applied..] {
             _ = replica.catalog.apply(decode(entry, "an entry").expect("it was encoded here"));
         }
         replica.applied = self.committed.len();
         if chance(0.05) {
             let snapshot = encode(&(&replica.catalog, replica.applied));
-            world().machines[node.process.machine].disk.borrow_mut().snapshot = Some(snapshot);
+            world().machines[voter.process.machine].disk.borrow_mut().snapshot = Some(snapshot);
         }
     }
 
@@ -75,13 +77,13 @@ impl Log {
     }
 }
 
-fn has_quorum(node: &Node) -> bool {
+fn has_quorum(leader: &Voter) -> bool {
     let world = world();
     let follows = |voter: &usize| {
         world.node(*voter).is_some_and(|other| other.process.is_running())
-            && world.network.joins(node.process.machine, *voter)
+            && world.network.joins(leader.process.machine, *voter)
     };
-    node.process.is_running() && (0..VOTERS).filter(follows).count() > VOTERS / 2
+    leader.process.is_running() && (0..VOTERS).filter(follows).count() > VOTERS / 2
 }
 
 pub fn is_current(term: u64) -> bool {
@@ -134,8 +136,10 @@ pub async fn hold_elections() {
 /// Starts a term, if any voter has a quorum. The winner has some of the entries that weren't committed.
 pub fn elect() {
     let world = world();
-    let able: Vec<_> =
-        (0..VOTERS).filter_map(|voter| world.node(voter)).filter(|node| has_quorum(node)).collect();
+    let able: Vec<_> = (0..VOTERS)
+        .filter_map(|voter| world.node(voter)?.voter.clone())
+        .filter(|voter| has_quorum(voter))
+        .collect();
     let Some(winner) = able.get(below(able.len().max(1))) else { return };
     let log = &mut *world.log.borrow_mut();
     (log.term, log.leader) = (log.term + 1, None);
@@ -148,7 +152,5 @@ pub fn elect() {
     log.catch_up(winner);
     judge::recovery::takes_office(&winner.replica.borrow().catalog, &log.catalog);
     log.leader = Some(winner.clone());
-    let leading = winner.process.spawn(voter::lead(winner.clone(), log.term));
-    winner.leading.replace(Some(leading)).inspect(|earlier| earlier.abort());
-    winner.inbox.take();
+    winner.take_office(log.term);
 }

@@ -1,37 +1,39 @@
-//! Requests over links that lose, delay, duplicate, damage and partition.
+//! The network: who can reach whom, and what it does to the messages on its links.
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeMap,
+    path::PathBuf,
     rc::Rc,
     time::Duration,
 };
 
 use fastrand::Rng;
 use reshard_base::{Error, Result};
-use reshard_plan::delta;
-use reshard_proto::message::delta_limit;
-use tokio::{
-    sync::oneshot,
-    time::{sleep, timeout},
-};
+use reshard_net::{Address, Dialling, Lane, Link, Transport};
+use send_wrapper::SendWrapper;
+use tokio::time::{sleep, timeout};
 
 use crate::{
-    node::Node,
+    link::{End, Wire},
     process::Process,
-    world::{below, mishap, note, sleep_ms, until, world},
+    world::{below, mishap, note, sleep_ms, some_ms, until, world},
 };
 
-/// How long a peer may be silent.
-const PATIENCE: Duration = Duration::from_millis(1500);
-/// The longest that a message is on its way.
+/// The longest that a message is on its way, unless a partition holds it up.
 pub const MAX_DELAY_MS: u64 = 6000;
 
 pub struct Network {
     /// The links that are down, as (from, to), once for each partition that cuts them.
-    pub cut: RefCell<Vec<(usize, usize)>>,
-    loss: f64,
+    cut: RefCell<Vec<(usize, usize)>>,
+    /// The connections that have an open end.
+    pub wires: RefCell<BTreeMap<u64, Rc<Wire>>>,
+    dialled: Cell<u64>,
+    /// The last payload of each length.
+    payloads: RefCell<BTreeMap<usize, Vec<u8>>>,
+    pub loss: f64,
+    pub duplication: f64,
     lateness: f64,
-    duplication: f64,
     damage: f64,
 }
 
@@ -40,134 +42,114 @@ impl Network {
     pub fn new(random: &mut Rng) -> Self {
         let [loss, lateness, duplication, damage] =
             [(); 4].map(|()| [0.0, 0.002, 0.01, 0.05][random.usize(..4)]);
-        Self { cut: RefCell::default(), loss, lateness, duplication, damage }
+        let (cut, wires, dialled, payloads) = Default::default();
+        Self { cut, wires, dialled, payloads, loss, lateness, duplication, damage }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.cut.borrow().is_empty()
+    }
+
+    pub fn carries(&self, from: usize, to: usize) -> bool {
+        !self.cut.borrow().contains(&(from, to))
     }
 
     pub fn joins(&self, one: usize, other: usize) -> bool {
-        !self.cut.borrow().iter().any(|link| [(one, other), (other, one)].contains(link))
+        self.carries(one, other) && self.carries(other, one)
     }
 
-    /// Whether a message arrives.
-    async fn carry(&self, from: usize, to: usize) -> bool {
-        sleep_ms(if mishap(self.lateness) { 100..MAX_DELAY_MS / 2 } else { 1..8 }).await;
-        !mishap(self.loss) && !self.cut.borrow().contains(&(from, to))
+    /// Changes the list of links that are down. What waited for one that is back then arrives.
+    pub fn edit_cuts(&self, edit: impl FnOnce(&mut Vec<(usize, usize)>)) {
+        edit(&mut self.cut.borrow_mut());
+        self.wires.borrow().values().for_each(|wire| wire.wake());
+    }
+
+    pub fn close_links_of(&self, process: &Process) {
+        let wires: Vec<_> = self.wires.borrow().values().cloned().collect();
+        wires.iter().for_each(|wire| wire.close_ends_of(process));
+    }
+
+    /// Ends the run's connections, so that dropping them needs no world.
+    pub fn close_all(&self) {
+        self.wires.take().values().for_each(|wire| (0..2).for_each(|side| wire.close(side)));
+    }
+
+    /// How long a message takes between two machines.
+    pub fn delay(&self) -> Duration {
+        some_ms(if mishap(self.lateness) { 100..MAX_DELAY_MS / 2 } else { 1..8 })
+    }
+
+    /// Does to tensor bytes what only a checksum can show. A replayed delta is one that is applied twice, in place of
+    /// one that is missed.
+    pub fn tamper(&self, payload: &mut [u8]) {
+        let last = self.payloads.borrow_mut().insert(payload.len(), payload.to_vec());
+        let happens = |what| mishap(self.damage).then(|| note(what, ())).is_some();
+        if happens("payload damaged") {
+            flip_a_bit(payload);
+        } else if let Some(last) = last.filter(|last| last != payload && happens("payload replayed")) {
+            payload.copy_from_slice(&last);
+        } else if happens("payload blanked") {
+            let from = below(payload.len());
+            payload[from..].fill(0);
+        }
     }
 }
 
 pub fn address(machine: usize) -> String {
-    format!("machine:{machine}")
+    format!("machine{machine}:7000")
 }
 
-/// Has the node at `address` run `serve`. As over a real connection, a node that is working keeps the caller
-/// waiting, and `serve` is dropped some time after the caller hangs up.
-pub async fn call<T: 'static>(
-    caller: &Process,
-    address: &str,
-    serve: impl AsyncFnOnce(Rc<Node>) -> Result<T> + Clone + 'static,
-) -> Result<T> {
-    let (world, from) = (world(), caller.machine);
-    let to = address.strip_prefix("machine:").and_then(|machine| machine.parse().ok());
-    let to = to.ok_or_else(|| Error::unavailable("no such address"))?;
-    if mishap(world.network.duplication) {
-        note("duplicate", (from, to));
-        let again = deliver(from, to, serve.clone(), oneshot::channel().0, Rc::default());
-        world.background.spawn(async {
-            sleep_ms(0..MAX_DELAY_MS / 2).await;
-            again.await;
-        });
-    }
-    let ((sender, mut reply), working) = (oneshot::channel(), Rc::<Cell<bool>>::default());
-    world.background.spawn(deliver(from, to, serve, sender, working.clone()));
-    loop {
-        match timeout(PATIENCE, &mut reply).await {
-            Ok(Ok(reply)) => return reply,
-            Ok(Err(_)) => {
-                sleep_ms(0..PATIENCE.as_millis() as u64).await;
-                return Err(Error::unavailable("the connection broke"));
-            }
-            Err(_) => {
-                let runs = world.node(to).is_some_and(|node| node.process.is_running());
-                if !(working.get() && runs && world.network.joins(from, to)) {
-                    return Err(Error::unavailable("the peer is silent"));
-                }
-            }
-        }
-    }
-}
-
-async fn deliver<T: 'static>(
-    from: usize,
-    to: usize,
-    serve: impl AsyncFnOnce(Rc<Node>) -> Result<T> + 'static,
-    mut reply: oneshot::Sender<Result<T>>,
-    working: Rc<Cell<bool>>,
-) {
-    let world = world();
-    let arrived = world.network.carry(from, to).await;
-    let Some(node) = world.node(to).filter(|_| arrived) else { return };
-    node.process.clone().spawn(async move {
-        working.set(true);
-        let hung_up = async {
-            reply.closed().await;
-            sleep(Duration::from_millis(5)).await;
-            until(500, || world.network.joins(from, to)).await;
-        };
-        let response = tokio::select! {
-            biased;
-            response = serve(node) => response,
-            () = hung_up => return,
-        };
-        working.set(false);
-        if world.network.carry(to, from).await {
-            _ = reply.send(response);
-        }
-    });
-}
-
-/// Tensor bytes on their way.
-#[derive(Clone)]
-pub enum Payload {
-    Full(Vec<u8>),
-    Delta(Vec<u8>),
-}
-
-impl Payload {
-    /// A delta, if there is a base and it pays.
-    pub fn of(bytes: &[u8], base: Option<&[u8]>) -> Self {
-        let mut encoded = Vec::new();
-        match base.is_some_and(|base| delta::encode(base, bytes, delta_limit(bytes.len()), &mut encoded)) {
-            true => Self::Delta(encoded),
-            false => Self::Full(bytes.to_vec()),
-        }
-    }
-
-    /// What the receiver ends up with, which only a checksum can tell from the right bytes.
-    pub fn receive(mut self, base: Option<&[u8]>) -> Vec<u8> {
-        let goes_wrong = |what| mishap(world().network.damage).then(|| note(what, ())).is_some();
-        let (Self::Full(bytes) | Self::Delta(bytes)) = &mut self;
-        if !bytes.is_empty() && goes_wrong("payload damaged") {
-            flip_a_bit(bytes);
-        }
-        let (delta, base) = match self {
-            Self::Full(bytes) => return bytes,
-            Self::Delta(delta) => (delta, base.expect("a delta comes only for a base")),
-        };
-        let patch = |base: &[u8]| {
-            let mut out = vec![0; base.len()];
-            _ = delta::apply(base, &delta, &mut out);
-            out
-        };
-        note("delta", delta.len());
-        if goes_wrong("delta missed") {
-            base.to_vec()
-        } else if goes_wrong("delta doubled") {
-            patch(&patch(base))
-        } else {
-            patch(base)
-        }
-    }
+/// Where each machine's node listens for the machine's clients.
+pub fn socket() -> PathBuf {
+    "/node.sock".into()
 }
 
 pub fn flip_a_bit(bytes: &mut [u8]) {
     bytes[below(bytes.len())] ^= 1 << below(8);
+}
+
+/// One process's way onto the network.
+pub struct Dialler(pub SendWrapper<Rc<Process>>);
+
+impl Transport for Dialler {
+    fn dial<'a>(&'a self, to: &'a Address, lane: Lane, patience: Duration) -> Dialling<'a> {
+        Box::pin(SendWrapper::new(async move {
+            let machine = match to {
+                Address::Unix(_) => Some(self.0.machine),
+                Address::Tcp(name) => (0..world().machines.len()).find(|machine| address(*machine) == *name),
+            };
+            let machine = machine.ok_or_else(|| Error::unavailable("no such address"))?;
+            let dialled = timeout(patience, dial(&self.0, machine, lane, matches!(to, Address::Unix(_))));
+            let end = dialled.await.map_err(|_| Error::unavailable("the peer is silent"))??;
+            Ok(Box::new(end) as Box<dyn Link>)
+        }))
+    }
+}
+
+/// Like a handshake, it needs both directions and a node that isn't paused.
+async fn dial(client: &Rc<Process>, machine: usize, lane: Lane, is_unix: bool) -> Result<End> {
+    let world = world();
+    if !is_unix {
+        sleep(world.network.delay()).await;
+    }
+    let is_paused = || world.node(machine).is_some_and(|node| !node.process.is_running());
+    until(250, || world.network.joins(client.machine, machine) && !is_paused()).await;
+    if !is_unix && world.node(machine).is_none() {
+        // A machine that is down may refuse, or say nothing.
+        sleep_ms(0..if mishap(0.5) { 3000 } else { 1 }).await;
+    }
+    connect(client, machine, lane, is_unix).ok_or_else(|| Error::unavailable("the connection was refused"))
+}
+
+/// Gives the client's end of a new connection, if the machine's node is up.
+pub fn connect(client: &Rc<Process>, machine: usize, lane: Lane, is_unix: bool) -> Option<End> {
+    let world = world();
+    let node = world.node(machine)?;
+    world.network.dialled.update(|count| count + 1);
+    let [near, far] =
+        Wire::lay(world.network.dialled.get(), [client.clone(), node.process.clone()], lane, is_unix);
+    let peer = if is_unix { Address::Unix(socket()) } else { Address::Tcp(address(client.machine)) };
+    let served = Box::pin(node.product.clone().serve(node.session.endpoint.adopt(Box::new(far), peer, lane)));
+    node.process.environment().spawn(served);
+    Some(near)
 }

@@ -1,105 +1,58 @@
-//! A node's process, and its heartbeats.
+//! Starting the product's node on a machine.
 
-use std::{
-    cell::{Cell, RefCell},
-    rc::Rc,
-    time::Duration,
-};
+use std::{rc::Rc, sync::Arc};
 
-use reshard_base::NodeId;
-use reshard_proto::{
-    Generation, Peer, Usage,
-    limits::HEARTBEAT,
-    message::{CatalogRequest, CatalogResponse, Heartbeat},
-};
-use tokio::{
-    task::AbortHandle,
-    time::{sleep, timeout},
-};
+use reshard_memory::Budget;
+use reshard_node::parts::{Embedded, Parts};
+use reshard_proto::Peer;
+use reshard_session::Session;
+use reshard_store::Store;
 
 use crate::{
-    log::Replica,
-    network::address,
+    disk::Mounted,
+    network::{address, socket},
     process::Process,
-    reader::{self, Stager},
-    store::Store,
-    voter::{Inbox, ask},
-    world::{Job, world},
+    reader,
+    voter::Voter,
+    world::{Job, VOTERS, world},
 };
 
-/// A heartbeat that has found no leader for this long is made afresh.
-const STALE_AFTER: Duration = Duration::from_secs(10);
+/// Far more than a run needs.
+const MEMORY_BYTES: u64 = 1 << 30;
 
 pub struct Node {
-    pub id: NodeId,
     pub process: Rc<Process>,
-    pub store: Option<Store>,
-    pub stager: Option<Rc<Stager>>,
-    pub replica: RefCell<Replica>,
-    /// Present while it believes that it leads.
-    pub inbox: RefCell<Option<Inbox>>,
-    pub leading: RefCell<Option<AbortHandle>>,
+    pub product: Embedded,
+    pub session: Arc<Session>,
+    pub store: Option<Arc<Store>>,
+    pub voter: Option<Rc<Voter>>,
 }
 
-/// Starts a machine's node on whatever its disk holds, unless it is up.
+/// Starts a machine's node on whatever its disk holds, and its readers, unless they are up.
 pub fn start(index: usize) {
     let world = world();
-    let (machine, process) = (&world.machines[index], Process::new(index));
+    let machine = &world.machines[index];
+    reader::start(index);
     if world.node(index).is_some() {
         return;
     }
-    let (store, stager) = match machine.job.clone() {
-        Job::Store => (Some(Store::new(process.clone())), None),
-        Job::Stager(model, columns) => (None, Some(Stager::new(process.clone(), model, columns))),
-    };
-    let disk = machine.disk.borrow();
-    let replica = RefCell::new(Replica::restore(disk.snapshot.as_deref()));
-    let (inbox, leading) = Default::default();
-    let node =
-        Rc::new(Node { id: disk.id, process: process.clone(), store, stager, replica, inbox, leading });
-    machine.node.replace(Some(node.clone()));
-    process.spawn(keep_reporting(node.clone()));
-    process.spawn(async move {
-        match (&node.store, &node.stager) {
-            (Some(store), _) => store.scrub().await,
-            (_, stager) => reader::run(stager.as_ref().expect("a node has a job")).await,
-        }
+    let (process, id) = (Process::of_node(index), machine.disk.borrow().id);
+    let session = process.session(Some((address(index), socket())));
+    let store = matches!(machine.job, Job::Store).then(|| {
+        let (memory, disk) = (Budget::new("its memory", MEMORY_BYTES), Budget::new("its disk", u64::MAX));
+        let store =
+            Store::open_on(process.environment(), Mounted::new(machine.disk.clone()), id, memory, disk);
+        store.expect("no damage keeps a store from starting")
     });
-}
-
-async fn keep_reporting(node: Rc<Node>) {
-    let reported = Cell::new(None);
-    loop {
-        _ = timeout(STALE_AFTER, report(&node, &reported)).await;
-        sleep(HEARTBEAT).await;
-    }
-}
-
-/// `reported` is the generation of the inventory that the leader has.
-async fn report(node: &Node, reported: &Cell<Option<Generation>>) {
-    let machine = node.process.machine;
-    let inventory = node.store.as_ref().and_then(|store| store.inventory_since(reported.get()));
-    let generation = inventory.as_ref().map(|inventory| inventory.generation);
-    let cohorts = node
-        .stager
-        .iter()
-        .map(|stager| (stager.demand.hash(), stager.cohort.borrow().as_ref().map(|cohort| cohort.epoch)));
-    let heartbeat = CatalogRequest::Heartbeat(Heartbeat {
-        peer: Peer { id: node.id, address: address(machine) },
-        host: world().machines[machine].host.clone(),
-        store: node.store.is_some(),
-        inventory,
-        cohorts: cohorts.collect(),
-        revoked: 0,
-        usage: Usage::default(),
-        condition: Default::default(),
-    });
-    let Ok(CatalogResponse::Guidance(guidance)) = ask(&node.process, &heartbeat).await else {
-        panic!("the leader refused a heartbeat");
+    let voter = (index < VOTERS).then(|| Voter::start(process.clone()));
+    let parts = Parts {
+        peer: Peer { id, address: address(index) },
+        host: machine.host.clone(),
+        session: session.clone(),
+        stage_budget: Budget::new("its staging memory", MEMORY_BYTES),
+        relay: true,
+        store: store.clone(),
+        consensus: voter.as_ref().map(Voter::consensus),
     };
-    reported.set(generation.or(reported.get()).filter(|_| !guidance.send_inventory));
-    node.store.as_ref().inspect(|store| store.free(&guidance.free, guidance.surplus));
-    for (stager, cohort) in node.stager.iter().zip(guidance.cohorts.into_values()) {
-        stager.cohort.replace(Some(cohort));
-    }
+    machine.node.replace(Some(Rc::new(Node { process, product: parts.start(), session, store, voter })));
 }

@@ -6,11 +6,11 @@ use reshard_proto::{
     catalog::Change,
     message::{CatalogRequest, CatalogResponse},
 };
+use reshard_session::Session;
 
 use crate::{
     judge::{self, Question},
     process::Process,
-    voter::ask,
     world::{VOTERS, below, chance, note, random, sleep_ms, world},
 };
 
@@ -20,34 +20,34 @@ pub async fn manage(model: &'static str) {
         while !world().closing.get() {
             sleep_ms(0..600).await;
             let process = Process::new(below(world().machines.len()));
-            process.leader_guess.set(below(VOTERS));
-            world().background.spawn(async move { look(&process, model).await });
+            let session = process.session(None);
+            world().background.spawn(async move { look(&session, model).await });
         }
     };
     let edit = async {
-        let process = Process::new(below(world().machines.len()));
+        let session = Process::new(below(world().machines.len())).session(None);
         while !world().calm.get() {
-            edit(&process, model).await;
+            edit(&session, model).await;
             sleep_ms(0..5000).await;
         }
     };
     futures::join!(look, edit);
 }
 
-async fn look(process: &Process, model: &'static str) {
+async fn look(session: &Session, model: &'static str) {
     let (question, latest) = (Question::new(model), chance(0.7));
     let request = match latest {
         true => CatalogRequest::Latest { model: model.into() },
         false => CatalogRequest::Versions { model: model.into() },
     };
-    match ask(process, &request).await {
+    match session.call(&request).await {
         Ok(CatalogResponse::Numbers(numbers)) if latest => question.latest(numbers.first().map_or(0, |n| *n)),
         Ok(CatalogResponse::Numbers(numbers)) => question.versions(&numbers),
         other => panic!("{other:?} doesn't fit {request:?}"),
     }
 }
 
-async fn edit(process: &Process, model: &'static str) {
+async fn edit(session: &Session, model: &'static str) {
     let version = judge::order::newest_seen(model).saturating_sub(below(4) as u64);
     let (name, owned) = (String::from("best"), String::from(model));
     let wanted = match below(20) {
@@ -61,25 +61,25 @@ async fn edit(process: &Process, model: &'static str) {
             Change::Configure { model: owned, retain: None, durability }
         }
     };
-    _ = change(process, wanted).await;
+    _ = change(session, wanted).await;
 }
 
 /// Drains one store at a time, and only where two other hosts are left.
 pub async fn drain_stores() {
-    let (world, process) = (world(), Process::new(0));
+    let (world, session) = (world(), Process::new(0).session(None));
     while world.store_count() > VOTERS && !world.calm.get() {
         sleep_ms(0..40_000).await;
         let node = world.machines[below(world.store_count())].disk.borrow().id;
-        if world.calm.get() || change(&process, Change::Drain { node, draining: true }).await.is_err() {
+        if world.calm.get() || change(&session, Change::Drain { node, draining: true }).await.is_err() {
             continue;
         }
         sleep_ms(0..15_000).await;
-        let undone = change(&process, Change::Drain { node, draining: false }).await;
+        let undone = change(&session, Change::Drain { node, draining: false }).await;
         assert!(undone.is_ok() || undone.is_err_and(|error| error.kind == ErrorKind::NotFound));
     }
 }
 
-async fn change(process: &Process, change: Change) -> Result<CatalogResponse> {
+async fn change(session: &Session, change: Change) -> Result<CatalogResponse> {
     note("change", &change);
-    ask(process, &CatalogRequest::Change { request: random(|random| random.u64(..)), change }).await
+    session.call(&CatalogRequest::Change { request: random(|random| random.u64(..)), change }).await
 }

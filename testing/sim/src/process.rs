@@ -1,17 +1,30 @@
-//! A set of tasks that are paused and killed together.
+//! A set of tasks that are paused and killed together, and the environment that the product's code gets in it.
 
 use std::{
     cell::{Cell, RefCell},
-    future::poll_fn,
+    collections::BTreeMap,
+    future::{pending, poll_fn},
     panic::AssertUnwindSafe,
     rc::Rc,
-    task::{Poll, Waker},
+    sync::Arc,
+    task::{Context, Poll, Waker},
 };
 
-use futures::FutureExt;
-use tokio::task::{AbortHandle, spawn_local};
+use futures::{FutureExt, future::BoxFuture};
+use reshard_base::{Error, Result};
+use reshard_client::Store;
+use reshard_net::Endpoint;
+use reshard_session::{Environment, Globals, Session};
+use send_wrapper::SendWrapper;
+use tokio::runtime::Handle;
 
-use crate::{Promise, judge::broken};
+use crate::{
+    Promise, faults,
+    judge::{self, broken},
+    network::{self, Dialler},
+    tap::Tap,
+    world::{DEADLINE, VOTERS, below, chance, mishap, random, sleep_ms, world},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -22,42 +35,81 @@ enum State {
 
 pub struct Process {
     pub machine: usize,
-    /// The voter that it takes for the leader.
-    pub leader_guess: Cell<usize>,
+    /// Whether it is its machine's node.
+    pub is_node: bool,
+    pub tap: Tap,
     state: Cell<State>,
-    tasks: RefCell<Vec<AbortHandle>>,
-    woken_while_paused: RefCell<Vec<Waker>>,
+    tasks: RefCell<BTreeMap<u64, Waker>>,
+    globals: Globals,
 }
 
 impl Process {
     pub fn new(machine: usize) -> Rc<Self> {
-        Rc::new(Self {
-            machine,
-            leader_guess: Cell::new(0),
-            state: Cell::new(State::Running),
-            tasks: RefCell::default(),
-            woken_while_paused: RefCell::default(),
-        })
+        Self::with_role(machine, false)
     }
 
-    pub fn spawn(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) -> AbortHandle {
-        let (process, mut task) = (self.clone(), Box::pin(AssertUnwindSafe(task).catch_unwind()));
-        let handle = spawn_local(poll_fn(move |context| match process.state.get() {
-            State::Ended => Poll::Ready(()),
-            State::Paused => {
-                process.woken_while_paused.borrow_mut().push(context.waker().clone());
-                Poll::Pending
+    pub fn of_node(machine: usize) -> Rc<Self> {
+        Self::with_role(machine, true)
+    }
+
+    fn with_role(machine: usize, is_node: bool) -> Rc<Self> {
+        let (tap, tasks, globals) = Default::default();
+        Rc::new(Self { machine, is_node, tap, state: Cell::new(State::Running), tasks, globals })
+    }
+
+    pub fn environment(self: &Rc<Self>) -> Environment {
+        Environment::new(Arc::new(Surroundings(SendWrapper::new(self.clone()))))
+    }
+
+    /// A new way to the cluster, which starts at any voter. `own` is as for [`Session::new`].
+    pub fn session(self: &Rc<Self>, own: Option<(String, std::path::PathBuf)>) -> Arc<Session> {
+        let first = below(VOTERS);
+        let voters = (0..VOTERS).map(|turn| network::address((first + turn) % VOTERS));
+        let url = world().url.with_addresses(voters.collect());
+        let endpoint = Endpoint::over(&url, Box::new(Dialler(SendWrapper::new(self.clone()))));
+        Session::new_in(self.environment(), endpoint, chance(0.9), own)
+    }
+
+    /// Connects a client, which uses its machine's node if `by_node`.
+    pub async fn connect(self: &Rc<Self>, by_node: bool) -> Store {
+        loop {
+            let socket = by_node.then(network::socket);
+            match Store::connect_through(self.session(None), socket, DEADLINE).await {
+                Ok(store) => return store,
+                Err(_) => sleep_ms(100..500).await,
             }
-            State::Running => task.poll_unpin(context).map(|ended| {
-                if ended.is_err() {
-                    broken(Promise::Progress, "a task panicked".into());
+        }
+    }
+
+    pub fn spawn(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
+        self.environment().spawn(SendWrapper::new(Box::pin(task)));
+    }
+
+    /// Polls a task while the process runs, and drops it when the process ends.
+    async fn supervise(self: Rc<Self>, task: BoxFuture<'_, ()>) {
+        let own_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        let (number, waker) = world().scheduler.enrol(own_waker);
+        self.tasks.borrow_mut().insert(number, waker.clone());
+        let enrolment = Enrolment(&self, number);
+        let mut task = AssertUnwindSafe(task).catch_unwind();
+        let ending = poll_fn(|_| match self.state.get() {
+            State::Ended => Poll::Ready(None),
+            State::Paused => Poll::Pending,
+            State::Running => {
+                let polled = task.poll_unpin(&mut Context::from_waker(&waker));
+                if self.is_node && self.is_running() {
+                    judge::copies::notice_frees(self.machine);
                 }
-            }),
-        }));
-        let mut tasks = self.tasks.borrow_mut();
-        tasks.retain(|task| !task.is_finished());
-        tasks.push(handle.abort_handle());
-        handle.abort_handle()
+                polled.map(Some)
+            }
+        });
+        match ending.await {
+            Some(Ok(())) => return,
+            Some(Err(_)) => broken(Promise::Progress, "a task panicked".into()),
+            None => {}
+        }
+        drop((task, enrolment));
+        pending().await
     }
 
     pub fn is_running(&self) -> bool {
@@ -70,13 +122,73 @@ impl Process {
 
     pub fn set_paused(&self, paused: bool) {
         if !self.has_ended() {
-            self.state.set(if paused { State::Paused } else { State::Running });
-            self.woken_while_paused.take().into_iter().for_each(Waker::wake);
+            self.set_state(if paused { State::Paused } else { State::Running });
         }
     }
 
+    /// Its links close at once, and its tasks are dropped without another step.
     pub fn kill(&self) {
-        self.state.set(State::Ended);
-        self.tasks.take().iter().for_each(AbortHandle::abort);
+        self.set_state(State::Ended);
+        world().network.close_links_of(self);
+    }
+
+    fn set_state(&self, state: State) {
+        self.state.set(state);
+        self.tasks.borrow().values().for_each(Waker::wake_by_ref);
+    }
+}
+
+/// A task's place in its process's list.
+struct Enrolment<'a>(&'a Process, u64);
+
+impl Drop for Enrolment<'_> {
+    fn drop(&mut self) {
+        self.0.tasks.borrow_mut().remove(&self.1);
+    }
+}
+
+struct Surroundings(SendWrapper<Rc<Process>>);
+
+impl reshard_session::Process for Surroundings {
+    fn supervise<'a>(&self, task: BoxFuture<'a, ()>) -> BoxFuture<'a, ()> {
+        SendWrapper::new(Rc::clone(&self.0).supervise(task)).boxed()
+    }
+
+    fn start_blocking(&self, _: &Handle, work: Box<dyn FnOnce() + Send>) {
+        let process = Rc::clone(&self.0);
+        self.0.spawn(async move {
+            sleep_ms(0..if mishap(0.002) { 3000 } else { 40 }).await;
+            work();
+            if process.is_node {
+                faults::maybe_crash_in_write(process.machine);
+            }
+        });
+    }
+
+    fn threads(&self) -> usize {
+        1
+    }
+
+    fn random_u64(&self) -> u64 {
+        random(|random| random.u64(..))
+    }
+
+    /// The wall clock jumps about.
+    fn unix_ms(&self) -> u64 {
+        random(|random| random.u64(..1 << 42))
+    }
+
+    fn variable(&self, _: &str) -> Option<String> {
+        None
+    }
+
+    fn host_id(&self) -> Result<String> {
+        let world = world();
+        let machine = world.machines.get(self.0.machine);
+        machine.map(|machine| machine.host.clone()).ok_or_else(|| Error::invalid("it has no machine"))
+    }
+
+    fn globals(&self) -> &Globals {
+        &self.0.globals
     }
 }

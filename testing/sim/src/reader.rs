@@ -1,205 +1,188 @@
-//! A reader host: it resolves and holds versions, pulls ahead, stages, and applies.
+//! The workers of a reader host, which use the product's reader. Each is a process that keeps its arrays.
 
-use std::{
-    cell::RefCell,
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    rc::Rc,
-    time::Duration,
-};
+use std::rc::Rc;
 
-use reshard_base::{Error, Hash, Result};
-use reshard_plan::{ApplyPlan, Demand, Destinations, Layout, View};
-use reshard_proto::{
-    ExtentId, HoldId, PublishId, Selector,
-    limits::{HOLD_LEASE, HOLD_RENEWAL},
-    message::{CatalogRequest, CatalogResponse, Cohort, Cursor, Resolved},
-    pull::LossCheck,
-};
-use tokio::{
-    task::AbortHandle,
-    time::{sleep, timeout},
-};
+use reshard_client::{Destinations, Error, ErrorKind, Reader, Result, Selector, Store, VersionInfo};
+use reshard_proto::HoldId;
 
 use crate::{
-    judge,
+    faults,
+    judge::{self, Question},
+    network::flip_a_bit,
     process::Process,
-    staging::{Staging, Want},
     tensor::{Part, ROWS},
-    voter::ask,
-    world::{below, mishap, note, random, sleep_ms, world},
+    world::{DEADLINE, Job, below, chance, mishap, note, random, sleep_ms, some_ms, world},
 };
 
-/// The deadline of each of a reader's calls.
-const DEADLINE: Duration = Duration::from_secs(20);
+/// What a worker does.
+#[derive(Clone, Copy, PartialEq)]
+enum Habit {
+    /// It reads each new version of all of its machine's columns.
+    Follows,
+    /// It reads or holds any version, of half of them.
+    Browses,
+}
 
-pub struct Stager {
-    pub process: Rc<Process>,
-    pub model: &'static str,
-    pub demand: Demand,
-    pub cohort: RefCell<Option<Cohort>>,
-    /// Each with the task that pulls it.
-    pub stagings: RefCell<BTreeMap<PublishId, (Rc<Staging>, AbortHandle)>>,
+struct Worker {
+    process: Rc<Process>,
+    model: &'static str,
     view: Part,
-    holds: RefCell<BTreeSet<HoldId>>,
+    store: Store,
+    reader: Reader,
+    array: Vec<u8>,
+    /// What the array held before the last read.
+    earlier: Vec<u8>,
 }
 
-pub async fn layout(process: &Process, hash: Hash) -> Result<Layout> {
-    match ask(process, &CatalogRequest::Layout(hash)).await? {
-        CatalogResponse::Layout(bytes) => Layout::decode(&bytes),
-        other => panic!("{other:?} isn't a layout"),
+/// Tells the judge when a worker lets go of a version, or dies.
+struct Holding(HoldId);
+
+impl Drop for Holding {
+    fn drop(&mut self) {
+        judge::deletion::hold_dropped(self.0);
     }
 }
 
-/// Runs a reader that follows the newest version, one that looks at others, and their renewals.
-pub async fn run(stager: &Rc<Stager>) {
-    let follow = async {
-        let mut newest = 0;
-        while !world().closing.get() {
-            newest = stager.read(Selector::After(newest)).await.unwrap_or(newest);
+/// Starts those of a machine's workers that aren't alive.
+pub fn start(machine: usize) {
+    let world = world();
+    let Job::Stager(model, columns) = world.machines[machine].job.clone() else { return };
+    let half = columns.start..columns.start.midpoint(columns.end);
+    let mut workers = world.machines[machine].workers.borrow_mut();
+    for (place, (habit, columns)) in
+        workers.iter_mut().zip([(Habit::Follows, columns), (Habit::Browses, half)])
+    {
+        if place.as_ref().is_none_or(|process| process.has_ended()) {
+            let process = place.insert(Process::new(machine));
+            process.spawn(run(process.clone(), habit, model, Part { rows: 0..ROWS, columns }));
+        }
+    }
+}
+
+async fn run(process: Rc<Process>, habit: Habit, model: &'static str, view: Part) {
+    let store = process.connect(true).await;
+    let reader = store.reader(model, view.shards(), DEADLINE).await.expect("a reader opens without its node");
+    let array = vec![0xA5; view.shards()[0].bytes() as usize];
+    let mut worker = Worker { process, model, view, store, reader, earlier: array.clone(), array };
+    let mut newest = 0;
+    while !world().closing.get() {
+        if habit == Habit::Follows {
+            newest = worker.read(Selector::After(newest)).await.unwrap_or(newest);
             sleep_ms(1..100).await;
+            continue;
         }
-    };
-    let browse = async {
-        while !world().closing.get() {
-            sleep_ms(500..5000).await;
-            let recent = judge::order::newest_seen(stager.model).saturating_sub(below(6) as u64) + 1;
-            let choices = [Selector::Latest, Selector::Number(recent), Selector::Pin("best".into())];
-            stager.read(choices[below(choices.len())].clone()).await;
-        }
-    };
-    let renew = async {
-        loop {
-            sleep(HOLD_RENEWAL).await;
-            let renewal = CatalogRequest::Renew(stager.holds.borrow().iter().copied().collect());
-            _ = timeout(HOLD_LEASE / 3, ask(&stager.process, &renewal)).await;
-        }
-    };
-    futures::join!(follow, browse, renew);
+        sleep_ms(500..5000).await;
+        let recent = judge::order::newest_seen(model).saturating_sub(below(6) as u64) + 1;
+        let choices = [Selector::Latest, Selector::Number(recent), Selector::Pin("best".into())];
+        let selector = choices[below(choices.len())].clone();
+        if chance(0.6) {
+            worker.read(selector).await
+        } else {
+            worker.hold_and_read(selector).await
+        };
+    }
+    // It exits without a goodbye, but only once its releases are on their way.
+    let process = worker.process.clone();
+    drop(worker);
+    sleep_ms(0..100).await;
+    process.kill();
 }
 
-impl Stager {
-    pub fn new(process: Rc<Process>, model: &'static str, columns: Range<u64>) -> Rc<Self> {
-        let view = Part { rows: 0..ROWS, columns };
-        let demand = Demand::of(&view.shards()).expect("the view is valid");
-        let (cohort, stagings, holds) = Default::default();
-        Rc::new(Self { process, model, demand, cohort, stagings, view, holds })
-    }
-
+impl Worker {
     /// Gives the version, if it was read.
-    async fn read(self: &Rc<Self>, selector: Selector) -> Option<u64> {
-        let _pulling_ahead = match selector {
-            Selector::After(after) => timeout(DEADLINE, self.wait_for_newer(after)).await.ok()?,
-            _ => None,
-        };
-        let hold = HoldId(random(|random| random.u64(..)));
-        self.holds.borrow_mut().insert(hold);
-        let version = self.read_held(hold, selector).await;
-        self.holds.borrow_mut().remove(&hold);
-        judge::deletion::hold_dropped(hold);
-        let process = self.process.clone();
-        self.process.spawn(async move {
-            _ = timeout(HOLD_LEASE, ask(&process, &CatalogRequest::Release(hold))).await;
-        });
-        version
+    async fn read(&mut self, selector: Selector) -> Option<u64> {
+        let question = self.begin();
+        let staged = self.reader.stage(selector.clone(), DEADLINE).await;
+        let holding = self.held(question, &selector, staged.as_ref().map(|staged| staged.version()))?;
+        let staged = staged.ok()?;
+        self.lag(staged.version()).await;
+        self.disturb_array();
+        let before = self.array.clone();
+        let applied = staged.apply(&mut Destinations::contiguous([&mut self.array[..]]));
+        self.judge(holding, staged.version(), before, applied)
     }
 
-    async fn read_held(self: &Rc<Self>, hold: HoldId, selector: Selector) -> Option<u64> {
-        let question = judge::Question::new(self.model);
-        let resolved = timeout(DEADLINE, self.resolve(selector.clone(), hold)).await.ok()?;
-        question.resolved(&selector, &resolved);
-        let resolved = resolved.ok()?;
-        judge::deletion::hold_taken(hold, &resolved.version);
+    /// Reads straight from the stores, some time after taking a hold.
+    async fn hold_and_read(&mut self, selector: Selector) -> Option<u64> {
+        let question = self.begin();
+        let held = self.store.hold(self.model, selector.clone(), DEADLINE).await;
+        let holding = self.held(question, &selector, held.as_ref().map(|held| held.version()))?;
+        let held = held.ok()?;
+        self.lag(held.version()).await;
+        let (before, shards) = (self.array.clone(), self.view.shards());
+        let read = held.read(&shards, &mut Destinations::contiguous([&mut self.array[..]]), DEADLINE).await;
+        self.judge(holding, held.version(), before, read)
+    }
+
+    fn begin(&self) -> Question {
+        self.process.tap.hold.set(None);
+        Question::new(self.model)
+    }
+
+    /// Has the answer judged. An error is a refusal to resolve, unless a version was held by then.
+    fn held(
+        &self,
+        question: Question,
+        selector: &Selector,
+        answer: Result<&VersionInfo, &Error>,
+    ) -> Option<Holding> {
+        let hold = self.process.tap.hold.get();
+        let granted = hold.and_then(|hold| Some((hold, judge::deletion::granted(hold)?)));
+        match (answer, granted) {
+            (Ok(version), _) => {
+                let hold = hold.expect("a version comes with a hold");
+                question.resolved(selector, Ok(version.number));
+                judge::deletion::hold_taken(hold, version);
+                return Some(Holding(hold));
+            }
+            (Err(error), _) if error.kind == ErrorKind::Timeout => {}
+            (Err(error), Some((hold, version))) => judge::refusals::read_failed(hold, &version, error),
+            (Err(error), None) => question.resolved(selector, Err(error)),
+        }
+        None
+    }
+
+    async fn lag(&self, version: &VersionInfo) {
         if mishap(0.1) {
-            note("reader lags", (self.process.machine, resolved.version.number));
+            note("reader lags", (self.process.machine, version.number));
+            // A hold lapses far more often here than at a moment picked by the clock.
+            if chance(0.3) {
+                faults::pause_machine(self.process.machine, true, some_ms(30_000..70_000));
+            }
             sleep_ms(0..45_000).await;
         }
-        match timeout(DEADLINE, self.fetch(hold, &resolved)).await.ok()? {
-            Ok(bytes) => judge::reading::read(self.model, &resolved.version, &self.view, &bytes),
-            Err(error) => {
-                judge::refusals::read_failed(hold, &resolved.version, &error);
-                return None;
+    }
+
+    /// The arrays are the caller's, who may write to them between two reads.
+    fn disturb_array(&mut self) {
+        let last = self.array.clone();
+        if chance(0.15) {
+            note("array overwritten", self.process.machine);
+            match below(3) {
+                0 => flip_a_bit(&mut self.array),
+                1 => random(|random| random.fill(&mut self.array)),
+                _ => self.array.clone_from(&self.earlier),
             }
         }
-        judge::progress::read(self.process.machine, resolved.version.number);
-        Some(resolved.version.number)
+        self.earlier = last;
     }
 
-    async fn resolve(&self, selector: Selector, hold: HoldId) -> Result<Resolved> {
-        let request = CatalogRequest::Resolve { model: self.model.into(), selector, hold, by_node: true };
-        match ask(&self.process, &request).await? {
-            CatalogResponse::Resolved(resolved) => Ok(resolved),
-            other => panic!("{other:?} doesn't resolve a version"),
-        }
-    }
-
-    async fn wait_for_newer(self: &Rc<Self>, after: u64) -> Option<Want> {
-        let (mut seen, mut want) = (Cursor::default(), None);
-        loop {
-            let watch = CatalogRequest::Watch { model: self.model.into(), after, seen: Some(seen) };
-            let Ok(CatalogResponse::Announced(news)) = ask(&self.process, &watch).await else { return want };
-            seen = news.cursor;
-            note("pulling ahead", (self.process.machine, seen.publish));
-            let staging = self.staging(seen.publish, news.layout).await;
-            want = staging.ok().map(|staging| staging.want(&news.manifest));
-        }
-    }
-
-    /// The staging of a publish, begun if need be. Beginning one evicts those that nothing uses.
-    pub async fn staging(self: &Rc<Self>, publish: PublishId, hash: Hash) -> Result<Rc<Staging>> {
-        let known = self
-            .stagings
-            .borrow()
-            .values()
-            .find_map(|(staging, _)| Some(staging.layout.clone()).filter(|layout| layout.hash() == hash));
-        let layout = match known {
-            Some(layout) => layout,
-            None => Rc::new(layout(&self.process, hash).await?),
-        };
-        let mut stagings = self.stagings.borrow_mut();
-        if let Some((staging, _)) = stagings.get(&publish) {
-            return Ok(staging.clone());
-        }
-        let mut bases = stagings.values().map(|(staging, _)| staging);
-        let base = bases.rfind(|staging| staging.is_complete() && staging.layout.hash() == hash).cloned();
-        let staging = Staging::new(publish, layout, &self.demand);
-        let unused = |_: &_, (staging, _): &mut (Rc<Staging>, _)| Rc::strong_count(staging) <= 2;
-        stagings.extract_if(.., unused).for_each(|(_, (_, puller))| puller.abort());
-        let puller = self.process.spawn(staging.clone().pull(self.clone(), base));
-        stagings.insert(publish, (staging.clone(), puller));
-        Ok(staging)
-    }
-
-    async fn fetch(self: &Rc<Self>, hold: HoldId, resolved: &Resolved) -> Result<Vec<u8>> {
-        let staging = self.staging(resolved.version.publish, resolved.version.layout).await?;
-        let _want = staging.want(&resolved.manifest);
-        tokio::select! {
-            biased;
-            () = staging.completion() => {}
-            Err(error) = self.follow_repairs(&staging, hold, resolved) => return Err(error),
-        }
-        let (staged, shards) = (staging.bytes(&resolved.manifest)?, self.view.shards());
-        let apply = ApplyPlan::new(&staging.layout, &staging.plan, &View::bind(&staging.layout, &shards)?)?;
-        let mut array = vec![0xA5; shards[0].bytes() as usize];
-        apply.run(&staged, &mut Destinations::contiguous([&mut array[..]]))?;
-        Ok(array)
-    }
-
-    /// Whenever a parcel is stuck, asks where the extents are now.
-    async fn follow_repairs(&self, staging: &Staging, hold: HoldId, resolved: &Resolved) -> Result<()> {
-        let mut loss = LossCheck::new(resolved.manifest.clone());
-        loop {
-            let lacking = staging.next_stuck().await;
-            let current = self.resolve(Selector::Number(resolved.version.number), hold).await?.manifest;
-            let keeps_lacking = loss.next_round(&current, lacking.is_some());
-            if let Some(index) = lacking.filter(|_| keeps_lacking) {
-                let question = CatalogRequest::IsLost(ExtentId { publish: resolved.version.publish, index });
-                if ask(&self.process, &question).await? == CatalogResponse::Lost(true) {
-                    return Err(Error::not_found("the version is lost"));
-                }
+    fn judge(
+        &self,
+        holding: Holding,
+        version: &VersionInfo,
+        before: Vec<u8>,
+        read: Result<()>,
+    ) -> Option<u64> {
+        if let Err(error) = read {
+            judge::reading::failed(&before, &self.array, &error);
+            if error.kind != ErrorKind::Timeout {
+                judge::refusals::read_failed(holding.0, version, &error);
             }
-            staging.locate(&current);
-            sleep_ms(500..501).await;
+            return None;
         }
+        judge::reading::read(self.model, version, &self.view, &self.array);
+        judge::progress::read(self.process.machine, version.number);
+        Some(version.number)
     }
 }

@@ -1,16 +1,17 @@
-//! What trainers publish: one matrix, whose bytes follow from its [`Content`].
+//! What trainers publish: one matrix of bf16, whose bytes follow from its [`Content`].
 
 use std::ops::Range;
 
 use fastrand::Rng;
-use reshard_plan::{DType, Shard};
+use reshard_client::{DType, Shard};
 
 pub const MODELS: [&str; 2] = ["policy", "critic"];
-pub const ROWS: u64 = 24;
+pub const ROWS: u64 = 48;
 pub const COLUMNS: u64 = 64;
-/// Every this many steps, all elements change. In between, a few do.
-const DENSE_EVERY: u64 = 5;
-const CHANGES_PER_STEP: usize = 20;
+const ELEMENTS: usize = (ROWS * COLUMNS) as usize;
+/// The kinds of launch: every how many steps all elements change, and how many do in each other step.
+const REGIMES: [(u64, usize); 4] =
+    [(5, ELEMENTS / 32), (5, ELEMENTS / 100), (50, ELEMENTS / 32), (50, ELEMENTS / 7)];
 
 /// A box of the matrix.
 #[derive(Clone, Debug)]
@@ -20,10 +21,10 @@ pub struct Part {
 }
 
 impl Part {
-    pub fn shards(&self) -> [Shard; 1] {
+    pub fn shards(&self) -> Vec<Shard> {
         let Self { rows, columns } = self;
         let size = [rows.end - rows.start, columns.end - columns.start];
-        [Shard::part("w", DType::U8, &[ROWS, COLUMNS], &[rows.start, columns.start], &size)]
+        vec![Shard::part("w", DType::BF16, &[ROWS, COLUMNS], &[rows.start, columns.start], &size)]
     }
 }
 
@@ -45,14 +46,17 @@ impl Content {
     }
 
     pub fn bytes(self, part: &Part) -> Vec<u8> {
-        let mut random = Rng::with_seed(self.launch.wrapping_add(self.step / DENSE_EVERY));
-        let mut matrix = vec![0; (ROWS * COLUMNS) as usize];
-        random.fill(&mut matrix);
-        for _ in 0..(self.step % DENSE_EVERY) as usize * CHANGES_PER_STEP {
-            matrix[random.usize(..(ROWS * COLUMNS) as usize)] = random.u8(..);
+        let (dense_every, changes_per_step) = REGIMES[self.launch as usize % REGIMES.len()];
+        let mut random = Rng::with_seed(self.launch.wrapping_add(self.step / dense_every));
+        let mut matrix: Vec<u16> = (0..ELEMENTS).map(|_| random.u16(..)).collect();
+        for _ in 0..(self.step % dense_every) as usize * changes_per_step {
+            // As in training, most elements move to a neighbouring value.
+            let change = if random.u8(..8) == 0 { random.i16(..) } else { random.i16(-2..=2) };
+            let element = &mut matrix[random.usize(..ELEMENTS)];
+            *element = element.wrapping_add_signed(change);
         }
         let places =
             part.rows.clone().flat_map(|row| part.columns.clone().map(move |column| row * COLUMNS + column));
-        places.map(|place| matrix[place as usize]).collect()
+        places.flat_map(|place| matrix[place as usize].to_le_bytes()).collect()
     }
 }

@@ -6,9 +6,9 @@ use tokio::time::timeout;
 
 use crate::{
     process::Process,
+    rank,
     tensor::{COLUMNS, Part, ROWS},
     world::{below, chance, note, random, sleep_ms, some_ms, until, world},
-    writer,
 };
 
 pub struct Launch {
@@ -36,7 +36,7 @@ impl Launch {
             model,
             run: run.unwrap_or_else(|| format!("run{id}")),
             world_size: 1 + below(4) as u32,
-            steps: 2 + below(10) as u64,
+            steps: 2 + below(if chance(0.1) { 40 } else { 10 }) as u64,
             by_rows: chance(0.7),
             recoveries: if chance(0.5) { 3 } else { 0 },
             gives_steps: chance(0.5),
@@ -62,7 +62,7 @@ impl Launch {
             let process = Process::new(below(world.machines.len()));
             let (launch, own) = (self.clone(), process.clone());
             process.spawn(async move {
-                let ending = writer::run(&own, &launch, rank).await;
+                let ending = rank::run(&own, &launch, rank).await;
                 note(if ending.is_ok() { "rank finished" } else { "rank failed" }, (launch.id, rank, ending));
                 own.kill();
             });

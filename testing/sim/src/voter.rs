@@ -1,173 +1,222 @@
-//! Driving the real [`Leader`] as a node does, and asking it as a client does.
+//! One voter's view of the modelled log, which the product's node leads from as it would from Raft.
 
-use std::{collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+    sync::Arc,
+    time::Duration,
+};
 
-use fastrand::Rng;
-use futures::{FutureExt, StreamExt, future::LocalBoxFuture, stream::FuturesUnordered};
-use reshard_base::Result;
+use futures::{FutureExt, future::BoxFuture};
+use reshard_base::{Error, NodeId, Result, Sighting, Stamp};
+use reshard_node::parts::{Consensus, Leadership, VoterInfo};
 use reshard_proto::{
-    Time,
-    leader::{Action, Call, Clock, Event, Leader, TICK},
+    HoldId,
+    catalog::{Catalog, Command, Outcome},
+    leader::{Action, Call, Clock, Event, Leader, SealJob, Ticket},
     message::{CatalogRequest, CatalogResponse},
 };
+use send_wrapper::SendWrapper;
 use tokio::{
-    sync::{mpsc, oneshot},
-    time::{MissedTickBehavior, interval, sleep, timeout},
+    sync::watch,
+    time::{sleep, timeout},
 };
 
 use crate::{
-    judge, log,
-    network::{address, call},
-    node::Node,
+    faults, judge,
+    log::{self, Replica},
+    network::address,
     process::Process,
-    store,
-    world::{VOTERS, below, mishap, note, now, random, sleep_ms, world},
+    world::{VOTERS, below, mishap, note, sleep_ms, world},
 };
 
 /// How long a proposal or a barrier may take.
 const DEADLINE: Duration = Duration::from_secs(5);
-/// The most that the leader's clock moves between two events.
-const MAX_CLOCK_STEP: Duration = Duration::from_millis(250);
-/// The most ticks for which a leader carries on without a quorum.
-const MAX_TICKS_UNAWARE: usize = 80;
+/// How often a voter looks at who leads.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// The most looks for which a leader carries on without a quorum.
+const MAX_LOOKS_UNAWARE: usize = 20;
 /// Small, so that a rank has several.
-const EXTENT_BYTES: usize = 256;
+const EXTENT_BYTES: usize = 1024;
 
-type Reply = oneshot::Sender<Result<CatalogResponse>>;
-type Replies = BTreeMap<Call, Reply>;
-
-/// The way to a voter's leader.
-pub type Inbox = mpsc::UnboundedSender<(Event, Option<Reply>)>;
-
-/// Asks the leader until it gives an answer that trying again wouldn't change.
-pub async fn ask(caller: &Process, request: &CatalogRequest) -> Result<CatalogResponse> {
-    let mut failures = 0;
-    loop {
-        let (voter, request) = (caller.leader_guess.get(), request.clone());
-        match call(caller, &address(voter), async |node| serve(&node, request).await).await {
-            Ok(CatalogResponse::Elsewhere(_)) => {}
-            Err(error) if error.is_transient() => {}
-            answer => return answer,
-        }
-        if caller.leader_guess.get() == voter {
-            caller.leader_guess.set((voter + 1) % VOTERS);
-        }
-        sleep_ms(failures * 5..failures * 15 + 1).await;
-        failures = (failures + 1).min(15);
-    }
+pub struct Voter {
+    pub process: Rc<Process>,
+    pub replica: RefCell<Replica>,
+    leadership: watch::Sender<Leadership>,
+    /// The last term that it won.
+    term: Cell<u64>,
+    /// For how many more looks it would lead without a quorum.
+    looks_left: Cell<usize>,
+    /// The holds that the unanswered calls ask for.
+    resolving: RefCell<BTreeMap<Call, HoldId>>,
 }
 
-async fn serve(node: &Node, request: CatalogRequest) -> Result<CatalogResponse> {
-    struct HangUp(Inbox, Call);
-    impl Drop for HangUp {
-        fn drop(&mut self) {
-            if self.1 != ANSWERED {
-                _ = self.0.send((Event::Hangup(self.1), None));
+impl Voter {
+    pub fn start(process: Rc<Process>) -> Rc<Self> {
+        let replica = Replica::restore(world().machines[process.machine].disk.borrow().snapshot.as_deref());
+        let leadership = watch::Sender::new(Leadership::Following { leader: None });
+        let (term, looks_left, resolving) = Default::default();
+        let voter =
+            Rc::new(Self { process, replica: replica.into(), leadership, term, looks_left, resolving });
+        let looking = voter.clone();
+        voter.process.spawn(async move {
+            loop {
+                sleep(LOOK_EVERY).await;
+                looking.look_around();
+            }
+        });
+        voter
+    }
+
+    pub fn consensus(self: &Rc<Self>) -> Arc<dyn Consensus> {
+        Arc::new(Seat(SendWrapper::new(self.clone())))
+    }
+
+    pub fn take_office(&self, term: u64) {
+        self.term.set(term);
+        self.looks_left.set(below(MAX_LOOKS_UNAWARE));
+        self.leadership.send_replace(Leadership::Leading { term });
+    }
+
+    /// A leader notices late that it has been replaced, and starts afresh when a lost quorum returns.
+    fn look_around(&self) {
+        let (world, term) = (world(), self.term.get());
+        let leads = matches!(*self.leadership.borrow(), Leadership::Leading { .. });
+        match (leads, log::is_in_office(term)) {
+            (true, true) => {}
+            (true, false) if self.looks_left.get() > 0 => self.looks_left.update(|left| left - 1),
+            (false, true) => {
+                note("leader starts afresh", term);
+                self.take_office(term);
+            }
+            (_, false) => {
+                let log = world.log.borrow();
+                let is_heard = |leader: &&Rc<Self>| {
+                    let (from, to) = (leader.process.machine, self.process.machine);
+                    from != to && leader.process.is_running() && world.network.joins(from, to)
+                };
+                let leader =
+                    log.leader.as_ref().filter(is_heard).map(|leader| address(leader.process.machine));
+                if leader.is_some() {
+                    log.catch_up(self);
+                }
+                let now = Leadership::Following { leader };
+                self.leadership.send_if_modified(|before| std::mem::replace(before, now.clone()) != now);
             }
         }
     }
-    const ANSWERED: Call = Call(0);
-    let elsewhere = Ok(CatalogResponse::Elsewhere(None));
-    let Some(inbox) = node.inbox.borrow().clone() else { return elsewhere };
-    let (call, (sender, reply)) = (Call(random(|random| random.u64(1..))), oneshot::channel());
-    _ = inbox.send((Event::Request(call, request), Some(sender)));
-    let mut hang_up = HangUp(inbox, call);
-    let response = reply.await.unwrap_or(elsewhere);
-    hang_up.1 = ANSWERED;
-    response
-}
 
-/// Leads for one term. Like a node, it starts afresh when a proposal fails or a lost quorum returns.
-pub async fn lead(node: Rc<Node>, term: u64) {
-    while log::is_current(term) {
-        if log::is_in_office(term) {
-            run_leader(&node, term).await;
-            node.inbox.take();
-            note(if log::is_current(term) { "leader starts afresh" } else { "leader steps down" }, term);
+    fn hears(&self, call: Call, request: &CatalogRequest) {
+        match log::is_current(self.term.get()) {
+            true => judge::deletion::leader_hears(request),
+            false => note("request to a deposed leader", ()),
         }
-        sleep(TICK).await;
-    }
-}
-
-async fn run_leader(node: &Rc<Node>, term: u64) {
-    let (inbox, mut inputs) = mpsc::unbounded_channel();
-    node.inbox.replace(Some(inbox));
-    let mut leader = Leader::new(random(|random| random.u64(..)), Time::ZERO);
-    let (mut running, mut replies, mut tick) = (FuturesUnordered::new(), Replies::new(), interval(TICK));
-    tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let (mut elapsed, mut last, mut ticks_unaware) = (Time::ZERO, now(), 0);
-    let notices_after = below(MAX_TICKS_UNAWARE);
-    while ticks_unaware <= notices_after {
-        let (event, reply) = tokio::select! {
-            biased;
-            Some(event) = running.next() => match event {
-                Some(event) => (event, None),
-                None => return,
-            },
-            Some(input) = inputs.recv() => input,
-            _ = tick.tick() => (Event::Tick, None),
-        };
-        match &event {
-            Event::Tick => ticks_unaware = if log::is_in_office(term) { 0 } else { ticks_unaware + 1 },
-            Event::Hangup(call) => drop(replies.remove(call)),
-            Event::Request(call, request) => {
-                replies.extend(reply.map(|reply| (*call, reply)));
-                match log::is_current(term) {
-                    true => judge::deletion::leader_hears(request),
-                    false => note("request to a deposed leader", ()),
-                }
+        match request {
+            CatalogRequest::Resolve { hold, .. } => _ = self.resolving.borrow_mut().insert(call, *hold),
+            CatalogRequest::Receipt(receipt) if receipt.closing.is_some() => {
+                judge::saving::rank_closes(receipt.publish, receipt.rank);
             }
             _ => {}
         }
-        elapsed += (now() - std::mem::replace(&mut last, now())).min(MAX_CLOCK_STEP);
-        // The wall clock jumps about.
-        let clock = Clock { now: elapsed, unix_ms: random(Rng::f64).to_bits() >> 24 };
-        let actions = leader.handle(clock, &node.replica.borrow().catalog, event);
-        running.extend(actions.into_iter().filter_map(|action| start(node, term, &mut replies, action)));
     }
-}
 
-/// The work gives `None` if the leader must start afresh.
-fn start<'a>(
-    node: &'a Node,
-    term: u64,
-    replies: &mut Replies,
-    action: Action,
-) -> Option<LocalBoxFuture<'a, Option<Event>>> {
-    if let Action::Reply(call, response) = action {
-        _ = replies.remove(&call)?.send(response);
-        return None;
-    }
-    Some(perform(&node.process, term, action).boxed_local())
-}
-
-async fn perform(process: &Process, term: u64, action: Action) -> Option<Event> {
-    Some(match action {
-        Action::Reply(..) => unreachable!("a reply takes no work"),
-        Action::Propose(ticket, command) => {
-            // Faults are far likelier here than at a moment picked by the clock.
-            if mishap(0.01) {
-                world().background.spawn(crate::faults::upset_leader());
+    fn answers(&self, call: Call, response: &Result<CatalogResponse>) {
+        let hold = self.resolving.borrow_mut().remove(&call);
+        match (response, hold) {
+            (Ok(CatalogResponse::Resolved(resolved)), Some(hold)) => {
+                judge::deletion::hold_granted(hold, &resolved.version);
             }
-            Event::Applied(ticket, timeout(DEADLINE, log::propose(term, command)).await.ok()?)
+            (Ok(CatalogResponse::Announced(news)), _) => note("pulling ahead", news.cursor),
+            (Ok(CatalogResponse::Redo { lost, .. }), _) => note("redo", lost),
+            _ => {}
         }
-        Action::Barrier(ticket) => {
-            timeout(DEADLINE, log::barrier(term)).await.map(|()| Event::Passed(ticket)).ok()?
+    }
+}
+
+struct Seat(SendWrapper<Rc<Voter>>);
+
+fn in_time<'a, T: 'a>(work: impl Future<Output = T> + 'a) -> BoxFuture<'a, Result<T>> {
+    let late = |_| Error::unavailable("no quorum has answered");
+    SendWrapper::new(async move { timeout(DEADLINE, work).await.map_err(late) }).boxed()
+}
+
+impl Consensus for Seat {
+    fn look(&self, look: &mut dyn FnMut(&Catalog)) {
+        look(&self.0.replica.borrow().catalog);
+    }
+
+    fn decide(&self, leader: &mut Leader, clock: Clock, event: Event) -> Vec<Action> {
+        if let Event::Request(call, request) = &event {
+            self.0.hears(*call, request);
         }
-        Action::Seal(ticket, job) => {
+        let actions = leader.handle(clock, &self.0.replica.borrow().catalog, event);
+        for action in &actions {
+            if let Action::Reply(call, response) = action {
+                self.0.answers(*call, response);
+            }
+        }
+        actions
+    }
+
+    fn seal(&self, ticket: Ticket, job: SealJob) -> BoxFuture<'_, Event> {
+        Box::pin(async move {
             sleep_ms(0..if mishap(0.1) { 3000 } else { 30 }).await;
             Event::Sealed(ticket, job.run_with_extent_bytes(EXTENT_BYTES))
+        })
+    }
+
+    fn propose(&self, command: Command) -> BoxFuture<'_, Result<Result<Outcome>>> {
+        // Faults are far likelier here than at a moment picked by the clock.
+        if mishap(0.01) {
+            world().background.spawn(faults::upset_leader());
         }
-        Action::Confirm { ticket, store, publish, extents, durability } => {
-            let confirm = async move |node: Rc<Node>| {
-                store::Store::meant(&node, store.id)?.confirm(publish, &extents, durability)
-            };
-            Event::Answered(ticket, call(process, &store.address, confirm).await)
-        }
-        Action::Repair { ticket, store, order } => {
-            let repair =
-                async move |node: Rc<Node>| store::Store::meant(&node, store.id)?.repair(&order).await;
-            Event::Answered(ticket, call(process, &store.address, repair).await)
-        }
-    })
+        in_time(log::propose(self.0.term.get(), command))
+    }
+
+    fn read_barrier(&self) -> BoxFuture<'_, Result<()>> {
+        in_time(log::barrier(self.0.term.get()))
+    }
+
+    fn remove_voter(&self, _: NodeId) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { Err(Error::invalid("the modelled log has fixed voters")) })
+    }
+
+    fn leadership(&self) -> watch::Receiver<Leadership> {
+        self.0.leadership.subscribe()
+    }
+
+    fn has_recovered(&self) -> bool {
+        true
+    }
+
+    fn sighting(&self, _: Stamp) -> Sighting {
+        let stamp = Stamp { entries: self.log_entries(), ..Stamp::default() };
+        Sighting { stamp, voters: (0..VOTERS).map(address).collect() }
+    }
+
+    fn covers(&self, stamp: Stamp) -> bool {
+        stamp.entries <= self.log_entries()
+    }
+
+    fn hear_node(&self, _: &str, seen: Stamp) -> bool {
+        self.covers(seen)
+    }
+
+    fn outweighs(&self, _: Stamp) -> bool {
+        false
+    }
+
+    fn voters(&self) -> Vec<VoterInfo> {
+        Vec::new()
+    }
+
+    fn traffic(&self) -> (u64, u64) {
+        (0, 0)
+    }
+
+    /// It counts one for the founding, so that no stamp is the default.
+    fn log_entries(&self) -> u64 {
+        self.0.replica.borrow().applied as u64 + 1
+    }
 }

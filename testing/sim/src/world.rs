@@ -11,6 +11,7 @@ use std::{
 
 use fastrand::Rng;
 use reshard_base::{Checksum, NodeId, encode};
+use reshard_net::Url;
 use reshard_proto::Time;
 use tokio::{
     sync::Notify,
@@ -18,12 +19,21 @@ use tokio::{
 };
 
 use crate::{
-    Report, Violation, judge::Judge, log::Log, network::Network, node::Node, process::Process, store::Disk,
+    Report, Violation,
+    disk::Disk,
+    judge::Judge,
+    log::Log,
+    network::{Network, address},
+    node::Node,
+    process::Process,
+    scheduler::Scheduler,
     tensor::MODELS,
 };
 
 /// The first machines vote.
 pub const VOTERS: usize = 3;
+/// The timeout that users give a call that may not wait for ever.
+pub const DEADLINE: Duration = Duration::from_secs(20);
 
 thread_local! {
     static WORLD: RefCell<Option<Rc<World>>> = const { RefCell::new(None) };
@@ -41,13 +51,17 @@ pub struct Machine {
     /// Its failure domain.
     pub host: String,
     pub job: Job,
-    pub disk: RefCell<Disk>,
+    pub disk: Rc<RefCell<Disk>>,
     /// `None` while it is down.
     pub node: RefCell<Option<Rc<Node>>>,
+    /// The processes of its readers.
+    pub workers: RefCell<[Option<Rc<Process>>; 2]>,
 }
 
 pub struct World {
     pub machines: Vec<Machine>,
+    pub url: Url,
+    pub scheduler: Scheduler,
     pub network: Network,
     pub log: RefCell<Log>,
     pub judge: Judge,
@@ -80,11 +94,14 @@ impl World {
         let machines = jobs.enumerate().map(|(index, job)| Machine {
             host: format!("host{}", if index < stores { index % hosts } else { index }),
             job,
-            disk: RefCell::new(Disk::new(NodeId(random.u64(..)))),
+            disk: Rc::new(RefCell::new(Disk::new(NodeId(random.u64(..))))),
+            workers: RefCell::default(),
             node: RefCell::default(),
         });
         WORLD.set(Some(Rc::new(Self {
             machines: machines.collect(),
+            url: Url::from_secret(vec![address(0)], true, b"simulated"),
+            scheduler: Scheduler::default(),
             network: Network::new(&mut random),
             log: RefCell::default(),
             judge: Judge::default(),
@@ -117,6 +134,12 @@ impl World {
     /// The machine's node, if it is up.
     pub fn node(&self, machine: usize) -> Option<Rc<Node>> {
         self.machines[machine].node.borrow().clone()
+    }
+
+    /// The ranks and the readers that are alive.
+    pub fn clients(&self) -> Vec<Rc<Process>> {
+        let workers = self.machines.iter().flat_map(|machine| machine.workers.borrow().clone()).flatten();
+        self.ranks.borrow().iter().cloned().chain(workers).filter(|client| !client.has_ended()).collect()
     }
 
     /// The stores are the first machines.

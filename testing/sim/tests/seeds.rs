@@ -6,15 +6,17 @@ use std::{collections::BTreeMap, env, ops::Range, sync::Mutex, thread};
 use reshard_sim::{Report, run};
 
 const DEFAULT_SEEDS: Range<u64> = 0..100;
+/// More threads only wait for each other, since every buffer is mapped into one address space.
+const MAX_THREADS: usize = 8;
 
 /// A run that checks nothing passes too, so the default seeds must reach all of these.
 const MUST_HAPPEN: &[&str] = &[
     "all lose power",
+    "array overwritten",
     "copy repaired",
     "crash",
+    "crash during a write",
     "damage found",
-    "delta doubled",
-    "delta missed",
     "disk full",
     "duplicate",
     "hold lapsed",
@@ -24,7 +26,9 @@ const MUST_HAPPEN: &[&str] = &[
     "parcel relayed",
     "partition",
     "pause",
+    "payload blanked",
     "payload damaged",
+    "payload replayed",
     "proposal committed by the next leader",
     "proposal lost",
     "publish freed",
@@ -33,12 +37,14 @@ const MUST_HAPPEN: &[&str] = &[
     "rank killed",
     "ranks apart",
     "read refused",
+    "reader killed",
     "redo",
     "request to a deposed leader",
     "rollback",
     "step skipped",
     "store lost for good",
     "surplus freed",
+    "unsynced write torn",
     "version deleted",
     "version read",
     "wipe",
@@ -54,7 +60,7 @@ fn run_all(seeds: Range<u64>) -> BTreeMap<u64, Report> {
     let (seeds, reports) = (Mutex::new(seeds), Mutex::new(BTreeMap::new()));
     let next = || seeds.lock().unwrap().next();
     thread::scope(|scope| {
-        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS) {
             scope.spawn(|| {
                 while let Some(seed) = next() {
                     let report = run(seed, env::var_os("RESHARD_SIM_TRACE").is_some());

@@ -4,16 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::Result;
 use reshard_proto::{
-    HoldId, PublishId, Time, VersionInfo,
+    ExtentId, HoldId, PublishId, Time, VersionInfo,
     catalog::{Catalog, Change, Command, Outcome},
     limits::HOLD_LEASE,
     message::CatalogRequest,
 };
 
-use crate::{
-    store::Disk,
-    world::{note, now, world},
-};
+use super::copies;
+use crate::world::{note, now, world};
 
 struct Lease {
     /// When a leader last heard of it.
@@ -25,6 +23,8 @@ struct Lease {
 #[derive(Default)]
 pub(super) struct Record {
     leases: BTreeMap<HoldId, Lease>,
+    /// What a leader has given for each hold.
+    granted: BTreeMap<HoldId, VersionInfo>,
     /// What readers were told that they hold.
     held: BTreeMap<HoldId, PublishId>,
     /// By model and name.
@@ -51,6 +51,14 @@ pub(super) fn has_lapsed(hold: HoldId) -> bool {
     let world = world();
     let lease = &world.judge.deletion.borrow().leases[&hold];
     lease.lapsed || now() > lease.heard + HOLD_LEASE
+}
+
+pub fn hold_granted(hold: HoldId, version: &VersionInfo) {
+    world().judge.deletion.borrow_mut().granted.insert(hold, version.clone());
+}
+
+pub fn granted(hold: HoldId) -> Option<VersionInfo> {
+    world().judge.deletion.borrow().granted.get(&hold).cloned()
 }
 
 pub fn hold_taken(hold: HoldId, version: &VersionInfo) {
@@ -105,23 +113,24 @@ pub(super) fn deleted(model: &str, version: &VersionInfo, catalog: &Catalog) {
     require!(Deletion, removed || newer >= retain, "version {number} went with {newer} of {retain} newer");
 }
 
-pub fn freed(publish: PublishId) {
-    let world = world();
-    let is_version = super::versions(&world.log.borrow().catalog).any(|(_, it)| it.info.publish == publish);
-    require!(Deletion, !is_version, "a store freed {publish:?}, which is a version");
-    world.judge.deletion.borrow_mut().freed.insert(publish);
+/// A store has freed a publish that is no version. One that frees part of a version is judged with promise 1.
+pub(super) fn freed(publish: PublishId) {
+    world().judge.deletion.borrow_mut().freed.insert(publish);
 }
 
 /// A file that no manifest needs. What is left of an extent that is lost may stay as long as its version.
-fn garbage(catalog: &Catalog, disk: &Disk) -> Option<String> {
+fn garbage(catalog: &Catalog, machine: usize) -> Option<String> {
+    let (store, has) = (world().machines[machine].disk.borrow().id, copies::inventory(machine)?);
     let extents: BTreeMap<_, _> = catalog.extents().collect();
-    let is_lost =
-        |id| extents.get(id).is_some_and(|placed| super::saving::good_hosts(*id, placed).is_empty());
-    let is_held = |id| extents.get(id).is_some_and(|placed| placed.holders.contains(&disk.id));
-    let mut unneeded = disk.copies.keys().filter(|id| !is_held(*id)).chain(disk.quarantine.keys());
-    let nameless = !disk.nameless.is_empty() && !extents.keys().any(is_lost);
-    (unneeded.find(|id| !is_lost(*id)).map(|id| format!("{id} is never freed on {}", disk.id)))
-        .or(nameless.then(|| format!("the nameless files of {} are never freed", disk.id)))
+    let is_lost = |id: &ExtentId| {
+        extents.get(id).is_some_and(|placed| super::saving::good_hosts(*id, placed).is_empty())
+    };
+    let is_held = |id: &ExtentId| extents.get(id).is_some_and(|placed| placed.holders.contains(&store));
+    let mut unneeded = has.sound.iter().filter(|id| !is_held(id)).chain(has.damaged.iter());
+    let nameless = has.nameless && !extents.keys().any(is_lost);
+    (unneeded.find(|id| !is_lost(id)).map(|id| format!("{id} is never freed on {store}")))
+        .or(nameless.then(|| format!("the nameless files of {store} are never freed")))
+        .or_else(|| copies::unlisted_file(machine))
 }
 
 /// Once everyone has left: what is still kept for no reason.
@@ -136,7 +145,7 @@ pub(super) fn leftover(catalog: &Catalog) -> Option<String> {
             && !record.pins.iter().any(|((model, _), pinned)| model == *name && *pinned == number)
     });
     let layouts: BTreeSet<_> = super::versions(catalog).map(|(_, version)| version.info.layout).collect();
-    let garbage = world.machines.iter().find_map(|machine| garbage(catalog, &machine.disk.borrow()));
+    let garbage = (0..world.store_count()).find_map(|machine| garbage(catalog, machine));
     let layout = catalog.layouts.keys().find(|layout| !layouts.contains(layout));
     (catalog.holds.keys().next().map(|hold| format!("{hold:?} never ends")))
         .or(unkept.map(|(model, version)| format!("version {} of {model:?} stays", version.info.number)))

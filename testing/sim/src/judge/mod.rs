@@ -10,6 +10,7 @@ macro_rules! require {
     };
 }
 
+pub mod copies;
 pub mod deletion;
 pub mod order;
 pub mod progress;
@@ -18,13 +19,12 @@ pub mod recovery;
 pub mod refusals;
 pub mod saving;
 
-use std::{cell::RefCell, collections::BTreeMap, fmt};
+use std::{cell::RefCell, collections::BTreeMap, fmt, sync::atomic::Ordering::Relaxed};
 
-use reshard_base::Result;
+use reshard_base::{Error, Result};
 use reshard_proto::{
     PublishId, Selector, Time, VersionInfo,
     catalog::{Catalog, Command, Outcome, Version},
-    message::Resolved,
 };
 
 use crate::{
@@ -81,6 +81,7 @@ struct Committed {
 pub struct Judge {
     /// By model and number.
     history: RefCell<BTreeMap<(String, u64), Committed>>,
+    copies: RefCell<copies::Record>,
     saving: RefCell<saving::Record>,
     reading: RefCell<reading::Record>,
     order: RefCell<order::Record>,
@@ -145,15 +146,16 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
     }
 }
 
-/// A rank was told its publish's outcome.
-pub fn told(model: &str, publish: PublishId, content: Content, outcome: &Result<u64>) {
+/// A rank was told its publish's outcome. The publish has no name if the rank sent no receipt for it, as when the
+/// step had been saved before the group reopened.
+pub fn told(model: &str, publish: Option<PublishId>, content: Content, outcome: &Result<u64>) {
     match outcome {
         Ok(number) => {
-            saving::acknowledged(model, *number, publish);
+            publish.inspect(|publish| saving::acknowledged(model, *number, *publish));
             reading::acknowledged(model, *number, content);
             order::seen(model, *number);
         }
-        Err(error) => refusals::publish_failed(publish, error),
+        Err(error) => _ = publish.inspect(|publish| refusals::publish_failed(*publish, error)),
     }
 }
 
@@ -179,12 +181,12 @@ impl Question {
         refusals::listed(&self, numbers);
     }
 
-    pub fn resolved(self, selector: &Selector, answer: &Result<Resolved>) {
-        if let Ok(Resolved { version, .. }) = answer {
+    pub fn resolved(self, selector: &Selector, answer: Result<u64, &Error>) {
+        if let Ok(number) = answer {
             match selector {
-                Selector::Latest => order::latest(&self, version.number),
-                Selector::After(_) => order::newest(&self, version.number),
-                _ => order::seen(self.model, version.number),
+                Selector::Latest => order::latest(&self, number),
+                Selector::After(_) => order::newest(&self, number),
+                _ => order::seen(self.model, number),
             }
         }
         refusals::resolved(&self, selector, answer);
@@ -196,5 +198,9 @@ pub async fn patrol() {
     loop {
         sleep_ms(0..2000).await;
         saving::check_survival();
+        for node in (0..world().machines.len()).filter_map(|machine| world().node(machine)) {
+            let cancelled = node.session.counters.cancelled.swap(0, Relaxed);
+            (0..cancelled).for_each(|_| note("pull cancelled", node.process.machine));
+        }
     }
 }

@@ -12,7 +12,6 @@ use crate::{
     process::Process,
     tensor::MODELS,
     trainer::Launch,
-    voter::ask,
     world::{Job, now, world},
 };
 
@@ -68,14 +67,17 @@ async fn copies_return() {
     eventually(Promise::Progress, async || {
         let log = world.log.borrow();
         let mut extents = log.catalog.extents();
-        let short = extents
-            .find(|(id, placed)| saving::good_hosts(*id, placed).len() < 2 && saving::is_recoverable(placed));
+        let short = extents.find(|(id, placed)| {
+            saving::good_hosts(*id, placed).len() < 2 && saving::is_recoverable(*id, placed)
+        });
         short.map(|(id, placed)| format!("{id} stays short of copies: {placed:?}"))
     })
     .await;
-    eventually(Promise::Recovery, async || match ask(&Process::new(0), &CatalogRequest::Status).await {
-        Ok(CatalogResponse::Status(status)) => recovery::misreport(&status, &world.log.borrow().catalog),
-        other => panic!("{other:?} isn't a status"),
+    eventually(Promise::Recovery, async || {
+        match Process::new(0).session(None).call(&CatalogRequest::Status).await {
+            Ok(CatalogResponse::Status(status)) => recovery::misreport(&status, &world.log.borrow().catalog),
+            other => panic!("{other:?} isn't a status"),
+        }
     })
     .await;
     saving::check_survival();

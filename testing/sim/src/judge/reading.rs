@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reshard_base::Result;
+use reshard_base::{Error, Result};
 use reshard_proto::{
     VersionInfo,
     catalog::{Command, Outcome},
@@ -42,4 +42,8 @@ pub fn read(model: &str, version: &VersionInfo, view: &Part, bytes: &[u8]) {
     note("version read", (model, number));
     let right = content(model, number).is_some_and(|content| content.bytes(view) == bytes);
     require!(Reading, right, "a read of version {number} of {model:?} gave wrong bytes");
+}
+
+pub fn failed(before: &[u8], after: &[u8], error: &Error) {
+    require!(Reading, before == after, "a read changed the arrays, and then failed: {error}");
 }

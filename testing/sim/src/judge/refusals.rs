@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use reshard_base::{Error, ErrorKind, Result};
-use reshard_proto::{HoldId, PublishId, Selector, VersionInfo, message::Resolved};
+use reshard_base::{Error, ErrorKind};
+use reshard_proto::{HoldId, PublishId, Selector, VersionInfo};
 
 use super::{Committed, Question, deletion, saving};
 use crate::world::{note, world};
@@ -50,9 +50,9 @@ pub(super) fn listed(question: &Question, numbers: &[u64]) {
     }
 }
 
-pub(super) fn resolved(question: &Question, selector: &Selector, answer: &Result<Resolved>) {
+pub(super) fn resolved(question: &Question, selector: &Selector, answer: Result<u64, &Error>) {
     let version = |number| super::committed(question.model, number);
-    let right = match (selector, answer.as_ref().map(|resolved| resolved.version.number)) {
+    let right = match (selector, answer) {
         (Selector::Number(asked), Ok(number)) if number != *asked => false,
         (Selector::After(after), Ok(number)) if number <= *after => false,
         (_, Ok(number)) => version(number).is_some_and(|version| !version.was_gone_before(question)),

@@ -11,10 +11,8 @@ use reshard_proto::{
     catalog::{Catalog, Command, Version},
 };
 
-use crate::{
-    store::Copy,
-    world::{now, world},
-};
+use super::copies::{self, Replica};
+use crate::world::{note, now, world};
 
 /// Losses that are closer together count as a double failure: repair may be counting on the first copy.
 const BETWEEN_LOSSES: Duration = Duration::from_secs(12);
@@ -22,7 +20,9 @@ const BETWEEN_LOSSES: Duration = Duration::from_secs(12);
 struct Loss {
     time: Time,
     host: String,
-    durability: Durability,
+    replica: Replica,
+    /// When its store last listed it as sound all the same, having had no reason to read it.
+    unnoticed_at: Time,
 }
 
 #[derive(Default)]
@@ -30,6 +30,7 @@ pub(super) struct Record {
     losses: BTreeMap<(ExtentId, NodeId), Loss>,
     /// When the last rank first said that it was done.
     closed: BTreeMap<PublishId, Time>,
+    closers: BTreeSet<(PublishId, u32)>,
     /// Publishes that have met more failures than they are promised to survive.
     excused: BTreeSet<PublishId>,
     all_excused: bool,
@@ -37,23 +38,40 @@ pub(super) struct Record {
     moved: BTreeMap<(ExtentId, NodeId), Time>,
 }
 
-/// A fault took this copy.
-pub fn copy_lost(machine: usize, copy: &Copy) {
+/// Runs a fault, and notes the copies that it takes from the machine.
+pub fn count_losses(machine: usize, fault: impl FnOnce()) {
     let world = world();
-    let machine = &world.machines[machine];
-    let loss = Loss { time: now(), host: machine.host.clone(), durability: copy.durability };
-    world.judge.saving.borrow_mut().losses.insert((copy.seal.id, machine.disk.borrow().id), loss);
+    let (disk, host) = (&world.machines[machine].disk, &world.machines[machine].host);
+    let (store, before) = (disk.borrow().id, copies::replicas(machine));
+    fault();
+    let after = copies::replicas(machine);
+    let lost = before.iter().filter(|(id, replica)| after.get(id) != Some(replica));
+    for (&id, &replica) in lost {
+        let loss = Loss { time: now(), host: host.clone(), replica, unnoticed_at: now() };
+        world.judge.saving.borrow_mut().losses.insert((id, store), loss);
+    }
 }
 
-pub fn rank_closes(publish: PublishId) {
-    world().judge.saving.borrow_mut().closed.insert(publish, now());
+pub fn rank_closes(publish: PublishId, rank: u32) {
+    let world = world();
+    let record = &mut *world.judge.saving.borrow_mut();
+    if !record.closers.insert((publish, rank)) {
+        return;
+    }
+    record.closed.insert(publish, now());
+    for ((id, store), loss) in record.losses.iter_mut().filter(|((id, _), _)| id.publish == publish) {
+        let is_listed = |machine| copies::inventory(machine).is_some_and(|has| has.sound.contains(*id));
+        if machine_of(*store).is_some_and(is_listed) {
+            loss.unnoticed_at = now();
+        }
+    }
 }
 
 /// What was only in memory isn't promised to survive a loss of all power.
 pub fn excuse_memory() {
     let world = world();
     let record = &mut *world.judge.saving.borrow_mut();
-    let in_memory = record.losses.iter().filter(|(_, loss)| loss.durability == Durability::Memory);
+    let in_memory = record.losses.iter().filter(|(_, loss)| loss.replica.durability == Durability::Memory);
     record.excused.extend(in_memory.map(|((extent, _), _)| extent.publish));
 }
 
@@ -70,37 +88,38 @@ pub fn allow_loss(reckless: bool) -> bool {
     single || reckless
 }
 
-/// The host of `holder`, if its copy passes the test.
-fn host_with(holder: NodeId, id: ExtentId, test: impl Fn(&Copy) -> bool) -> Option<String> {
-    let world = world();
-    let machine = world.machines.iter().find(|machine| machine.disk.borrow().id == holder)?;
-    machine.disk.borrow().copies.get(&id).is_some_and(test).then(|| machine.host.clone())
+fn machine_of(store: NodeId) -> Option<usize> {
+    world().machines.iter().position(|machine| machine.disk.borrow().id == store)
+}
+
+/// The host of `holder`, if it could give the extent from a copy that passes the test.
+fn host_with(holder: NodeId, id: ExtentId, test: impl Fn(&Replica) -> bool) -> Option<String> {
+    let machine = machine_of(holder)?;
+    copies::replicas(machine).get(&id).is_some_and(test).then(|| world().machines[machine].host.clone())
 }
 
 /// The hosts on which a holder in the manifest has the right bytes.
 pub fn good_hosts(id: ExtentId, placed: &Placed) -> BTreeSet<String> {
-    let is_good = |copy: &Copy| copy.digest == placed.digest && copy.is_intact();
+    let is_good = |replica: &Replica| replica.digest == placed.digest;
     placed.holders.iter().filter_map(|holder| host_with(*holder, id, is_good)).collect()
 }
 
 /// Whether any store has the right bytes, if only in a file without a header or in a copy that has moved.
-pub fn is_recoverable(placed: &Placed) -> bool {
-    world().machines.iter().any(|machine| {
-        let disk = machine.disk.borrow();
-        disk.copies
-            .values()
-            .chain(&disk.nameless)
-            .any(|copy| copy.digest == placed.digest && copy.is_intact())
-    })
+pub fn is_recoverable(id: ExtentId, placed: &Placed) -> bool {
+    let has = |machine| copies::replicas(machine).get(&id).is_some_and(|it| it.digest == placed.digest);
+    (0..world().store_count()).any(has) || survives_without_header(id, placed)
 }
 
-fn survives_without_header(placed: &Placed) -> bool {
-    let is_good = |copy: &Copy| copy.digest == placed.digest && copy.is_intact();
-    world().machines.iter().any(|machine| machine.disk.borrow().nameless.iter().any(is_good))
+fn survives_without_header(id: ExtentId, placed: &Placed) -> bool {
+    (0..world().store_count()).any(|machine| copies::has_without_header(machine, id, placed.digest))
+}
+
+fn placed(catalog: &Catalog, id: ExtentId) -> Option<&Placed> {
+    Some(&catalog.version_of(id.publish)?.extents[id.index as usize])
 }
 
 fn holders(catalog: &Catalog, id: ExtentId) -> Option<[NodeId; 2]> {
-    Some(catalog.version_of(id.publish)?.extents[id.index as usize].holders)
+    placed(catalog, id).map(|placed| placed.holders)
 }
 
 pub(super) fn applied(before: &Catalog, command: &Command, after: &Catalog) {
@@ -111,15 +130,28 @@ pub(super) fn applied(before: &Catalog, command: &Command, after: &Catalog) {
     }
 }
 
+/// Counts the repairs that had only files without a header to go by.
+pub(super) fn repaired(machine: usize, id: ExtentId) {
+    let world = world();
+    let is_elsewhere = |other| other != machine && copies::replicas(other).contains_key(&id);
+    if placed(&world.log.borrow().catalog, id).is_some_and(|placed| survives_without_header(id, placed))
+        && !(0..world.store_count()).any(is_elsewhere)
+    {
+        note("nameless file recognised", (machine, id));
+    }
+}
+
 /// A store frees a copy of a version that lives on. Each holder must have had a good one since the copy moved.
-pub fn discarded(store: NodeId, id: ExtentId) {
+pub(super) fn discarded(machine: usize, id: ExtentId) {
     let world = world();
     let (log, record) = (world.log.borrow(), world.judge.saving.borrow());
-    let Some(holders) = holders(&log.catalog, id) else { return };
-    require!(Saving, !holders.contains(&store), "{store} freed {id}, which it holds");
+    let (store, Some(holders)) = (world.machines[machine].disk.borrow().id, holders(&log.catalog, id)) else {
+        return;
+    };
+    require!(Deletion, !holders.contains(&store), "{store} freed {id}, which it holds");
     let moved = record.moved.get(&(id, store)).copied().unwrap_or_default();
     for holder in holders {
-        let is_good = host_with(holder, id, Copy::is_intact).is_some();
+        let is_good = host_with(holder, id, |_| true).is_some();
         let was_good = record.losses.get(&(id, holder)).is_some_and(|loss| loss.time >= moved);
         require!(Saving, is_good || was_good, "{store} freed {id}, though {holder} had no good copy");
     }
@@ -132,12 +164,13 @@ pub(super) fn committed(version: &Version, asked: Durability) {
     require!(Saving, durability >= asked, "{publish:?} is less durable than its model asks");
     for (index, placed) in (0..).zip(&version.extents) {
         let id = ExtentId { publish, index };
+        let is_right =
+            |replica: &Replica| replica.digest == placed.digest && replica.durability >= durability;
         let host = |holder: &NodeId| {
             let loss = record.losses.get(&(id, *holder));
             let late =
-                loss.filter(|loss| loss.time >= record.closed[&publish] && loss.durability >= durability);
-            host_with(*holder, id, |copy| copy.digest == placed.digest && copy.durability >= durability)
-                .or(late.map(|loss| loss.host.clone()))
+                loss.filter(|loss| loss.unnoticed_at >= record.closed[&publish] && is_right(&loss.replica));
+            host_with(*holder, id, is_right).or(late.map(|loss| loss.host.clone()))
         };
         let hosts: BTreeSet<_> = placed.holders.iter().filter_map(host).collect();
         require!(Saving, hosts.len() == 2, "{id} was committed with copies on {hosts:?} only");
@@ -154,7 +187,7 @@ pub(super) fn check_survival() {
     let (log, record) = (world.log.borrow(), world.judge.saving.borrow());
     for (id, placed) in log.catalog.extents() {
         let excused = record.all_excused || record.excused.contains(&id.publish);
-        let survives = !good_hosts(id, placed).is_empty() || survives_without_header(placed);
-        require!(Saving, excused || survives, "{id} has no good copy left");
+        let survives = || !good_hosts(id, placed).is_empty() || survives_without_header(id, placed);
+        require!(Saving, excused || survives(), "{id} has no good copy left");
     }
 }

@@ -1,0 +1,141 @@
+//! Which stores could give which extent. No other judge looks at a store or its files.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
+
+use reshard_base::Hash;
+use reshard_proto::{Durability, ExtentId, Generation, Inventory};
+use reshard_store::Audit;
+
+use super::{deletion, saving};
+use crate::{
+    disk::Mounted,
+    world::{note, world},
+};
+
+/// The right bytes of an extent, as long as its digest is the manifest's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Replica {
+    pub digest: Hash,
+    pub durability: Durability,
+}
+
+pub type Replicas = BTreeMap<ExtentId, Replica>;
+
+/// A disk's count of changes, and the generation of its store's inventory.
+type State = (u64, Option<Generation>);
+
+/// What is known of one machine.
+#[derive(Default)]
+struct Known {
+    /// The audit, and the disk's count of changes when it was made.
+    audit: Option<(u64, Rc<Audit>)>,
+    /// What its store lists, while it is up.
+    inventory: Option<Rc<Inventory>>,
+    /// The replicas, and the state in which they were listed.
+    replicas: Option<(State, Rc<Replicas>)>,
+}
+
+#[derive(Default)]
+pub(super) struct Record(BTreeMap<usize, Known>);
+
+fn known<T>(machine: usize, with: impl FnOnce(&mut Known) -> T) -> T {
+    with(world().judge.copies.borrow_mut().0.entry(machine).or_default())
+}
+
+/// The machine's node has ended, or its disk was swapped.
+pub fn forget(machine: usize) {
+    known(machine, std::mem::take);
+}
+
+/// What could be read from the machine's disk after a loss of power.
+fn audit(machine: usize) -> Rc<Audit> {
+    let world = world();
+    let disk = world.machines[machine].disk.borrow();
+    known(machine, |known| {
+        known.audit.take_if(|(changes, _)| *changes != disk.changes);
+        let read = || {
+            let copy = Mounted::new(Rc::new(RefCell::new(disk.synced_part())));
+            let audit =
+                Audit::of(world.background.environment(), copy).expect("a disk in memory can be read");
+            (disk.changes, Rc::new(audit))
+        };
+        known.audit.get_or_insert_with(read).1.clone()
+    })
+}
+
+/// What the machine's store says that it has, if it is up.
+pub fn inventory(machine: usize) -> Option<Rc<Inventory>> {
+    known(machine, |known| known.inventory.clone())
+}
+
+fn lists(inventory: &Inventory, id: ExtentId) -> bool {
+    inventory.sound.contains(id) || inventory.damaged.contains(id)
+}
+
+/// The extents that the machine could give. A file that its store has freed doesn't count, though it lingers.
+pub fn replicas(machine: usize) -> Rc<Replicas> {
+    let (world, inventory) = (world(), inventory(machine));
+    let state = (world.machines[machine].disk.borrow().changes, inventory.as_ref().map(|has| has.generation));
+    if let Some((_, replicas)) =
+        known(machine, |known| known.replicas.clone()).filter(|(then, _)| *then == state)
+    {
+        return replicas;
+    }
+    let store = world.node(machine).and_then(|node| node.store.clone());
+    let in_memory = store.iter().flat_map(|store| store.only_in_memory());
+    let audit = audit(machine);
+    let on_disk = audit.intact.iter().filter(|(id, _)| inventory.as_ref().is_none_or(|has| lists(has, *id)));
+    let replica = |durability| move |(id, digest)| (id, Replica { digest, durability });
+    let all =
+        in_memory.map(replica(Durability::Memory)).chain(on_disk.copied().map(replica(Durability::Disk)));
+    let replicas = Rc::new(all.collect::<Replicas>());
+    known(machine, |known| known.replicas = Some((state, replicas.clone())));
+    replicas
+}
+
+/// Whether a file that has lost its header has all of the extent's bytes.
+pub fn has_without_header(machine: usize, id: ExtentId, digest: Hash) -> bool {
+    audit(machine).nameless.iter().any(|outline| outline.seal(id, digest).is_some())
+}
+
+/// An extent that is still on the disk, although the store has freed it.
+pub(super) fn unlisted_file(machine: usize) -> Option<String> {
+    let (has, audit) = (inventory(machine)?, audit(machine));
+    let (id, _) = audit.intact.iter().find(|(id, _)| !lists(&has, *id))?;
+    Some(format!("the file of {id} is never deleted on machine {machine}"))
+}
+
+/// Comes after each step of a node, and judges what its store has let go of in that step.
+pub fn notice_frees(machine: usize) {
+    let (world, before) = (world(), inventory(machine));
+    let Some(store) = world.node(machine).and_then(|node| node.store.clone()) else { return };
+    let Some(after) = store.inventory_since(before.as_ref().map(|has| has.generation)) else { return };
+    let after = Rc::new(after);
+    known(machine, |known| known.inventory = Some(after.clone()));
+    let Some(before) = before else { return };
+    if after.damaged.iter().any(|id| before.sound.contains(id) && !after.sound.contains(id)) {
+        note("damage found", machine);
+    }
+    if before.nameless && !after.nameless {
+        note("nameless files freed", machine);
+    }
+    let gone = before.sound.iter().chain(before.damaged.iter()).filter(|id| !lists(&after, *id));
+    let is_version = |id: &ExtentId| world.log.borrow().catalog.version_of(id.publish).is_some();
+    let (surplus, dead): (Vec<_>, Vec<_>) = gone.partition(is_version);
+    for id in surplus {
+        note("surplus freed", (machine, id));
+        saving::discarded(machine, id);
+    }
+    for publish in dead.iter().map(|id| id.publish).collect::<BTreeSet<_>>() {
+        note("publish freed", (machine, publish));
+        deletion::freed(publish);
+    }
+    for id in after.sound.iter().filter(|id| !before.sound.contains(*id) && is_version(id)) {
+        note("copy repaired", (machine, id));
+        saving::repaired(machine, id);
+    }
+}

@@ -1,0 +1,276 @@
+//! Connections in memory, under the product's frames, keepalives and patience. Each write travels as a whole.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::VecDeque,
+    io::{self, ErrorKind, IoSlice, Read},
+    os::fd::{BorrowedFd, OwnedFd},
+    pin::Pin,
+    rc::Rc,
+    task::{Context, Poll, Waker},
+};
+
+use reshard_net::{Lane, Link};
+use send_wrapper::SendWrapper;
+use tokio::{
+    io::Interest,
+    time::{Instant, Sleep, sleep_until},
+};
+
+use crate::{
+    network::{self, MAX_DELAY_MS},
+    process::Process,
+    world::{chance, mishap, note, sleep_ms, some_ms, world},
+};
+
+const CLIENT: usize = 0;
+const HEADER_BYTES: usize = size_of::<u32>();
+/// For how long after a request the client's writes are part of its duplicate.
+const DUPLICATED_FOR_MS: u64 = 100;
+
+struct Segment {
+    arrives: Instant,
+    bytes: VecDeque<u8>,
+    fd: Option<OwnedFd>,
+}
+
+/// What is on its way to one end.
+#[derive(Default)]
+struct Inbound {
+    segments: VecDeque<Segment>,
+    /// When the end of the stream arrives. Nothing is added once this is set.
+    ends: Option<Instant>,
+    waker: Option<Waker>,
+    fds: VecDeque<OwnedFd>,
+}
+
+impl Inbound {
+    fn last_arrival(&self) -> Instant {
+        self.segments.back().map_or_else(Instant::now, |last| last.arrives)
+    }
+
+    fn next_arrival(&self) -> Option<Instant> {
+        self.segments.front().map(|first| first.arrives).or(self.ends)
+    }
+
+    fn wake(&mut self) {
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn end(&mut self, at: Instant) {
+        let at = at.max(self.last_arrival());
+        self.ends.get_or_insert(at);
+        self.wake();
+    }
+}
+
+/// One connection. Each array has the client's side first.
+pub struct Wire {
+    id: u64,
+    lane: Lane,
+    is_unix: bool,
+    owners: [Rc<Process>; 2],
+    inbound: [RefCell<Inbound>; 2],
+    closed: [Cell<bool>; 2],
+    /// The client's writes that are to be sent once more.
+    duplicate: RefCell<Option<Vec<u8>>>,
+}
+
+/// One side of a [`Wire`].
+pub struct End {
+    wire: SendWrapper<Rc<Wire>>,
+    side: usize,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Wire {
+    pub fn lay(id: u64, owners: [Rc<Process>; 2], lane: Lane, is_unix: bool) -> [End; 2] {
+        let (inbound, closed, duplicate) = Default::default();
+        let wire = Rc::new(Self { id, lane, is_unix, owners, inbound, closed, duplicate });
+        world().network.wires.borrow_mut().insert(id, wire.clone());
+        let timer = || Box::pin(sleep_until(Instant::now()));
+        [0, 1].map(|side| End { wire: SendWrapper::new(wire.clone()), side, timer: timer() })
+    }
+
+    pub fn wake(&self) {
+        self.inbound.iter().for_each(|inbound| inbound.borrow_mut().wake());
+    }
+
+    pub fn close_ends_of(&self, process: &Process) {
+        (0..2).filter(|side| std::ptr::eq(&*self.owners[*side], process)).for_each(|side| self.close(side));
+    }
+
+    pub fn close(&self, side: usize) {
+        if self.closed[side].replace(true) {
+            return;
+        }
+        // A machine that has lost power tells nobody.
+        let is_silent = self.owners[side].has_ended() && !self.is_unix && mishap(0.3);
+        let at = if is_silent { Instant::now() + some_ms(0..MAX_DELAY_MS) } else { self.arrival() };
+        self.inbound[1 - side].borrow_mut().end(at);
+        if self.closed[1 - side].get() {
+            world().network.wires.borrow_mut().remove(&self.id);
+        }
+    }
+
+    fn arrival(&self) -> Instant {
+        Instant::now() + if self.is_unix { Default::default() } else { world().network.delay() }
+    }
+
+    fn is_cut_towards(&self, side: usize) -> bool {
+        !world().network.carries(self.owners[1 - side].machine, self.owners[side].machine)
+    }
+
+    fn send(self: &Rc<Self>, side: usize, mut bytes: Vec<u8>, fd: Option<OwnedFd>) {
+        if self.closed[side].get() || self.inbound[1 - side].borrow().ends.is_some() {
+            return;
+        }
+        let network = &world().network;
+        let payload_start = frame_len(&bytes);
+        if let Some(message) = bytes.get(HEADER_BYTES..payload_start).filter(|message| !message.is_empty()) {
+            let tap = &self.owners[CLIENT].tap;
+            match (side, self.lane) {
+                _ if self.owners[CLIENT].is_node => {}
+                (CLIENT, Lane::Catalog) => tap.calls_catalog(message),
+                (1, Lane::Data) if self.is_unix => tap.hears_node(message),
+                _ => {}
+            }
+            if side == CLIENT
+                && !self.is_unix
+                && self.duplicate.borrow().is_none()
+                && mishap(network.duplication)
+            {
+                self.duplicate.replace(Some(Vec::new()));
+                world().background.spawn(self.clone().send_duplicate());
+            }
+        }
+        let is_keepalive = bytes == [0; HEADER_BYTES];
+        if !self.is_unix && !is_keepalive && mishap(network.loss) {
+            note("message lost", self.id);
+            let reset =
+                |inbound: &RefCell<Inbound>| inbound.borrow_mut().end(Instant::now() + some_ms(0..3000));
+            return self.inbound.iter().for_each(reset);
+        }
+        if let Some(duplicate) = self.duplicate.borrow_mut().as_mut().filter(|_| side == CLIENT) {
+            duplicate.extend(&bytes);
+        }
+        if payload_start < bytes.len() && fd.is_none() {
+            if side != CLIENT && self.owners[side].machine >= world().store_count() {
+                note("parcel relayed", self.id);
+            }
+            network.tamper(&mut bytes[payload_start..]);
+        }
+        self.push(1 - side, bytes, fd);
+    }
+
+    fn push(&self, to: usize, bytes: Vec<u8>, fd: Option<OwnedFd>) {
+        let inbound = &mut *self.inbound[to].borrow_mut();
+        let arrives = self.arrival().max(inbound.last_arrival());
+        inbound.segments.push_back(Segment { arrives, bytes: bytes.into(), fd });
+        inbound.wake();
+    }
+
+    /// A try that its client had given up on may arrive long after the next one.
+    async fn send_duplicate(self: Rc<Self>) {
+        sleep_ms(0..DUPLICATED_FOR_MS).await;
+        let bytes = self.duplicate.take().filter(|bytes| !bytes.is_empty());
+        sleep_ms(0..MAX_DELAY_MS / 2).await;
+        let [from, to] = self.owners.each_ref().map(|owner| owner.machine);
+        let Some(bytes) = bytes.filter(|_| world().network.carries(from, to)) else { return };
+        let Some(end) = network::connect(&Process::new(from), to, self.lane, false) else { return };
+        note("duplicate", (from, to));
+        end.wire.push(1, bytes, None);
+        sleep_ms(0..if chance(0.5) { 10 } else { 200 }).await;
+    }
+}
+
+/// The bytes of the frame with which a write begins, or 0 if it is only payload.
+fn frame_len(bytes: &[u8]) -> usize {
+    let len = bytes.first_chunk().map(|header| HEADER_BYTES + u32::from_le_bytes(*header) as usize);
+    len.filter(|len| *len <= bytes.len() && (*len > HEADER_BYTES || *len == bytes.len())).unwrap_or(0)
+}
+
+impl End {
+    fn has_come(&self, at: Option<Instant>) -> bool {
+        at.is_some_and(|at| at <= Instant::now()) && !self.wire.is_cut_towards(self.side)
+    }
+
+    fn poll_until(&mut self, context: &mut Context<'_>, when: fn(&Inbound) -> Option<Instant>) -> Poll<()> {
+        let at = when(&self.wire.inbound[self.side].borrow());
+        if self.has_come(at) {
+            return Poll::Ready(());
+        }
+        self.wire.inbound[self.side].borrow_mut().waker = Some(context.waker().clone());
+        let Some(at) = at.filter(|at| *at > Instant::now()) else { return Poll::Pending };
+        self.timer.as_mut().reset(at);
+        assert!(self.timer.as_mut().poll(context).is_pending(), "the time hasn't come");
+        Poll::Pending
+    }
+}
+
+impl Link for End {
+    fn is_unix(&self) -> bool {
+        self.wire.is_unix
+    }
+
+    fn is_loopback(&self) -> bool {
+        self.wire.is_unix
+    }
+
+    fn is_quiet(&self) -> bool {
+        !self.has_come(self.wire.inbound[self.side].borrow().next_arrival())
+    }
+
+    fn queued_bytes(&self) -> io::Result<(u64, u64)> {
+        Ok((0, 0))
+    }
+
+    /// Only reads wait, since a write is always taken whole.
+    fn poll_ready(&mut self, context: &mut Context<'_>, _: Interest, _: usize) -> Poll<io::Result<()>> {
+        self.poll_until(context, Inbound::next_arrival).map(Ok)
+    }
+
+    fn poll_closed(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.poll_until(context, |inbound| inbound.ends)
+    }
+
+    fn try_read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.is_quiet() {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let inbound = &mut *self.wire.inbound[self.side].borrow_mut();
+        let Some(first) = inbound.segments.front_mut() else {
+            return Err(io::Error::new(ErrorKind::UnexpectedEof, "the connection was closed"));
+        };
+        inbound.fds.extend(first.fd.take());
+        let count = first.bytes.read(into)?;
+        inbound.segments.pop_front_if(|first| first.bytes.is_empty());
+        Ok(count)
+    }
+
+    fn try_write(&self, slices: &[IoSlice<'_>], fd: Option<BorrowedFd<'_>>) -> io::Result<usize> {
+        let bytes = slices.iter().map(|slice| &slice[..]).collect::<Vec<_>>().concat();
+        let count = bytes.len();
+        if count > 0 {
+            self.wire.send(self.side, bytes, fd.map(|fd| fd.try_clone_to_owned()).transpose()?);
+        }
+        Ok(count)
+    }
+
+    fn take_fd(&mut self) -> Option<OwnedFd> {
+        self.wire.inbound[self.side].borrow_mut().fds.pop_front()
+    }
+
+    /// What a partition has held up is unsent. Anything else has left already.
+    fn discard_unsent_on_close(&self) {
+        if !self.wire.closed[self.side].get() && self.wire.is_cut_towards(1 - self.side) {
+            self.wire.inbound[1 - self.side].borrow_mut().segments.clear();
+        }
+    }
+}
+
+impl Drop for End {
+    fn drop(&mut self) {
+        self.wire.close(self.side);
+    }
+}

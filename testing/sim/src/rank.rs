@@ -1,0 +1,104 @@
+//! One rank of a trainer, which uses the product's writer as the docs say.
+
+use std::rc::Rc;
+
+use reshard_client::{Commit, Error, FOREVER, PublishOptions, Result, Sources, Writer, WriterOptions};
+use reshard_proto::PublishId;
+
+use crate::{
+    judge,
+    process::Process,
+    tensor::Content,
+    trainer::Launch,
+    world::{DEADLINE, chance, mishap, note, sleep_ms},
+};
+
+struct Rank<'a> {
+    process: &'a Process,
+    launch: &'a Launch,
+    rank: u32,
+    /// A rank that waits hears of a failure from its commit, and any other from its next publish.
+    waits: bool,
+    /// The newest publish whose outcome has been judged.
+    judged: Option<PublishId>,
+}
+
+/// Opens a writer, publishes the launch's steps, and leaves. After a failure it may open another.
+pub async fn run(process: &Rc<Process>, launch: &Launch, rank: u32) -> Result<()> {
+    sleep_ms(0..if mishap(0.2) { 4000 } else { 200 }).await;
+    let store = process.connect(chance(0.8)).await;
+    let options =
+        WriterOptions { rank, world_size: launch.world_size, run: launch.run.clone(), aliases: Vec::new() };
+    let mut trainer = Rank { process, launch, rank, waits: chance(0.5), judged: None };
+    let (mut next_step, mut recoveries) = (0, 0);
+    loop {
+        let mut writer =
+            store.writer(launch.model, launch.part(rank).shards(), options.clone(), DEADLINE).await?;
+        let result = trainer.train(&mut writer, &mut next_step).await;
+        _ = writer.close(DEADLINE).await;
+        if result.is_ok() || recoveries == launch.recoveries || next_step >= launch.steps {
+            return result;
+        }
+        note("writer reopened", (launch.id, rank, next_step));
+        next_step -= u64::from(launch.retries);
+        recoveries += 1;
+    }
+}
+
+impl Rank<'_> {
+    async fn train(&mut self, writer: &mut Writer, next_step: &mut u64) -> Result<()> {
+        let mut unjudged = None;
+        while *next_step < self.launch.steps {
+            let content = Content { launch: self.launch.id, step: *next_step };
+            *next_step += 1;
+            sleep_ms(0..if mishap(0.02) { 20_000 } else { 1200 }).await;
+            let published = self.publish(writer, content).await;
+            if let Some(previous) = unjudged.take() {
+                self.wait(previous).await?;
+            }
+            match (published?, content) {
+                sent if self.waits || *next_step == self.launch.steps => self.wait(sent).await?,
+                sent => unjudged = Some(sent),
+            }
+        }
+        Ok(())
+    }
+
+    async fn publish(&self, writer: &mut Writer, content: Content) -> Result<Commit> {
+        let mut array = content.bytes(&self.launch.part(self.rank));
+        if mishap(0.01) {
+            note("wrong array given", self.launch.id);
+            array.truncate(array.len() / 2);
+        }
+        // Only one rank gives `meta`, so that comparing it can't hide a mix of launches.
+        let options = PublishOptions {
+            meta: (self.rank == 0).then(|| content.meta()),
+            pin: (self.rank == 0 && chance(0.03)).then(|| format!("kept{}-{}", content.launch, content.step)),
+            step: self.launch.gives_steps.then_some(content.step as i64),
+            ..Default::default()
+        };
+        let published = writer.publish(&Sources::contiguous([&array[..]]), options, FOREVER).await;
+        if published.as_ref().is_err_and(|error| error.message.contains("may be at different steps")) {
+            note("ranks apart", self.launch.id);
+        }
+        published
+    }
+
+    /// Waits for a publish's outcome, and has it judged. A step that was skipped is no failure.
+    async fn wait(&mut self, (commit, content): (Commit, Content)) -> Result<()> {
+        let outcome = commit.wait(FOREVER).await;
+        let publish = self.process.tap.publish.get().filter(|publish| Some(*publish) > self.judged);
+        self.judged = self.judged.max(publish);
+        judge::told(self.launch.model, publish, content, &outcome);
+        match outcome {
+            Ok(_) => self.launch.acknowledgements.update(|count| count + 1),
+            Err(error) if is_skip(&error) => note("step skipped", (content, self.rank)),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+fn is_skip(error: &Error) -> bool {
+    error.message.contains("the writer is still open")
+}
