@@ -2,8 +2,9 @@
 
 use fastrand::Rng;
 use proptest::prelude::*;
+use reshard_base::checksum;
 use reshard_plan::{
-    CHUNK_BYTES, Delta, Lanes, MAX_EXTENT_BYTES,
+    CHUNK_BYTES, DType, Declaration, Delta, Lanes, Layout, MAX_EXTENT_BYTES, Shard, SnapshotPlan, Sources,
     changes::{Changes, ListCodec, encode},
 };
 
@@ -111,4 +112,143 @@ proptest! {
         }
         prop_assert!(old == new);
     }
+}
+
+/// Made by arithmetic alone, so that no library's random numbers are part of the golden file.
+fn golden_states() -> (Lanes, Vec<u8>, Vec<u8>) {
+    let lanes = Lanes::from_runs([(4, 70_000), (2, 2 * CHUNK_BYTES + 30_000), (1, 1001)]);
+    let mix = |at: usize| ((at as u64).pow(2).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize;
+    let old: Vec<_> = (0..2 * CHUNK_BYTES + 101_001).map(|at| mix(at) as u8).collect();
+    let mut new = old.clone();
+    for (bytes, width) in lanes.runs() {
+        for at in bytes.step_by(width).filter(|at| at / CHUNK_BYTES != 1) {
+            let (lane, draw) = (&mut new[at..at + width], mix(at + 1));
+            match at {
+                60_000..100_000 if draw % 50 == 0 => lane[0] ^= [1, 1, 1, 1, 1, 2, 7][draw % 7],
+                200_000..200_600 => lane[0] ^= 1,
+                _ if draw % (if width == 1 { 9 } else { 3001 }) == 0 => lane[draw % 11 % width] ^= 0xa5,
+                _ => {}
+            }
+        }
+    }
+    (lanes, old, new)
+}
+
+/// Stores keep deltas, so this file must be read for ever. A new format gets a new file.
+#[test]
+fn the_stored_format_is_as_it_was() {
+    let (lanes, mut old, new) = golden_states();
+    let golden = include_bytes!("golden/delta-1.bin");
+    assert!(encode(&lanes, &old, &new).unwrap() == golden);
+    Delta::parse(golden).unwrap().patch(0, &mut old).unwrap();
+    assert!(old == new);
+}
+
+#[test]
+fn a_list_has_the_documented_bytes() {
+    let list = Changes { indices: vec![3, 4, 20], steps: vec![-1, 1, 6] };
+    // The gaps are 3, 0 and 15, so the shift is 2. The magnitude is 6 - 2 + 2 = 0b110, of class 1.
+    let (count, header, negative, large, low_bits, unary, tail) =
+        (3, 2, 0b001, 0b100, 0b101, 0b1010_0011, 0b10);
+    assert_eq!(encoded(&list), [count, header, negative, large, low_bits, low_bits, unary, tail]);
+}
+
+#[test]
+fn an_optimisers_steps_take_under_1_3_bytes_each_even_in_short_lists() {
+    let random = &mut Rng::with_seed(1);
+    for (len, lists) in [(80, 300), (2600, 10)] {
+        let mut bytes = 0;
+        for _ in 0..lists {
+            let mut list = Changes::default();
+            for index in (0..).filter(|_| random.u8(..50) == 0).take(len).collect::<Vec<_>>() {
+                let magnitude = match random.u8(..100) {
+                    ..85 => 1,
+                    85..98 => random.i64(2..=7),
+                    _ => random.i64(8..=127),
+                };
+                list.push(index, if random.bool() { magnitude } else { -magnitude });
+            }
+            bytes += encoded(&list).len();
+        }
+        assert!(10 * bytes < 13 * len * lists, "{lists} lists of {len} took {bytes} bytes");
+    }
+}
+
+#[test]
+fn an_unchanged_extent_takes_a_few_bytes_and_a_dense_one_has_no_delta() {
+    let (lanes, old) = (Lanes::uniform(2, 3 * CHUNK_BYTES), vec![0; 3 * CHUNK_BYTES]);
+    assert_eq!(encode(&lanes, &old, &old).unwrap().len(), 7);
+    for (percent, is_sparse) in [(24, true), (26, false), (100, false)] {
+        let spread: Vec<_> = (0..old.len()).map(|at| u8::from(at / 2 * 37 % 100 < percent)).collect();
+        let together: Vec<_> = (0..old.len()).map(|at| u8::from(at < old.len() / 100 * percent)).collect();
+        for new in [spread, together] {
+            assert_eq!(encode(&lanes, &old, &new).is_some(), is_sparse, "{percent}%");
+        }
+    }
+}
+
+#[test]
+fn a_delta_refuses_damage_and_the_wrong_bytes() {
+    let (lanes, old, new) = golden_states();
+    let bytes = encode(&lanes, &old, &new).unwrap();
+    let refusal = |delta: &[u8], first_chunk, mut target: Vec<u8>| {
+        Delta::parse(delta).and_then(|delta| delta.patch(first_chunk, &mut target)).unwrap_err().message
+    };
+    assert!(refusal(&[&[2], &bytes[1..]].concat(), 0, old.clone()).contains("format is unknown"));
+    assert!(refusal(&bytes[..bytes.len() - 1], 0, old.clone()).contains("cut short"));
+    assert!(refusal(&[&bytes[..], &[0, 0, 0]].concat(), 0, old.clone()).contains("out of order"));
+    assert!(refusal(&bytes, 0, vec![0; old.len()]).contains("not made from these bytes"));
+    for (first_chunk, len) in [(0, CHUNK_BYTES - 2), (2, CHUNK_BYTES), (3, 2), (usize::MAX, 2)] {
+        assert!(refusal(&bytes, first_chunk, vec![0; len]).contains("not whole chunks"));
+    }
+    for runs in [[(2, 4), (4, 4)], [(4, 6), (2, 2)], [(8, 8), (1, 0)], [(4, 4), (2, 2)]] {
+        assert!(Lanes::from_runs(runs).check(8).is_err(), "{runs:?}");
+    }
+}
+
+/// One rank with a tensor of each width, in one extent of several chunks.
+fn one_extent() -> (Layout, SnapshotPlan, Vec<Vec<u8>>) {
+    let shard = |name, dtype, len| Shard::part(name, dtype, &[len], &[0], &[len]);
+    let shards =
+        [shard("a", DType::U8, 1001), shard("b", DType::BF16, 700_000), shard("c", DType::F64, 9001)];
+    let layout = Layout::seal(&[Declaration::new(&shards, &[], 1).unwrap()]).unwrap();
+    assert_eq!(layout.lanes(0), Lanes::from_runs([(4, 72_008), (2, 1_400_000), (1, 1001)]));
+    let plan = SnapshotPlan::new(&layout, 0, &shards).unwrap();
+    (layout, plan, shards.iter().map(|shard| vec![0; shard.bytes() as usize]).collect())
+}
+
+#[test]
+fn an_update_leaves_the_arrays_bytes_however_much_changed() {
+    let (layout, plan, mut arrays) = one_extent();
+    let (mut snapshot, random) = (vec![0; plan.bytes() as usize], &mut Rng::with_seed(1));
+    // The sample doesn't show 27% to be dense, so that update gives up after it has patched some sections.
+    for (percent, has_delta) in [(0, true), (2, true), (20, true), (27, false), (100, false), (2, true)] {
+        for pair in arrays.iter_mut().flat_map(|array| array.chunks_mut(2)) {
+            pair[0] ^= if random.u8(..100) < percent { random.u8(1..) } else { 0 };
+        }
+        let (sources, mut old) = (Sources::contiguous(arrays.iter().map(Vec::as_slice)), snapshot.clone());
+        let updated = plan.update(&layout, 0, &sources, &mut snapshot, true).unwrap();
+        assert!(snapshot == [&arrays[2][..], &arrays[1], &arrays[0]].concat(), "{percent}%");
+        assert_eq!(updated.sums, snapshot.chunks(CHUNK_BYTES).map(checksum).collect::<Vec<_>>());
+        assert_eq!(updated.delta.is_some(), has_delta, "{percent}%");
+        if let Some(delta) = updated.delta {
+            Delta::parse(&delta).unwrap().patch(0, &mut old).unwrap();
+            assert!(old == snapshot, "{percent}%");
+        }
+    }
+}
+
+#[test]
+fn a_refused_update_writes_nothing() {
+    let (layout, plan, arrays) = one_extent();
+    let mut snapshot = vec![7; plan.bytes() as usize];
+    let sources = Sources::contiguous(arrays.iter().map(Vec::as_slice));
+    let short = Sources::contiguous([&arrays[0][1..], &arrays[1], &arrays[2]]);
+    let mut refusal = |extent, sources, skipped| {
+        plan.update(&layout, extent, sources, &mut snapshot[skipped..], false).unwrap_err().message
+    };
+    assert!(refusal(0, &short, 0).contains("tensor \"a\": its array has 1000 bytes"));
+    assert!(refusal(1, &sources, 0).contains("not in the snapshot of rank 0"));
+    assert!(refusal(0, &sources, 1).contains("has 1473009 bytes, not 1473008"));
+    assert!(snapshot.iter().all(|&byte| byte == 7));
 }
