@@ -12,6 +12,9 @@ pub(crate) struct JobArgs {
     /// Take a workload small enough for a laptop
     #[arg(long, conflicts_with = "workload")]
     pub quick: bool,
+    /// Change one key of the workload, as in readers.0.shuffled=true; may be repeated
+    #[arg(long, value_name = "KEY=JSON")]
+    pub set: Vec<String>,
     /// Use N storage hosts of their own, and no node on trainer hosts
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(2..=4096))]
     pub stores: Option<u32>,
@@ -38,6 +41,9 @@ pub struct BenchArgs {
     /// Print the report as JSON
     #[arg(long)]
     pub(crate) json: bool,
+    /// Write the report so far to FILE as JSON, after every version
+    #[arg(long, value_name = "FILE")]
+    pub(crate) report: Option<PathBuf>,
     /// Publish N versions, whatever the workload says
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     pub(crate) versions: Option<u64>,
@@ -71,9 +77,9 @@ pub struct BenchArgs {
     /// Run even if the machine seems to have too little memory or disk
     #[arg(long)]
     pub(crate) no_room_check: bool,
-    /// Give up on a rank or a node after this long
-    #[arg(long, value_name = "SECONDS", default_value_t = 180, value_parser = value_parser!(u64).range(1..=86_400))]
-    pub(crate) timeout: u64,
+    /// Give up on a rank or a node after this long [default: 180, and 100 more for each GB of the largest host]
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u64).range(1..=86_400))]
+    pub(crate) timeout: Option<u64>,
     /// Pass ARG on to every `reshard node`; may be repeated
     #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
     pub(crate) node_arg: Vec<OsString>,

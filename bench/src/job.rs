@@ -16,6 +16,9 @@ use crate::{
 pub const MODEL: &str = "bench";
 /// Ranks report their own timeouts, which say more, before the benchmark gives up on them.
 const GRACE: Duration = Duration::from_secs(10);
+/// The default timeout is this, plus the time that the largest host needs for a whole version at this rate.
+const LEAST_TIMEOUT_S: u64 = 180;
+const SLOWEST_BYTES_PER_S: u64 = 10_000_000;
 
 pub struct Job {
     pub args: BenchArgs,
@@ -64,7 +67,11 @@ impl Job {
     /// How long one call of a rank or a node may take. A fault may hold it up for as long as it lasts.
     pub fn timeout(&self) -> Duration {
         let longest_fault_ms = self.workload.faults.iter().map(|fault| fault.for_ms).max().unwrap_or(0);
-        Duration::from_secs(self.args.timeout) + Duration::from_millis(longest_fault_ms.into())
+        let arrays = self.topology.hosts.iter().map(|host| host.array_bytes);
+        let default_s =
+            LEAST_TIMEOUT_S + arrays.fold(self.topology.stored_bytes(), u64::max) / SLOWEST_BYTES_PER_S;
+        Duration::from_secs(self.args.timeout.unwrap_or(default_s))
+            + Duration::from_millis(longest_fault_ms.into())
     }
 
     /// How long a rank or a machine may stay silent.

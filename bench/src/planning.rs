@@ -81,7 +81,7 @@ impl Report {
         let reader_hosts =
             || topology.hosts.iter().filter_map(|host| Some((host.group()?, host.ranks.clone())));
         let each_rank =
-            reader_hosts().flat_map(|(group, ranks)| ranks.map(move |rank| (group, rank..rank + 1)));
+            reader_hosts().flat_map(|(group, ranks)| ranks.into_iter().map(move |rank| (group, vec![rank])));
         let (by_rank, by_host) =
             (cohorts(&workload, &layout, each_rank)?, cohorts(&workload, &layout, reader_hosts())?);
         let pullers = if args.job.no_stagers { &by_rank } else { &by_host };
@@ -139,7 +139,7 @@ impl LinkBytes {
         store_sent_bytes: u64,
         reader_out: u64,
     ) -> Self {
-        let extents = |host: &Host| host.ranks.clone().flat_map(|rank| layout.extents_of(rank));
+        let extents = |host: &Host| host.ranks.clone().into_iter().flat_map(|rank| layout.extents_of(rank));
         let trainer_out = |host: &Host| {
             extents(host).map(|extent| layout.extent(extent).len).sum::<u64>()
                 * (COPIES - u64::from(host.is_store()))
@@ -161,7 +161,7 @@ impl LinkBytes {
 fn cohorts(
     workload: &Workload,
     layout: &Layout,
-    members: impl Iterator<Item = (usize, std::ops::Range<u32>)>,
+    members: impl Iterator<Item = (usize, Vec<u32>)>,
 ) -> Result<Vec<Cohort>> {
     let mut replicas = BTreeMap::<_, u64>::new();
     for (group, ranks) in members {
@@ -271,8 +271,14 @@ mod tests {
     use super::*;
 
     fn report(name: &str, no_relay: bool) -> Report {
-        let job =
-            JobArgs { workload: Some(name.into()), quick: false, stores: None, no_stagers: false, no_relay };
+        let job = JobArgs {
+            workload: Some(name.into()),
+            quick: false,
+            set: Vec::new(),
+            stores: None,
+            no_stagers: false,
+            no_relay,
+        };
         Report::new(&PlanArgs { job, json: true, link_mbit: 375.0 }).unwrap()
     }
 
@@ -291,6 +297,7 @@ mod tests {
             let job = JobArgs {
                 workload: Some(name.into()),
                 quick: false,
+                set: Vec::new(),
                 stores: None,
                 no_stagers: false,
                 no_relay: false,

@@ -1,16 +1,15 @@
 //! A workload's hosts: their ranks, their nodes, and the bytes that they need.
 
-use std::{collections::HashMap, ops::Range};
+use std::collections::HashMap;
 
 use reshard_kit::Roles;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     args::JobArgs,
-    workload::{Mesh, Part, Workload},
+    workload::{Mesh, Part, RANKS_PER_HOST, Workload, deal},
 };
 
-const RANKS_PER_HOST: u32 = 8;
 const VOTERS: usize = 3;
 /// How many hosts keep each extent.
 pub const COPIES: u64 = 2;
@@ -37,7 +36,7 @@ pub struct Host {
     pub node: Option<Roles>,
     pub team: Option<Team>,
     /// Numbered within the team.
-    pub ranks: Range<u32>,
+    pub ranks: Vec<u32>,
     /// The size of the union of its ranks' boxes. On a reader host, this is the demand.
     pub union_bytes: u64,
     /// The sum of the sizes of its ranks' boxes.
@@ -46,7 +45,7 @@ pub struct Host {
 
 impl Host {
     fn without_ranks(name: String, roles: Roles) -> Self {
-        Self { name, node: Some(roles), team: None, ranks: 0..0, union_bytes: 0, array_bytes: 0 }
+        Self { name, node: Some(roles), team: None, ranks: Vec::new(), union_bytes: 0, array_bytes: 0 }
     }
 
     pub fn group(&self) -> Option<usize> {
@@ -132,8 +131,7 @@ impl Topology {
 fn hosts_of(workload: &Workload, team: Team, node: Option<Roles>, kind: &str, first: usize) -> Vec<Host> {
     let mesh = team.mesh(workload);
     let (mut unions, mut arrays) = (HashMap::new(), HashMap::new());
-    let host = |(start, place): (u32, usize)| {
-        let ranks = start..mesh.ranks().min(start + RANKS_PER_HOST);
+    let host = |(ranks, place): (Vec<u32>, usize)| {
         let union_bytes =
             *unions.entry(mesh.originals(ranks.clone())).or_insert_with_key(|ranks| mesh.union_bytes(ranks));
         let of_rank = |rank| {
@@ -141,10 +139,14 @@ fn hosts_of(workload: &Workload, team: Team, node: Option<Roles>, kind: &str, fi
                 .entry(mesh.original(rank))
                 .or_insert_with(|| mesh.parts(rank).iter().map(Part::bytes).sum::<u64>())
         };
-        let array_bytes = ranks.clone().map(of_rank).sum();
+        let array_bytes = ranks.iter().copied().map(of_rank).sum();
         Host { name: format!("{kind}-{place}"), node, team: Some(team), ranks, union_bytes, array_bytes }
     };
-    (0..mesh.ranks()).step_by(RANKS_PER_HOST as usize).zip(first..).map(host).collect()
+    let dealt = match team {
+        Team::Writers => deal(mesh.ranks(), RANKS_PER_HOST, None),
+        Team::Readers(group) => workload.groups[group].hosts.clone(),
+    };
+    dealt.into_iter().zip(first..).map(host).collect()
 }
 
 #[cfg(test)]
@@ -152,8 +154,14 @@ mod tests {
     use super::*;
 
     fn topology(name: &str, stores: Option<u32>) -> Topology {
-        let job =
-            JobArgs { workload: Some(name.into()), quick: false, stores, no_stagers: false, no_relay: false };
+        let job = JobArgs {
+            workload: Some(name.into()),
+            quick: false,
+            set: Vec::new(),
+            stores,
+            no_stagers: false,
+            no_relay: false,
+        };
         Topology::new(&Workload::load(&job).unwrap(), &job)
     }
 

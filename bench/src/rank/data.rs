@@ -1,159 +1,161 @@
 //! The bytes of every version, as a pure function of seed, version, tensor and position.
 //!
 //! Nothing here comes from the planner, so a mistake in its arithmetic can't cancel out.
-//!
-//! A tensor is a stream of random 8-byte words for each *generation*. With a changed fraction `f`, version
-//! `v` has reached generation `v × f`: each element has a fixed random phase in [0, 1), and takes the next
-//! generation's value once the fractional part has passed that phase. So a scattered share `f` is drawn anew
-//! for each version, and no version needs the one before it.
 
 use serde::{Deserialize, Serialize};
 
-use crate::workload::{Element, Part};
+use super::values::{Block, Found, Progress, Task, Values};
+use crate::workload::{Changes, Part, mix};
 
-const WORD: usize = 8;
+/// How many elements are made or checked at a time. Their positions stay in the nearest cache.
+const BLOCK: usize = 2048;
+/// Positions are written this many at a time, so that a short row needs no loop for its tail.
+const STRIDE: usize = 16;
+/// The positions that fit in 32 bits. Each such span of a tensor has its positions scrambled another way.
+const SPAN: u64 = 1 << 32;
+/// 2^64 over the golden ratio. Its multiples spread evenly, however few are taken.
+const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Makes and checks the data of one workload.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Data {
     pub seed: u64,
     pub changed_fraction: f64,
+    pub changes: Changes,
+    pub spoiled_fraction: f64,
+}
+
+/// What is overwritten in a reader's arrays before a read.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Spoiling {
+    Nothing,
+    /// The element that holds this byte, counted through all arrays and modulo their size.
+    Element(u64),
+    Everything,
 }
 
 impl Data {
     /// Fills `array`, which is `part`'s box of tensor `index`, with `version`.
     pub fn make(&self, version: u64, part: &Part, index: u64, array: &mut [u8]) {
-        self.visit(version, part, index, array, store);
+        self.run(Task::Write(0), version, part, index, array);
     }
 
     /// Makes every byte of `array` differ from `version`.
     pub fn poison(&self, version: u64, part: &Part, index: u64, array: &mut [u8]) {
-        self.visit(version, part, index, array, |bytes, word| store(bytes, !word));
+        self.run(Task::Write(u8::MAX), version, part, index, array);
     }
 
-    /// Counts the bytes of `array` that differ from `version`.
-    pub fn check(&self, version: u64, part: &Part, index: u64, array: &mut [u8]) -> u64 {
-        let mut wrong = 0;
-        self.visit(version, part, index, array, |bytes, word| {
-            let expected = &word.to_le_bytes()[..bytes.len()];
-            if bytes != expected {
-                wrong +=
-                    bytes.iter().zip(expected).filter(|(byte, expected)| byte != expected).count() as u64;
-            }
-        });
-        wrong
-    }
-
-    /// Calls `visit` with up to 8 bytes of `array` at a time, and a word that begins with their right values.
-    fn visit(
+    /// Compares `array` with `version`, and counts what has changed since `earlier`: all, if there is none.
+    pub fn check(
         &self,
         version: u64,
+        earlier: Option<u64>,
         part: &Part,
         index: u64,
         array: &mut [u8],
-        visit: impl FnMut(&mut [u8], u64),
-    ) {
-        let tensor = mix(mix(self.seed, part.entry), index);
-        let progress = version as f64 * self.changed_fraction;
-        let (generation, threshold) = (progress as u64, (progress.fract() * 2f64.powi(32)) as u32);
-        let [phases, old, new] = [0, generation + 1, generation + 2].map(|stream| mix(tensor, stream));
-        let bits = if part.dtype == Element::Bool { 0x0101_0101_0101_0101 } else { u64::MAX };
-        if threshold == 0 {
-            return visit_box(part, array, |at| mix(old, at) & bits, visit);
+    ) -> Found {
+        let task = Task::Check(Progress::new(earlier.unwrap_or(version), self.changed_fraction));
+        let found = self.run(task, version, part, index, array);
+        let changed_bytes = array.len() as u64;
+        let all = Found { changed_bytes, changed_elements: changed_bytes / part.dtype.bytes(), ..found };
+        if earlier.is_some() { found } else { all }
+    }
+
+    /// What happens to the arrays of the reader with this rank before it reads `version`.
+    pub fn spoiling(&self, rank: u32, version: u64) -> Spoiling {
+        let lot = mix(self.seed, version).wrapping_add(GOLDEN.wrapping_mul(rank.into()));
+        match (lot >> 32) as f64 / 2f64.powi(32) {
+            share if share < self.spoiled_fraction / 2.0 => Spoiling::Everything,
+            share if share < self.spoiled_fraction => Spoiling::Element(mix(lot, 0)),
+            _ => Spoiling::Nothing,
         }
-        let blend = |at, advanced: u64| (mix(old, at) & !advanced | mix(new, at) & advanced) & bits;
-        match part.dtype.bytes() {
-            1 => visit_box(part, array, |at| blend(at, advanced::<8>(mix(phases, at), threshold)), visit),
-            2 => visit_box(part, array, |at| blend(at, advanced::<16>(mix(phases, at), threshold)), visit),
-            4 => visit_box(part, array, |at| blend(at, advanced::<32>(mix(phases, at), threshold)), visit),
-            _ => visit_box(part, array, |at| blend(at, advanced::<64>(mix(phases, at), threshold)), visit),
+    }
+
+    fn run(&self, task: Task, version: u64, part: &Part, index: u64, array: &mut [u8]) -> Found {
+        let values = Values::new(mix(mix(self.seed, part.entry), index), part.dtype, self.changes);
+        let (progress, width) = (Progress::new(version, self.changed_fraction), part.dtype.bytes() as usize);
+        let (mut walk, mut buffer, mut total) = (Walk::new(part), [0; BLOCK + STRIDE], Found::default());
+        for bytes in array.chunks_mut(BLOCK * width) {
+            let positions = walk.take(bytes.len() / width, &mut buffer);
+            total += Block { values, positions, progress }.run(task, bytes);
+        }
+        total
+    }
+}
+
+/// Goes through a box in row-major order, as runs that are contiguous in the whole tensor.
+struct Walk {
+    /// The axes along which runs follow each other, innermost first.
+    axes: Vec<Axis>,
+    run_len: u64,
+    run_start: u64,
+    taken_of_run: u64,
+}
+
+struct Axis {
+    size: u64,
+    stride: u64,
+    at: u64,
+}
+
+impl Walk {
+    fn new(part: &Part) -> Self {
+        let stride = |axis: usize| part.shape[axis + 1..].iter().product::<u64>();
+        let outer_axes =
+            (0..part.shape.len()).rfind(|&axis| part.size[axis] != part.shape[axis]).unwrap_or(0);
+        let axis = |axis: usize| Axis { size: part.size[axis], stride: stride(axis), at: 0 };
+        Self {
+            axes: (0..outer_axes).rev().map(axis).collect(),
+            run_len: part.size[outer_axes..].iter().product(),
+            run_start: part.offset.iter().enumerate().map(|(axis, offset)| offset * stride(axis)).sum(),
+            taken_of_run: 0,
         }
     }
-}
 
-/// Word `at` of the SplitMix64 stream that starts from `key`.
-#[inline(always)]
-fn mix(key: u64, at: u64) -> u64 {
-    let word = key.wrapping_add(at.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    word ^ (word >> 31)
-}
-
-/// A mask of the `BITS`-wide elements of a word whose phase is below `threshold`.
-#[inline(always)]
-fn advanced<const BITS: u32>(phases: u64, threshold: u32) -> u64 {
-    (0..64 / BITS).fold(0, |mask, lane| {
-        let passed = (phases.rotate_right(lane * BITS) as u32) < threshold;
-        mask | ((u64::from(passed).wrapping_neg() >> (64 - BITS)) << (lane * BITS))
-    })
-}
-
-#[inline(always)]
-fn store(bytes: &mut [u8], word: u64) {
-    bytes.copy_from_slice(&word.to_le_bytes()[..bytes.len()]);
-}
-
-/// Walks a box in row-major order, as runs that are contiguous in the whole tensor.
-fn visit_box(
-    part: &Part,
-    array: &mut [u8],
-    word: impl Fn(u64) -> u64,
-    mut visit: impl FnMut(&mut [u8], u64),
-) {
-    if array.is_empty() {
-        return;
-    }
-    let (mut strides, mut stride) = (vec![0; part.shape.len()], part.dtype.bytes());
-    for axis in (0..part.shape.len()).rev() {
-        (strides[axis], stride) = (stride, stride * part.shape[axis]);
-    }
-    let outer_axes = (0..part.shape.len()).rfind(|&axis| part.size[axis] != part.shape[axis]).unwrap_or(0);
-    let run_bytes = part.size[outer_axes..].iter().product::<u64>() * part.dtype.bytes();
-
-    let mut position: u64 = part.offset.iter().zip(&strides).map(|(offset, stride)| offset * stride).sum();
-    let mut counters = vec![0; outer_axes];
-    for run in array.chunks_exact_mut(run_bytes as usize) {
-        visit_run(run, position, &word, &mut visit);
-        for axis in (0..outer_axes).rev() {
-            counters[axis] += 1;
-            position += strides[axis];
-            if counters[axis] < part.size[axis] {
-                break;
+    /// The positions of the next `count` elements.
+    fn take<'a>(&mut self, count: usize, buffer: &'a mut [u32; BLOCK + STRIDE]) -> &'a [u32] {
+        let mut filled = 0;
+        while filled < count {
+            let position = self.run_start + self.taken_of_run;
+            let len =
+                (self.run_len - self.taken_of_run).min(SPAN - position % SPAN).min((count - filled) as u64);
+            let first = (position as u32).wrapping_add((position / SPAN).wrapping_mul(GOLDEN) as u32);
+            let mut next: [u32; STRIDE] = std::array::from_fn(|lane| first.wrapping_add(lane as u32));
+            for positions in &mut buffer[filled..].as_chunks_mut().0[..(len as usize).div_ceil(STRIDE)] {
+                *positions = next;
+                next = next.map(|position| position.wrapping_add(STRIDE as u32));
             }
-            counters[axis] = 0;
-            position -= part.size[axis] * strides[axis];
+            filled += len as usize;
+            self.taken_of_run += len;
+            if self.taken_of_run == self.run_len {
+                self.next_run();
+            }
         }
+        &buffer[..count]
     }
-}
 
-#[inline(always)]
-fn visit_run(
-    mut run: &mut [u8],
-    position: u64,
-    word: impl Fn(u64) -> u64,
-    mut visit: impl FnMut(&mut [u8], u64),
-) {
-    let (mut at, skipped) = (position / WORD as u64, position as usize % WORD);
-    if skipped != 0 {
-        let head;
-        (head, run) = run.split_at_mut(run.len().min(WORD - skipped));
-        visit(head, word(at) >> (8 * skipped));
-        at += 1;
-    }
-    let (words, tail) = run.as_chunks_mut::<WORD>();
-    for bytes in words {
-        visit(bytes, word(at));
-        at += 1;
-    }
-    if !tail.is_empty() {
-        visit(tail, word(at));
+    fn next_run(&mut self) {
+        self.taken_of_run = 0;
+        for axis in &mut self.axes {
+            axis.at += 1;
+            self.run_start += axis.stride;
+            if axis.at < axis.size {
+                return;
+            }
+            axis.at = 0;
+            self.run_start -= axis.size * axis.stride;
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::workload::Element;
+
+    fn data(changed_fraction: f64) -> Data {
+        Data { seed: 7, changed_fraction, changes: Changes::Random, spoiled_fraction: 0.0 }
+    }
 
     fn part(dtype: Element, shape: &[u64], offset: &[u64], size: &[u64]) -> Part {
         let (shape, offset, size) = (shape.to_vec(), offset.to_vec(), size.to_vec());
@@ -162,7 +164,7 @@ mod tests {
 
     fn made(changed_fraction: f64, version: u64, part: &Part, index: u64) -> Vec<u8> {
         let mut array = vec![0; part.box_bytes() as usize];
-        Data { seed: 7, changed_fraction }.make(version, part, index, &mut array);
+        data(changed_fraction).make(version, part, index, &mut array);
         array
     }
 
@@ -185,18 +187,17 @@ mod tests {
 
     #[test]
     fn the_checker_counts_each_wrong_byte() {
-        let (data, part) =
-            (Data { seed: 7, changed_fraction: 1.0 }, part(Element::F16, &[6, 9], &[1, 1], &[4, 7]));
+        let (data, part) = (data(1.0), part(Element::F16, &[6, 9], &[1, 1], &[4, 7]));
         let mut array = made(1.0, 2, &part, 0);
-        assert_eq!(data.check(2, &part, 0, &mut array), 0);
-        assert!(data.check(3, &part, 0, &mut array) > 50, "another version");
-        assert!(data.check(2, &part, 1, &mut array) > 50, "another tensor");
+        assert_eq!(data.check(2, None, &part, 0, &mut array).wrong_bytes, 0);
+        assert!(data.check(3, None, &part, 0, &mut array).wrong_bytes > 50, "another version");
+        assert!(data.check(2, None, &part, 1, &mut array).wrong_bytes > 50, "another tensor");
         for at in 0..array.len() {
             array[at] ^= 0x10;
-            assert_eq!(data.check(2, &part, 0, &mut array), at as u64 + 1);
+            assert_eq!(data.check(2, None, &part, 0, &mut array).wrong_bytes, at as u64 + 1);
         }
         data.poison(2, &part, 0, &mut array);
-        assert_eq!(data.check(2, &part, 0, &mut array), 56);
+        assert_eq!(data.check(2, None, &part, 0, &mut array).wrong_bytes, 56);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 pub mod data;
 pub mod protocol;
+mod values;
 
 use std::{
     io::{self, Write},
@@ -9,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use data::Data;
+use data::{Data, Spoiling};
 use protocol::{Checked, Order, Published, Read, Reply, Setup};
 use reshard_base::{Context, Error, Result};
 use reshard_client::{
@@ -21,6 +22,7 @@ use tokio::{
     io::{AsyncBufReadExt, BufReader},
     net::unix::pipe,
 };
+use values::Found;
 
 use crate::{
     clock::now_ns,
@@ -83,6 +85,40 @@ impl Arrays {
             (part, index, &mut slot[..part.box_bytes() as usize])
         })
     }
+
+    fn spoil(&mut self, spoiling: Spoiling, data: &Data, version: u64) {
+        match spoiling {
+            Spoiling::Nothing => {}
+            Spoiling::Everything => {
+                self.each().for_each(|(part, index, array)| data.poison(version, part, index, array))
+            }
+            Spoiling::Element(lot) => {
+                let mut at = (lot % self.parts.iter().map(Part::bytes).sum::<u64>().max(1)) as usize;
+                for (_, _, array) in self.each() {
+                    match array.get_mut(at) {
+                        Some(byte) => return *byte ^= 1 << (lot >> 61),
+                        None => at -= array.len(),
+                    }
+                }
+            }
+        }
+    }
+
+    /// Checks every array. Only the parts that `counted` marks add to the changed bytes.
+    fn check(&mut self, data: &Data, version: u64, earlier: Option<u64>, counted: &[bool]) -> Found {
+        let of_part = |(part, &counted): (&Part, &bool)| std::iter::repeat_n(counted, part.count as usize);
+        let counted: Vec<bool> = self.parts.iter().zip(counted).flat_map(of_part).collect();
+        let mut total = Found::default();
+        for (at, (part, index, array)) in self.each().enumerate() {
+            let found = data.check(version, earlier, part, index, array);
+            total += if counted[at] {
+                found
+            } else {
+                Found { wrong_bytes: found.wrong_bytes, ..Found::default() }
+            };
+        }
+        total
+    }
 }
 
 enum Handle {
@@ -98,6 +134,8 @@ struct Rank {
     handle: Handle,
     arrays: Option<Arrays>,
     read_failed: bool,
+    /// The version that the arrays held at their last check.
+    checked: Option<u64>,
     reported_bytes: u64,
 }
 
@@ -115,6 +153,7 @@ impl Rank {
             handle: Handle::Closed,
             arrays,
             read_failed: false,
+            checked: None,
             reported_bytes: 0,
         })
     }
@@ -122,15 +161,7 @@ impl Rank {
     async fn follow(&mut self, order: Order) -> Result<Reply> {
         match order {
             Order::Open => self.open().await.context(|| "cannot open"),
-            Order::Prepare { version } => {
-                let fill = if self.setup.writer.is_some() { Data::make } else { Data::poison };
-                self.sum_over_arrays(move |data, part, index, array| {
-                    fill(data, version, part, index, array);
-                    0
-                })
-                .await;
-                Ok(Reply::Ready)
-            }
+            Order::Prepare { version } => Ok(self.prepare(version).await),
             Order::Publish { at_ns } => self.publish(at_ns).await.context(|| "cannot publish"),
             Order::Read { version, wait } => {
                 let read = self.read(version, wait).await;
@@ -152,6 +183,20 @@ impl Rank {
             None => Handle::Reader(Box::new(self.store.reader(model, shards, self.timeout).await?)),
         };
         Ok(Reply::Ready)
+    }
+
+    async fn prepare(&mut self, version: u64) -> Reply {
+        // Before its first read a reader has no base to lose, and filling the arrays maps their pages.
+        let spoiling = self.setup.reader.as_ref().map(|reader| match self.checked {
+            Some(_) => self.setup.data.spoiling(reader.rank, version),
+            None => Spoiling::Everything,
+        });
+        self.with_arrays(move |data, arrays| match spoiling {
+            Some(spoiling) => arrays.spoil(spoiling, data, version),
+            None => arrays.each().for_each(|(part, index, array)| data.make(version, part, index, array)),
+        })
+        .await;
+        Reply::Ready
     }
 
     async fn publish(&mut self, at_ns: u64) -> Result<Reply> {
@@ -187,30 +232,34 @@ impl Rank {
     }
 
     async fn check(&mut self, version: u64) -> Reply {
-        let (mut verified_bytes, mut wrong_bytes) = (0, 0);
-        if !self.read_failed {
+        let (mut verified_bytes, mut found) = (0, Found::default());
+        if let Some(reader) = self.setup.reader.as_ref().filter(|_| !self.read_failed) {
             verified_bytes = self.setup.parts.iter().map(Part::bytes).sum();
-            wrong_bytes = self
-                .sum_over_arrays(move |data, part, index, array| data.check(version, part, index, array))
-                .await;
+            let (earlier, counted) = (self.checked.replace(version), reader.counted.clone());
+            found =
+                self.with_arrays(move |data, arrays| arrays.check(data, version, earlier, &counted)).await;
         }
+        let Found { wrong_bytes, changed_bytes, changed_elements } = found;
         let received_bytes = self.store.traffic().received - self.reported_bytes;
         self.reported_bytes += received_bytes;
-        Reply::Checked(Checked { verified_bytes, wrong_bytes, received_bytes })
+        Reply::Checked(Checked {
+            verified_bytes,
+            wrong_bytes,
+            changed_bytes,
+            changed_elements,
+            received_bytes,
+        })
     }
 
     /// Runs on a thread of its own, so that the client can go on renewing its leases.
-    async fn sum_over_arrays(
+    async fn with_arrays<T: Send + 'static>(
         &mut self,
-        work: impl Fn(&Data, &Part, u64, &mut [u8]) -> u64 + Send + 'static,
-    ) -> u64 {
+        work: impl FnOnce(&Data, &mut Arrays) -> T + Send + 'static,
+    ) -> T {
         let (data, mut arrays) = (self.setup.data, self.arrays.take().expect("orders come one at a time"));
-        let task = tokio::task::spawn_blocking(move || {
-            let sum = arrays.each().map(|(part, index, array)| work(&data, part, index, array)).sum();
-            (sum, arrays)
-        });
-        let (sum, arrays) = task.await.expect("making and checking data can't fail");
+        let task = tokio::task::spawn_blocking(move || (work(&data, &mut arrays), arrays));
+        let (result, arrays) = task.await.expect("making and checking data can't fail");
         self.arrays = Some(arrays);
-        sum
+        result
     }
 }

@@ -14,6 +14,8 @@ pub struct Setup {
     pub model: String,
     /// Absent for a reader.
     pub writer: Option<WriterSetup>,
+    /// Absent for a writer.
+    pub reader: Option<ReaderSetup>,
     pub no_node: bool,
     pub no_delta: bool,
     pub timeout_s: u64,
@@ -28,13 +30,21 @@ pub struct WriterSetup {
     pub run: String,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReaderSetup {
+    /// Its rank in its group.
+    pub rank: u32,
+    /// For each part, whether it counts towards `changed_bytes`. Of a host's equal parts, only one does.
+    pub counted: Vec<bool>,
+}
+
 /// Every later line.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Order {
     /// Open the writer or the reader. Answer [`Reply::Ready`].
     Open,
-    /// Make this version's data, or poison the destinations against it. Answer [`Reply::Ready`].
+    /// Make this version's data, or spoil the destinations if they are due. Answer [`Reply::Ready`].
     Prepare { version: u64 },
     /// Publish at this time, and wait for the commit. Answer [`Reply::Published`].
     Publish { at_ns: u64 },
@@ -87,6 +97,11 @@ pub struct Read {
 pub struct Checked {
     pub verified_bytes: u64,
     pub wrong_bytes: u64,
+    /// The bytes of the counted parts' elements that differ from the version that the rank read before.
+    #[serde(default)]
+    pub changed_bytes: u64,
+    #[serde(default)]
+    pub changed_elements: u64,
     /// What came to the rank's own process over TCP since its last check.
     pub received_bytes: u64,
 }

@@ -4,9 +4,14 @@ mod crew;
 mod fault;
 mod report;
 mod round;
+mod table;
 mod timeline;
 
-use std::{fs::File, io::Write, time::Instant};
+use std::{
+    fs::{self, File},
+    io::Write,
+    time::Instant,
+};
 
 use crew::Crew;
 use futures::future::join_all;
@@ -25,7 +30,7 @@ use crate::{
         remote::{self, Follower, Lifeline},
         step::Step,
     },
-    text::{self, Bytes, note, time},
+    text::{self, Bytes, note},
     topology::Team,
 };
 
@@ -64,11 +69,13 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
     let create =
         |path| File::create(path).map_err(|error| Error::invalid(format!("cannot write {path:?}: {error}")));
     let timeline = job.args.timeline.as_ref().map(create).transpose()?;
+    job.args.report.as_ref().map(create).transpose()?;
     start(crew).await?;
 
     let (mut report, mut last) = (Report::new(job), Record::default());
     let every_host = 0..job.topology.hosts.len();
     let mut baseline = crew.count(every_host.clone()).await?;
+    let mut usage = crew.everywhere(Step::Measure).await?.usage;
     let opening = Instant::now();
     crew.ask(Team::Writers, Order::Open).await?;
     report.open_writers_s = opening.elapsed().as_secs_f64();
@@ -77,9 +84,14 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
         let joining =
             job.workload.groups.iter().enumerate().filter(|(_, group)| group.from_version == version);
         all(joining.map(|(group, _)| crew.ask(Team::Readers(group), Order::Open))).await?;
-        last = Round::new(crew, version, baseline).play().await.context(|| format!("version {version}"))?;
-        let sync = time(report.add(job, &last).sync_s);
-        progress(job, format!("Version {version} of {}: sync {sync}", job.workload.versions));
+        last =
+            Round::new(crew, version, baseline).play(usage).await.context(|| format!("version {version}"))?;
+        usage = last.settled_usage[1].clone();
+        progress(job, format!("Version {version} of {}: {}", job.workload.versions, report.add(job, &last)));
+        if let Some(path) = &job.args.report {
+            let json = serde_json::to_vec(&report).expect("reports have a JSON form");
+            fs::write(path, json).context(|| format!("cannot write {path:?}"))?;
+        }
         note_failures(job, &last);
         baseline = last.counters[1].clone();
         if !last.faults.is_empty() {

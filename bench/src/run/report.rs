@@ -1,7 +1,8 @@
 //! The figures of a run, as JSON and as a table.
 
-use std::{collections::BTreeMap, fmt};
+use std::collections::BTreeMap;
 
+use reshard_kit::Usage;
 use serde::Serialize;
 
 use super::{fault::FaultReport, round::Record};
@@ -9,12 +10,8 @@ use crate::{
     clock::seconds,
     job::Job,
     share::step::{Kind, Used},
-    text::{Bytes, time},
-    topology::Host,
+    topology::{COPIES, Host},
 };
-
-/// With fewer versions than this, a 99th percentile is just the worst.
-const VERSIONS_FOR_PERCENTILES: usize = 100;
 
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
@@ -29,7 +26,63 @@ pub struct Report {
     pub peak_memory_bytes: BTreeMap<Kind, u64>,
     /// How far apart the machines' clocks may have been.
     pub clock_error_s: f64,
+    /// Absent until there is a second version.
+    pub summary: Option<Summary>,
     pub versions: Vec<VersionReport>,
+}
+
+/// The versions from the second on. Shares are of two copies of the model.
+#[derive(Debug, Serialize)]
+pub struct Summary {
+    pub sync_s: Option<Spread>,
+    pub trainer_blocked_s: Option<Spread>,
+    pub reader_pause_s: Option<Spread>,
+    pub received_per_changed_element: Option<f64>,
+    pub disk_written_share: f64,
+    pub disk_used_share: f64,
+    pub node_cpu_s_per_gb: f64,
+}
+
+/// How a time varies over `count` versions.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Spread {
+    pub count: usize,
+    pub median: f64,
+    pub p99: f64,
+    pub worst: f64,
+}
+
+impl Spread {
+    fn of(times: impl Iterator<Item = f64>) -> Option<Self> {
+        let mut times: Vec<f64> = times.collect();
+        times.sort_by(f64::total_cmp);
+        let (count, worst) = (times.len(), *times.last()?);
+        let median = times[(count - 1) / 2].midpoint(times[count / 2]);
+        Some(Self { count, median, p99: times[(count * 99).div_ceil(100) - 1], worst })
+    }
+}
+
+impl Summary {
+    fn new(versions: &[VersionReport], model_bytes: u64) -> Option<Self> {
+        let most_used_bytes = versions.iter().map(|version| version.disk_used_bytes).max()?;
+        let spread = |time: fn(&VersionReport) -> Option<f64>| Spread::of(versions.iter().filter_map(time));
+        let mean = |figure: fn(&VersionReport) -> f64| {
+            versions.iter().map(figure).sum::<f64>() / versions.len() as f64
+        };
+        let (changed, model_bytes) =
+            (mean(|version| version.changed_elements as f64), model_bytes.max(1) as f64);
+        let copies_bytes = COPIES as f64 * model_bytes;
+        Some(Self {
+            sync_s: spread(|version| version.sync_s),
+            trainer_blocked_s: spread(|version| Some(version.trainer_blocked_s)),
+            reader_pause_s: spread(|version| version.reader_pause_s),
+            received_per_changed_element: (changed > 0.0)
+                .then(|| mean(|version| version.received_bytes as f64) / changed),
+            disk_written_share: mean(|version| version.disk_written_bytes as f64) / copies_bytes,
+            disk_used_share: most_used_bytes as f64 / copies_bytes,
+            node_cpu_s_per_gb: mean(|version| version.node_cpu_s) / (model_bytes / 1e9),
+        })
+    }
 }
 
 /// A time is absent if no reader that counts towards it was due, or none succeeded.
@@ -45,13 +98,19 @@ pub struct VersionReport {
     pub reader_pause_s: Option<f64>,
     pub groups: BTreeMap<String, f64>,
     pub needed_bytes: u64,
+    pub changed_bytes: u64,
+    pub changed_elements: u64,
     pub received_bytes: u64,
     pub store_sent_bytes: u64,
     pub relay_sent_bytes: u64,
     pub catalog_messages: u64,
     pub catalog_bytes: u64,
+    pub disk_written_bytes: u64,
+    pub disk_used_bytes: u64,
+    pub stager_memory_bytes: u64,
     pub wrong_bytes: u64,
     pub failed_reads: u64,
+    pub node_cpu_s: f64,
     pub cpu_s: BTreeMap<Kind, f64>,
     pub leader_cpu_s: Option<f64>,
     pub faults: Vec<FaultReport>,
@@ -78,7 +137,9 @@ impl Report {
             let peak = self.peak_memory_bytes.entry(*kind).or_default();
             *peak = usage.peak_bytes.max(*peak);
         }
-        self.versions.push_mut(version)
+        self.versions.push(version);
+        self.summary = Summary::new(&self.versions[1..], self.model_bytes);
+        self.versions.last().expect("one was just added")
     }
 
     pub fn all_right(&self) -> bool {
@@ -113,6 +174,18 @@ impl Record {
             ))
         };
         self.due.iter().filter_map(|due| of_group(due.group)).collect()
+    }
+
+    /// How much a figure of the nodes on the `wanted` hosts has grown since the round before ended.
+    fn node_growth(&self, wanted: impl Fn(usize) -> bool, figure: fn(&Usage) -> u64) -> u64 {
+        let counts = |used: &&Used| !matches!(used.kind, Kind::Writer | Kind::Reader) && wanted(used.host);
+        let sum = |usage: &[Used]| usage.iter().filter(counts).map(|used| figure(&used.usage)).sum::<u64>();
+        sum(&self.settled_usage[1]).saturating_sub(sum(&self.settled_usage[0]))
+    }
+
+    fn stager_memory_bytes(&self) -> u64 {
+        let stagers = self.settled_usage[1].iter().filter(|used| used.kind == Kind::Stager);
+        stagers.map(|used| used.usage.resident_bytes).max().unwrap_or(0)
     }
 
     /// For each kind of process on the `wanted` hosts.
@@ -160,104 +233,23 @@ impl VersionReport {
                 .filter(|host| due(host).is_some())
                 .map(|host| host.union_bytes)
                 .sum(),
+            changed_bytes: record.checks.iter().map(|(_, check)| check.changed_bytes).sum(),
+            changed_elements: record.checks.iter().map(|(_, check)| check.changed_elements).sum(),
             received_bytes: record.growth(&readers, |counters| counters.received_bytes) + received_by_ranks,
             store_sent_bytes: record.growth(&everyone, |counters| counters.store_sent_bytes),
             relay_sent_bytes: record.growth(&everyone, |counters| counters.relay_sent_bytes),
             catalog_messages: record.growth(&everyone, |counters| counters.catalog_messages),
             catalog_bytes: record.growth(&everyone, |counters| counters.catalog_bytes),
+            disk_written_bytes: record
+                .node_growth(|host| topology.hosts[host].is_store(), |usage| usage.written_bytes),
+            disk_used_bytes: record.disk_used_bytes,
+            stager_memory_bytes: record.stager_memory_bytes(),
             wrong_bytes: record.checks.iter().map(|(_, check)| check.wrong_bytes).sum(),
             failed_reads: record.failures.len() as u64,
+            node_cpu_s: seconds(0, record.node_growth(|_| true, |usage| usage.cpu_ns)),
             cpu_s: record.cpu_seconds(|_| true),
             leader_cpu_s: record.cpu_seconds(leads).get(&Kind::Voter).copied(),
             faults: record.faults.clone(),
         }
-    }
-
-    fn cells(&self) -> [String; COLUMNS.len()] {
-        let bytes = |bytes| Bytes(bytes).to_string();
-        [
-            self.version.to_string(),
-            time(self.sync_s),
-            time(self.commit_s),
-            time(self.commit_to_last_s),
-            time(self.trainer_blocked_s),
-            time(self.reader_pause_s),
-            bytes(self.needed_bytes),
-            bytes(self.received_bytes),
-            bytes(self.store_sent_bytes),
-            self.catalog_messages.to_string(),
-            bytes(self.catalog_bytes),
-        ]
-    }
-}
-
-const COLUMNS: [&str; 11] = [
-    "version",
-    "sync",
-    "commit",
-    "to last",
-    "blocked",
-    "pause",
-    "needed",
-    "received",
-    "from stores",
-    "catalog msgs",
-    "catalog",
-];
-
-fn write_row(formatter: &mut fmt::Formatter<'_>, cells: &[impl fmt::Display]) -> fmt::Result {
-    cells
-        .iter()
-        .zip(COLUMNS)
-        .try_for_each(|(cell, title)| write!(formatter, "{cell:>width$} ", width = title.len().max(8) + 1))?;
-    writeln!(formatter)
-}
-
-fn list<K, V>(entries: &BTreeMap<K, V>, entry: impl Fn(&K, &V) -> String) -> String {
-    entries.iter().map(|(key, value)| entry(key, value)).collect::<Vec<_>>().join(", ")
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write_row(formatter, &COLUMNS)?;
-        for version in &self.versions {
-            write_row(formatter, &version.cells())?;
-            for FaultReport { action, host, after_s, .. } in &version.faults {
-                let (after, healthy) = (time(*after_s), time(version.healthy_sync_s));
-                writeln!(
-                    formatter,
-                    "{:12}{action} of {host} after {after}; healthy readers done in {healthy}",
-                    ""
-                )?;
-            }
-        }
-        writeln!(formatter)?;
-        if self.bound_s.is_some() {
-            writeln!(formatter, "Link bound:        {}", time(self.bound_s))?;
-        }
-        let mut syncs: Vec<f64> = self.versions.iter().skip(1).filter_map(|version| version.sync_s).collect();
-        if syncs.len() >= VERSIONS_FOR_PERCENTILES {
-            syncs.sort_by(f64::total_cmp);
-            let [median, tail, worst] =
-                [50, 99, 100].map(|percent| time(syncs[(syncs.len() * percent).div_ceil(100) - 1]));
-            writeln!(formatter, "Sync, from 2 on:   median {median}, 99th percentile {tail}, worst {worst}")?;
-        }
-        writeln!(formatter, "Opening writers:   {}", time(self.open_writers_s))?;
-        if let Some(last) = self.versions.last() {
-            let groups = list(&last.groups, |name, seconds| format!("{name:?} {}", time(*seconds)));
-            writeln!(formatter, "Last read took:    {groups}")?;
-            let cpu = list(&last.cpu_s, |kind, seconds| format!("{kind:?}s {seconds:.2} s"));
-            writeln!(formatter, "Last version, CPU: {}", cpu.to_lowercase())?;
-        }
-        let memory = list(&self.peak_memory_bytes, |kind, bytes| {
-            format!("{} {}", format!("{kind:?}").to_lowercase(), Bytes(*bytes))
-        });
-        writeln!(formatter, "Peak memory:       {memory}")?;
-        let Self { verified_bytes, wrong_bytes, failed_reads, .. } = self;
-        writeln!(
-            formatter,
-            "Checked {}: {wrong_bytes} wrong bytes, {failed_reads} failed reads",
-            Bytes(*verified_bytes)
-        )
     }
 }

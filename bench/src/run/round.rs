@@ -53,6 +53,9 @@ pub struct Record {
     pub counters: [BTreeMap<usize, Counters>; 2],
     /// Before and after the timed part.
     pub usage: [Vec<Used>; 2],
+    /// At the end of the round before and of this one, so that work between two syncs counts too.
+    pub settled_usage: [Vec<Used>; 2],
+    pub disk_used_bytes: u64,
     pub clock_error_s: f64,
 }
 
@@ -82,7 +85,8 @@ impl<'a> Round<'a> {
         }
     }
 
-    pub async fn play(self) -> Result<Record> {
+    /// `settled_usage` is what the processes had used when the round before ended.
+    pub async fn play(self, settled_usage: Vec<Used>) -> Result<Record> {
         let (crew, job) = (self.crew, self.crew.job);
         let teams =
             self.due.iter().map(|due| (due.team(), due.version)).chain([(Team::Writers, self.version)]);
@@ -111,6 +115,8 @@ impl<'a> Round<'a> {
             faults,
             counters,
             usage,
+            settled_usage: [settled_usage, crew.everywhere(Step::Measure).await?.usage],
+            disk_used_bytes: crew.everywhere(Step::MeasureDisks).await?.disk_used_bytes,
             clock_error_s,
             ..Record::default()
         };

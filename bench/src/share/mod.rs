@@ -92,6 +92,7 @@ impl<'a> Share<'a> {
                 outcome.counters = all(hosts.into_iter().map(count)).await?.into_iter().collect();
             }
             Step::Measure => outcome.usage = self.measure().await,
+            Step::MeasureDisks => outcome.disk_used_bytes = self.disk_used_bytes().await,
             Step::Fault { host, action, undo: false } => self.inflict(host, action).await?,
             Step::Fault { host, action, undo: true } => self.undo(host, action)?,
         }
@@ -144,7 +145,19 @@ impl<'a> Share<'a> {
 
     fn node_usage(&self, host: usize, tally: &Tally) -> Usage {
         let (before, now) = (tally.used_before, self.cluster.usage(host));
-        Usage { cpu_ns: before.cpu_ns + now.cpu_ns, peak_bytes: before.peak_bytes.max(now.peak_bytes) }
+        Usage {
+            cpu_ns: before.cpu_ns + now.cpu_ns,
+            peak_bytes: before.peak_bytes.max(now.peak_bytes),
+            resident_bytes: now.resident_bytes,
+            written_bytes: before.written_bytes + now.written_bytes,
+        }
+    }
+
+    async fn disk_used_bytes(&self) -> u64 {
+        let stores = self.job.local_hosts().filter(|(_, host)| host.is_store());
+        let folders: Vec<_> = stores.map(|(host, _)| self.cluster.data_dir(host)).collect();
+        let measure = move || folders.iter().map(|folder| room::used_bytes(folder)).sum();
+        tokio::task::spawn_blocking(measure).await.expect("measuring a folder can't fail")
     }
 
     async fn measure(&self) -> Vec<Used> {

@@ -1,6 +1,6 @@
 //! The benchmark's end of one rank.
 
-use std::{process::Stdio, time::Duration};
+use std::{collections::HashSet, process::Stdio, time::Duration};
 
 use reshard_base::{Error, Result};
 use reshard_kit::{Cluster, Process};
@@ -16,9 +16,10 @@ use crate::{
     job::{Job, MODEL},
     rank::{
         data::Data,
-        protocol::{Reply, Setup, WriterSetup},
+        protocol::{ReaderSetup, Reply, Setup, WriterSetup},
     },
     topology::Team,
+    workload::{Part, Workload},
 };
 
 const MAX_REPLY_BYTES: u64 = 64 << 10;
@@ -56,14 +57,23 @@ impl RankProcess {
     pub async fn set_up(&mut self, job: &Job, team: Team, run: &str) -> Result<Reply> {
         let (workload, mesh) = (&job.workload, team.mesh(&job.workload));
         let writer = || WriterSetup { rank: self.rank, world_size: mesh.ranks(), run: run.to_owned() };
+        let (&Workload { seed, changed_fraction, changes, spoiled_fraction, .. }, parts) =
+            (workload, mesh.parts(self.rank));
+        let reader = || {
+            let earlier_ranks =
+                job.topology.hosts[self.host].ranks.iter().take_while(|&&rank| rank != self.rank);
+            let taken: HashSet<Part> = earlier_ranks.flat_map(|&rank| mesh.parts(rank)).collect();
+            ReaderSetup { rank: self.rank, counted: parts.iter().map(|part| !taken.contains(part)).collect() }
+        };
         let setup = Setup {
             model: MODEL.to_owned(),
             writer: (team == Team::Writers).then(writer),
+            reader: (team != Team::Writers).then(reader),
             no_node: job.topology.hosts[self.host].node.is_none(),
             no_delta: job.args.no_delta,
             timeout_s: job.timeout().as_secs(),
-            data: Data { seed: workload.seed, changed_fraction: workload.changed_fraction },
-            parts: mesh.parts(self.rank),
+            data: Data { seed, changed_fraction, changes, spoiled_fraction },
+            parts,
         };
         self.tell(&setup).await?;
         self.hear().await

@@ -28,6 +28,8 @@ pub enum Step {
     Count { hosts: Vec<usize> },
     /// Measure what the processes have used.
     Measure,
+    /// Measure what the stores' folders take on disk.
+    MeasureDisks,
     /// Begin or undo a fault.
     Fault { host: usize, action: Action, undo: bool },
 }
@@ -41,6 +43,7 @@ pub struct Outcome {
     pub counters: BTreeMap<usize, Counters>,
     /// One entry for each process.
     pub usage: Vec<Used>,
+    pub disk_used_bytes: u64,
 }
 
 impl Outcome {
@@ -48,6 +51,7 @@ impl Outcome {
         self.replies.extend(other.replies);
         self.counters.extend(other.counters);
         self.usage.extend(other.usage);
+        self.disk_used_bytes += other.disk_used_bytes;
     }
 }
 

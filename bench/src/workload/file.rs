@@ -6,6 +6,9 @@ use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+/// How many ranks share a host, unless a reader group says otherwise.
+pub const RANKS_PER_HOST: u32 = 8;
+
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct File {
@@ -15,6 +18,9 @@ pub struct File {
     pub versions: u64,
     #[serde(default = "everything")]
     pub changed_fraction: f64,
+    #[serde(default)]
+    pub changes: Changes,
+    pub spoiled_fraction: Option<f64>,
     pub tensors: Vec<TensorEntry>,
     pub writers: WritersEntry,
     pub readers: Vec<ReadersEntry>,
@@ -36,8 +42,23 @@ fn everything() -> f64 {
     1.0
 }
 
+fn ranks_per_host() -> u32 {
+    RANKS_PER_HOST
+}
+
 fn one() -> u64 {
     1
+}
+
+/// What happens to an element that changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Changes {
+    /// It is drawn anew.
+    #[default]
+    Random,
+    /// Its bit pattern moves a little, as under an optimiser.
+    Steps,
 }
 
 #[derive(Debug, Deserialize)]
@@ -50,7 +71,7 @@ pub struct TensorEntry {
 }
 
 /// A workload's dtype. The checker keeps its own table, so that it owes nothing to the planner.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Element {
     F64,
@@ -99,6 +120,10 @@ pub struct ReadersEntry {
     pub start_delay_ms: u32,
     #[serde(default = "one")]
     pub from_version: u64,
+    #[serde(default = "ranks_per_host")]
+    pub ranks_per_host: u32,
+    #[serde(default)]
+    pub shuffled: bool,
 }
 
 #[derive(Debug, Deserialize)]

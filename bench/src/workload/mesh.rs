@@ -101,8 +101,8 @@ impl Mesh {
     }
 
     /// Hosts whose ranks have the same originals have the same boxes.
-    pub fn originals(&self, ranks: Range<u32>) -> BTreeSet<u32> {
-        ranks.map(|rank| self.original(rank)).collect()
+    pub fn originals(&self, ranks: impl IntoIterator<Item = u32>) -> BTreeSet<u32> {
+        ranks.into_iter().map(|rank| self.original(rank)).collect()
     }
 
     pub fn parts(&self, rank: u32) -> Vec<Part> {

@@ -8,11 +8,12 @@ mod tests;
 
 use std::{collections::HashSet, fs, io::Read, path::Path, sync::Arc, time::Duration};
 
-pub use file::{Action, Element, Fault, Phase, Target};
+pub use file::{Action, Changes, Element, Fault, Phase, RANKS_PER_HOST, Target};
 use file::{File, ReadersEntry, TensorEntry};
 pub use mesh::Mesh;
 pub use part::{Part, shards};
 use reshard_base::{Context, Error, Hash, Result};
+use serde_json::Value;
 
 use crate::args::JobArgs;
 
@@ -39,6 +40,8 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "halvard-delta",
     "halvard-faults",
     "halvard-full",
+    "halvard-real",
+    "halvard-real-eighth",
     "halvard-small",
     "hot-shard",
     "hot-tensors",
@@ -50,6 +53,7 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "old-version",
     "one-writer",
     "overlapping",
+    "real-slice",
     "small-version",
     "tiny-tensors"
 );
@@ -63,6 +67,8 @@ pub struct Workload {
     pub seed: u64,
     pub versions: u64,
     pub changed_fraction: f64,
+    pub changes: Changes,
+    pub spoiled_fraction: f64,
     pub tensor_count: u64,
     pub model_bytes: u64,
     pub writers: Mesh,
@@ -75,6 +81,8 @@ pub struct Workload {
 pub struct Group {
     pub name: String,
     pub mesh: Mesh,
+    /// The ranks of each of its hosts.
+    pub hosts: Vec<Vec<u32>>,
     pub every: u64,
     pub lag: u64,
     pub start_delay: Duration,
@@ -82,12 +90,15 @@ pub struct Group {
 }
 
 impl Group {
-    fn new(key: &str, entry: ReadersEntry, tensors: Arc<[TensorEntry]>) -> Result<Self> {
+    fn new(key: &str, entry: ReadersEntry, tensors: Arc<[TensorEntry]>, seed: u64) -> Result<Self> {
         require(entry.every >= 1, &format!("{key}.every"), "must be at least 1")?;
         require(entry.from_version >= 1, &format!("{key}.from_version"), "must be at least 1")?;
+        require(entry.ranks_per_host >= 1, &format!("{key}.ranks_per_host"), "must be at least 1")?;
+        let mesh = Mesh::new(key, entry.mesh, entry.rules, tensors)?;
         Ok(Self {
             name: entry.name,
-            mesh: Mesh::new(key, entry.mesh, entry.rules, tensors)?,
+            hosts: deal(mesh.ranks(), entry.ranks_per_host, entry.shuffled.then_some(seed)),
+            mesh,
             every: entry.every,
             lag: entry.lag.into(),
             start_delay: Duration::from_millis(entry.start_delay_ms.into()),
@@ -113,7 +124,7 @@ impl Workload {
             Some(path) => read(path)?,
             None => built_in(if job.quick { "quick" } else { "halvard-small" }.as_ref())?,
         };
-        Self::parse(&text).context(|| "the workload is wrong")
+        amend(text, &job.set).and_then(|text| Self::parse(&text)).context(|| "the workload is wrong")
     }
 
     pub fn readers(&self) -> u32 {
@@ -128,6 +139,8 @@ impl Workload {
             "changed_fraction",
             "must lie between 0 and 1",
         )?;
+        let spoiled_fraction = file.spoiled_fraction.unwrap_or(file.changed_fraction.floor());
+        require((0.0..=1.0).contains(&spoiled_fraction), "spoiled_fraction", "must lie between 0 and 1")?;
         let (tensor_count, model_bytes) = measure(&file.tensors)?;
         let tensors = Arc::<[_]>::from(file.tensors);
 
@@ -139,7 +152,12 @@ impl Workload {
         for (at, entry) in file.readers.into_iter().enumerate() {
             let unique = groups.iter().all(|group| group.name != entry.name);
             require(unique, &format!("readers[{at}].name"), &format!("{:?} is used twice", entry.name))?;
-            groups.push(Group::new(&format!("readers[{at}]"), entry, tensors.clone())?);
+            groups.push(Group::new(
+                &format!("readers[{at}]"),
+                entry,
+                tensors.clone(),
+                mix(file.seed, at as u64),
+            )?);
         }
         for (at, fault) in file.faults.iter().enumerate() {
             let published = (1..=file.versions).contains(&fault.version);
@@ -150,7 +168,7 @@ impl Workload {
                 "must lie between 0 and 1",
             )?;
         }
-        let File { name, seed, versions, changed_fraction, faults, .. } = file;
+        let File { name, seed, versions, changed_fraction, changes, faults, .. } = file;
         let hash = Hash::of(text.as_bytes());
         Ok(Self {
             name,
@@ -158,6 +176,8 @@ impl Workload {
             seed,
             versions,
             changed_fraction,
+            changes,
+            spoiled_fraction,
             tensor_count,
             model_bytes,
             writers,
@@ -165,6 +185,42 @@ impl Workload {
             faults,
         })
     }
+}
+
+/// Deals ranks to hosts: in order, or at random if there is a seed.
+pub fn deal(ranks: u32, ranks_per_host: u32, seed: Option<u64>) -> Vec<Vec<u32>> {
+    let mut ranks: Vec<u32> = (0..ranks).collect();
+    if let Some(seed) = seed {
+        ranks.sort_by_cached_key(|&rank| mix(seed, rank.into()));
+    }
+    ranks.chunks(ranks_per_host as usize).map(Vec::from).collect()
+}
+
+/// Word `at` of the SplitMix64 stream that starts from `key`.
+pub fn mix(key: u64, at: u64) -> u64 {
+    let word = key.wrapping_add(at.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ (word >> 31)
+}
+
+/// Applies settings such as `readers.0.shuffled=true` to a workload's text.
+fn amend(text: String, settings: &[String]) -> Result<String> {
+    if settings.is_empty() {
+        return Ok(text);
+    }
+    let mut file: Value = serde_json::from_str(&text).map_err(|error| Error::invalid(error.to_string()))?;
+    for setting in settings {
+        let wrong = |problem: &str| Error::invalid(format!("--set {setting:?}: {problem}"));
+        let (path, value) = setting.split_once('=').ok_or_else(|| wrong("must be KEY=JSON"))?;
+        let value =
+            serde_json::from_str(value).map_err(|error| wrong(&format!("the value is no JSON: {error}")))?;
+        let pointer = format!("/{}", path.replace('.', "/"));
+        let (parent, key) = pointer.rsplit_once('/').expect("the pointer starts with a slash");
+        let object = file.pointer_mut(parent).and_then(Value::as_object_mut);
+        object.ok_or_else(|| wrong("the workload has no object there"))?.insert(key.to_owned(), value);
+    }
+    Ok(file.to_string())
 }
 
 fn read(path: &Path) -> Result<String> {

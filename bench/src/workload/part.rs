@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Element;
 
 /// The same box of the tensors whose `{i}` is `first`, `first + step`, ... (`count` of them).
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Part {
     pub name: String,
     /// The place of the tensors' entry in the workload's `tensors`. It seeds their data, together with `{i}`.

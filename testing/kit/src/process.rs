@@ -35,6 +35,10 @@ pub struct Usage {
     pub cpu_ns: u64,
     /// The most resident memory, shared pages included.
     pub peak_bytes: u64,
+    /// The memory that is resident now, shared pages included.
+    pub resident_bytes: u64,
+    /// What the kernel has counted as written to disks.
+    pub written_bytes: u64,
 }
 
 impl Process {
@@ -99,8 +103,13 @@ impl Process {
                 libc::clock_gettime(clock, &mut time);
             }
         }
-        let peak_bytes = proc_bytes(format!("/proc/{}/status", self.id()), "VmHWM:").unwrap_or(0);
-        Usage { cpu_ns: time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64, peak_bytes }
+        let memory = |key| proc_bytes(format!("/proc/{}/status", self.id()), key).unwrap_or(0);
+        Usage {
+            cpu_ns: time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64,
+            peak_bytes: memory("VmHWM:"),
+            resident_bytes: memory("VmRSS:"),
+            written_bytes: proc_number(format!("/proc/{}/io", self.id()), "write_bytes:").unwrap_or(0),
+        }
     }
 
     /// An error that says what happened to the process, and ends with the last lines of its log.
@@ -146,9 +155,13 @@ pub fn command(program: &[OsString]) -> Result<Command> {
 
 /// Reads a line such as `VmHWM: 12 kB` from a file in `/proc`.
 pub fn proc_bytes(path: impl AsRef<Path>, key: &str) -> Option<u64> {
+    Some(proc_number(path, key)? * 1024)
+}
+
+fn proc_number(path: impl AsRef<Path>, key: &str) -> Option<u64> {
     let text = fs::read_to_string(path).ok()?;
     let value = text.lines().find_map(|line| line.strip_prefix(key))?;
-    Some(value.split_whitespace().next()?.parse::<u64>().ok()? * 1024)
+    value.split_whitespace().next()?.parse().ok()
 }
 
 fn log_tail(log: &Path) -> io::Result<String> {

@@ -1,0 +1,155 @@
+//! A run's report as people read it.
+
+use std::{collections::BTreeMap, fmt};
+
+use super::{
+    fault::FaultReport,
+    report::{Report, Spread, Summary, VersionReport},
+};
+use crate::text::{Bytes, time};
+
+/// With fewer versions than this, a 99th percentile is just the worst.
+const VERSIONS_FOR_PERCENTILES: usize = 100;
+
+impl VersionReport {
+    fn cells(&self) -> [String; COLUMNS.len()] {
+        let bytes = |bytes| Bytes(bytes).to_string();
+        [
+            self.version.to_string(),
+            time(self.sync_s),
+            time(self.commit_s),
+            time(self.commit_to_last_s),
+            time(self.trainer_blocked_s),
+            time(self.reader_pause_s),
+            bytes(self.needed_bytes),
+            bytes(self.received_bytes),
+            bytes(self.store_sent_bytes),
+            self.catalog_messages.to_string(),
+            bytes(self.catalog_bytes),
+        ]
+    }
+}
+
+const COLUMNS: [&str; 11] = [
+    "version",
+    "sync",
+    "commit",
+    "to last",
+    "blocked",
+    "pause",
+    "needed",
+    "received",
+    "from stores",
+    "catalog msgs",
+    "catalog",
+];
+
+fn write_row(formatter: &mut fmt::Formatter<'_>, cells: &[impl fmt::Display]) -> fmt::Result {
+    cells
+        .iter()
+        .zip(COLUMNS)
+        .try_for_each(|(cell, title)| write!(formatter, "{cell:>width$} ", width = title.len().max(8) + 1))?;
+    writeln!(formatter)
+}
+
+fn list<K, V>(entries: &BTreeMap<K, V>, entry: impl Fn(&K, &V) -> String) -> String {
+    entries.iter().map(|(key, value)| entry(key, value)).collect::<Vec<_>>().join(", ")
+}
+
+/// The line that is printed when a version ends.
+impl fmt::Display for VersionReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let times = [
+            ("sync", self.sync_s),
+            ("commit", Some(self.commit_s)),
+            ("blocked", Some(self.trainer_blocked_s)),
+            ("pause", self.reader_pause_s),
+        ];
+        let sizes = [
+            ("changed", self.changed_bytes),
+            ("received", self.received_bytes),
+            ("disk written", self.disk_written_bytes),
+            ("disk used", self.disk_used_bytes),
+            ("stager", self.stager_memory_bytes),
+        ];
+        let times = times.map(|(name, seconds)| format!("{name} {}", time(seconds)));
+        let sizes = sizes.map(|(name, bytes)| format!("{name} {}", Bytes(bytes)));
+        write!(formatter, "{}; {}", times.join(", "), sizes.join(", "))
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let spreads = [
+            ("Sync, from 2 on:", self.sync_s),
+            ("Trainer blocked:", self.trainer_blocked_s),
+            ("Reader paused:", self.reader_pause_s),
+        ];
+        for (title, spread) in spreads {
+            let Some(Spread { count, median, p99, worst }) = spread else { continue };
+            let tail =
+                (count >= VERSIONS_FOR_PERCENTILES).then(|| format!("99th percentile {}, ", time(p99)));
+            writeln!(
+                formatter,
+                "{title:18} median {}, {}worst {}",
+                time(median),
+                tail.unwrap_or_default(),
+                time(worst)
+            )?;
+        }
+        if let Some(bytes) = self.received_per_changed_element {
+            writeln!(formatter, "Received:          {bytes:.2} bytes for each changed element")?;
+        }
+        let (written, used) = (self.disk_written_share * 100.0, self.disk_used_share);
+        writeln!(
+            formatter,
+            "Stores' disks:     {written:.1}% of two copies written a version, at most {used:.2} times two copies used"
+        )?;
+        writeln!(
+            formatter,
+            "Nodes' CPU:        {:.2} s a version for each GB of the model",
+            self.node_cpu_s_per_gb
+        )
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_row(formatter, &COLUMNS)?;
+        for version in &self.versions {
+            write_row(formatter, &version.cells())?;
+            for FaultReport { action, host, after_s, .. } in &version.faults {
+                let (after, healthy) = (time(*after_s), time(version.healthy_sync_s));
+                writeln!(
+                    formatter,
+                    "{:12}{action} of {host} after {after}; healthy readers done in {healthy}",
+                    ""
+                )?;
+            }
+        }
+        writeln!(formatter)?;
+        if self.bound_s.is_some() {
+            writeln!(formatter, "Link bound:        {}", time(self.bound_s))?;
+        }
+        if let Some(summary) = &self.summary {
+            write!(formatter, "{summary}")?;
+        }
+        writeln!(formatter, "Opening writers:   {}", time(self.open_writers_s))?;
+        if let Some(last) = self.versions.last() {
+            let groups = list(&last.groups, |name, seconds| format!("{name:?} {}", time(*seconds)));
+            writeln!(formatter, "Last read took:    {groups}")?;
+            let cpu = list(&last.cpu_s, |kind, seconds| format!("{kind:?}s {seconds:.2} s"));
+            writeln!(formatter, "Last version, CPU: {}", cpu.to_lowercase())?;
+        }
+        let memory = list(&self.peak_memory_bytes, |kind, bytes| {
+            format!("{} {}", format!("{kind:?}").to_lowercase(), Bytes(*bytes))
+        });
+        writeln!(formatter, "Peak memory:       {memory}")?;
+        let Self { verified_bytes, wrong_bytes, failed_reads, .. } = self;
+        writeln!(
+            formatter,
+            "Checked {}: {wrong_bytes} wrong bytes, {failed_reads} failed reads",
+            Bytes(*verified_bytes)
+        )
+    }
+}
