@@ -67,7 +67,7 @@ impl Replicas {
         }
     }
 
-    pub fn sums(&self, forms: &Forms, sources: &Sources<'_>, snapshot: &[u8]) -> Result<ReplicaSums> {
+    pub fn sums(&self, forms: &Forms, sources: &Sources<'_>, snapshot: &[&[u8]]) -> Result<ReplicaSums> {
         let mut sums = ReplicaSums::default();
         if self.0.is_empty() {
             return Ok(sums);
@@ -91,7 +91,7 @@ impl Replicas {
 struct Summer<'a> {
     forms: &'a Forms,
     sources: &'a Sources<'a>,
-    snapshot: &'a [u8],
+    snapshot: &'a [&'a [u8]],
     transfer: Transfer<'a>,
     buffer: Vec<u8>,
 }
@@ -102,13 +102,24 @@ impl Summer<'_> {
         let form = self.forms.get(shard);
         let len = (form.size.iter().product::<u64>() * stored_dtype.bytes()) as usize;
         if let Some(start) = packed {
-            return checksum(&self.snapshot[start as usize..][..len]);
+            return self.sum_of_snapshot(start as usize, len);
         }
         // SAFETY: the array has been checked against this form, and no shared box is empty.
         match unsafe { self.sources.row_major(shard, form) } {
             Some(bytes) if form.dtype == stored_dtype => checksum(bytes),
             _ => self.pack_and_sum(shard, stored_dtype),
         }
+    }
+
+    fn sum_of_snapshot(&self, mut start: usize, len: usize) -> u64 {
+        let (part_len, end, mut sum) = (self.snapshot[0].len(), start + len, Checksum::default());
+        while start < end {
+            let bytes = &self.snapshot[start / part_len][start % part_len..];
+            let taken = (part_len - start % part_len).min(end - start);
+            sum.update(&bytes[..taken]);
+            start += taken;
+        }
+        sum.finish()
     }
 
     fn pack_and_sum(&mut self, shard: u32, stored_dtype: DType) -> u64 {

@@ -107,8 +107,8 @@ impl SnapshotPlan {
     }
 
     /// Checksums the boxes that other ranks hold too. `snapshot` is what [`Self::run`], or
-    /// [`Self::update`] of every extent, made of `sources`.
-    pub fn replica_sums(&self, sources: &Sources<'_>, snapshot: &[u8]) -> Result<ReplicaSums> {
+    /// [`Self::update`] of every extent, made of `sources`, in parts of one length, of which the last may be shorter.
+    pub fn replica_sums(&self, sources: &Sources<'_>, snapshot: &[&[u8]]) -> Result<ReplicaSums> {
         self.replicas.sums(&self.forms, sources, snapshot)
     }
 }

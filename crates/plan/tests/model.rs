@@ -23,7 +23,10 @@ fn publish(random: &mut Rng, model: &Model, layout: &Layout) -> Vec<Vec<u8>> {
         };
         let snapshot = common::snapshot(layout, rank, shards, &sources);
         sums.push(
-            SnapshotPlan::new(layout, rank, shards).unwrap().replica_sums(&sources, &snapshot).unwrap(),
+            SnapshotPlan::new(layout, rank, shards)
+                .unwrap()
+                .replica_sums(&sources, &snapshot.chunks(7).collect::<Vec<_>>())
+                .unwrap(),
         );
         snapshots.push(snapshot);
     }

@@ -86,7 +86,7 @@ fn shards_passed_off_as_replicas_are_caught() {
         b[299_999] = u8::from(rank == 2);
         let sources = Sources::contiguous([&a[..], &b]);
         let snapshot = common::snapshot(&layout, rank, &shards, &sources);
-        SnapshotPlan::new(&layout, rank, &shards).unwrap().replica_sums(&sources, &snapshot).unwrap()
+        SnapshotPlan::new(&layout, rank, &shards).unwrap().replica_sums(&sources, &[&snapshot]).unwrap()
     };
     assert!(!reshard_plan::ReplicaSums::agree([0, 1, 2].map(|rank| sums(rank).balance)));
     let sums = |rank| sums(rank).boxes;

@@ -1,9 +1,12 @@
 //! Which stores get an extent.
 
-use reshard_base::{Hash, encode};
+use reshard_base::{Hash, NodeId, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::Peer;
+
+/// 2^32 divided by the golden ratio. Its multiples lie evenly, whatever the stride of the indices that are taken.
+const GOLDEN_STEP: u32 = 0x9e37_79b9;
 
 /// A store, as a writer sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,12 +48,25 @@ impl Stores {
         ranked.sort_by_key(|store| !store.alive);
         ranked
     }
+
+    /// All stores, best first, for an extent whose chain is on `holders`.
+    ///
+    /// The holders lead while they live. A store that replaces one must copy the chain, so the others take turns by
+    /// the extent's index. The ring would give all second copies of a dead store to its neighbour.
+    pub fn ranked_for_chain(&self, holders: [NodeId; 2], extent: u32) -> Vec<&StoreEntry> {
+        let holder = |id| self.0.iter().find(|store| store.peer.id == id);
+        let others = self.0.iter().filter(|store| !holders.contains(&store.peer.id));
+        let (mut living, dead): (Vec<_>, Vec<_>) = others.partition(|store| store.alive);
+        let first = ((u64::from(extent.wrapping_mul(GOLDEN_STEP)) * living.len() as u64) >> 32) as usize;
+        living.rotate_left(first);
+        let mut ranked: Vec<_> = holders.into_iter().filter_map(holder).chain(living).chain(dead).collect();
+        ranked.sort_by_key(|store| !store.alive);
+        ranked
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use reshard_base::NodeId;
-
     use super::*;
 
     fn stores(count: u64) -> Stores {
@@ -85,6 +101,31 @@ mod tests {
             }
         }
         assert_eq!(copies, [128; 4]);
+    }
+
+    /// The most chains that one store takes over when `dead` dies, in a job of 32 hosts with 136 extents each.
+    fn most_taken_over(dead: usize, host: fn(u32) -> String) -> usize {
+        let (before, mut after) = (stores(32), stores(32));
+        after.0[dead].alive = false;
+        let mut taken = [0; 32];
+        for extent in 0..32 * 136 {
+            let placed = before.ranked(&host(extent), extent, extent % 136);
+            let holders = [placed[0].peer.id, placed[1].peer.id];
+            for store in &after.ranked_for_chain(holders, extent)[..2] {
+                taken[store.peer.id.0 as usize] += usize::from(!holders.contains(&store.peer.id));
+            }
+        }
+        let moved = taken.iter().sum::<usize>();
+        assert!((264..=280).contains(&moved), "only the dead store's chains move, not {moved}");
+        taken.into_iter().max().unwrap()
+    }
+
+    #[test]
+    fn a_dead_stores_chains_spread_over_the_others() {
+        for host in [|extent| format!("h{}", extent / 136), |_| "elsewhere".into()] {
+            let most = (0..32).map(|dead| most_taken_over(dead, host)).max().unwrap();
+            assert!(most < 18, "one store takes {most} chains, and the mean is 9");
+        }
     }
 
     #[test]

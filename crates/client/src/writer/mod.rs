@@ -1,15 +1,16 @@
 //! One rank of a writer group: the calls that the trainer makes.
 //!
-//! [`Writer::publish`] copies the rank's boxes into one of its `snapshots`, and hands that to the `session`.
-//! There an `upload` gets each `extent` onto two stores, and the `rank`'s last receipt brings the outcome,
-//! which the caller's `commit` waits for. The `history` keeps ranks in step when they open again.
+//! [`Writer::publish`] brings the rank's `snapshot` up to date, and hands each extent to the `session` as soon as
+//! it is ready. There an `upload` gets each `extent` onto two `holders`, and the `rank`'s last receipt brings the
+//! outcome, which the caller's `commit` waits for. The `history` keeps ranks in step when they open again.
 
 mod commit;
 mod extent;
 mod history;
+mod holders;
 mod rank;
 mod session;
-mod snapshots;
+mod snapshot;
 mod upload;
 mod waiting;
 
@@ -26,9 +27,9 @@ use reshard_proto::{
     limits::{check_name, check_rank},
 };
 use session::Job;
-use snapshots::Snapshots;
+use snapshot::Snapshot;
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{mpsc, oneshot, watch},
     task::JoinHandle,
     time::timeout as after,
 };
@@ -71,12 +72,11 @@ impl Default for WriterOptions {
 pub struct Writer {
     launch: Launch,
     rank: Arc<Rank>,
-    plan: SnapshotPlan,
     /// `None` once the group is over for this rank.
     jobs: Option<mpsc::Sender<Job>>,
     /// `None` if this writer took over another's session.
     session: Option<JoinHandle<()>>,
-    snapshots: Snapshots,
+    snapshot: Snapshot,
     last: Option<Commit>,
 }
 
@@ -111,10 +111,9 @@ impl Writer {
         };
         let launch = Launch { store: store.clone(), model: model.to_owned(), run: rank.record.run.clone() };
         let plan = SnapshotPlan::new(&rank.layout, options.rank, &shards)?;
-        let snapshots =
-            Snapshots::new(store.session().environment.clone(), plan.bytes() as usize, store.session().delta)
-                .await?;
-        Ok(Self { launch, rank, plan, jobs: Some(jobs), session, snapshots, last: None })
+        let (environment, deltas) = (&store.session().environment, store.session().delta);
+        let snapshot = Snapshot::new(environment, rank.layout.clone(), options.rank, plan, deltas).await?;
+        Ok(Self { launch, rank, jobs: Some(jobs), session, snapshot, last: None })
     }
 
     /// Whether opening this rank now would continue in its old group, after a publish that was skipped. The
@@ -128,7 +127,10 @@ impl Writer {
         Seat::new(store, model, rank, world_size).forget();
     }
 
-    /// Waits for the previous commit, copies the arrays, and returns. The copy runs on this thread.
+    /// Waits for the previous commit, copies what has changed in the arrays, and returns.
+    ///
+    /// The copy runs on this thread, with helpers if the rank holds gigabytes. Uploads begin meanwhile on the
+    /// runtime's other threads.
     pub async fn publish(
         &mut self,
         sources: &Sources<'_>,
@@ -138,15 +140,11 @@ impl Writer {
         let number = self.rank.record.progress.lock().begin_publish();
         // Taken out until the job is sent, so that any other way out of this call ends the group.
         let jobs = self.jobs.take().ok_or_else(|| self.rank.ended())?;
-        let first = self.last.is_none();
-        let (job, commit) = self
-            .next_job(number, sources, options, timeout)
-            .await
-            .inspect_err(|error| self.rank.fail(error))?;
-        jobs.try_send(job).map_err(|_| self.rank.ended())?;
-        if first {
-            self.snapshots.prepare_second(commit.clone());
-        }
+        let commit = async {
+            self.check_and_wait(sources, &options, timeout).await?;
+            self.send(&jobs, number, sources, options)
+        };
+        let commit = commit.await.inspect_err(|error| self.rank.fail(error))?;
         self.jobs = Some(jobs);
         self.rank.record.progress.lock().note_sent();
         Ok(self.last.insert(commit).clone())
@@ -161,25 +159,38 @@ impl Writer {
         }
     }
 
-    async fn next_job(
-        &mut self,
-        number: u64,
+    async fn check_and_wait(
+        &self,
         sources: &Sources<'_>,
-        options: PublishOptions,
+        options: &PublishOptions,
         timeout: Duration,
-    ) -> Result<(Job, Commit)> {
+    ) -> Result<()> {
         options.check()?;
         if let Some(meta) = &options.meta {
             let parsed = serde_json::from_str::<serde_json::Value>(meta);
             parsed.map_err(|error| Error::invalid(format!("meta isn't JSON: {error}")))?;
         }
         self.ready(timeout).await?;
-        self.rank.record.progress.lock().check(&options)?;
-        let snapshot = self.snapshots.take(|bytes| self.plan.run(sources, bytes))?;
-        let replicas = self.plan.replica_sums(sources, &snapshot.bytes)?;
+        self.rank.record.progress.lock().check(options)?;
+        self.snapshot.check(sources)
+    }
+
+    /// Starts the job, and then feeds it. Nothing commits unless this gets to its end.
+    fn send(
+        &mut self,
+        jobs: &mpsc::Sender<Job>,
+        number: u64,
+        sources: &Sources<'_>,
+        options: PublishOptions,
+    ) -> Result<Commit> {
+        let (ready, extents) = mpsc::unbounded_channel();
+        let (finished, replicas) = oneshot::channel();
         let (outcome, receiver) = watch::channel(None);
-        let commit = Commit::new(self.launch.clone(), self.rank.record.clone(), number, receiver);
-        Ok((Job { snapshot, options, replicas, outcome }, commit))
+        jobs.try_send(Job { extents, options, replicas, outcome }).map_err(|_| self.rank.ended())?;
+        // A job that is skipped, or fails, stops listening, and its outcome says why.
+        let updated = self.snapshot.update(sources, |extent| _ = ready.send(extent));
+        _ = finished.send(updated.inspect_err(|error| self.rank.fail(error))?);
+        Ok(Commit::new(self.launch.clone(), self.rank.record.clone(), number, receiver))
     }
 
     /// Ends the group in place of this rank's next publish. `reason` is shown to the others.

@@ -1,7 +1,6 @@
 //! A rank's place in its group, and what it says to the catalog.
 
 use std::{
-    collections::BTreeMap,
     fmt::Display,
     sync::{Arc, OnceLock},
 };
@@ -11,28 +10,19 @@ use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, checksum};
 use reshard_net::Address;
 use reshard_plan::{Declaration, Layout};
 use reshard_proto::{
-    Attempt, Durability, Placed, PublishId,
+    Attempt, Placed, PublishId,
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
-    placement::Stores,
     rejoin::Progress,
 };
 use reshard_session::Session;
 use reshard_session::expect;
-use tokio::time::Instant;
 
 use super::{
     WriterOptions,
     history::{Record, Seat},
+    holders::Outlook,
 };
 use crate::Store;
-
-/// What a rank knows of the stores.
-pub(super) struct Outlook {
-    pub stores: Arc<Stores>,
-    pub durability: Durability,
-    /// When each store last failed this rank.
-    pub failed: BTreeMap<NodeId, Instant>,
-}
 
 /// One rank of a sealed group.
 pub(super) struct Rank {
@@ -82,7 +72,7 @@ impl Rank {
             attempt: Attempt::of(variable, &host, options.world_size),
             past: seat.past(&options.run),
         });
-        let Opened { group, layout, turn, stores, durability, footing } =
+        let Opened { group, layout, turn, stores, durability, footing, lineage } =
             expect!(store.session().call(&request).await?, CatalogResponse::Opened(opened) => opened)?;
         let layout = store.layout(layout).await.map_err(|error| match error.kind {
             // An open group keeps its layout.
@@ -99,7 +89,7 @@ impl Rank {
             layout,
             turn,
             spread: u32::from(checksum(model.as_bytes()) as u16),
-            outlook: Mutex::new(Outlook { stores: Arc::new(stores), durability, failed: BTreeMap::new() }),
+            outlook: Mutex::new(Outlook::new(stores, durability, lineage)),
             group,
             record: seat.record(&options.run, declared, Progress::new(group, footing)),
             failure: OnceLock::new(),
@@ -131,11 +121,12 @@ impl Rank {
                 .call(&CatalogRequest::Attend { group: self.group, rank: self.rank, stores })
                 .await;
             match response.and_then(
-                |it| expect!(it, CatalogResponse::Attended { stores, durability } => (stores, durability)),
+                |it| expect!(it, CatalogResponse::Attended { stores, durability, lineage } => (stores, durability, lineage)),
             ) {
-                Ok((stores, durability)) => {
+                Ok((stores, durability, lineage)) => {
                     let mut outlook = self.outlook.lock();
                     outlook.durability = durability;
+ outlook.follow(lineage);
                     if let Some(stores) = stores {
                         outlook.stores = Arc::new(stores);
                     }

@@ -1,4 +1,4 @@
-//! A rank's background task: it shows the leader that the rank lives, takes each snapshot to its outcome,
+//! A rank's background task: it shows the leader that the rank lives, takes each publish to its outcome,
 //! and ends the group when the rank is done.
 
 use std::{sync::Arc, time::Duration};
@@ -15,7 +15,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{commit::Outcome, history::Vacancy, rank::Rank, snapshots::Snapshot, upload::Upload};
+use super::{commit::Outcome, history::Vacancy, rank::Rank, snapshot::Packed, upload::Upload};
 
 /// How long a rank tries to tell the catalog that it has left.
 const LEAVE_WITHIN: Duration = Duration::from_secs(5);
@@ -26,11 +26,13 @@ const MAX_REDOS: u32 = 100;
 /// The pause before storing again, times the redos so far.
 const PAUSE_PER_REDO: Duration = Duration::from_millis(20);
 
-/// One snapshot to publish.
+/// One publish, which the caller's thread is still packing.
 pub(super) struct Job {
-    pub snapshot: Snapshot,
+    /// It has room for the rank's extents, each of which comes once.
+    pub extents: mpsc::UnboundedReceiver<Packed>,
     pub options: PublishOptions,
-    pub replicas: ReplicaSums,
+    /// They come last, once nothing can fail in the caller's thread any more.
+    pub replicas: oneshot::Receiver<ReplicaSums>,
     pub outcome: watch::Sender<Option<Outcome>>,
 }
 
@@ -67,7 +69,7 @@ impl Inbox {
 
 pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
     let mut attending = std::pin::pin!(rank.attend());
-    let (mut inbox, mut history) = (Inbox { jobs, successor: None }, None);
+    let mut inbox = Inbox { jobs, successor: None };
     let mut publish = PublishId { group: rank.group, sequence: 0 };
     loop {
         let job = tokio::select! {
@@ -79,14 +81,14 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
                 return;
             }
         };
-        let Some(Job { snapshot, options, replicas, outcome }) = job else { break };
+        let Some(Job { extents, options, replicas, outcome }) = job else { break };
         let behind = tokio::select! {
             biased;
             behind = align(&rank, publish, options.step) => behind.unwrap_or_else(|error| Some(Outcome::Failed(error))),
             ended = &mut attending => Some(Outcome::Failed(ended)),
         };
         if let Some(behind) = behind {
-            drop(snapshot);
+            drop(extents);
             let failed = matches!(behind, Outcome::Failed(_));
             if let Outcome::Skipped(_) = behind {
                 inbox.open_vacancy(&rank);
@@ -97,19 +99,20 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
             }
             continue;
         }
-        let mut upload = Upload::new(rank.clone(), publish, snapshot, history.take());
+        let mut upload = Upload::new(rank.clone(), publish, extents);
         let (result, ended) = tokio::select! {
             biased;
             result = commit(&rank, &mut upload, options, replicas) => (result, false),
             // The group may have ended just after this publish committed.
             _ = &mut attending => (final_outcome(&rank, publish).await, true),
         };
-        // The snapshots are let go first, since the next publish reuses one as soon as it hears.
-        history = Some(upload.into_history());
         let failed = result.is_err();
         if !failed {
+            upload.note_commit();
             rank.record.progress.lock().note_commit();
         }
+        // The snapshot is let go first, since the next publish writes to it as soon as it hears.
+        drop(upload);
         outcome.send_replace(Some(result.map_err(admit_doubt).map_or_else(Outcome::Failed, Outcome::Saved)));
         if ended {
             return;
@@ -146,9 +149,13 @@ async fn commit(
     rank: &Rank,
     upload: &mut Upload,
     options: PublishOptions,
-    replicas: ReplicaSums,
+    replicas: oneshot::Receiver<ReplicaSums>,
 ) -> Result<u64> {
-    let mut closed_before = false;
+    let first_round = async {
+        upload.store_all().await?;
+        replicas.await.map_err(|_| rank.ended())
+    };
+    let replicas = first_round.await.inspect_err(|error| rank.fail(error))?;
     // A rank without replicas has nothing to be asked for later.
     let mut replica_sums = replicas.boxes.is_empty().then(Vec::new);
     let failure = 'storing: {
@@ -157,7 +164,6 @@ async fn commit(
                 Ok(stored) => stored,
                 Err(error) => break 'storing error,
             };
-            closed_before = true;
             let closing = Closing {
                 options: options.clone(),
                 durability,
@@ -181,13 +187,10 @@ async fn commit(
         Error::unavailable("the catalog's leader can't reach the stores that this rank can")
     };
     rank.fail(&failure);
-    if closed_before {
-        // An earlier receipt may still lead to a commit. Only the log can rule that out.
-        rank.leave().await?;
-        let outcome = final_outcome(rank, upload.publish()).await;
-        return outcome.map_err(|error| if error.kind == ErrorKind::Denied { error } else { failure });
-    }
-    Err(failure)
+    // An earlier receipt may still lead to a commit. Only the log can rule that out.
+    rank.leave().await?;
+    let outcome = final_outcome(rank, upload.publish()).await;
+    outcome.map_err(|error| if error.kind == ErrorKind::Denied { error } else { failure })
 }
 
 /// The outcome of a publish whose group has ended.

@@ -1,96 +1,165 @@
-//! One rank's part of one publish: sending its extents a few at a time, and reporting them.
+//! One rank's part of one publish: sending its extents as they become ready, and reporting them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
-
-use futures::{FutureExt, future::OptionFuture};
-use reshard_base::{Hash, NodeId, Result};
-use reshard_proto::{Durability, Placed, PublishId, placement::StoreEntry};
-use tokio::{task::JoinSet, time::Instant};
-
-use super::{
-    extent::{Extent, History, Shared},
-    rank::Rank,
-    snapshots::Snapshot,
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
 };
 
-/// How many of its extents a rank sends at a time.
-const EXTENTS_IN_FLIGHT: usize = 4;
+use futures::{FutureExt, future::OptionFuture};
+use reshard_base::{NodeId, Result};
+use reshard_proto::{Durability, Placed, PublishId};
+use tokio::{
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+use super::{
+    extent::{Extent, Holder},
+    holders::Parent,
+    rank::Rank,
+    snapshot::Packed,
+};
+
+/// How many of its extents a rank sends at a time. Deltas mostly wait for the stores' disks.
+const EXTENTS_IN_FLIGHT: usize = 16;
+/// How many of those may be whole. They fill the link, and should finish one after another.
+const WHOLES_IN_FLIGHT: usize = 4;
+/// A rank's early receipts are this far apart for each rank of its group, so the leader gets 2,500 a second at most.
+const RECEIPT_GAP_PER_RANK: Duration = Duration::from_micros(400);
 
 pub(super) struct Upload {
-    shared: Arc<Shared>,
+    rank: Arc<Rank>,
+    publish: PublishId,
     durability: Durability,
-    /// Each extent's digest, and the stores that have it.
-    copies: BTreeMap<u32, (Hash, Vec<StoreEntry>)>,
-    slowest: Duration,
+    /// The extents that the caller's thread is still packing.
+    arriving: mpsc::UnboundedReceiver<Packed>,
+    /// The extents that have arrived and aren't being sent, each with the stores that have it.
+    extents: BTreeMap<u32, (Extent, Vec<Holder>)>,
+    slowest_whole: Option<Duration>,
 }
 
 impl Upload {
-    pub fn new(rank: Arc<Rank>, publish: PublishId, snapshot: Snapshot, history: Option<History>) -> Self {
+    pub fn new(rank: Arc<Rank>, publish: PublishId, arriving: mpsc::UnboundedReceiver<Packed>) -> Self {
         let durability = rank.outlook.lock().durability;
-        let shared = Arc::new(Shared { rank, publish, snapshot, history });
-        Self { shared, durability, copies: BTreeMap::new(), slowest: Duration::ZERO }
+        Self { rank, publish, durability, arriving, extents: BTreeMap::new(), slowest_whole: None }
     }
 
     pub fn publish(&self) -> PublishId {
-        self.shared.publish
+        self.publish
     }
 
-    pub fn into_history(self) -> History {
-        let digests = self.copies.iter().map(|(index, (digest, _))| (*index, *digest)).collect();
-        History { digests, slowest: self.slowest, publish: self.shared.publish }
+    /// Makes this publish, which has committed, the base of the next.
+    pub fn note_commit(&self) {
+        let parent = |(index, (extent, holders)): (&u32, &(Extent, Vec<Holder>))| {
+            let [first, second] = &holders[..] else { return None };
+            let holders = [first, second].map(|holder| holder.store.peer.clone());
+            Some((*index, Parent { base: extent.as_base(), holders }))
+        };
+        let mut outlook = self.rank.outlook.lock();
+        outlook.note_commit(self.publish, self.extents.iter().filter_map(parent).collect());
+        outlook.slowest_whole = self.slowest_whole.or(outlook.slowest_whole);
     }
 
     /// Forgets the copies that the leader won't accept.
     pub fn redo(&mut self, lost: Option<NodeId>, durability: Durability) {
-        if durability > self.durability {
-            (self.durability, self.copies) = (durability, BTreeMap::new());
+        let all_are_lost = durability > self.durability;
+        self.durability = self.durability.max(durability);
+        for (_, holders) in self.extents.values_mut() {
+            holders.retain(|holder| !all_are_lost && Some(holder.store.peer.id) != lost);
         }
         if let Some(lost) = lost {
-            self.shared.rank.outlook.lock().failed.insert(lost, Instant::now());
-            self.copies.values_mut().for_each(|(_, holders)| holders.retain(|holder| holder.peer.id != lost));
+            self.rank.outlook.lock().shun(lost);
         }
     }
 
     fn placed(&self, index: u32) -> Option<(u32, Placed)> {
-        let (digest, holders) = self.copies.get(&index)?;
+        let (extent, holders) = self.extents.get(&index)?;
         let [first, second] = &holders[..] else { return None };
-        Some((index, Placed { digest: *digest, holders: [first.peer.id, second.peer.id], is_delta: false }))
+        Some((index, extent.placed([first, second])))
     }
 
     /// Brings every extent to two copies, and lists them. Early ones are reported on the way, so that
     /// readers can start on them.
     pub async fn store_all(&mut self) -> Result<(Vec<(u32, Placed)>, Durability)> {
-        let shared = self.shared.clone();
-        let extents = shared.rank.layout.extents_of(shared.rank.rank);
-        let mut waiting =
-            extents.clone().filter(|index| self.placed(*index).is_none()).collect::<Vec<_>>().into_iter();
-        let (mut running, mut unreported, mut reporting) = (JoinSet::new(), Vec::new(), None);
+        let (rank, publish) = (self.rank.clone(), self.publish);
+        let indices = rank.layout.extents_of(rank.rank);
+        let mut to_arrive = indices.len() - self.extents.len();
+        let lacking = self.extents.extract_if(.., |_, (_, holders)| holders.len() < 2);
+        let mut queue = Queue { waiting: lacking.map(|(_, extent)| extent).collect(), ..Default::default() };
+        let (mut unreported, mut reporting) = (Vec::new(), None);
         loop {
-            for index in waiting.by_ref().take(EXTENTS_IN_FLIGHT - running.len()) {
-                let holders = self.copies.remove(&index).map(|(_, holders)| holders).unwrap_or_default();
-                let (shared, durability) = (shared.clone(), self.durability);
-                let store = async move { Extent::new(&shared, index, durability).store(holders).await };
-                self.shared.rank.session.environment.spawn_in(&mut running, store);
-            }
-            if running.is_empty() {
-                return Ok((extents.filter_map(|index| self.placed(index)).collect(), self.durability));
+            queue.start(&rank, self.durability);
+            if queue.running.is_empty() && to_arrive == 0 {
+                return Ok((indices.filter_map(|index| self.placed(index)).collect(), self.durability));
             }
             if reporting.is_none() && !unreported.is_empty() {
-                reporting = Some(
-                    shared.rank.send_receipt(shared.publish, std::mem::take(&mut unreported), None).boxed(),
-                );
+                reporting = Some(report(&rank, publish, std::mem::take(&mut unreported)).boxed());
             }
             tokio::select! {
                 biased;
-                Some(stored) = running.join_next() => {
-                    let stored = stored.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
-                    self.slowest = self.slowest.max(stored.took);
-                    self.copies.insert(stored.index, (stored.digest, stored.holders));
-                    unreported.extend(self.placed(stored.index));
+                Some(sent) = queue.next() => {
+                    let Sent { extent, holders, took } = sent?;
+                    let index = extent.index();
+                    if extent.is_whole() {
+                        self.slowest_whole = self.slowest_whole.max(Some(took));
+                    }
+                    self.extents.insert(index, (extent, holders));
+                    unreported.extend(self.placed(index));
                 }
-                // The closing receipt learns of any failure again.
-                Some(_) = OptionFuture::from(reporting.as_mut()) => reporting = None,
+                packed = self.arriving.recv(), if to_arrive > 0 => {
+                    let packed = packed.ok_or_else(|| rank.ended())?;
+                    to_arrive -= 1;
+                    queue.waiting.push_back((Extent::new(rank.clone(), publish, packed), Vec::new()));
+                }
+                Some(()) = OptionFuture::from(reporting.as_mut()) => reporting = None,
             }
         }
+    }
+}
+
+/// Sends an early receipt, and returns when the next may follow.
+async fn report(rank: &Rank, publish: PublishId, extents: Vec<(u32, Placed)>) {
+    let next = Instant::now() + RECEIPT_GAP_PER_RANK * rank.layout.world_size();
+    // The closing receipt learns of any failure again.
+    _ = rank.send_receipt(publish, extents, None).await;
+    sleep_until(next).await;
+}
+
+/// An extent that has two copies.
+struct Sent {
+    extent: Extent,
+    holders: Vec<Holder>,
+    took: Duration,
+}
+
+/// The extents that lack a copy, in their order.
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<(Extent, Vec<Holder>)>,
+    running: JoinSet<Result<Sent>>,
+    wholes_running: usize,
+}
+
+impl Queue {
+    fn start(&mut self, rank: &Rank, durability: Durability) {
+        while self.running.len() < EXTENTS_IN_FLIGHT {
+            let may_start =
+                |(next, _): &mut (Extent, _)| !next.is_whole() || self.wholes_running < WHOLES_IN_FLIGHT;
+            let Some((extent, holders)) = self.waiting.pop_front_if(may_start) else { break };
+            self.wholes_running += usize::from(extent.is_whole());
+            rank.session.environment.spawn_in(&mut self.running, async move {
+                let began = Instant::now();
+                let holders = extent.store(holders, durability).await?;
+                Ok(Sent { extent, holders, took: began.elapsed() })
+            });
+        }
+    }
+
+    async fn next(&mut self) -> Option<Result<Sent>> {
+        let joined = self.running.join_next().await?;
+        let sent = joined.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        Some(sent.inspect(|sent| self.wholes_running -= usize::from(sent.extent.is_whole())))
     }
 }

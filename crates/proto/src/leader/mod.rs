@@ -10,6 +10,7 @@
 mod aligning;
 mod cohorts;
 mod holds;
+mod lineage;
 mod nodes;
 mod opening;
 mod presence;
@@ -367,7 +368,10 @@ impl State {
             (Pending::Repair(extent), Event::Answered(_, result)) => {
                 self.repair.copied(step, &self.nodes, extent, result)
             }
-            (Pending::Move(extent), _) => self.repair.finished(step, &self.nodes, extent),
+            (Pending::Move(extent), _) => {
+                self.presence.note_move(step, extent);
+                self.repair.finished(step, &self.nodes, extent);
+            }
             (Pending::Check(extent), Event::Answered(_, result)) => {
                 self.surplus.answered(step, &self.nodes, extent, result)
             }

@@ -7,9 +7,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::{Error, Hash, Result};
 
-use super::{Call, Pending, Step, durability, nodes::Nodes, publishing::Publishes};
+use super::{Call, Pending, Step, durability, lineage, nodes::Nodes, publishing::Publishes};
 use crate::{
-    PublishId, Time,
+    ExtentId, PublishId, Time,
     catalog::Command,
     limits::check_rank,
     message::{CatalogResponse, Opening},
@@ -53,7 +53,8 @@ impl Rank {
 struct Attendee {
     group: u64,
     rank: u32,
-    since: Time,
+    /// When to answer, even if the stores are the same.
+    due: Time,
     stores: Hash,
 }
 
@@ -82,8 +83,22 @@ impl Presence {
         check_rank(rank, world_size as u32)?;
         let state = &mut self.ranks(step, group, world_size)[rank as usize];
         (state.heard, state.call, state.hung_up) = (step.now, Some(call), None);
-        self.attendees.insert(call, Attendee { group, rank, since: step.now, stores });
+        self.attendees.insert(call, Attendee { group, rank, due: step.now + ATTEND_FOR, stores });
         Ok(())
+    }
+
+    /// Has the rank whose next extent would follow this one told of its new holder.
+    pub fn note_move(&mut self, step: &Step, extent: ExtentId) {
+        let catalog = step.catalog;
+        let Some((name, number)) = catalog.name_of(extent.publish) else { return };
+        let model = &catalog.models[name];
+        let Some(group) = model.group.filter(|_| model.newest() == Some(*number)) else { return };
+        let extents = &catalog.groups[&group].sealed.extents;
+        for attendee in self.attendees.values_mut().filter(|attendee| attendee.group == group) {
+            if extents[attendee.rank as usize].contains(&extent.index) {
+                attendee.due = step.now;
+            }
+        }
     }
 
     /// A rank that opens again will publish no more in its old group.
@@ -136,10 +151,11 @@ impl Presence {
             let response = match catalog.group(attendee.group).map(|group| (group, &group.ended)) {
                 Err(error) => Err(error),
                 Ok((_, Some(reason))) => Err(reason.clone()),
-                Ok(_) if attendee.stores == epoch && step.now < attendee.since + ATTEND_FOR => return true,
+                Ok(_) if attendee.stores == epoch && step.now < attendee.due => return true,
                 Ok((group, None)) => Ok(CatalogResponse::Attended {
                     stores: (attendee.stores != epoch).then(|| stores.clone()),
                     durability: durability(catalog, &group.sealed.model),
+                    lineage: lineage::of(catalog, &group.sealed, attendee.rank),
                 }),
             };
             step.reply(*call, response);

@@ -86,6 +86,7 @@ pub enum CatalogResponse {
     Attended {
         stores: Option<Stores>,
         durability: Durability,
+        lineage: Option<Lineage>,
     },
     Committed {
         version: u64,
@@ -157,6 +158,17 @@ pub struct Opened {
     pub durability: Durability,
     /// Whether the ranks are in step.
     pub footing: Footing,
+    /// What the rank can build on.
+    pub lineage: Option<Lineage>,
+}
+
+/// One rank's extents in the model's newest version, which has the layout of the rank's group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The publish that made the version.
+    pub publish: PublishId,
+    /// The rank's extents, with their holders as they are now.
+    pub manifest: Manifest,
 }
 
 /// Extents that a rank has stored twice.

@@ -1,0 +1,96 @@
+//! What a rank knows of the stores and of its last version's holders, and so where an extent goes.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use reshard_base::NodeId;
+use reshard_proto::{
+    Durability, Peer, PublishId,
+    message::{Base, Lineage},
+    placement::{StoreEntry, Stores},
+};
+use tokio::time::Instant;
+
+/// How long a store that failed is tried last.
+const SHUN_FOR: Duration = Duration::from_secs(10);
+
+/// An extent of the last version, on whose chain the next one can be put.
+#[derive(Clone, Debug)]
+pub(super) struct Parent {
+    pub base: Base,
+    pub holders: [Peer; 2],
+}
+
+pub(super) struct Outlook {
+    pub stores: Arc<Stores>,
+    pub durability: Durability,
+    /// How long the slowest extent took in the last publish that sent any whole.
+    pub slowest_whole: Option<Duration>,
+    /// When each store last failed this rank.
+    failed: BTreeMap<NodeId, Instant>,
+    parents: BTreeMap<u32, Parent>,
+    /// The last publish that this rank has seen commit.
+    committed: Option<PublishId>,
+}
+
+impl Outlook {
+    pub fn new(stores: Stores, durability: Durability, lineage: Option<Lineage>) -> Self {
+        let mut outlook = Self {
+            stores: Arc::new(stores),
+            durability,
+            slowest_whole: None,
+            failed: BTreeMap::new(),
+            parents: BTreeMap::new(),
+            committed: None,
+        };
+        outlook.follow(lineage);
+        outlook
+    }
+
+    /// Takes the leader's word for where the chains are, unless it speaks of another publish than this rank's last.
+    pub fn follow(&mut self, lineage: Option<Lineage>) {
+        let Some(Lineage { publish, manifest }) = lineage else { return };
+        if self.committed.is_some_and(|committed| committed != publish) {
+            return;
+        }
+        let peer = |at: u32| manifest.stores.get(at as usize).cloned();
+        let parents = manifest.extents.iter().filter_map(|entry| {
+            let holders = [peer(entry.holders[0])?, peer(entry.holders[1])?];
+            Some((entry.index, Parent { base: Base { publish, digest: entry.digest }, holders }))
+        });
+        self.parents = parents.collect();
+    }
+
+    pub fn note_commit(&mut self, publish: PublishId, parents: BTreeMap<u32, Parent>) {
+        self.committed = Some(publish);
+        self.parents = parents;
+    }
+
+    pub fn parent(&self, index: u32) -> Option<&Parent> {
+        self.parents.get(&index)
+    }
+
+    pub fn shun(&mut self, store: NodeId) {
+        self.failed.insert(store, Instant::now());
+    }
+
+    fn is_shunned(&self, store: NodeId) -> bool {
+        self.failed.get(&store).is_some_and(|when| when.elapsed() < SHUN_FOR)
+    }
+
+    /// The first of `ranked` that seems to work, or else the one that is likeliest to.
+    pub fn best<'a>(&self, ranked: impl Iterator<Item = &'a StoreEntry>) -> Option<&'a StoreEntry> {
+        ranked.min_by_key(|store| (!store.alive, self.is_shunned(store.peer.id)))
+    }
+
+    /// The addresses from which another store can take a chain, best first. A draining store isn't listed, but serves.
+    pub fn sources(&self, parent: &Parent) -> Vec<String> {
+        let entry = |id| self.stores.0.iter().find(|store| store.peer.id == id);
+        let mut holders: Vec<_> = parent.holders.iter().collect();
+        holders.retain(|holder| entry(holder.id).is_none_or(|store| store.alive));
+        holders.sort_by_key(|holder| self.is_shunned(holder.id));
+        holders
+            .iter()
+            .map(|&holder| entry(holder.id).map_or(holder, |store| &store.peer).address.clone())
+            .collect()
+    }
+}
