@@ -88,9 +88,12 @@ struct Settings {
     /// Memory for stored versions, such as 4GiB [default: follows the cgroup's limit]
     #[arg(long, env = "RESHARD_STORE_MEMORY", value_name = "SIZE")]
     store_memory: Option<ByteSize>,
-    /// Memory for staging [default: follows the cgroup's limit]
+    /// Memory for staging whole versions [default: follows the free memory]
     #[arg(long, env = "RESHARD_STAGE_MEMORY", value_name = "SIZE")]
     stage_memory: Option<ByteSize>,
+    /// Disk space for staging what doesn't fit in memory [default: follows the disk]
+    #[arg(long, env = "RESHARD_SPILL_DISK", value_name = "SIZE")]
+    spill_disk: Option<ByteSize>,
     /// Disk space for stored versions [default: follows the disk]
     #[arg(long, env = "RESHARD_DISK", value_name = "SIZE")]
     disk: Option<ByteSize>,
@@ -182,6 +185,7 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         delta: !given.no_delta.or(file.no_delta).unwrap_or(false),
         store_memory: bytes(given.store_memory.or(file.store_memory)),
         stage_memory: bytes(given.stage_memory.or(file.stage_memory)),
+        spill_disk: bytes(given.spill_disk.or(file.spill_disk)),
         disk: bytes(given.disk.or(file.disk)),
         threads: given.threads.or(file.threads).map(|threads| threads.get().into()),
         http: given.http.or(file.http).map(|given| HttpConfig { listen: http_address(&given), tls }),

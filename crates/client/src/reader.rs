@@ -21,7 +21,7 @@ use reshard_proto::{
     message::{DataRequest, DataResponse},
 };
 use reshard_session::expect;
-use reshard_stager::{Need, Staging, Stagings, check_order};
+use reshard_stager::{Loan, Need, Stagings, check_order};
 
 use crate::{
     Store,
@@ -165,7 +165,7 @@ impl Reader {
         let response = node.exchange(&mut hold.connection, &request).await?;
         let (demand, order, id, live) = expect!(
             response,
-            DataResponse::Staged { demand, order, buffer, live, .. } => (demand, order, buffer, live)
+            DataResponse::Staged { demand, order, buffer, live, spilled: None, .. } => (demand, order, buffer, live)
         )?;
         let descriptor = hold.connection.recv_fd().await?;
         let demand =
@@ -236,7 +236,7 @@ impl Reader {
 
 enum Bytes {
     Shared(Arc<Mapping>),
-    Own(Arc<Staging>),
+    Own(Loan),
 }
 
 /// A version whose view is on this host, verified and held. Dropping it releases both.

@@ -10,8 +10,12 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result, random_u64};
+use tokio::sync::watch;
 
-use crate::{HUGE_PAGE_BYTES, Memory};
+use crate::{HUGE_PAGE_BYTES, Memory, memory_available, memory_limit};
+
+/// A budget that follows the free memory takes smaller claims without looking at that.
+const MIN_WATCHED_BYTES: u64 = 16 << 20;
 
 /// A limit on the memory of several pools.
 pub struct Budget {
@@ -20,12 +24,53 @@ pub struct Budget {
     limit: u64,
     used: AtomicU64,
     pools: Mutex<Vec<Weak<Pool>>>,
+    follows_free_memory: bool,
+    /// Changes whenever a buffer of its pools is freed.
+    freed: watch::Sender<()>,
 }
 
 impl Budget {
     /// A budget of `limit` bytes.
     pub fn new(name: &'static str, limit: u64) -> Arc<Self> {
-        Arc::new(Self { name, limit, used: AtomicU64::new(0), pools: Mutex::default() })
+        Self::with(name, limit, false)
+    }
+
+    /// A budget of half of this process's memory, of which no claim may take more than half of what is free at that
+    /// moment. The other half is for whoever the bytes are copied to, whose pages may not have been touched yet.
+    pub fn following_free_memory(name: &'static str) -> Arc<Self> {
+        Self::with(name, memory_limit() / 2, true)
+    }
+
+    fn with(name: &'static str, limit: u64, follows_free_memory: bool) -> Arc<Self> {
+        let (used, pools, freed) = Default::default();
+        Arc::new(Self { name, limit, used, pools, follows_free_memory, freed })
+    }
+
+    /// Whether `bytes` would fit if all that it has in use were freed.
+    pub fn could_hold(&self, bytes: u64) -> bool {
+        bytes <= self.limit && self.is_free(bytes, self.used())
+    }
+
+    /// The error for `bytes` that don't fit.
+    pub fn refusal(&self, bytes: u64) -> Error {
+        let (Self { name, limit, .. }, used) = (self, self.used());
+        let free = match self.follows_free_memory {
+            true => {
+                format!(", and by default it takes at most half of the {} that are free", memory_available())
+            }
+            false => String::new(),
+        };
+        Error::full(format!("{bytes} more bytes don't fit in {name}: {used} of {limit} are in use{free}"))
+    }
+
+    /// Changes whenever a buffer of its pools has been freed.
+    pub fn freed(&self) -> watch::Receiver<()> {
+        self.freed.subscribe()
+    }
+
+    /// Whether the machine could spare `bytes`, once `returned` bytes have come back.
+    fn is_free(&self, bytes: u64, returned: u64) -> bool {
+        !self.follows_free_memory || bytes < MIN_WATCHED_BYTES || bytes <= (memory_available() + returned) / 2
     }
 
     /// The bytes in use.
@@ -36,10 +81,10 @@ impl Budget {
     /// Counts `bytes` more as used, if they fit.
     pub fn claim(&self, bytes: u64) -> Result<()> {
         let fits = |used: u64| used.checked_add(bytes).filter(|sum| *sum <= self.limit);
-        self.used.fetch_update(Relaxed, Relaxed, fits).map(drop).map_err(|used| {
-            let Self { name, limit, .. } = self;
-            Error::full(format!("{bytes} more bytes don't fit in {name}: {used} of {limit} are in use"))
-        })
+        if !self.is_free(bytes, 0) {
+            return Err(self.refusal(bytes));
+        }
+        self.used.fetch_update(Relaxed, Relaxed, fits).map(drop).map_err(|_| self.refusal(bytes))
     }
 
     /// Counts `bytes` as free again.
@@ -65,6 +110,7 @@ impl Allocation {
 impl Drop for Allocation {
     fn drop(&mut self) {
         self.budget.give_back(self.memory.len() as u64);
+        self.budget.freed.send_replace(());
     }
 }
 
@@ -119,6 +165,16 @@ impl Pool {
         let freed: Vec<_> = self.spares.lock().extract_if(.., |spare| !keep(spare.memory.len())).collect();
         // Unmapping is slow, so it happens outside the lock.
         drop(freed);
+    }
+
+    /// Its budget.
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
+    /// Whether it has a spare of exactly `len` bytes.
+    pub fn has_spare(&self, len: usize) -> bool {
+        self.spares.lock().iter().any(|spare| spare.memory.len() == len)
     }
 
     /// The ids of the spares.

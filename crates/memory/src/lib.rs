@@ -5,5 +5,5 @@ mod limit;
 mod mapping;
 
 pub use buffers::{Budget, Buffer, Pool};
-pub use limit::memory_limit;
+pub use limit::{memory_available, memory_limit, trim_heap};
 pub use mapping::{HUGE_PAGE_BYTES, Mapping, Memory};

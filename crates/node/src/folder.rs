@@ -80,6 +80,10 @@ impl Folder {
         self.dir.join(CATALOG)
     }
 
+    pub fn spill(&self) -> PathBuf {
+        self.dir.join("spill")
+    }
+
     pub fn extents(&self) -> PathBuf {
         self.dir.join("extents")
     }

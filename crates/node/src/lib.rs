@@ -2,6 +2,7 @@
 //! extents and vote in the catalog.
 
 mod catalog;
+mod crowd;
 mod data;
 mod folder;
 mod heartbeat;
@@ -30,7 +31,7 @@ use reshard_net::{Address, Endpoint, Listener, Role, Url};
 use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
 use reshard_raft::{LogState, LogSummary, Voter, VoterConfig};
 use reshard_session::Session;
-use reshard_stager::Stager;
+use reshard_stager::{SpillFolder, Stager};
 use reshard_store::Store;
 use server::Lanes;
 use tokio::{
@@ -44,6 +45,8 @@ use tokio::{
 const MAX_DEFAULT_THREADS: usize = 32;
 /// The threads of Raft, and again of the catalog's leader. Bulk transfers can't starve either.
 const CONTROL_THREADS: usize = 2;
+/// What errors call the stager's budget.
+const STAGE_MEMORY: &str = "the node's --stage-memory";
 
 /// A node's settings.
 #[derive(Clone, Debug)]
@@ -74,8 +77,10 @@ pub struct NodeConfig {
     pub delta: bool,
     /// The bytes of extents in memory. The default is a quarter of what the process may use.
     pub store_memory: Option<u64>,
-    /// The bytes of staging buffers. The default is half of what the process may use.
+    /// The bytes of staging buffers. The default is half of what is free when one is needed.
     pub stage_memory: Option<u64>,
+    /// The bytes of files for versions that don't fit in those. By default they may nearly fill the disk.
+    pub spill_disk: Option<u64>,
     /// The bytes of extent files. By default they may nearly fill the disk.
     pub disk: Option<u64>,
     /// The threads that move bytes.
@@ -263,8 +268,12 @@ impl Node {
         let session = Session::new(endpoint, config.delta, Some((peer.address.clone(), socket)));
         session.recall(seen::load(&config.dir));
         let memory = reshard_memory::memory_limit();
-        let stage_budget =
-            Budget::new("the node's --stage-memory", config.stage_memory.unwrap_or(memory / 2));
+        let stage_budget = match config.stage_memory {
+            Some(limit) => Budget::new(STAGE_MEMORY, limit),
+            None => Budget::following_free_memory(STAGE_MEMORY),
+        };
+        let spill_budget = Budget::new("the node's --spill-disk", config.spill_disk.unwrap_or(u64::MAX));
+        let spill = Some(SpillFolder::open(folder.spill(), spill_budget));
         let store = config.store.then(|| {
             let memory = Budget::new("the store's --store-memory", config.store_memory.unwrap_or(memory / 4));
             let disk = Budget::new("the store's --disk", config.disk.unwrap_or(u64::MAX));
@@ -276,7 +285,7 @@ impl Node {
             false => None,
         };
         let consensus = voter.clone().map(|voter| Arc::new(voter) as _);
-        let parts = Parts { peer, host, session, stage_budget, relay: config.relay, store, consensus };
+        let parts = Parts { peer, host, session, stage_budget, spill, relay: config.relay, store, consensus };
         let (node, lead) = parts.assemble(Some(folder.clone()));
         lanes.catalog.spawn(lead);
         Ok(Started { node, folder, voter, listeners: [tcp, unix] })

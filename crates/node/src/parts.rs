@@ -9,7 +9,7 @@ use reshard_net::Connection;
 use reshard_proto::Peer;
 pub use reshard_raft::{Leadership, VoterInfo};
 use reshard_session::Session;
-use reshard_stager::Stager;
+use reshard_stager::{SpillFolder, Stager};
 use reshard_store::Store;
 
 pub use crate::catalog::Consensus;
@@ -25,6 +25,8 @@ pub struct Parts {
     pub session: Arc<Session>,
     /// The memory of its stager.
     pub stage_budget: Arc<Budget>,
+    /// Where its stager keeps what doesn't fit in that.
+    pub spill: Option<SpillFolder>,
     /// Whether it shares parcels with its cohort.
     pub relay: bool,
     /// Its store, if it has one.
@@ -39,8 +41,8 @@ impl Parts {
         self,
         folder: Option<Arc<Folder>>,
     ) -> (Arc<Node>, impl Future<Output = ()> + Send) {
-        let Self { peer, host, session, stage_budget, relay, store, consensus } = self;
-        let stager = Stager::new(session.clone(), stage_budget, relay.then(|| peer.address.clone()));
+        let Self { peer, host, session, stage_budget, spill, relay, store, consensus } = self;
+        let stager = Stager::new(session.clone(), stage_budget, spill, relay.then(|| peer.address.clone()));
         let server = |consensus| CatalogServer::new(consensus, peer.address.clone(), session.clone());
         let (catalog, lead) = consensus.map(server).unzip();
         let node = Node { peer, host, folder, session, stager, store, catalog, pulse: Default::default() };

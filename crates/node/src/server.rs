@@ -9,7 +9,7 @@ use reshard_raft::Voter;
 use reshard_session::{CatalogCall, CatalogReply};
 use tokio::runtime::Handle;
 
-use crate::{Node, catalog::Replicated, data};
+use crate::{Node, catalog::Replicated, crowd::Crowd, data};
 
 /// The pause after accepting has failed.
 pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -28,6 +28,7 @@ pub(crate) async fn accept(
     listener: Listener,
     lanes: Lanes,
 ) {
+    let crowd = Arc::<Crowd>::default();
     loop {
         let incoming = match listener.accept().await {
             Ok(incoming) => incoming,
@@ -38,6 +39,7 @@ pub(crate) async fn accept(
             }
         };
         let (node, voter, lanes) = (node.clone(), voter.clone(), lanes.clone());
+        let member = crowd.join();
         tokio::spawn(async move {
             let greeted = incoming.greet().await.inspect_err(log).ok()?;
             let runtime = match greeted.lane() {
@@ -45,7 +47,10 @@ pub(crate) async fn accept(
                 Lane::Catalog => lanes.catalog,
                 Lane::Data => lanes.data,
             };
-            Some(runtime.spawn(async move { serve(&node, voter, greeted).await.inspect_err(log) }))
+            Some(runtime.spawn(async move {
+                let _member = member;
+                serve(&node, voter, greeted).await.inspect_err(log)
+            }))
         });
     }
 }

@@ -1,6 +1,6 @@
 //! The reader's copy: from a staging buffer to its arrays.
 
-use std::{borrow::Cow, sync::Arc, thread};
+use std::{borrow::Cow, ops::Range, sync::Arc, thread};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
@@ -34,6 +34,12 @@ pub struct ApplyPlan {
 impl ApplyPlan {
     /// Fails if the plan's demand doesn't cover the view.
     pub fn new(layout: &Layout, plan: &Plan, view: &View) -> Result<Self> {
+        Self::of_window(layout, plan, view, 0..plan.bytes())
+    }
+
+    /// Plans the copies from one `window` of the staging buffer, which must begin and end where parcels do.
+    /// [`ApplyPlan::run`] is then given only that window.
+    pub fn of_window(layout: &Layout, plan: &Plan, view: &View, window: Range<u64>) -> Result<Self> {
         if plan.layout != layout.hash() || view.layout != layout.hash() {
             return Err(Error::invalid("the plan or the view was made for another layout"));
         }
@@ -48,7 +54,8 @@ impl ApplyPlan {
             let (_, group, position) = staged[found.map_err(|_| uncovered(want.shard, want.wanted_box))?];
             alike.entry((group, want.wanted_box)).or_default().push(Member { position, shard: want.shard });
         }
-        let mut segments = plan.segments.clone();
+        let mut segments: Vec<_> =
+            plan.segments.iter().filter_map(|segment| segment.within(&window)).collect();
         segments.sort_unstable_by_key(|segment| (segment.take, segment.staged));
         let mut bundles = Vec::with_capacity(alike.len());
         for ((group, wanted_box), mut members) in alike {
@@ -65,7 +72,12 @@ impl ApplyPlan {
         }
         let sizes = transfer::batches(&bundles).map(|(bundle, batch)| batch.bytes(bundle));
         let view_bytes = sizes.fold(0, u64::saturating_add);
-        Ok(Self { forms: view.forms.clone(), bundles, staged_bytes: plan.bytes(), view_bytes })
+        Ok(Self { forms: view.forms.clone(), bundles, staged_bytes: window.end - window.start, view_bytes })
+    }
+
+    /// Whether it copies nothing.
+    pub fn is_empty(&self) -> bool {
+        self.view_bytes == 0
     }
 
     /// Checks that [`ApplyPlan::run`] would accept these destinations.

@@ -41,6 +41,20 @@ pub(crate) struct Segment {
     pub staged: u64,
 }
 
+impl Segment {
+    /// Its part in a window of the staging buffer, placed from the window's start.
+    pub fn within(&self, window: &Range<u64>) -> Option<Self> {
+        let start = self.staged.max(window.start);
+        let end = (self.staged + self.packed.end - self.packed.start).min(window.end);
+        let packed = |staged: u64| self.packed.start + staged - self.staged;
+        (start < end).then(|| Self {
+            take: self.take,
+            packed: packed(start)..packed(end),
+            staged: start - window.start,
+        })
+    }
+}
+
 /// The wanted bytes of one extent.
 #[derive(Default)]
 struct Share {

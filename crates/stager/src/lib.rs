@@ -11,12 +11,15 @@ mod host;
 mod patches;
 mod pull;
 mod repairs;
+mod slots;
+mod spill;
 mod stages;
 mod staging;
 mod tally;
 
 pub use host::Stager;
 pub use patches::{Audience, ViewPatches, pull_pieces, receive_patches};
+pub use spill::{SpillFailure, SpillFolder, Spilled};
 pub use stages::{Need, Stagings};
-pub use staging::{Relayed, Staging, Want, check_order};
+pub use staging::{Loan, Staging, Want, check_order};
 pub use tally::Tally;

@@ -7,11 +7,12 @@ use std::{
 };
 
 use reshard_base::{Checksum, Context, Error, ErrorKind, Result};
+use reshard_memory::Buffer;
 use reshard_net::Connection;
-use reshard_plan::{Parcel, copy_past_cache, delta};
+use reshard_plan::{Parcel, copy_past_cache};
 use reshard_proto::{
     ExtentId, Located,
-    message::{Base, Body, Cohort, DataRequest, DataResponse, ParcelName, Relay, delta_limit},
+    message::{Cohort, DataRequest, DataResponse, ParcelName, Relay},
     pull::{Ending, Kind, Order, Scheduler},
 };
 use reshard_session::expect;
@@ -21,9 +22,10 @@ use tokio::{
     time::Instant,
 };
 
-use super::{
+use crate::{
     repairs::Progress,
-    staging::{Filled, Input, Slots},
+    slots::{Filled, Slots, Space},
+    staging::Input,
 };
 use reshard_session::{PATIENCE, Session, exchange};
 
@@ -39,8 +41,6 @@ pub(crate) struct Membership {
 pub(super) struct Puller {
     session: Arc<Session>,
     slots: Arc<Slots>,
-    /// An earlier staging of the same plan. Holding it keeps its buffer from being reused.
-    base: Option<Arc<Slots>>,
     membership: Option<Membership>,
     progress: watch::Sender<Progress>,
     scheduler: Scheduler,
@@ -59,7 +59,6 @@ impl Puller {
     pub fn new(
         session: Arc<Session>,
         slots: Arc<Slots>,
-        base: Option<Arc<Slots>>,
         membership: Option<Membership>,
         progress: watch::Sender<Progress>,
     ) -> Self {
@@ -71,7 +70,6 @@ impl Puller {
             ),
             session,
             slots,
-            base,
             membership,
             progress,
             began: Instant::now(),
@@ -89,7 +87,7 @@ impl Puller {
         self.update_cohort();
         let mut check = tokio::time::interval(CHECK_EVERY);
         check.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        while !self.scheduler.is_complete() {
+        while !self.scheduler.is_complete() && self.slots.failure.get().is_none() {
             self.scheduler.set_eager(self.began.elapsed(), self.wants > 0 && !self.halted);
             for order in self.scheduler.poll(self.began.elapsed()) {
                 self.obey(order);
@@ -106,7 +104,7 @@ impl Puller {
                 _ = check.tick(), if self.scheduler.is_busy() => {}
             }
         }
-        // Let go of the buffers first: whoever hears of the end may want to reuse them at once.
+        // Let go of the buffer first: whoever hears of the end may want to reuse it at once.
         let progress = self.progress.clone();
         drop(self);
         progress.send_replace(Progress::Complete);
@@ -116,12 +114,6 @@ impl Puller {
         if let Some(Membership { me, cohort }) = &mut self.membership {
             self.scheduler.set_cohort(self.began.elapsed(), &cohort.borrow_and_update().members, me);
         }
-    }
-
-    fn has_peers(&self) -> bool {
-        self.membership.as_ref().is_some_and(|Membership { me, cohort }| {
-            cohort.borrow().members.iter().any(|member| member != me)
-        })
     }
 
     fn take(&mut self, input: Input) {
@@ -154,9 +146,7 @@ impl Puller {
                 let pull = Pull {
                     session: self.session.clone(),
                     slots: self.slots.clone(),
-                    base: self.base.clone(),
                     extent: self.extents[&self.slots.plan.parcel(parcel).extent].clone(),
-                    keep_delta: kind == Kind::Store && self.has_peers(),
                     patience: PATIENCE * (round + 1),
                     parcel,
                     kind,
@@ -205,78 +195,71 @@ impl Puller {
 struct Pull {
     session: Arc<Session>,
     slots: Arc<Slots>,
-    base: Option<Arc<Slots>>,
     extent: Located,
     parcel: u32,
     kind: Kind,
     address: String,
     patience: Duration,
-    /// Whether other hosts may ask for the delta. It is kept on the heap, outside any budget.
-    keep_delta: bool,
 }
 
 impl Pull {
     async fn run(self) -> Result<()> {
-        let Parcel { offset, len, .. } = self.slots.plan.parcel(self.parcel);
-        if let Some(touch) = self.slots.buffer.touching(offset as usize..offset as usize + len as usize) {
-            self.session.environment.blocking(touch).await;
-        }
-        // SAFETY: the slot is inside the buffer, which `self.slots` keeps alive. The scheduler gives an
-        // unfilled parcel to one pull at a time, and nothing reads a slot before it is filled.
-        let slot = unsafe { &mut *self.slots.slot(self.parcel) };
-        let base = self.base.as_ref().and_then(|base| {
-            let (filled, bytes) = base.get(self.parcel)?;
-            Some((Base { publish: base.publish, digest: filled.digest }, bytes))
-        });
-        let what = || format!("pulling parcel {} from {}", self.parcel, self.address);
-        let mut filled = self.receive(slot, base).await.context(what)?;
-        if filled.is_none() && base.is_some() {
-            tracing::warn!("{}: a delta gave the wrong bytes, so it is pulled in full", what());
-            filled = self.receive(slot, None).await.context(what)?;
-        }
-        let filled = filled.ok_or_else(|| Error::unavailable("its checksum is wrong")).context(what)?;
+        let filled = match &self.slots.space {
+            Space::Memory(buffer) => self.pull_into_buffer(buffer).await,
+            Space::File(_) => self.pull_into_file().await,
+        };
+        let filled = filled.context(|| format!("pulling parcel {} from {}", self.parcel, self.address))?;
         assert!(self.slots.filled[self.parcel as usize].set(filled).is_ok(), "a parcel is staged once");
+        let len = self.slots.plan.parcel(self.parcel).len;
         self.session.counters.staged_bytes.fetch_add(u64::from(len), Relaxed);
         Ok(())
     }
 
-    /// Gives `None` if what arrived isn't the parcel.
-    async fn receive(&self, slot: &mut [u8], base: Option<(Base, &[u8])>) -> Result<Option<Filled>> {
+    async fn pull_into_buffer(&self, buffer: &Buffer) -> Result<Filled> {
+        let Parcel { offset, len, .. } = self.slots.plan.parcel(self.parcel);
+        if let Some(touch) = buffer.touching(offset as usize..offset as usize + len as usize) {
+            self.session.environment.blocking(touch).await;
+        }
+        // SAFETY: the slot is inside the buffer, which `self.slots` keeps alive. The scheduler gives an
+        // unfilled parcel to one pull at a time, and nothing reads a slot before it is filled.
+        self.receive(unsafe { &mut *self.slots.slot(buffer, self.parcel) }).await
+    }
+
+    /// A write goes on if the pull is cancelled. That does no harm, since only a checked parcel is written.
+    async fn pull_into_file(&self) -> Result<Filled> {
+        let Parcel { offset, len, .. } = self.slots.plan.parcel(self.parcel);
+        let mut bytes = vec![0; len as usize];
+        let (filled, slots) = (self.receive(&mut bytes).await?, self.slots.clone());
+        let write = move || {
+            let Space::File(file) = &slots.space else { unreachable!("the caller has looked") };
+            file.write(offset, &bytes).inspect_err(|error| _ = slots.failure.set(error.clone()))
+        };
+        self.session.environment.blocking(write).await.map(|()| filled)
+    }
+
+    async fn receive(&self, slot: &mut [u8]) -> Result<Filled> {
         let (demand, order) = (self.slots.demand, self.slots.plan.order());
         let name = ParcelName { digest: self.extent.digest, demand, order, index: self.parcel };
         self.slots.tally.asked(&self.address);
         let mut connection = self.session.connect(&self.address, self.patience).await?;
-        let response = exchange(&mut connection, &self.request(name, base.map(|(base, _)| base))).await?;
-        let (sum, body) = expect!(response, DataResponse::Parcel { sum, body } => (sum, body))?;
+        let response = exchange(&mut connection, &self.request(name)).await?;
+        let sum = expect!(response, DataResponse::Parcel { sum, .. } => sum)?;
         let mut found = name.begin_checksum();
-        let delta = match (body, base) {
-            (Body::Full, _) => read_summed(&mut connection, slot, &mut found).await.map(|()| None)?,
-            (Body::Delta(len), Some((base, base_bytes))) if len as usize <= delta_limit(slot.len()) => {
-                let mut delta = vec![0; len as usize];
-                connection.read_payload(&mut delta).await?;
-                if delta::apply(base_bytes, &delta, slot).is_err() {
-                    return Ok(None);
-                }
-                found.update(slot);
-                self.keep_delta.then_some((base.publish, delta))
-            }
-            (Body::Delta(_), _) => return Ok(None),
-        };
+        read_summed(&mut connection, slot, &mut found).await?;
         connection.recycle();
-        let sent = match body {
-            Body::Full => slot.len() as u64,
-            Body::Delta(len) => len.into(),
-        };
-        self.slots.tally.received(&self.address, self.kind, sent, slot.len() as u64);
-        Ok((found.finish() == sum).then_some(Filled { digest: name.digest, sum, delta }))
+        self.slots.tally.received(&self.address, self.kind, slot.len() as u64, slot.len() as u64);
+        if found.finish() != sum {
+            return Err(Error::unavailable("its checksum is wrong"));
+        }
+        Ok(Filled { digest: name.digest, sum })
     }
 
-    fn request(&self, name: ParcelName, base: Option<Base>) -> DataRequest {
+    fn request(&self, name: ParcelName) -> DataRequest {
         let Slots { model, publish, layout, plan, .. } = &*self.slots;
         match self.kind {
             Kind::Store => {
                 let id = ExtentId { publish: *publish, index: self.extent.index };
-                DataRequest::Cut { id, name, gather: plan.gather(self.parcel), base }
+                DataRequest::Cut { id, name, gather: plan.gather(self.parcel), base: None }
             }
             Kind::Relay => DataRequest::Relay(Relay {
                 model: model.clone(),
@@ -284,7 +267,7 @@ impl Pull {
                 publish: *publish,
                 name,
                 extent: self.extent.clone(),
-                base: base.map(|base| base.publish),
+                base: None,
             }),
         }
     }

@@ -1,9 +1,8 @@
-//! The stagings of one model: the newest complete one, as the base of deltas, the one being pulled, and
-//! any that a reader still uses.
+//! The whole stagings of one model: the newest, and any that a reader or a relay still uses.
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
@@ -14,11 +13,12 @@ use reshard_proto::{PublishId, message::Cohort};
 use tokio::sync::{mpsc, watch};
 
 use super::{
-    Staging,
+    Loan, Staging,
     patches::Patchings,
     pull::{Membership, Puller},
     repairs::Progress,
-    staging::Slots,
+    slots::{Slots, Space},
+    spill::SpillFolder,
 };
 use reshard_session::{Recent, Session};
 
@@ -28,8 +28,10 @@ const PLANS_KEPT: usize = 4;
 /// Why a staging is opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
-    /// A reader waits for it.
+    /// A reader waits for it, and can wait a moment for memory that is on its way back.
     Reader,
+    /// A reader has waited for memory in vain.
+    ImpatientReader,
     /// To pull ahead or to relay. It takes only the room that the next version would take anyway.
     Speculative,
 }
@@ -39,6 +41,7 @@ pub struct Stagings {
     pub(super) session: Arc<Session>,
     pub(super) model: String,
     pool: Arc<Pool>,
+    spill: Option<Arc<SpillFolder>>,
     /// This host's address, if it relays.
     relay_as: Option<String>,
     stagings: Mutex<Vec<Arc<Staging>>>,
@@ -55,6 +58,7 @@ impl Stagings {
             session,
             model: model.to_owned(),
             pool,
+            spill: None,
             relay_as,
             stagings: Mutex::default(),
             plans: Recent::default(),
@@ -63,9 +67,14 @@ impl Stagings {
         }
     }
 
+    /// Lets demands that don't fit the pool's budget go to files.
+    pub(crate) fn spilling_to(self, spill: Option<Arc<SpillFolder>>) -> Self {
+        Self { spill, ..self }
+    }
+
     /// The first staging that `wanted` accepts.
-    pub fn find(&self, wanted: impl Fn(&Staging) -> bool) -> Option<Arc<Staging>> {
-        self.stagings.lock().iter().find(|staging| wanted(staging)).cloned()
+    pub fn find(&self, wanted: impl Fn(&Staging) -> bool) -> Option<Loan> {
+        self.stagings.lock().iter().find(|staging| is_sound(staging) && wanted(staging)).map(Loan::of)
     }
 
     /// Evicts the stagings that `unwanted` accepts, unless something uses or wants them.
@@ -74,14 +83,32 @@ impl Stagings {
     }
 
     /// Frees room for a read of `publish` that doesn't fit, by evicting whatever else no reader or relay uses:
-    /// bases of deltas, and what is being pulled ahead.
+    /// versions that have been applied, and what is being pulled ahead.
     pub fn give_way(&self, publish: PublishId) {
-        self.stagings.lock().retain(|staging| is_used(staging) || staging.publish() == publish);
+        self.stagings.lock().retain(|staging| is_lent(staging) || staging.publish() == publish);
+    }
+
+    /// Frees what only whole transfers need, now that `publish` comes as patches. Until then the last buffer is
+    /// kept, since a dense model would need it again.
+    pub(crate) fn free_before(&self, publish: PublishId) {
+        let is_idle = |staging: &Arc<Staging>| staging.publish() < publish && !is_lent(staging);
+        let idle: Vec<_> = self.stagings.lock().extract_if(.., |staging| is_idle(staging)).collect();
+        if idle.is_empty() && self.pool.spare_ids().is_empty() {
+            return;
+        }
+        // Freeing gigabytes takes a while.
+        let pool = self.pool.clone();
+        drop(self.session.environment.blocking(move || {
+            drop(idle);
+            pool.keep_spares(|_| false);
+        }));
     }
 
     /// The ids of the buffers that may be handed to readers again.
     pub fn buffer_ids(&self) -> Vec<u64> {
-        let mut ids: Vec<_> = self.stagings.lock().iter().map(|staging| staging.slots.buffer.id()).collect();
+        let stagings = self.stagings.lock();
+        let mut ids: Vec<_> =
+            stagings.iter().filter_map(|staging| Some(staging.slots.space.buffer()?.id())).collect();
         ids.extend(self.pool.spare_ids());
         ids
     }
@@ -96,53 +123,54 @@ impl Stagings {
     }
 
     /// The staging of this demand of this publish, begun if need be.
-    pub fn open(
-        &self,
-        publish: PublishId,
-        layout: &Layout,
-        demand: &Demand,
-        need: Need,
-    ) -> Result<Arc<Staging>> {
+    pub fn open(&self, publish: PublishId, layout: &Layout, demand: &Demand, need: Need) -> Result<Loan> {
         let mut stagings = self.stagings.lock();
-        let same_plan = |staging: &&Arc<Staging>| {
-            (staging.layout(), staging.slots.demand) == (layout.hash(), demand.hash())
-        };
-        if let Some(staging) = stagings.iter().filter(same_plan).find(|staging| staging.publish() == publish)
-        {
-            return Ok(staging.clone());
+        stagings.retain(|staging| is_sound(staging));
+        let wanted = (publish, layout.hash(), demand.hash());
+        let name = |staging: &Staging| (staging.publish(), staging.layout(), staging.slots.demand);
+        if let Some(staging) = stagings.iter().find(|staging| name(staging) == wanted) {
+            return Ok(Loan::of(staging));
         }
         if need == Need::Speculative && stagings.iter().any(|staging| staging.publish() > publish) {
             return Err(Error::unavailable("this host has moved on to a newer version"));
         }
         let plan = self.plan(layout, demand);
-        let bases =
-            stagings.iter().filter(same_plan).filter(|staging| self.session.delta && staging.is_complete());
-        let mut base = bases.max_by_key(|staging| staging.publish()).cloned();
-        let mut take_buffer = || {
-            evict(&mut stagings, |staging| staging.publish() != publish);
-            self.pool.take(plan.bytes() as usize)
-        };
-        let buffer = match take_buffer() {
-            Err(_) if need == Need::Reader && base.take().is_some() => take_buffer(),
-            buffer => buffer,
-        }?;
-        let mut room = self.buffers().saturating_sub(stagings.len() + 1);
-        self.pool.keep_spares(|len| {
-            len == buffer.memory().len() && room.checked_sub(1).map(|rest| room = rest).is_some()
-        });
+        evict(&mut stagings, |staging| staging.publish() != publish);
         let slots = Arc::new(Slots {
             model: self.model.clone(),
             publish,
             layout: layout.hash(),
             demand: demand.hash(),
-            tally: Default::default(),
+            space: self.space(plan.bytes(), need)?,
             filled: (0..plan.parcel_count()).map(|_| OnceLock::new()).collect(),
+            failure: OnceLock::new(),
+            tally: Default::default(),
             plan,
-            buffer,
         });
-        let staging = self.start(slots, base.map(|base| base.slots.clone()), demand.clone());
-        stagings.push(staging.clone());
-        Ok(staging)
+        Ok(Loan::of(stagings.push_mut(self.start(slots, demand.clone()))))
+    }
+
+    /// Memory if there is some. Otherwise a file, unless memory may still come back in time.
+    fn space(&self, len: u64, need: Need) -> Result<Space> {
+        // Other models' idle buffers needn't go for a demand that wouldn't fit anyway.
+        let may_fit = self.pool.budget().could_hold(len) || self.pool.has_spare(len as usize);
+        let spill = self.spill.as_ref().filter(|_| !may_fit || need == Need::ImpatientReader);
+        let full = match may_fit {
+            true => self.pool.take(len as usize),
+            false => Err(self.pool.budget().refusal(len)),
+        };
+        let full = match full {
+            Ok(buffer) => {
+                self.pool.keep_spares(|_| false);
+                return Ok(Space::Memory(buffer));
+            }
+            Err(full) => full,
+        };
+        let Some(spill) = spill else { return Err(full) };
+        let file = spill.create(len, self.session.environment.random_u64());
+        let file = file.map_err(|error| Error::full(format!("{}, and {}", full.message, error.message)))?;
+        tracing::info!("model {:?} is staged in a file, since {}", self.model, full.message);
+        Ok(Space::File(file))
     }
 
     fn plan(&self, layout: &Layout, demand: &Demand) -> Arc<Plan> {
@@ -158,47 +186,38 @@ impl Stagings {
         Some(Membership { me, cohort: self.cohorts.lock().entry(demand).or_default().subscribe() })
     }
 
-    fn start(&self, slots: Arc<Slots>, base: Option<Arc<Slots>>, demand: Demand) -> Arc<Staging> {
+    fn start(&self, slots: Arc<Slots>, demand: Demand) -> Arc<Staging> {
         let membership = self.membership(slots.demand);
         let ((inputs, receiver), (sender, progress)) =
             (mpsc::unbounded_channel(), watch::channel(Progress::Pulling));
-        let puller = Puller::new(self.session.clone(), slots.clone(), base, membership, sender);
+        let puller = Puller::new(self.session.clone(), slots.clone(), membership, sender);
         self.session.environment.spawn(puller.run(receiver));
-        Arc::new(Staging { session: self.session.clone(), demand, slots, inputs, progress })
+        let (loans, wants) = Default::default();
+        Arc::new(Staging { session: self.session.clone(), demand, slots, inputs, progress, loans, wants })
     }
 
     /// Readies the buffer of the first version, so that it doesn't wait for fresh pages.
     pub(super) fn prepare_first(&self, layout: &Layout, demand: &Demand) {
-        self.ready_buffers(&self.plan(layout, demand), 1);
-    }
-
-    /// Readies the buffer of the version after `staging`. Any sooner, its pages would compete with this one's.
-    pub fn prepare_next(&self, staging: &Staging) {
-        self.ready_buffers(staging.plan(), self.buffers());
-    }
-
-    fn ready_buffers(&self, plan: &Plan, count: usize) {
-        let (stagings, len) = (self.stagings.lock(), plan.bytes() as usize);
+        let (len, stagings) = (self.plan(layout, demand).bytes() as usize, self.stagings.lock());
         self.pool.keep_spares(|spare| spare == len);
-        let in_use = stagings.iter().filter(|staging| staging.plan().bytes() == plan.bytes()).count();
-        for touch in (in_use + self.pool.spare_ids().len()..count).map_while(|_| self.pool.prepare(len).ok())
+        if stagings.is_empty()
+            && !self.pool.has_spare(len)
+            && let Ok(touch) = self.pool.prepare(len)
         {
             drop(self.session.environment.blocking(touch));
         }
     }
-
-    /// One for the version that is pulled, and one for the base of its deltas.
-    fn buffers(&self) -> usize {
-        1 + usize::from(self.session.delta)
-    }
 }
 
-/// The list has the only reference to a staging that no reader, relay or base uses.
-fn is_used(staging: &Arc<Staging>) -> bool {
-    Arc::strong_count(staging) > 1
+/// A staging whose spill file has failed is passed over, so that the next read begins another.
+fn is_sound(staging: &Staging) -> bool {
+    staging.slots.failure.get().is_none()
+}
+
+fn is_lent(staging: &Staging) -> bool {
+    staging.loans.load(Relaxed) > 0
 }
 
 fn evict(stagings: &mut Vec<Arc<Staging>>, unwanted: impl Fn(&Staging) -> bool) {
-    // Each `Want` is a weak reference.
-    stagings.retain(|staging| is_used(staging) || Arc::weak_count(staging) > 0 || !unwanted(staging));
+    stagings.retain(|staging| is_lent(staging) || staging.wants.load(Relaxed) > 0 || !unwanted(staging));
 }

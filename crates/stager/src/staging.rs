@@ -1,6 +1,12 @@
 //! One demand of one publish, on its way into a buffer.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::{
+    ops::Deref,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use reshard_base::{Error, Hash, Result};
 use reshard_memory::Buffer;
@@ -12,43 +18,10 @@ use reshard_proto::{
 use reshard_session::Session;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::repairs::{Progress, await_completion};
-
-/// A parcel that is in its slot, verified.
-pub(super) struct Filled {
-    pub digest: Hash,
-    pub sum: u64,
-    /// The delta as a store sent it, with its base, to relay without encoding it again.
-    pub delta: Option<(PublishId, Vec<u8>)>,
-}
-
-/// The buffer, and what is in it. Pulls in flight share it, so it can't be reused while one may write.
-pub(super) struct Slots {
-    pub model: String,
-    pub publish: PublishId,
-    pub layout: Hash,
-    pub demand: Hash,
-    pub plan: Arc<Plan>,
-    pub buffer: Buffer,
-    pub filled: Box<[OnceLock<Filled>]>,
-    pub tally: super::Tally,
-}
-
-impl Slots {
-    /// A parcel's place in the buffer.
-    pub fn slot(&self, parcel: u32) -> *mut [u8] {
-        let parcel = self.plan.parcel(parcel);
-        assert!(parcel.offset + u64::from(parcel.len) <= self.buffer.memory().len() as u64);
-        let start = self.buffer.memory().as_ptr().wrapping_add(parcel.offset as usize);
-        std::ptr::slice_from_raw_parts_mut(start, parcel.len as usize)
-    }
-
-    pub fn get(&self, parcel: u32) -> Option<(&Filled, &[u8])> {
-        let filled = self.filled.get(parcel as usize)?.get()?;
-        // SAFETY: the slot is inside the buffer, and nothing writes to a slot once it is filled.
-        Some((filled, unsafe { &*self.slot(parcel) }))
-    }
-}
+use crate::{
+    repairs::{Progress, await_completion},
+    slots::{ParcelBytes, Slots},
+};
 
 /// What the task that pulls is told.
 pub(super) enum Input {
@@ -65,18 +38,10 @@ pub struct Staging {
     pub(super) slots: Arc<Slots>,
     pub(super) inputs: mpsc::UnboundedSender<Input>,
     pub(super) progress: watch::Receiver<Progress>,
-}
-
-/// A parcel, ready to relay.
-pub struct Relayed<'a> {
-    /// The digest of the extent that it was cut from.
-    pub digest: Hash,
-    /// The checksum that the store gave it.
-    pub sum: u64,
-    /// Its bytes.
-    pub bytes: &'a [u8],
-    /// The delta in which it came from a store, with its base.
-    pub delta: Option<(PublishId, &'a [u8])>,
+    /// How many [`Loan`]s of it are out.
+    pub(super) loans: AtomicUsize,
+    /// How many [`Want`]s keep it pulling.
+    pub(super) wants: AtomicUsize,
 }
 
 impl Staging {
@@ -102,20 +67,20 @@ impl Staging {
 
     /// Whether every parcel is staged.
     pub fn is_complete(&self) -> bool {
-        matches!(*self.progress.borrow(), Progress::Complete)
+        matches!(*self.progress.borrow(), Progress::Complete) && self.slots.failure.get().is_none()
     }
 
-    /// The buffer, which nothing writes to any more. It panics before [`Self::fill`] has succeeded.
+    /// The buffer, which nothing writes to any more. It panics before [`Loan::fill`] has succeeded, and for
+    /// a staging in a spill file, which only a node makes.
     pub fn buffer(&self) -> &Buffer {
         assert!(self.is_complete());
-        &self.slots.buffer
+        self.slots.space.buffer().expect("it is staged in memory")
     }
 
-    /// Pulls every parcel whose extent is located, for as long as the result lives.
-    pub fn want(self: &Arc<Self>, manifest: &Manifest) -> Want {
-        self.tell(Input::Want(true));
-        self.locate(manifest);
-        Want(Arc::downgrade(self))
+    /// Each parcel's checksum, if the parcels are in a spill file.
+    pub(crate) fn spilled_sums(&self) -> Option<Vec<u64>> {
+        let sum = |parcel| self.slots.get(parcel).expect("it is complete").sum;
+        self.slots.space.buffer().is_none().then(|| (0..self.slots.plan.parcel_count()).map(sum).collect())
     }
 
     fn locate(&self, manifest: &Manifest) {
@@ -129,33 +94,8 @@ impl Staging {
         _ = self.inputs.send(input);
     }
 
-    /// Returns once every parcel is staged, from exactly the extents that the commit names.
-    pub async fn fill(self: &Arc<Self>, hold: HoldId, resolved: &Resolved) -> Result<()> {
-        let _want = self.want(&resolved.manifest);
-        let (model, progress) = (&self.slots.model, self.progress.clone());
-        await_completion(&self.session, model, hold, resolved, progress, |current| self.locate(current))
-            .await?;
-        let committed = |parcel: u32| {
-            let entry = resolved.manifest.extents.get(self.slots.plan.parcel(parcel).extent as usize);
-            entry
-                .zip(self.slots.get(parcel))
-                .is_some_and(|(entry, (filled, _))| entry.digest == filled.digest)
-        };
-        match (0..self.slots.plan.parcel_count()).all(committed) {
-            true => Ok(()),
-            false => Err(Error::unavailable("what was pulled ahead isn't what was committed")),
-        }
-    }
-
-    /// A parcel that is staged already.
-    pub fn parcel(&self, index: u32) -> Option<Relayed<'_>> {
-        let (filled, bytes) = self.slots.get(index)?;
-        let delta = filled.delta.as_ref().map(|(base, delta)| (*base, delta.as_slice()));
-        Some(Relayed { digest: filled.digest, sum: filled.sum, bytes, delta })
-    }
-
     /// A parcel for another host, read through from a store if it isn't here yet.
-    pub async fn relay(&self, name: ParcelName, extent: Located) -> Result<Relayed<'_>> {
+    pub(crate) async fn relay(&self, name: ParcelName, extent: Located) -> Result<(u64, ParcelBytes<'_>)> {
         let plan = &self.slots.plan;
         check_order(plan, name.order)?;
         if name.index >= plan.parcel_count() || plan.parcel(name.index).extent != extent.index {
@@ -167,8 +107,14 @@ impl Staging {
             // Whatever the answer, the slot tells.
             _ = done.await;
         }
-        let parcel = self.parcel(name.index).filter(|parcel| parcel.digest == name.digest);
-        parcel.ok_or_else(|| Error::not_found("no store would give this relay the parcel"))
+        let filled = self.slots.get(name.index).filter(|filled| filled.digest == name.digest);
+        let sum = filled.ok_or_else(|| Error::not_found("no store would give this relay the parcel"))?.sum;
+        if let Some(bytes) = self.slots.in_buffer(name.index) {
+            return Ok((sum, ParcelBytes::InBuffer(bytes)));
+        }
+        let slots = self.slots.clone();
+        let bytes = self.session.environment.blocking(move || slots.read_back(name.index)).await?;
+        Ok((sum, ParcelBytes::Read(bytes)))
     }
 }
 
@@ -184,11 +130,66 @@ pub fn check_order(plan: &Plan, theirs: Hash) -> Result<()> {
     )))
 }
 
+/// A staging in use by a reader or a relay. It is never evicted while a loan is out.
+pub struct Loan(Arc<Staging>);
+
+impl Loan {
+    /// Only under the lock of the list that has the staging, so that no eviction comes between.
+    pub(super) fn of(staging: &Arc<Staging>) -> Self {
+        staging.loans.fetch_add(1, Relaxed);
+        Self(staging.clone())
+    }
+
+    /// Pulls every parcel whose extent is located, for as long as the result lives.
+    pub fn want(&self, manifest: &Manifest) -> Want {
+        self.wants.fetch_add(1, Relaxed);
+        self.tell(Input::Want(true));
+        self.locate(manifest);
+        Want(Arc::downgrade(&self.0))
+    }
+
+    /// Returns once every parcel is staged, from exactly the extents that the commit names.
+    pub async fn fill(&self, hold: HoldId, resolved: &Resolved) -> Result<()> {
+        let _want = self.want(&resolved.manifest);
+        let (model, progress) = (&self.slots.model, self.progress.clone());
+        await_completion(&self.session, model, hold, resolved, progress, |current| self.locate(current))
+            .await?;
+        if let Some(failure) = self.slots.failure.get() {
+            return Err(failure.clone());
+        }
+        let committed = |parcel: u32| {
+            let entry = resolved.manifest.extents.get(self.slots.plan.parcel(parcel).extent as usize);
+            entry.zip(self.slots.get(parcel)).is_some_and(|(entry, filled)| entry.digest == filled.digest)
+        };
+        match (0..self.slots.plan.parcel_count()).all(committed) {
+            true => Ok(()),
+            false => Err(Error::unavailable("what was pulled ahead isn't what was committed")),
+        }
+    }
+}
+
+impl Deref for Loan {
+    type Target = Staging;
+
+    fn deref(&self) -> &Staging {
+        &self.0
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.0.loans.fetch_sub(1, Relaxed);
+    }
+}
+
 /// Keeps a [`Staging`] pulling, unless it has to [give way](super::Stagings::give_way).
 pub struct Want(Weak<Staging>);
 
 impl Drop for Want {
     fn drop(&mut self) {
-        self.0.upgrade().inspect(|staging| staging.tell(Input::Want(false)));
+        if let Some(staging) = self.0.upgrade() {
+            staging.wants.fetch_sub(1, Relaxed);
+            staging.tell(Input::Want(false));
+        }
     }
 }

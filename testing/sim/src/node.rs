@@ -50,6 +50,7 @@ pub fn start(index: usize) {
         host: machine.host.clone(),
         session: session.clone(),
         stage_budget: Budget::new("its staging memory", MEMORY_BYTES),
+        spill: None,
         relay: true,
         store: store.clone(),
         consensus: voter.as_ref().map(Voter::consensus),

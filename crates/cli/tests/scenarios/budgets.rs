@@ -42,7 +42,7 @@ async fn full_memory_refuses_and_loses_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_stager_refuses_and_evicts_nothing_that_is_held() {
-    let rig = Rig::launch(&[BOTH, STORE], &["--stage-memory", "6MiB"]).await;
+    let rig = Rig::launch(&[BOTH, STORE], &["--stage-memory", "6MiB", "--spill-disk", "0"]).await;
     let [first, second] = [1, 2].map(|seed| sized(seed, 4 * MIB));
     let view = shards(&cut(&first, &[]));
     let reader = rig.client_on(1).await.reader(MODEL, view.clone(), WAIT).await.unwrap();
@@ -64,7 +64,10 @@ async fn a_full_stager_refuses_and_evicts_nothing_that_is_held() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn readers_that_have_closed_leave_the_stager_its_room() {
-    let (rig, model) = (Rig::launch(&[BOTH, STORE], &["--stage-memory", "3MiB"]).await, sized(1, 8 * MIB));
+    let (rig, model) = (
+        Rig::launch(&[BOTH, STORE], &["--stage-memory", "3MiB", "--spill-disk", "0"]).await,
+        sized(1, 8 * MIB),
+    );
     rig.publish(&model).await.unwrap();
     let store = rig.client_on(1).await;
     // It keeps the model's stagings on the node.
@@ -76,7 +79,7 @@ async fn readers_that_have_closed_leave_the_stager_its_room() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stager_with_room_for_one_version_serves_reads_that_follow_cancelled_ones() {
-    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "6MiB"]).await;
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "6MiB", "--spill-disk", "0"]).await;
     let models = [1, 2].map(|seed| sized(seed, 4 * MIB));
     let view = shards(&cut(&models[0], &[]));
     let reader = rig.client_on(2).await.reader(MODEL, view.clone(), WAIT).await.unwrap();
@@ -93,7 +96,7 @@ async fn a_stager_with_room_for_one_version_serves_reads_that_follow_cancelled_o
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_hold_that_waited_for_its_version_keeps_no_staging_buffer() {
-    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "6MiB"]).await;
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "6MiB", "--spill-disk", "0"]).await;
     let [first, second] = [1, 2].map(|seed| sized(seed, 4 * MIB));
     let (store, view) = (rig.client_on(2).await, shards(&cut(&first, &[])));
     let reader = store.reader(MODEL, view.clone(), WAIT).await.unwrap();
@@ -115,7 +118,7 @@ async fn a_hold_that_waited_for_its_version_keeps_no_staging_buffer() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn pulling_ahead_of_a_stalled_publish_gives_way_to_a_read() {
-    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "6MiB"]).await;
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "6MiB", "--spill-disk", "0"]).await;
     let [first, second] = [1, 2].map(|seed| sized(seed, 4 * MIB));
     let mut ranks = Rank::open_two([&rig.store; 2], &first).await;
     commit(&mut ranks, &first).await;
@@ -133,7 +136,10 @@ async fn pulling_ahead_of_a_stalled_publish_gives_way_to_a_read() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_idle_model_gives_way_to_a_read_of_another() {
-    let (rig, names) = (Rig::launch(&[BOTH, STORE], &["--stage-memory", "10MiB"]).await, ["actor", "critic"]);
+    let (rig, names) = (
+        Rig::launch(&[BOTH, STORE], &["--stage-memory", "10MiB", "--spill-disk", "0"]).await,
+        ["actor", "critic"],
+    );
     let (store, view) = (rig.client_on(1).await, shards(&cut(&sized(0, 4 * MIB), &[])));
     let open = async |name| (name, store.reader(name, view.clone(), WAIT).await.unwrap());
     let readers = [open(names[0]).await, open(names[1]).await];

@@ -1,11 +1,6 @@
 //! Sparse changes move few bytes, and every way of missing the base still gives exact bytes.
 
 use reshard_client::{Reader, Selector};
-use reshard_memory::{Budget, Pool};
-use reshard_net::Endpoint;
-use reshard_plan::Demand;
-use reshard_session::{Lease, Session};
-use reshard_stager::{Need, Stagings};
 
 use crate::{
     common::{
@@ -67,25 +62,4 @@ async fn deltas_are_small_and_exact() {
         fetch(&rig, host, reader, 6, &model).await;
         fetch(&rig, host, reader, 1, &first).await;
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_host_with_no_cohort_keeps_no_deltas_to_relay() {
-    let (rig, mut model) = (Rig::launch(&[BOTH, STORE], &[]).await, sized(0, BYTES));
-    let mut ranks = Rank::open_two([&rig.store; 2], &model).await;
-    let session = Session::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
-    let pool = Pool::new(Budget::new("the test's memory", 2 * BYTES), false);
-    let stages = Stagings::new(session.clone(), MODEL, pool, Some("this-host:7400".into()));
-    let demand = Demand::of(&shards(&cut(&model, &[]))).unwrap();
-    for version in 1..=2 {
-        train(&mut model, version);
-        commit(&mut ranks, &model).await;
-        let lease = Lease::take(&session, MODEL, Selector::Number(version)).await.unwrap();
-        let layout = session.layout(lease.resolved.version.layout, None).await.unwrap();
-        let staging = stages.open(lease.resolved.version.publish, &layout, &demand, Need::Reader).unwrap();
-        staging.fill(lease.id(), &lease.resolved).await.unwrap();
-        let mut parcels = (0..staging.plan().parcel_count()).map(|index| staging.parcel(index).unwrap());
-        assert!(parcels.all(|parcel| parcel.delta.is_none()));
-    }
-    assert!(session.endpoint.traffic().received < BYTES + BYTES / 4, "the second version came as deltas");
 }

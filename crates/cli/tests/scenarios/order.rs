@@ -27,7 +27,14 @@ async fn stage_in_another_order(mut connection: Connection, version: VersionInfo
             DataRequest::Hold { .. } => DataResponse::Held { hold: HoldId(1), version: version.clone() },
             DataRequest::Stage { .. } => {
                 let (demand, order) = (Some(demand.clone()), Hash::of(b"another order"));
-                DataResponse::Staged { demand, order, buffer: 1, live: vec![1], digests: Vec::new() }
+                DataResponse::Staged {
+                    demand,
+                    order,
+                    buffer: 1,
+                    live: vec![1],
+                    digests: Vec::new(),
+                    spilled: None,
+                }
             }
             _ => DataResponse::Done,
         };

@@ -51,7 +51,8 @@ pub enum DataRequest {
     /// Asks a member of the cohort for a parcel. Answered with `Parcel`, then its bytes.
     Relay(Relay),
 
-    /// Adds a reader's view to its host's demand, until the connection closes. Answered with `Done`.
+    /// Adds a reader's view to its host's demand, until the connection closes. Answered with `Done`, and then with
+    /// `Buffers` whenever the node has freed one.
     Register { model: String, view: Demand },
     /// Resolves and holds a version for a local reader, until `Release` or the connection's end.
     /// Answered with `Held`. While it waits, the node pulls ahead the patches from `basis`.
@@ -102,7 +103,11 @@ pub enum DataResponse {
         buffer: u64,
         live: Vec<u64>,
         digests: Vec<Hash>,
+        /// Each parcel's checksum, if the descriptor is of a spill file and not of memory.
+        spilled: Option<Vec<u64>>,
     },
+    /// The buffers that the node may hand out again. A reader unmaps any other.
+    Buffers(Vec<u64>),
     /// `count` patches follow, for a view whose plan has this `order`. Here and in `Staged`, `digests` are those
     /// of all the version's extents, as the catalog has them.
     Patched {

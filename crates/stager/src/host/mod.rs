@@ -13,7 +13,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use crate::Stagings;
+use crate::{SpillFolder, Stagings};
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result, encode};
 use reshard_memory::{Budget, Pool};
@@ -34,6 +34,7 @@ struct Model {
 pub struct Stager {
     session: Arc<Session>,
     budget: Arc<Budget>,
+    spill: Option<Arc<SpillFolder>>,
     relay_as: Option<String>,
     models: Mutex<BTreeMap<String, Weak<Model>>>,
     /// Tells the heartbeat that this host's cohorts may have changed.
@@ -46,10 +47,16 @@ pub struct Stager {
 
 impl Stager {
     /// `relay_as` is this node's address, if it relays.
-    pub fn new(session: Arc<Session>, budget: Arc<Budget>, relay_as: Option<String>) -> Self {
+    pub fn new(
+        session: Arc<Session>,
+        budget: Arc<Budget>,
+        spill: Option<SpillFolder>,
+        relay_as: Option<String>,
+    ) -> Self {
         Self {
             session,
             budget,
+            spill: spill.map(Arc::new),
             relay_as,
             models: Mutex::default(),
             views_changed: Notify::new(),
@@ -86,7 +93,8 @@ impl Stager {
         let mut models = self.models.lock();
         Ok(models.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
             let pool = Pool::new(self.budget.clone(), true);
-            let stages = Stagings::new(self.session.clone(), name, pool, self.relay_as.clone());
+            let stages = Stagings::new(self.session.clone(), name, pool, self.relay_as.clone())
+                .spilling_to(self.spill.clone());
             let model = Arc::new(Model {
                 stages,
                 views: Mutex::default(),

@@ -3,8 +3,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use crate::{Need, Staging};
 use reshard_base::{Error, ErrorKind, Hash, Result};
+use reshard_memory::Budget;
 use reshard_net::Connection;
 use reshard_plan::{Demand, Layout};
 use reshard_proto::{
@@ -15,7 +15,7 @@ use reshard_session::serve::{Failure, Served, reply, working};
 use tokio::time::Instant;
 
 use super::{Model, Stager, steps::Step};
-use crate::{Audience, ViewPatches, patches::send_patches};
+use crate::{Audience, Loan, Need, Staging, ViewPatches, patches::send_patches};
 
 /// How many times staging waits for more readers to open.
 const MAX_SETTLES: usize = 20;
@@ -31,18 +31,36 @@ const ROOM_POLL: Duration = Duration::from_millis(20);
 
 /// A buffer that a reader may be reading. Unless the reader says that it has finished, the buffer is never
 /// written again: a connection can end while a process still has the mapping.
-struct Lent(Option<Arc<Staging>>);
+struct Lent(Option<Loan>);
 
 impl Drop for Lent {
     fn drop(&mut self) {
-        self.0.as_ref().inspect(|staging| staging.buffer().retire());
+        if let Some(buffer) = self.0.as_ref().and_then(|staging| staging.slots.space.buffer()) {
+            buffer.retire();
+        }
     }
 }
 
 /// How a version has come to a reader's host.
 enum Brought {
-    Whole(Arc<Staging>),
+    Whole(Loan),
     Patches(ViewPatches),
+}
+
+/// Has a reader unmap the buffers that the node has freed, or they would stay in memory beyond any budget. It returns
+/// when the reader hangs up.
+async fn tell_of_freed_buffers(connection: &mut Connection, model: &Model, budget: &Budget) -> Served {
+    let mut freed = budget.freed();
+    loop {
+        tokio::select! {
+            biased;
+            () = connection.closed() => return Ok(()),
+            _ = freed.changed() => {}
+        }
+        // A reader that is paused keeps its view in the host's demand, however long it reads nothing.
+        connection.set_patience(Duration::MAX);
+        reply(connection, DataResponse::Buffers(model.stages.buffer_ids()), &[]).await?;
+    }
 }
 
 fn unknown_view() -> Error {
@@ -67,7 +85,7 @@ impl Stager {
             };
             tokio::select! {
                 biased;
-                () = connection.closed() => {}
+                _ = tell_of_freed_buffers(connection, &model, self.budget.as_ref()) => {}
                 () = prepare => {}
             }
         }
@@ -100,10 +118,7 @@ impl Stager {
                     connection.send(&response).await.map_err(Failure::Broken)?;
                 }
                 DataRequest::Release => {
-                    let whole = model.views.lock().demand().map(|demand| demand.hash());
-                    if let Some(staging) = lent.0.take().filter(|it| Some(it.demand().hash()) == whole) {
-                        model.stages.prepare_next(&staging);
-                    }
+                    lent.0 = None;
                     drop(step);
                     return reply(connection, DataResponse::Done, &[]).await;
                 }
@@ -121,16 +136,16 @@ impl Stager {
                     };
                     let demand =
                         Some(staging.demand()).filter(|demand| Some(demand.hash()) != known).cloned();
-                    let (buffer, live) = (staging.buffer(), model.stages.buffer_ids());
+                    let buffer = staging.slots.space.buffer().map_or(0, |buffer| buffer.id());
+                    let (live, spilled) = (model.stages.buffer_ids(), staging.spilled_sums());
                     let order = staging.plan().order();
                     reply(
                         connection,
-                        DataResponse::Staged { demand, order, buffer: buffer.id(), live, digests },
+                        DataResponse::Staged { demand, order, buffer, live, digests, spilled },
                         &[],
                     )
                     .await?;
-                    let descriptor = buffer.memory().fd().expect("staging buffers are shared");
-                    connection.send_fd(descriptor).await.map_err(Failure::Broken)?;
+                    connection.send_fd(staging.slots.space.fd()).await.map_err(Failure::Broken)?;
                 }
                 _ => {
                     return Err(Failure::Broken(Error::invalid(
@@ -200,12 +215,13 @@ impl Stager {
         view: Hash,
         layout: &Layout,
         others_patch: bool,
-    ) -> Result<Arc<Staging>> {
+    ) -> Result<Loan> {
         let resolved = &step.lease.resolved;
         let began = Instant::now();
         let staging = loop {
-            match model.staging_for(view, resolved.version.publish, layout, others_patch) {
-                Err(error) if error.kind == ErrorKind::Full && began.elapsed() < WAIT_FOR_ROOM => {
+            let need = if began.elapsed() < WAIT_FOR_ROOM { Need::Reader } else { Need::ImpatientReader };
+            match model.staging_for(view, resolved.version.publish, layout, others_patch, need) {
+                Err(error) if error.kind == ErrorKind::Full && need == Need::Reader => {
                     self.models().iter().for_each(|(_, any)| any.stages.give_way(resolved.version.publish));
                     tokio::time::sleep(ROOM_POLL).await;
                 }
@@ -226,7 +242,8 @@ impl Model {
         publish: PublishId,
         layout: &Layout,
         others_patch: bool,
-    ) -> Result<Arc<Staging>> {
+        need: Need,
+    ) -> Result<Loan> {
         // Locked throughout, so that readers that come together agree on what is staged already.
         let mut views = self.views.lock();
         let (view, whole) = views.get(view).zip(views.demand()).ok_or_else(unknown_view)?;
@@ -247,6 +264,6 @@ impl Model {
             views.all().filter(|other| other.hash() == view.hash() || !is_served(other)).collect();
         let is_first = self.stages.find(of_version).is_none() && rest.len() == views.all().count();
         let demand = if is_first { whole.clone() } else { Demand::union(rest) };
-        self.stages.open(publish, layout, &demand, Need::Reader)
+        self.stages.open(publish, layout, &demand, need)
     }
 }

@@ -2,42 +2,29 @@
 
 use std::sync::{Arc, Weak};
 
-use crate::{Need, Staging};
 use reshard_base::{Error, Result};
 use reshard_net::Connection;
-use reshard_plan::delta;
-use reshard_proto::{
-    PublishId,
-    message::{Bundle, DataResponse, PatchRelay, Relay, delta_limit},
-};
+use reshard_proto::message::{Bundle, DataResponse, PatchRelay, Relay};
 use reshard_session::outlet::Payload;
 use reshard_session::serve::{Served, reply, working};
 
 use super::{Model, Stager};
+use crate::{Loan, Need, slots::ParcelBytes};
 
 impl Stager {
-    /// Sends a parcel with the checksum that its store gave it, as a delta if the asker has a base.
+    /// Sends a parcel with the checksum that its store gave it.
     pub async fn relay(&self, connection: &mut Connection, request: Relay) -> Served {
         let model = self.relayed(&request.model)?;
-        let staging = match find(&model, &request, request.publish) {
+        let staging = match find(&model, &request) {
             Some(staging) => staging,
             None => working(connection, self.begin(&model, &request)).await?,
         };
-        let parcel = working(connection, staging.relay(request.name, request.extent.clone())).await?;
-        let mut encoded = Vec::new();
-        let delta = match (request.base, parcel.delta) {
-            (None, _) => None,
-            (Some(wanted), Some((base, delta))) if wanted == base => Some(delta),
-            // This host got the parcel in full or from a relay, or the asker has skipped a version.
-            (Some(wanted), _) => find(&model, &request, wanted).and_then(|base| {
-                let old = base.parcel(request.name.index)?;
-                delta::encode(old.bytes, parcel.bytes, delta_limit(old.bytes.len()), &mut encoded)
-                    .then_some(&encoded[..])
-            }),
+        let (sum, bytes) = working(connection, staging.relay(request.name, request.extent)).await?;
+        let payload = match &bytes {
+            ParcelBytes::InBuffer(bytes) => Payload::Pooled(bytes),
+            ParcelBytes::Read(bytes) => Payload::Heap(bytes),
         };
-        self.outlet
-            .send(connection, parcel.sum, delta.map_or(Payload::Pooled(parcel.bytes), Payload::Delta))
-            .await
+        self.outlet.send(connection, sum, payload).await
     }
 
     /// Sends the patches that have come of those that are asked for, as soon as any has.
@@ -61,7 +48,7 @@ impl Stager {
     }
 
     /// Begins to stage a publish that this host's own readers haven't asked for yet.
-    async fn begin(&self, model: &Model, request: &Relay) -> Result<Arc<Staging>> {
+    async fn begin(&self, model: &Model, request: &Relay) -> Result<Loan> {
         let demand = model.views.lock().demand().filter(|demand| demand.hash() == request.name.demand);
         let demand = demand.ok_or_else(|| Error::unavailable("this host has another demand now"))?;
         let layout = self.session.layout(request.layout, None).await?;
@@ -69,7 +56,7 @@ impl Stager {
     }
 }
 
-fn find(model: &Model, request: &Relay, publish: PublishId) -> Option<Arc<Staging>> {
-    let wanted = (publish, request.layout, request.name.demand);
+fn find(model: &Model, request: &Relay) -> Option<Loan> {
+    let wanted = (request.publish, request.layout, request.name.demand);
     model.stages.find(|staging| (staging.publish(), staging.layout(), staging.demand().hash()) == wanted)
 }

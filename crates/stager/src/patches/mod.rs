@@ -193,6 +193,7 @@ impl Stagings {
         publish: PublishId,
         basis: Basis,
     ) -> Arc<Patching> {
+        self.free_before(publish);
         let membership = self.membership(audience.demand.hash());
         let mut recent = self.patchings.recent.lock();
         if let Some(patching) = find(&recent, publish, basis, |begun| begun.key == orders.key) {
