@@ -4,10 +4,7 @@ use std::marker::PhantomData;
 
 use reshard_base::{Error, Result};
 
-use crate::{
-    DType, Shard, overlap,
-    region::{self, Dims},
-};
+use crate::{DType, Shard, overlap, region::Dims};
 
 /// An array in memory that the caller owns.
 #[derive(Clone, Debug)]
@@ -143,8 +140,12 @@ impl<'a> Sources<'a> {
     pub(crate) unsafe fn row_major(&self, index: u32, form: &Form) -> Option<&[u8]> {
         let (data, strides) = self.0.get(index);
         let is_row_major = |strides: &[isize]| {
-            let expected = region::strides(&form.size, form.dtype.bytes());
-            (0..strides.len()).all(|axis| form.size[axis] == 1 || strides[axis] == expected[axis] as isize)
+            let mut expected = form.dtype.bytes();
+            form.size.iter().zip(strides).rev().all(|(&len, &stride)| {
+                let fits = len == 1 || stride == expected as isize;
+                expected *= len;
+                fits
+            })
         };
         // SAFETY: the array has this form and no gaps, so it is these bytes, which the sources borrow.
         strides

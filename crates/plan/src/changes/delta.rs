@@ -12,7 +12,7 @@ use super::{
     Changes, Lanes, ListCodec, damaged, ensure,
     lanes::WIDTHS,
     list::{ListReader, read_number, write_number},
-    section::{Ahead, SectionCodec},
+    section::SectionCodec,
     vectors::{Level, Vectors, with_vectors},
 };
 use crate::CHUNK_BYTES;
@@ -115,7 +115,7 @@ impl<'a> Delta<'a> {
                 "bytes {start} to {end} are not whole chunks of a delta's extent of {len} bytes"
             )));
         }
-        let (mut codec, mut ahead) = (SectionCodec::default(), Ahead::NOTHING);
+        let mut codec = SectionCodec::default();
         for chunk in self.chunks.iter().filter(|chunk| (start..end).contains(&chunk.bytes().start)) {
             let (mut unread, mut changes) = (chunk.lists, 0);
             for (section, width) in self.lanes.sections(chunk.bytes()) {
@@ -123,7 +123,6 @@ impl<'a> Delta<'a> {
                     width,
                     &mut unread,
                     &mut bytes[section.start - start..section.end - start],
-                    &mut ahead,
                 )?;
             }
             chunk.check_end(unread, changes)?;

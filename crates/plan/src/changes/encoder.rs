@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{
     Delta, Lanes,
     delta::{Chunk, write_header},
-    section::{Ahead, SectionCodec},
+    section::SectionCodec,
 };
 use crate::CHUNK_BYTES;
 
@@ -35,7 +35,7 @@ pub fn encode(lanes: &Lanes, old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
     let mut encoder = Encoder::new(lanes);
     for (section, width) in lanes.sections(0..old.len()) {
         let (old, new) = (&old[section.clone()], &new[section.clone()]);
-        encoder.add(section.start, width, old, new, &mut Ahead::after(old, new))?;
+        encoder.add(section.start, width, old, new)?;
     }
     Some(encoder.finish())
 }
@@ -111,20 +111,13 @@ impl Encoder {
 
     /// Encodes the section at `start`, and returns where its list begins in `lists`, unless the extent has
     /// turned out to be dense.
-    fn add(
-        &mut self,
-        start: usize,
-        width: usize,
-        old: &[u8],
-        new: &[u8],
-        ahead: &mut Ahead,
-    ) -> Option<usize> {
+    pub(super) fn add(&mut self, start: usize, width: usize, old: &[u8], new: &[u8]) -> Option<usize> {
         if start / CHUNK_BYTES != self.chunk {
             self.end_chunk();
             self.chunk = start / CHUNK_BYTES;
         }
         let list_start = self.lists.len();
-        let changes = self.codec.encode(width, old, new, ahead, &mut self.lists);
+        let changes = self.codec.encode(width, old, new, &mut self.lists);
         self.chunk_changes += changes;
         self.changes += changes;
         (self.changes <= self.max_changes).then_some(list_start)
@@ -133,13 +126,13 @@ impl Encoder {
     /// Encodes the section at `start`, decodes that into `old`, and says whether the result is `new`. If not,
     /// or if the extent has turned out to be dense, `old` holds anything and there can be no delta.
     pub fn add_and_prove(&mut self, start: usize, width: usize, old: &mut [u8], new: &[u8]) -> bool {
-        let (before, ahead) = (self.changes, &mut Ahead::after(old, new));
-        let Some(list_start) = self.add(start, width, old, new, ahead) else { return false };
+        self.add(start, width, old, new).is_some_and(|list_start| self.prove(list_start, width, old, new))
+    }
+
+    /// Whether the last list turns `old` into `new`. The comparison shares no code with the search for changes.
+    pub(super) fn prove(&mut self, list_start: usize, width: usize, old: &mut [u8], new: &[u8]) -> bool {
         let mut list = &self.lists[list_start..];
-        let patched = self.codec.patch(width, &mut list, old, ahead);
-        patched.is_ok_and(|changes| changes == self.changes - before)
-            && list.is_empty()
-            && self.codec.are_equal(old, new, ahead)
+        self.codec.patch(width, &mut list, old).is_ok() && list.is_empty() && old == new
     }
 
     fn end_chunk(&mut self) {

@@ -1,12 +1,9 @@
-//! Every level of vector instructions that this processor has gives the portable level's results.
+//! What users can't reach: each level of vector instructions that this processor has, and a failing proof.
 
 use fastrand::Rng;
 
 use super::{
-    Changes, ListCodec, SECTION_BYTES,
-    lanes::WIDTHS,
-    section::{Ahead, SectionCodec},
-    vectors::Level,
+    Changes, Encoder, Lanes, ListCodec, SECTION_BYTES, lanes::WIDTHS, section::SectionCodec, vectors::Level,
 };
 
 fn codecs() -> Vec<SectionCodec> {
@@ -20,7 +17,7 @@ fn codecs() -> Vec<SectionCodec> {
 
 #[test]
 fn all_levels_encode_and_patch_sections_alike() {
-    let (mut codecs, mut ahead) = (codecs(), Ahead::NOTHING);
+    let mut codecs = codecs();
     for seed in 0..300 {
         let random = &mut Rng::with_seed(seed);
         let width = WIDTHS[random.usize(..WIDTHS.len())];
@@ -35,13 +32,9 @@ fn all_levels_encode_and_patch_sections_alike() {
         let mut portable = None;
         for codec in &mut codecs {
             let (mut list, mut patched, case) = (Vec::new(), old.clone(), (seed, codec.lists.level));
-            assert_eq!(codec.encode(width, &old, &new, &mut ahead, &mut list), expected, "{case:?}");
+            assert_eq!(codec.encode(width, &old, &new, &mut list), expected, "{case:?}");
             assert!(*portable.get_or_insert_with(|| list.clone()) == list, "{case:?}");
-            assert_eq!(
-                codec.patch(width, &mut &list[..], &mut patched, &mut ahead),
-                Ok(expected),
-                "{case:?}"
-            );
+            assert_eq!(codec.patch(width, &mut &list[..], &mut patched), Ok(expected), "{case:?}");
             assert!(patched == new, "{case:?}");
         }
     }
@@ -71,14 +64,13 @@ fn all_levels_read_any_bytes_alike() {
 }
 
 #[test]
-fn the_proof_sees_a_difference_in_any_byte() {
-    for codec in codecs() {
-        let (old, mut new, mut ahead) = (vec![5; 777], vec![5; 777], Ahead::NOTHING);
-        assert!(codec.are_equal(&old, &new, &mut ahead));
-        for at in 0..new.len() {
-            new[at] ^= 1 << (at % 8);
-            assert!(!codec.are_equal(&old, &new, &mut ahead), "byte {at}, {:?}", codec.lists.level);
-            new[at] = old[at];
-        }
+fn a_list_that_misses_or_adds_a_change_fails_its_proof() {
+    let (old, mut encoded) = ([5; 400], [5; 400]);
+    encoded[10] = 6;
+    for (at, byte, is_proved) in [(10, 6, true), (10, 5, false), (10, 7, false), (399, 6, false)] {
+        let (mut encoder, mut new) = (Encoder::new(&Lanes::uniform(2, old.len())), encoded);
+        new[at] = byte;
+        let list_start = encoder.add(0, 2, &old, &encoded).unwrap();
+        assert_eq!(encoder.prove(list_start, 2, &mut old.clone(), &new), is_proved);
     }
 }

@@ -6,11 +6,14 @@ use reshard_base::{Checksum, Error, Result};
 
 use super::SnapshotPlan;
 use crate::{
-    CHUNK_BYTES, Layout, Sources,
-    changes::{Encoder, Lanes, SECTION_BYTES, Sample},
+    CHUNK_BYTES, DType, Layout, Sources, cast,
+    changes::{Encoder, Lanes, Sample},
     region,
     transfer::{Batch, Bundle, Direction, Transfer},
 };
+
+/// A whole copy is checksummed after each this many bytes, while they are in the core's own cache.
+const COPY_BYTES: usize = 256 << 10;
 
 /// What [`SnapshotPlan::update`] made of an extent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,14 +76,22 @@ impl SnapshotPlan {
         let mut encoder = is_sparse.then(|| Encoder::new(&lanes));
         let mut sums = Vec::new();
         for start in (0..snapshot_of_extent.len()).step_by(CHUNK_BYTES) {
-            let mut sum = Checksum::default();
-            for (section, width) in lanes.sections(start..start + CHUNK_BYTES) {
+            let (mut sum, end) = (Checksum::default(), snapshot_of_extent.len().min(start + CHUNK_BYTES));
+            let mut proved = start;
+            for (section, width) in lanes.sections(start..end) {
+                let Some(sparse) = &mut encoder else { break };
                 let (old, new) = (&mut snapshot_of_extent[section.clone()], packer.bytes(section.clone()));
-                if !encoder.as_mut().is_some_and(|it| it.add_and_prove(section.start, width, old, new)) {
+                if sparse.add_and_prove(section.start, width, old, new) {
+                    sum.update(old);
+                    proved = section.end;
+                } else {
                     encoder = None;
-                    old.copy_from_slice(new);
                 }
-                sum.update(old);
+            }
+            for start in (proved..end).step_by(COPY_BYTES) {
+                let bytes = &mut snapshot_of_extent[start..end.min(start + COPY_BYTES)];
+                packer.copy(start, bytes);
+                sum.update(bytes);
             }
             sums.push(sum.finish());
         }
@@ -109,8 +120,8 @@ impl SnapshotPlan {
         let shard = |it: &Stretch| self.bundles[it.bundle as usize].members[it.member as usize].shard;
         self.forms.check_some(&sources.0, stretches.iter().map(shard))?;
         let transfer = Transfer::new(&self.forms, &sources.0, Direction::Pack);
-        let buffer = vec![0; len.min(SECTION_BYTES)];
-        Ok(Packer { plan: self, sources, stretches, offset: info.offset, transfer, buffer })
+
+        Ok(Packer { plan: self, sources, stretches, offset: info.offset, transfer, buffer: Vec::new() })
     }
 }
 
@@ -139,39 +150,70 @@ impl<'a> Packer<'a> {
         sample
     }
 
-    /// Whole elements of the extent, of at most a section. They are copied only if no array has them as is.
+    /// Whole elements of the extent. They are copied only if no array has them as they are.
     fn bytes(&mut self, range: Range<usize>) -> &[u8] {
         let wanted = self.offset + range.start as u64..self.offset + range.end as u64;
-        for stretch in overlapping(self.stretches, wanted.clone()) {
-            let (start, end) = (stretch.bytes.start.max(wanted.start), stretch.bytes.end.min(wanted.end));
-            let within = start - stretch.bytes.start..end - stretch.bytes.start;
-            let target = (start - wanted.start) as usize..(end - wanted.start) as usize;
-            match self.as_stored(stretch).map(|array| &array[within.start as usize..within.end as usize]) {
-                Some(bytes) if bytes.len() == range.len() => return bytes,
-                Some(bytes) => self.buffer[target].copy_from_slice(bytes),
-                None => self.pack(stretch, within, target),
-            }
+        if let [stretch] = overlapping(self.stretches, wanted.clone())
+            && let (shard, stored_dtype) = self.source_of(stretch)
+            && self.plan.forms.get(shard).dtype == stored_dtype
+            && let Some(array) = self.row_major(shard)
+        {
+            return &array[(wanted.start - stretch.bytes.start) as usize..][..range.len()];
         }
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.resize(buffer.len().max(range.len()), 0);
+        self.copy(range.start, &mut buffer[..range.len()]);
+        self.buffer = buffer;
         &self.buffer[..range.len()]
     }
 
-    /// An array's own bytes, if they are its stored form.
-    fn as_stored(&self, stretch: &Stretch) -> Option<&'a [u8]> {
-        let bundle = &self.plan.bundles[stretch.bundle as usize];
-        let shard = bundle.members[stretch.member as usize].shard;
-        let form = self.plan.forms.get(shard);
-        // SAFETY: the array has been checked against this form.
-        (form.dtype == bundle.stored_dtype).then(|| unsafe { self.sources.row_major(shard, form) })?
+    /// Fills `out` with whole elements of the extent, from byte `start` on.
+    fn copy(&mut self, start: usize, out: &mut [u8]) {
+        let wanted = self.offset + start as u64..self.offset + (start + out.len()) as u64;
+        for stretch in overlapping(self.stretches, wanted.clone()) {
+            let (start, end) = (stretch.bytes.start.max(wanted.start), stretch.bytes.end.min(wanted.end));
+            let within = start - stretch.bytes.start..end - stretch.bytes.start;
+            let target = &mut out[(start - wanted.start) as usize..(end - wanted.start) as usize];
+            let (shard, stored_dtype) = self.source_of(stretch);
+            let dtype = self.plan.forms.get(shard).dtype;
+            match self.row_major(shard) {
+                Some(array) if dtype == stored_dtype => {
+                    target.copy_from_slice(&array[within.start as usize..within.end as usize]);
+                }
+                Some(array) => {
+                    let (first, count) =
+                        (within.start / stored_dtype.bytes(), target.len() / stored_dtype.size());
+                    let source = &array[first as usize * dtype.size()..][..count * dtype.size()];
+                    // SAFETY: both slices have `count` elements, and one is borrowed exclusively.
+                    unsafe {
+                        cast::converter(dtype, stored_dtype)(source.as_ptr(), target.as_mut_ptr(), count)
+                    };
+                }
+                None => self.pack(stretch, within, target),
+            }
+        }
     }
 
-    /// Packs some bytes of an array's stored form into the buffer.
-    fn pack(&mut self, stretch: &Stretch, within: Range<u64>, target: Range<usize>) {
+    /// A stretch's shard, and its stored dtype.
+    fn source_of(&self, stretch: &Stretch) -> (u32, DType) {
+        let bundle = &self.plan.bundles[stretch.bundle as usize];
+        (bundle.members[stretch.member as usize].shard, bundle.stored_dtype)
+    }
+
+    /// The bytes of one of the extent's arrays, if it has no gaps.
+    fn row_major(&self, shard: u32) -> Option<&'a [u8]> {
+        // SAFETY: the array has been checked against this form, which is not empty.
+        unsafe { self.sources.row_major(shard, self.plan.forms.get(shard)) }
+    }
+
+    /// Packs some bytes of an array's stored form.
+    fn pack(&mut self, stretch: &Stretch, within: Range<u64>, mut unfilled: &mut [u8]) {
         let bundle = &self.plan.bundles[stretch.bundle as usize];
         let (member, dtype) = (stretch.member as usize, bundle.stored_dtype);
         // The extra axis gives a scalar one to be split along.
         let mut size = self.plan.forms.get(bundle.members[member].shard).size.clone();
         size.insert(0, 1);
-        let mut unfilled = &mut self.buffer[target];
+
         region::split_range(
             &size,
             within.start / dtype.bytes()..within.end / dtype.bytes(),

@@ -1,7 +1,7 @@
 //! The few operations that the codec takes from the processor's vector instructions.
 //!
-//! The codec is written once, generic over [`Vectors`], and compiled for each [`Level`]. The compiler
-//! leaves some of the standard library's small functions as calls there, such as those behind `zip` and
+//! The codec is written once, generic over [`Vectors`], and compiled for each [`Level`]. Without
+//! link-time optimisation, the compiler leaves some of the standard library's small functions as calls there, such as those behind `zip` and
 //! `copy_from_slice`, which stops it from vectorising. So the hot loops index their arrays instead.
 
 #[cfg(target_arch = "x86_64")]
