@@ -113,6 +113,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             version: env!("CARGO_PKG_VERSION").into(),
             unready,
             scrub_overdue,
+            whole_reads: node.stager.whole_reads(),
             stagings: stagings.clone(),
         },
     };

@@ -3,7 +3,7 @@
 use reshard_base::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Settings, VersionInfo};
+use crate::{Settings, VersionInfo, WholeRead};
 
 /// A model and its versions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +96,8 @@ pub struct NodeStatus {
     pub draining: bool,
     /// Whether its scrub has fallen far behind, so that damage may go unnoticed.
     pub scrub_overdue: bool,
+    /// The models that its readers last took whole, and why.
+    pub whole_reads: Vec<WholeRead>,
     /// The extents that versions and open publishes expect it to hold.
     pub extents: u64,
     /// What it last reported.

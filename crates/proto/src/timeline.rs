@@ -68,6 +68,17 @@ pub struct StagingReport {
     pub sources: Vec<SourceShare>,
 }
 
+/// A version that a host took whole, although it could have been patched or its readers had an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WholeRead {
+    /// The model.
+    pub model: String,
+    /// The version.
+    pub version: u64,
+    /// Why it wasn't patched.
+    pub reason: String,
+}
+
 /// What a heartbeat tells operators. Nothing that is decided depends on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
@@ -77,6 +88,8 @@ pub struct Condition {
     pub unready: bool,
     /// Its store's scrub has fallen far behind.
     pub scrub_overdue: bool,
+    /// The models that its readers last took whole.
+    pub whole_reads: Vec<WholeRead>,
     /// The stagings that the leader doesn't know the end of, each with the milliseconds since readers asked.
     pub stagings: Vec<(PublishId, u64, StagingReport)>,
 }
@@ -148,10 +161,10 @@ mod tests {
         };
         let size =
             |stagings| encode(&Condition { version: "0.3.0".into(), stagings, ..Default::default() }).len();
-        assert_eq!(size(vec![]), 9);
-        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging.clone())]), 38);
+        assert_eq!(size(vec![]), 10);
+        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging.clone())]), 39);
         staging.sources =
             vec![SourceShare { key: SourceKey::of("a:1"), bytes: bytes / 128, failed: 0 }; MAX_SOURCES];
-        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging)]), 1319);
+        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging)]), 1320);
     }
 }

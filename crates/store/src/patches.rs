@@ -101,14 +101,12 @@ impl Cuts {
     fn cut(&self, delta: &StoredDelta, stencils: &[&Stencil]) -> Result<Vec<Bytes>> {
         let mut cutter = self.cutters.lock().pop().unwrap_or_default();
         cutter.load_between(&Delta::parse(&delta.bytes)?, delta.parent_digest, delta.digest)?;
-        let (mut all, mut ends) = (Vec::with_capacity(delta.bytes.len()), Vec::new());
-        for stencil in stencils {
-            cutter.cut(stencil, &mut all)?;
-            ends.push(all.len());
-        }
+        let mut all = Vec::new();
+        let ranges = cutter.cut_all(stencils, &mut all)?;
         self.cutters.lock().push(cutter);
-        let (all, mut start) = (Bytes::from(all), 0);
-        Ok(ends.into_iter().map(|end| all.slice(std::mem::replace(&mut start, end)..end)).collect())
+        all.shrink_to_fit();
+        let all = Bytes::from(all);
+        Ok(ranges.into_iter().map(|range| all.slice(range)).collect())
     }
 }
 

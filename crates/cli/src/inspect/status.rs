@@ -31,6 +31,8 @@ pub async fn status(args: StatusArgs) -> Result<()> {
         parts.extend((!status.groups.is_empty()).then(|| groups_table(&status)));
         parts.extend((!status.holds.is_empty()).then(|| holds_table(&status)));
         parts.extend((!status.direct_reads.is_empty()).then(|| direct_table(&status)));
+        let any_whole = status.nodes.iter().any(|node| !node.whole_reads.is_empty());
+        parts.extend(any_whole.then(|| whole_table(&status)));
         parts.join("\n")
     })?;
     if args.check && !problems.is_empty() {
@@ -102,6 +104,14 @@ fn holds_table(status: &ClusterStatus) -> String {
         [hold.model.clone(), hold.version.to_string(), hold.holds.to_string(), hold.without_node.to_string()]
     });
     output::headed(["HELD MODEL", "VERSION", "HOLDS", "WITHOUT A NODE"], rows)
+}
+
+fn whole_table(status: &ClusterStatus) -> String {
+    let reads = status.nodes.iter().flat_map(|node| node.whole_reads.iter().map(move |read| (node, read)));
+    let rows = reads.map(|(node, read)| {
+        [node.host.clone(), read.model.clone(), read.version.to_string(), read.reason.clone()]
+    });
+    output::headed(["NOT PATCHED ON", "MODEL", "VERSION", "BECAUSE"], rows)
 }
 
 fn direct_table(status: &ClusterStatus) -> String {

@@ -9,7 +9,7 @@ use reshard_base::{Error, Hash, NodeId, Result};
 
 use super::{Pending, Step, cohorts::Cohorts};
 use crate::{
-    ExtentId, Inventory, Peer, PublishId, Time, Usage,
+    ExtentId, Inventory, Peer, PublishId, Time, Usage, WholeRead,
     catalog::{Change, Command},
     message::{Cohort, Guidance, Heartbeat},
     placement::{StoreEntry, Stores},
@@ -53,6 +53,7 @@ pub(super) struct Node {
     pub usage: Usage,
     pub unready: bool,
     pub scrub_overdue: bool,
+    pub whole_reads: Vec<WholeRead>,
     /// Whether it runs as a store now. A store's folder may be started again without `--store`.
     pub store: bool,
     heard: Time,
@@ -89,6 +90,7 @@ impl Nodes {
         (node.unready, node.store) = (beat.condition.unready, beat.store);
         node.version = beat.condition.version;
         node.scrub_overdue = beat.condition.scrub_overdue;
+        node.whole_reads.clone_from(&beat.condition.whole_reads);
         if beat.store {
             node.heard_as_store = Some(step.now);
         }

@@ -40,6 +40,7 @@ impl State {
                 alive: self.nodes.is_alive(step, *id),
                 ready: heard.is_some_and(|node| !node.unready),
                 draining: store.is_some_and(|store| store.draining),
+                whole_reads: heard.map(|node| node.whole_reads.clone()).unwrap_or_default(),
                 scrub_overdue: heard.is_some_and(|node| node.scrub_overdue),
                 extents: by_store.get(id).copied().unwrap_or(0),
                 usage: heard.map(|node| node.usage).unwrap_or_default(),

@@ -17,7 +17,7 @@ use crate::{SpillFolder, Stagings};
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result, encode};
 use reshard_memory::{Budget, Pool};
-use reshard_proto::{limits::check_name, message::Cohort};
+use reshard_proto::{WholeRead, limits::check_name, message::Cohort};
 use reshard_session::Session;
 use reshard_session::outlet::Outlet;
 use tokio::sync::{Notify, watch};
@@ -28,6 +28,24 @@ struct Model {
     views: Mutex<views::Views>,
     steps: steps::Steps,
     lag: Mutex<lag::Lag>,
+    /// The last version that a reader took whole and why, unless a later one has been patched.
+    whole_read: Mutex<Option<(u64, &'static str)>>,
+}
+
+impl Model {
+    /// Logs the first reader that takes a version whole, and keeps the reason for `reshard status`.
+    fn note_whole(&self, version: u64, reason: &'static str) {
+        if self.whole_read.lock().replace((version, reason)) != Some((version, reason)) {
+            tracing::info!(
+                "a reader takes version {version} of model {:?} whole: {reason}",
+                self.stages.model
+            );
+        }
+    }
+
+    fn note_patched(&self, version: u64) {
+        self.whole_read.lock().take_if(|(whole, _)| *whole < version);
+    }
 }
 
 /// The stager of a node, which serves all the readers of its host.
@@ -70,6 +88,15 @@ impl Stager {
         (self.models().iter().map(|(_, model)| model.views.lock().readers()).sum(), self.budget.used())
     }
 
+    /// The models that this host's readers last took whole.
+    pub fn whole_reads(&self) -> Vec<WholeRead> {
+        let describe = |(name, model): (String, Arc<Model>)| {
+            let (version, reason) = (*model.whole_read.lock())?;
+            Some(WholeRead { model: name, version, reason: reason.into() })
+        };
+        self.models().into_iter().filter_map(describe).collect()
+    }
+
     /// The cohorts that this host is in, each with a way to update its list.
     pub fn cohorts(&self) -> Vec<(Hash, watch::Sender<Cohort>)> {
         let models = self.models().into_iter().filter(|_| self.relay_as.is_some());
@@ -100,6 +127,7 @@ impl Stager {
                 views: Mutex::default(),
                 steps: Default::default(),
                 lag: Mutex::default(),
+                whole_read: Mutex::default(),
             });
             models.insert(name.to_owned(), Arc::downgrade(&model));
             model

@@ -168,16 +168,19 @@ impl Stager {
             tokio::time::sleep(wait).await;
         }
         let reason = match self.patch(model, step, view, basis, &layout).await? {
-            Ok(patches) => return Ok(Brought::Patches(patches)),
+            Ok(patches) => {
+                model.note_patched(resolved.version.number);
+                return Ok(Brought::Patches(patches));
+            }
             Err(reason) => reason,
         };
-        if basis.is_some() {
-            let (name, number) = (&model.stages.model, resolved.version.number);
-            tracing::info!("a reader takes version {number} of model {name:?} whole: {reason}");
+        let has_deltas = resolved.manifest.extents.iter().any(|entry| entry.is_delta);
+        if basis.is_some() || has_deltas {
+            model.note_whole(resolved.version.number, reason);
         }
         // A reader that has just started mustn't make the host pull what its neighbours get as patches.
-        let others_patch = basis.is_none() && resolved.manifest.extents.iter().any(|entry| entry.is_delta)
-            || model.stages.is_patching(resolved.version.publish);
+        let others_patch =
+            basis.is_none() && has_deltas || model.stages.is_patching(resolved.version.publish);
         self.stage_whole(model, step, view, &layout, others_patch).await.map(Brought::Whole)
     }
 
