@@ -1,9 +1,43 @@
-//! Telling a rank where its extents' chains are.
+//! Where an extent's chain is, as far as the manifests of a model's versions show it.
+
+use reshard_base::{Hash, NodeId};
 
 use crate::{
+    ExtentId,
     catalog::{Catalog, NewGroup},
     message::Lineage,
 };
+
+/// How many newer versions of an extent, and how many older ones, are searched for a store that has its chain.
+const VERSIONS_SEARCHED: usize = 8;
+
+/// Names the versions of one extent, which may share files on a store.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Chain<'a> {
+    index: u32,
+    layout: Hash,
+    model: &'a str,
+}
+
+impl<'a> Chain<'a> {
+    /// `None` if the extent's version is gone.
+    pub fn of(catalog: &'a Catalog, extent: ExtentId) -> Option<Self> {
+        let (model, _) = catalog.name_of(extent.publish)?;
+        Some(Self { index: extent.index, layout: catalog.version_of(extent.publish)?.info.layout, model })
+    }
+}
+
+/// The holders of the same extent in the versions around this one: the newer first, and the nearest of those first.
+pub(super) fn other_holders(catalog: &Catalog, extent: ExtentId) -> impl Iterator<Item = NodeId> {
+    catalog.name_of(extent.publish).into_iter().flat_map(move |(model, number)| {
+        let versions = &catalog.models[model].versions;
+        let layout = versions[number].info.layout;
+        let newer = versions.range(number + 1..).take(VERSIONS_SEARCHED);
+        let older = versions.range(..number).rev().take(VERSIONS_SEARCHED);
+        let related = newer.chain(older).filter(move |(_, version)| version.info.layout == layout);
+        related.flat_map(move |(_, version)| version.extents[extent.index as usize].holders)
+    })
+}
 
 /// The rank's extents in the model's newest version, if that has the group's layout.
 pub(super) fn of(catalog: &Catalog, group: &NewGroup, rank: u32) -> Option<Lineage> {

@@ -1,8 +1,11 @@
 //! Bringing every extent back to two copies, and emptying stores that are drained.
 //!
 //! A manifest changes only after the new copy is safe, so repair never lowers the number of copies.
+//!
+//! The versions of an extent share a chain of files. So they go to one store, one at a time, and the newest first.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -11,6 +14,7 @@ use reshard_base::{ErrorKind, NodeId, Result};
 
 use super::{
     Action, Pending, Step,
+    lineage::{self, Chain},
     nodes::{Has, Nodes, Source},
 };
 use crate::{
@@ -62,7 +66,7 @@ pub(super) struct Repair {
     /// Copies that the last scan missed. An inventory trails a commit, so one miss means nothing.
     missed: BTreeSet<(ExtentId, NodeId)>,
     /// The copies that must be made again, and haven't been begun since the last scan.
-    wanted: BTreeSet<(Need, ExtentId, NodeId)>,
+    wanted: BTreeSet<(Need, Reverse<ExtentId>, NodeId)>,
     /// Since when each extent has needed repair without a break, and its most urgent need.
     waiting: BTreeMap<ExtentId, (Time, Need)>,
     last_success: Time,
@@ -118,7 +122,7 @@ impl Repair {
         for (extent, placed) in catalog.extents() {
             // A store can come back on the host of the other copy.
             if !catalog.are_apart(placed.holders) {
-                self.wanted.insert((Need::SameHost, extent, placed.holders[1]));
+                self.wanted.insert((Need::SameHost, Reverse(extent), placed.holders[1]));
             }
             for holder in placed.holders {
                 *self.load.entry(holder).or_default() += 1;
@@ -127,11 +131,11 @@ impl Repair {
                     self.missed.insert((extent, holder));
                 }
                 if lost.contains(&holder) {
-                    self.wanted.insert((Need::Lost, extent, holder));
+                    self.wanted.insert((Need::Lost, Reverse(extent), holder));
                 } else if missed && missed_before.contains(&(extent, holder)) {
-                    self.wanted.insert((Need::Missing, extent, holder));
+                    self.wanted.insert((Need::Missing, Reverse(extent), holder));
                 } else if catalog.stores.get(&holder).is_some_and(|store| store.draining) {
-                    self.wanted.insert((Need::Draining, extent, holder));
+                    self.wanted.insert((Need::Draining, Reverse(extent), holder));
                 }
             }
         }
@@ -147,7 +151,7 @@ impl Repair {
 
     fn note_waiting(&mut self, now: Time) {
         let before = std::mem::take(&mut self.waiting);
-        for &(need, extent, _) in &self.wanted {
+        for &(need, Reverse(extent), _) in &self.wanted {
             let since = before.get(&extent).map_or(now, |(since, _)| *since);
             self.waiting.entry(extent).or_insert((since, need));
         }
@@ -162,43 +166,56 @@ impl Repair {
         });
         let mut room: BTreeMap<NodeId, usize> =
             usable.map(|(id, _)| (*id, COPIES_PER_STORE - busy(id))).collect();
+        let mut busy_chains: BTreeSet<_> =
+            self.running.keys().filter_map(|extent| Chain::of(catalog, *extent)).collect();
         let mut wanted = std::mem::take(&mut self.wanted);
-        wanted.retain(|&(_, extent, from)| {
-            let idle = !self.running.contains_key(&extent) && !self.resting_extents.contains_key(&extent);
-            !(idle && self.start_copy(step, nodes, &mut room, extent, from).is_some())
+        wanted.retain(|&(_, Reverse(extent), from)| {
+            if room.values().all(|free| *free == 0) {
+                return true;
+            }
+            let Some(chain) = Chain::of(catalog, extent) else { return false };
+            if busy_chains.contains(&chain) || self.resting_extents.contains_key(&extent) {
+                return true;
+            }
+            let Some(job) = self.plan_copy(step, nodes, &room, extent, from) else { return true };
+            // The chain's older versions wait too while its store has no room.
+            busy_chains.insert(chain);
+            let Some(free) = room.get_mut(&job.to).filter(|free| **free > 0) else { return true };
+            *free -= 1;
+            *self.load.entry(job.to).or_default() += 1;
+            order_copy(step, Pending::Repair(extent), job.to, extent, &job.sources);
+            self.running.insert(extent, job);
+            false
         });
         self.wanted = wanted;
     }
 
-    fn start_copy(
-        &mut self,
-        step: &mut Step,
+    /// The store that it picks may have no room now.
+    fn plan_copy(
+        &self,
+        step: &Step,
         nodes: &Nodes,
-        room: &mut BTreeMap<NodeId, usize>,
+        room: &BTreeMap<NodeId, usize>,
         extent: ExtentId,
         from: NodeId,
-    ) -> Option<()> {
+    ) -> Option<Job> {
         let catalog = step.catalog;
         let placed = placement(step, extent)?;
         let kept = placed.holders[1 - placed.holders.iter().position(|holder| *holder == from)?];
-        // A holder that runs gets its own copy back. Otherwise the emptiest store takes its place.
-        let to = match room.get(&from).filter(|_| catalog.are_apart(placed.holders)) {
-            Some(free) => (*free > 0).then_some(from)?,
-            None => {
-                let open = room.iter().filter(|(id, free)| **free > 0 && catalog.are_apart([kept, **id]));
-                *open.map(|(id, _)| id).min_by_key(|id| self.load.get(id))?
-            }
+        let fits = |id: &NodeId| room.contains_key(id) && catalog.are_apart([kept, *id]);
+        let emptiest = || {
+            let open = room.iter().filter(|(id, free)| **free > 0 && fits(id));
+            open.map(|(id, _)| *id).min_by_key(|id| self.load.get(id))
         };
+        // A holder that runs gets its own copy back. Otherwise a store that has the chain takes its place, if any does.
+        let to =
+            [from].into_iter().chain(lineage::other_holders(catalog, extent)).find(fits).or_else(emptiest)?;
         let sources = nodes.sources(step, extent, placed.holders);
         let just_failed = |loss: &Loss| loss.sources == sources && step.now < loss.when + REST_AFTER_LOSS;
         if sources.is_empty() || self.losses.get(&extent).is_some_and(just_failed) {
             return None;
         }
-        *room.get_mut(&to)? -= 1;
-        *self.load.entry(to).or_default() += 1;
-        order_copy(step, Pending::Repair(extent), to, extent, &sources);
-        self.running.insert(extent, Job { from, to, sources });
-        Some(())
+        Some(Job { from, to, sources })
     }
 
     pub fn copied(&mut self, step: &mut Step, nodes: &Nodes, extent: ExtentId, result: Result<()>) {
@@ -226,7 +243,7 @@ impl Repair {
 
     pub fn finished(&mut self, step: &mut Step, nodes: &Nodes, extent: ExtentId) {
         self.running.remove(&extent);
-        self.wanted.retain(|(_, wanted, _)| *wanted != extent);
+        self.wanted.retain(|(_, Reverse(wanted), _)| *wanted != extent);
         self.start_copies(step, nodes);
     }
 }

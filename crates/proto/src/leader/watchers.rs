@@ -13,6 +13,10 @@ use crate::{
 
 /// The longest that a stored extent goes unannounced while it waits for a batch to fill.
 const ANNOUNCE_WITHIN: Duration = Duration::from_millis(250);
+/// The same for a delta. Hosts pull those as fast as they come, so all that is unannounced at the end delays the sync.
+const ANNOUNCE_DELTAS_WITHIN: Duration = Duration::from_millis(80);
+/// With at least this many extents, the last deltas are worth pulling while the commit is on its way.
+const MIN_EXTENTS_FOR_LAST_BATCH: usize = 64;
 
 #[derive(Debug)]
 struct Watcher {
@@ -97,10 +101,14 @@ impl Watcher {
     }
 }
 
-/// Whether the extents after the first `batched` make a batch. Batches start small, so that links fill early,
+/// Whether the extents after the first `batched` make a batch. Those of whole extents start small, so that links fill early,
 /// and then grow, so that a publish costs each host only a few messages.
 fn has_batch(now: Time, open: &OpenPublish, batched: usize, total: usize) -> bool {
-    let new @ [(_, oldest), ..] = &open.arrivals[batched..] else { return false };
+    let new @ [(index, oldest), ..] = &open.arrivals[batched..] else { return false };
+    if open.extents[index].is_delta {
+        let is_last = open.arrivals.len() == total && total >= MIN_EXTENTS_FOR_LAST_BATCH;
+        return is_last || now >= *oldest + ANNOUNCE_DELTAS_WITHIN;
+    }
     // With everything in, the commit is about to bring the whole manifest.
     let full = open.arrivals.len() < total && new.len() >= (3 * batched).clamp(total / 10, total / 2);
     full || now >= *oldest + ANNOUNCE_WITHIN

@@ -2,6 +2,7 @@
 
 mod announcements;
 mod catalog;
+mod chains;
 mod commits;
 mod formats;
 mod groups;

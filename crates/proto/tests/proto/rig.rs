@@ -184,11 +184,14 @@ impl Rig {
     pub fn pass(&mut self, seconds: u64, requests: &[CatalogRequest]) {
         for _ in 0..seconds {
             requests.iter().for_each(|request| _ = self.send(request.clone()));
-            let end = self.now + Duration::from_secs(1);
-            while self.now < end {
-                self.now += TICK;
-                self.handle(Event::Tick);
-            }
+            self.tick(Duration::from_secs(1).div_duration_f64(TICK).round() as u32);
+        }
+    }
+
+    pub fn tick(&mut self, ticks: u32) {
+        for _ in 0..ticks {
+            self.now += TICK;
+            self.handle(Event::Tick);
         }
     }
 }
