@@ -115,10 +115,12 @@ fn cuts(case: &Case, layout: &Layout, patching: &PatchPlan) -> Vec<Vec<u8>> {
     let mut cuts = vec![Vec::new(); patching.extents().len()];
     for first in 0..per_rank {
         cutter.load(&Delta::parse(&case.delta(layout, first)).unwrap()).unwrap();
-        for (piece, _) in
-            patching.extents().iter().enumerate().filter(|(_, extent)| *extent % per_rank == first)
-        {
-            cutter.cut(patching.stencil(piece), &mut cuts[piece]).unwrap();
+        let pieces: Vec<_> =
+            (0..cuts.len()).filter(|&piece| patching.extents()[piece] % per_rank == first).collect();
+        let (stencils, mut out) =
+            (Vec::from_iter(pieces.iter().map(|&piece| patching.stencil(piece))), Vec::new());
+        for (piece, place) in pieces.into_iter().zip(cutter.cut_all(&stencils, &mut out).unwrap()) {
+            cuts[piece] = out[place].to_vec();
         }
     }
     cuts

@@ -15,15 +15,19 @@ use crate::{
     },
     cut,
     gather::Piece,
+    kernel::prefetch,
+    sums::Steps,
 };
 
 /// How much of an extent is indexed at a time.
 const WINDOW_BYTES: u32 = 256 << 10;
+/// While a cut is joined, so many cache lines are asked for of what was found so many windows later.
+const PREFETCH_LINES: usize = 4;
+const PREFETCH_WINDOWS: usize = 4;
 
 /// Cuts one delta at a time by any number of stencils. It keeps its memory from one delta to the next.
 #[derive(Default)]
 pub struct Cutter {
-    level: Level,
     codec: ListCodec,
     /// The loaded delta's changes, its length, which is zero if there is none, and its runs of lanes.
     loaded: Changes,
@@ -43,7 +47,7 @@ struct Cursor<'a> {
     len: u32,
     done: u32,
     /// The change of the sum of what is done.
-    sum: Sum,
+    sum: Steps,
     /// What it has taken from each window, as ranges of [`Taken::changes`].
     found: Vec<Range<usize>>,
 }
@@ -81,20 +85,19 @@ impl Cutter {
             .flat_map(|stencil| stencil.pieces())
             .map(|(_, piece)| Cursor::new(piece))
             .collect();
-        with_vectors!(self.level, |_vectors| {
-            if !self.loaded.is_empty() && self.sweep(&mut cursors).is_none() {
-                return Err(Error::invalid("the index of a delta disagrees with its changes"));
-            }
-            let (mut cursors, mut places) = (&cursors[..], Vec::with_capacity(stencils.len()));
-            for stencil in stencils {
-                let start = out.len();
-                let own = cursors.split_off(..stencil.pieces().count()).expect("each piece has a cursor");
-                let value = self.collect(stencil, own);
-                cut::write(&mut self.codec, &self.cut, value, out);
-                places.push(start..out.len());
-            }
-            Ok(places)
-        })
+        if !self.loaded.is_empty() && self.sweep(&mut cursors).is_none() {
+            return Err(Error::invalid("the index of a delta disagrees with its changes"));
+        }
+        let (mut cursors, mut places) = (&cursors[..], Vec::with_capacity(stencils.len()));
+        for stencil in stencils {
+            let start = out.len();
+            let own = cursors.split_off(..stencil.pieces().count()).expect("each piece has a cursor");
+            with_vectors!(self.window.level, |_vectors| self.collect(stencil, own));
+            let value = self.hop + own.iter().map(|cursor| cursor.sum.sum()).sum();
+            cut::write(&mut self.codec, &self.cut, value, out);
+            places.push(start..out.len());
+        }
+        Ok(places)
     }
 
     fn check(&self, stencil: &Stencil) -> Result<()> {
@@ -113,7 +116,6 @@ impl Cutter {
     }
 
     /// Takes every cursor to its end, window by window. It gives `None` if one of its own checks fails.
-    #[inline(always)]
     fn sweep(&mut self, cursors: &mut [Cursor<'_>]) -> Option<()> {
         let shift = self.lanes.iter().map(|(_, width)| width.ilog2()).min()?;
         let mut waiting: Vec<_> = cursors.iter_mut().collect();
@@ -140,16 +142,20 @@ impl Cutter {
         (active.is_empty() && waiting.next().is_none()).then_some(())
     }
 
-    /// Joins what a stencil's cursors have found in `cut`, and returns its value.
+    /// Joins what a stencil's cursors have found in `cut`.
     #[inline(always)]
-    fn collect(&mut self, stencil: &Stencil, cursors: &[Cursor<'_>]) -> Sum {
+    fn collect(&mut self, stencil: &Stencil, cursors: &[Cursor<'_>]) {
         let count = cursors.iter().flat_map(|cursor| &cursor.found).map(Range::len).sum();
         self.cut.indices.resize(count, 0);
         self.cut.steps.resize(count, 0);
         let (mut at, mut first_lane) = (0, 0);
         for ((width, _), cursor) in stencil.pieces().zip(cursors) {
             let shift = width.ilog2();
-            for found in &cursor.found {
+            for (number, found) in cursor.found.iter().enumerate() {
+                if let Some(soon) = cursor.found.get(number + PREFETCH_WINDOWS) {
+                    let soon = self.taken.changes[soon.clone()].as_ptr().cast::<u8>();
+                    (0..PREFETCH_LINES).for_each(|line| prefetch(soon.wrapping_add(64 * line)));
+                }
                 let found = &self.taken.changes[found.clone()];
                 let (indices, steps) =
                     (&mut self.cut.indices[at..][..found.len()], &mut self.cut.steps[at..][..found.len()]);
@@ -161,13 +167,12 @@ impl Cutter {
             }
             first_lane += cursor.len >> shift;
         }
-        self.hop + cursors.iter().map(|cursor| cursor.sum).sum()
     }
 }
 
 impl<'a> Cursor<'a> {
     fn new(piece: &'a Piece) -> Self {
-        Self { piece, len: piece.len() as u32, done: 0, sum: Sum::default(), found: Vec::new() }
+        Self { piece, len: piece.len() as u32, done: 0, sum: Steps::default(), found: Vec::new() }
     }
 
     /// Advances over as many evenly spaced runs as lie before `end`, or else over a part of one run.

@@ -16,9 +16,9 @@ use self::{
 use crate::{
     Destinations, Layout, Plan, Stencil, Sum, View,
     arrays::Arrays,
-    changes::{Changes, ListCodec},
+    changes::{Changes, ListCodec, vectors::Level},
     cut,
-    sums::{Corner, Products, Summer},
+    sums::{Corner, Steps, Summer},
     transfer::Forms,
 };
 
@@ -46,11 +46,11 @@ struct Piece {
 /// The memory that a thread reuses from one piece to the next.
 #[derive(Default)]
 struct Scratch {
+    level: Level,
     codec: ListCodec,
     changes: Changes,
     summer: Summer,
     corners: Vec<Corner>,
-    pending: Vec<(*mut u8, u32)>,
 }
 
 thread_local! {
@@ -152,9 +152,9 @@ impl PatchPlan {
     ) -> Result<Sum> {
         let (mut promised, mut placed) = (Sum::of_digest(from) - Sum::of_digest(to), Sum::default());
         for cut in cuts {
-            SCRATCH.with_borrow_mut(|Scratch { codec, changes, .. }| {
+            SCRATCH.with_borrow_mut(|Scratch { level, codec, changes, .. }| {
                 promised += cut::read(codec, cut.as_ref(), self.stencil(piece), changes)?;
-                placed += self.sum_of_changes(&self.pieces[piece], changes);
+                placed += self.sum_of_changes(*level, &self.pieces[piece], changes);
                 Ok::<_, Error>(())
             })?;
         }
@@ -167,16 +167,17 @@ impl PatchPlan {
         Ok(placed)
     }
 
-    fn sum_of_changes(&self, piece: &Piece, changes: &Changes) -> Sum {
-        let mut products = Products::default();
+    fn sum_of_changes(&self, level: Level, piece: &Piece, changes: &Changes) -> Sum {
+        let mut steps = Steps::default();
         for part in piece.parts.iter().filter(|_| !changes.is_empty()) {
             let holders = &self.holders[part.holders.clone()];
-            let placer = Placer::new(part, part.packed, part.axes.iter().map(|axis| axis.extent as isize));
-            placer.place(changes, part.packed_span(), |number, within, step| {
-                products.add_step(step, part.extent_of(holders[number]) + within as u32);
+            let placer =
+                Placer::new(level, part, 0..holders.len(), part.axes.iter().map(|axis| axis.extent as isize));
+            placer.place(changes, |number, within, step| {
+                steps += Steps::of(step, part.extent_of(holders[number]) + within as u32);
             });
         }
-        products.sum()
+        steps.sum()
     }
 
     /// Divides the destinations into one writer for each piece, in order. Threads may share them out.
@@ -221,7 +222,7 @@ impl PieceWriter<'_> {
     }
 
     fn add(&mut self, cut: &[u8], is_undoing: bool) {
-        SCRATCH.with_borrow_mut(|Scratch { codec, changes, corners, pending, .. }| {
+        SCRATCH.with_borrow_mut(|Scratch { codec, changes, corners, level, .. }| {
             cut::read(codec, cut, &self.piece.stencil, changes).expect("the cut was verified");
             if is_undoing {
                 changes.steps.iter_mut().for_each(|step| *step = -*step);
@@ -229,7 +230,7 @@ impl PieceWriter<'_> {
             if !changes.is_empty() {
                 // SAFETY: the boxes lie in the destinations, this writer is borrowed exclusively, and a cut can
                 // name only whole lanes.
-                self.for_boxes(corners, |boxes| unsafe { boxes.patch(changes, pending) });
+                self.for_boxes(corners, |boxes| unsafe { boxes.patch(*level, changes) });
             }
         });
     }

@@ -47,6 +47,13 @@ pub(crate) struct Products {
     high: u64,
 }
 
+/// A sum of steps times keys that has not been reduced yet. It has room for a step in every lane of an extent.
+#[derive(Clone, Copy, Default)]
+#[repr(C, packed(8))]
+pub(crate) struct Steps(i128);
+
+const _: () = assert!(u32::BITS + PRIME.ilog2() + 1 + MAX_EXTENT_BYTES.ilog2() < i128::BITS);
+
 /// Divides by 2^64 modulo the prime. The upper half of `value` must be below the prime.
 #[inline(always)]
 const fn reduce(value: u128) -> u64 {
@@ -103,12 +110,6 @@ impl Products {
         self.add_wide(u128::from(word) * u128::from(key.0));
     }
 
-    /// Adds what a step changes at a byte offset.
-    #[inline(always)]
-    pub fn add_step(&mut self, step: i64, offset: u32) {
-        self.add(Sum::of_small(step).0, Key::at(offset));
-    }
-
     #[inline(always)]
     fn add_products(&mut self, other: Self) {
         self.add_wide(other.low);
@@ -129,22 +130,39 @@ impl Products {
     }
 }
 
-impl Sum {
+impl Steps {
     /// What a step changes at a byte offset.
     #[inline(always)]
-    pub(crate) fn of_step(step: i64, offset: u32) -> Self {
-        Self::of_small(step) * Key::at(offset)
+    pub fn of(step: i64, offset: u32) -> Self {
+        Self(i128::from(step) * i128::from(Key::at(offset).0 as i64))
     }
 
+    pub fn sum(self) -> Sum {
+        let magnitude = Products { low: { self.0 }.unsigned_abs(), high: 0 }.sum();
+        if self.0 < 0 { -magnitude } else { magnitude }
+    }
+}
+
+impl AddAssign for Steps {
+    #[inline(always)]
+    fn add_assign(&mut self, other: Self) {
+        self.0 += other.0;
+    }
+}
+
+impl Sub for Steps {
+    type Output = Self;
+
+    #[inline(always)]
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 - other.0)
+    }
+}
+
+impl Sum {
     /// A value that stands for one state of one extent.
     pub(crate) fn of_digest(digest: Hash) -> Self {
         Self((u128::from_le_bytes(digest.0) % u128::from(PRIME)) as u64)
-    }
-
-    /// The magnitude of `value` must be below the prime.
-    #[inline(always)]
-    fn of_small(value: i64) -> Self {
-        Self((value as u64).wrapping_add(PRIME & (value >> 63) as u64))
     }
 }
 

@@ -2,7 +2,14 @@
 
 use std::ops::Range;
 
-use crate::{MAX_EXTENT_BYTES, Sum, changes::Changes};
+use crate::{
+    MAX_EXTENT_BYTES,
+    changes::{
+        Changes,
+        vectors::{Level, Vectors, with_vectors},
+    },
+    sums::Steps,
+};
 
 /// The low bits of a [`Change`], which hold any offset in an extent.
 const OFFSET_BITS: u32 = MAX_EXTENT_BYTES.ilog2();
@@ -40,7 +47,7 @@ struct Gap {
     first: u32,
     width: u32,
     /// What all earlier changes in the window add to the extent's sum.
-    before: Sum,
+    before: Steps,
 }
 
 /// Evenly spaced runs of an extent's bytes, which are adjacent in a stencil's packed order.
@@ -64,6 +71,7 @@ pub(super) struct Taken {
 /// It is small enough to stay in a core's cache while every stencil takes its changes from it.
 #[derive(Default)]
 pub(super) struct Window {
+    pub level: Level,
     start: u32,
     /// The bitmap has a bit for each `1 << shift` bytes.
     shift: u32,
@@ -76,8 +84,12 @@ pub(super) struct Window {
 
 impl Window {
     /// Indexes those of `all` that lie in `bytes`. Every offset must be a multiple of `1 << shift`.
-    #[inline(always)]
     pub fn fill(&mut self, all: &Changes, bytes: Range<u32>, shift: u32) {
+        with_vectors!(self.level, |_vectors| self.fill_inlined(all, bytes, shift));
+    }
+
+    #[inline(always)]
+    fn fill_inlined(&mut self, all: &Changes, bytes: Range<u32>, shift: u32) {
         let before = |offset| all.indices.partition_point(|&index| index < offset);
         let range = before(bytes.start)..before(bytes.end);
         let (offsets, steps) = (&all.indices[range.clone()], &all.steps[range]);
@@ -90,7 +102,7 @@ impl Window {
         }
         self.bitmap.resize((bytes.len() >> shift) / WORD_LANES as usize + 1, Word::default());
         let (bitmap, changes, gaps) = (&mut self.bitmap[..], &mut self.changes[..], &mut self.gaps[..]);
-        let (mut first, mut before) = (bytes.start, Sum::default());
+        let (mut first, mut before) = (bytes.start, Steps::default());
         for index in 0..offsets.len() {
             let (offset, step) = (offsets[index], steps[index]);
             let lane = (offset - bytes.start) >> shift;
@@ -98,7 +110,7 @@ impl Window {
             changes[index] = Change(step << OFFSET_BITS | i64::from(offset));
             gaps[index] = Gap { first, width: offset - first, before };
             first = offset + 1;
-            before += Sum::of_step(step, offset);
+            before += Steps::of(step, offset);
         }
         gaps[offsets.len()] = Gap { first, width: bytes.end - first, before };
         let mut rank = 0;
@@ -112,10 +124,14 @@ impl Window {
     ///
     /// The sum rests on the same ranks as the changes, so a reader would not notice a wrong rank. Each is
     /// therefore checked against the changes on both sides of it, and the result is `None` if one fails.
+    pub fn take(&self, runs: Runs, taken: &mut Taken) -> Option<Steps> {
+        with_vectors!(self.level, |_vectors| self.take_inlined(runs, taken))
+    }
+
     #[inline(always)]
-    pub fn take(&self, runs: Runs, taken: &mut Taken) -> Option<Sum> {
+    fn take_inlined(&self, runs: Runs, taken: &mut Taken) -> Option<Steps> {
         if self.bitmap.is_empty() {
-            return Some(Sum::default());
+            return Some(Steps::default());
         }
         let (bitmap, changes, gaps) = (&self.bitmap[..], &self.changes[..], &self.gaps[..]);
         if taken.changes.len() < taken.count + changes.len() {
@@ -127,7 +143,7 @@ impl Window {
             let word = bitmap[(lane / WORD_LANES) as usize];
             (word.rank + (word.bits & ((1 << (lane % WORD_LANES)) - 1)).count_ones()) as usize
         };
-        let (out, mut count, mut sum) = (&mut taken.changes[..], taken.count, Sum::default());
+        let (out, mut count, mut sum) = (&mut taken.changes[..], taken.count, Steps::default());
         let (mut start, mut moved) = (runs.start, i64::from(runs.packed) - i64::from(runs.start));
         for _ in 0..runs.count {
             let end = start + runs.len;
@@ -139,13 +155,12 @@ impl Window {
                 return None;
             }
             sum += closing.before - opening.before;
-            let mut copied = 0;
-            loop {
-                let from: [Change; EAGER_CHANGES] = *changes[low + copied..].first_chunk()?;
-                *out[count + copied..].first_chunk_mut()? = from.map(|change| Change(change.0 + moved));
-                copied += EAGER_CHANGES;
-                if low + copied >= high {
-                    break;
+            let from: [Change; EAGER_CHANGES] = *changes[low..].first_chunk()?;
+            *out[count..].first_chunk_mut()? = from.map(|change| Change(change.0 + moved));
+            if high - low > EAGER_CHANGES {
+                let (from, to) = (&changes[low..high], &mut out[count..][..high - low]);
+                for index in EAGER_CHANGES..from.len() {
+                    to[index] = Change(from[index].0 + moved);
                 }
             }
             count += high - low;

@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Sum,
     arrays::Arrays,
-    changes::Changes,
+    changes::{Changes, vectors::Level},
     kernel::{self, Axis, Element, Nest, Offsets, Pointers},
     region,
     sums::{Corner, Stride, Summer},
@@ -22,8 +22,8 @@ const PREFETCH_CHANGES: usize = 64;
 /// Those of a part's boxes that follow one another, in arrays with the same strides.
 pub(super) struct Boxes<'a> {
     part: &'a Part,
-    /// Where the first one starts in the piece's packed bytes.
-    packed: u32,
+    /// The first one's number in the part.
+    first: usize,
     corners: &'a [Corner],
     /// One for each of the part's axes.
     strides: SmallVec<[isize; 4]>,
@@ -46,18 +46,18 @@ impl Home<'_> {
         corners: &mut Vec<Corner>,
         mut visit: impl FnMut(Boxes<'_>),
     ) {
-        let mut packed = part.packed;
         match self {
             Self::Mirror(piece) => {
                 corners.clear();
                 corners.extend(holders.iter().zip(0..).map(|(&holder, number)| Corner {
-                    memory: piece.wrapping_add((packed + number * part.packed_stride) as usize),
+                    memory: piece.wrapping_add(part.packed_of(number) as usize),
                     extent: part.extent_of(holder),
                 }));
                 let strides = part.axes.iter().map(|axis| axis.packed as isize).collect();
-                visit(Boxes { part, packed, corners, strides });
+                visit(Boxes { part, first: 0, corners, strides });
             }
             Self::Arrays(forms, arrays) => {
+                let mut first = 0;
                 for alike in holders.chunk_by(|a, b| arrays.have_same_strides(a.shard, b.shard)) {
                     let row_major =
                         region::strides(&forms.get(alike[0].shard).size, part.element_bytes.into());
@@ -76,8 +76,8 @@ impl Home<'_> {
                         memory: arrays.get(holder.shard).0.wrapping_offset(origin),
                         extent: part.extent_of(holder),
                     }));
-                    visit(Boxes { part, packed, corners, strides });
-                    packed += alike.len() as u32 * part.packed_stride;
+                    visit(Boxes { part, first, corners, strides });
+                    first += alike.len();
                 }
             }
         }
@@ -96,26 +96,39 @@ impl Boxes<'_> {
         }
     }
 
-    /// Adds the steps of those changes that fall in the boxes. `pending` is scratch memory.
+    /// Adds the steps of those changes that fall in the boxes.
     ///
     /// # Safety
     /// The boxes must be writable, and not in use by anything else. Each change must be at a lane's start.
-    pub unsafe fn patch(&self, changes: &Changes, pending: &mut Vec<(*mut u8, u32)>) {
-        let end = self.packed + self.corners.len() as u32 * self.part.packed_stride;
-        let span = self.packed..end.min(self.part.packed_span().end);
-        let placer = Placer::new(self.part, self.packed, self.strides.iter().copied());
-        pending.clear();
-        placer.place(changes, span, |number, within, step| {
-            pending.push((self.corners[number].memory.wrapping_offset(within).cast_mut(), step as u32));
-        });
-        // SAFETY: the placer gives only offsets within the boxes, and a lane that starts in one ends in it.
+    pub unsafe fn patch(&self, level: Level, changes: &Changes) {
+        let boxes = self.first..self.first + self.corners.len();
+        let placer = Placer::new(level, self.part, boxes, self.strides.iter().copied());
+        // SAFETY: the caller's promise is the same.
         unsafe {
             match self.part.element_bytes {
-                1 => add_steps::<1>(pending),
-                2 => add_steps::<2>(pending),
-                _ => add_steps::<4>(pending),
+                1 => self.patch_lanes::<1>(&placer, changes),
+                2 => self.patch_lanes::<2>(&placer, changes),
+                _ => self.patch_lanes::<4>(&placer, changes),
             }
         }
+    }
+
+    /// Each change waits in a ring while its lane is fetched.
+    unsafe fn patch_lanes<const WIDTH: usize>(&self, placer: &Placer, changes: &Changes) {
+        let (mut ring, mut count) = ([(std::ptr::null_mut(), 0); PREFETCH_CHANGES], 0);
+        // SAFETY: the placer gives only offsets within the boxes, and a lane that starts in one ends in it.
+        let add = |(lane, step)| unsafe { add_step::<WIDTH>(lane, step) };
+        placer.place(changes, |number, within, step| {
+            let lane = self.corners[number].memory.wrapping_offset(within);
+            kernel::prefetch(lane);
+            let oldest =
+                std::mem::replace(&mut ring[count % PREFETCH_CHANGES], (lane.cast_mut(), step as u32));
+            if count >= PREFETCH_CHANGES {
+                add(oldest);
+            }
+            count += 1;
+        });
+        (count.saturating_sub(PREFETCH_CHANGES)..count).for_each(|index| add(ring[index % PREFETCH_CHANGES]));
     }
 
     /// Copies the boxes from the piece's packed bytes.
@@ -127,8 +140,8 @@ impl Boxes<'_> {
         let axes =
             axes.map(|(axis, &to)| Axis { count: axis.count as usize, from: axis.packed as isize, to });
         let nest = Nest::new(Element::Bytes(self.part.element_bytes as usize), axes);
-        let start = |(corner, number): (&Corner, u32)| Pointers {
-            from: packed.as_ptr().wrapping_add((self.packed + number * self.part.packed_stride) as usize),
+        let start = |(corner, number): (&Corner, usize)| Pointers {
+            from: packed.as_ptr().wrapping_add(self.part.packed_of(self.first + number) as usize),
             to: corner.memory.cast_mut(),
         };
         let starts: Vec<_> = self.corners.iter().zip(0..).map(start).collect();
@@ -138,17 +151,14 @@ impl Boxes<'_> {
 }
 
 /// # Safety
-/// Each address must have `WIDTH` writable bytes that nothing else uses.
-unsafe fn add_steps<const WIDTH: usize>(pending: &[(*mut u8, u32)]) {
-    pending.iter().take(PREFETCH_CHANGES).for_each(|&(soon, _)| kernel::prefetch(soon));
-    for (index, &(address, step)) in pending.iter().enumerate() {
-        if let Some(&(soon, _)) = pending.get(index + PREFETCH_CHANGES) {
-            kernel::prefetch(soon);
-        }
-        // SAFETY: the caller vouches for the bytes, and an array of bytes needs no alignment.
-        let lane = unsafe { &mut *address.cast::<[u8; WIDTH]>() };
-        let mut value = [0; 4];
-        value[..WIDTH].copy_from_slice(lane);
-        lane.copy_from_slice(&u32::from_le_bytes(value).wrapping_add(step).to_le_bytes()[..WIDTH]);
+/// The lane must have `WIDTH` writable bytes that nothing else uses.
+#[inline(always)]
+unsafe fn add_step<const WIDTH: usize>(lane: *mut u8, step: u32) {
+    let mut value = [0; 4];
+    // SAFETY: the caller vouches for the lane, and no lane is wider than the value.
+    unsafe {
+        lane.copy_to_nonoverlapping(value.as_mut_ptr(), WIDTH);
+        value = u32::from_le_bytes(value).wrapping_add(step).to_le_bytes();
+        lane.copy_from_nonoverlapping(value.as_ptr(), WIDTH);
     }
 }

@@ -30,7 +30,7 @@ pub(super) struct Part {
     pub holders: Range<usize>,
     pub element_bytes: u32,
     /// Where the first tensor's box starts in the piece's packed bytes, and the distance to the next tensor's.
-    pub packed: u32,
+    packed: u32,
     pub packed_stride: u32,
     /// Where the box would start in the extent for member zero, and the bytes of one member. Both wrap around.
     extent: u32,
@@ -56,11 +56,10 @@ impl Part {
         self.extent.wrapping_add(holder.member.wrapping_mul(self.member_bytes))
     }
 
-    /// The packed bytes from its first to its last, which may include other parts'.
-    pub fn packed_span(&self) -> Range<u32> {
-        let boxes = (self.holders.len() as u32 - 1) * self.packed_stride;
-        let within: u32 = self.axes.iter().map(|axis| (axis.count - 1) * axis.packed).sum();
-        self.packed..self.packed + boxes + within + self.element_bytes
+    /// Where the box with this number starts in the piece's packed bytes.
+    #[inline(always)]
+    pub fn packed_of(&self, number: usize) -> u32 {
+        self.packed + number as u32 * self.packed_stride
     }
 }
 

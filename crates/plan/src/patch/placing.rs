@@ -1,101 +1,146 @@
 //! Finds the element that each of a cut's changes belongs to. Verifying and patching share it.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
 use super::parts::{Axis, Part};
-use crate::{MAX_EXTENT_BYTES, changes::Changes};
+use crate::{
+    MAX_EXTENT_BYTES,
+    changes::{
+        Changes,
+        vectors::{Level, Vectors, with_vectors},
+    },
+};
 
-/// A packed offset is below 2^25, so with twice as many bits a product with a reciprocal is the exact quotient.
-const RECIPROCAL_BITS: u32 = 2 * MAX_EXTENT_BYTES.ilog2();
-const _: () = assert!(RECIPROCAL_BITS <= u64::BITS);
+/// How many changes are located together, one loop at a time, which the compiler turns into vector instructions.
+const BATCH_CHANGES: usize = 128;
 
-/// Division of packed offsets by one number.
+/// Division of packed offsets by one number, through its reciprocal.
 #[derive(Clone, Copy)]
 struct Divisor {
     value: u32,
-    reciprocal: u64,
+    reciprocal: u32,
+    shift: u32,
 }
 
 impl Divisor {
     fn new(value: u32) -> Self {
-        // The reciprocal of one doesn't fit in 64 bits, so the dividend is doubled instead.
-        Self { value, reciprocal: (1u64 << 63).div_ceil(value.into()) }
+        // The reciprocal's error times any offset in an extent stays below `1 << shift`, so quotients are exact.
+        let shift = MAX_EXTENT_BYTES.ilog2() + value.next_power_of_two().ilog2();
+        Self { value, reciprocal: (1u64 << shift).div_ceil(value.into()) as u32, shift }
     }
 
     #[inline(always)]
     fn divide(self, offset: u32) -> (u32, u32) {
-        let quotient = ((u128::from(2 * u64::from(offset)) * u128::from(self.reciprocal)) >> 64) as u32;
-        (quotient, offset - quotient * self.value)
+        let quotient = (u64::from(offset).wrapping_mul(self.reciprocal.into()) >> self.shift) as u32;
+        (quotient, offset.wrapping_sub(quotient.wrapping_mul(self.value)))
     }
 }
 
 #[derive(Clone, Copy)]
-struct Level {
+struct Loop {
     count: u32,
     packed: Divisor,
     stride: isize,
 }
 
+/// Where some changes are.
+struct Batch {
+    /// The number of each one's box, or [`OUTSIDE`].
+    numbers: [u32; BATCH_CHANGES],
+    within: [isize; BATCH_CHANGES],
+}
+
+/// Stands for the box of a change that belongs to another part.
+const OUTSIDE: u32 = u32::MAX;
+
 /// Maps a part's packed offsets to offsets in boxes with other strides: the extent's, or an array's.
 pub(super) struct Placer {
-    first: u32,
+    level: Level,
+    /// The packed bytes of the boxes, from the first one's start.
+    span: Range<u32>,
     boxes: Divisor,
-    /// The loops around a run that is adjacent on both sides, outermost first.
-    levels: SmallVec<[Level; 4]>,
+    /// The loops around a run that is adjacent on both sides, innermost first.
+    loops: SmallVec<[Loop; 4]>,
     run: u32,
 }
 
 impl Placer {
-    /// Box zero starts at the packed offset `first`. `strides` has one stride for each of the part's axes.
-    pub fn new(part: &Part, first: u32, strides: impl Iterator<Item = isize>) -> Self {
-        let (mut run, mut levels) = (part.element_bytes, SmallVec::<[Level; 4]>::new());
+    /// Places some of a part's boxes, which must follow one another. `strides` has a stride for each of its axes.
+    pub fn new(level: Level, part: &Part, boxes: Range<usize>, strides: impl Iterator<Item = isize>) -> Self {
+        let (mut run, mut loops) = (part.element_bytes, SmallVec::new());
         for (&Axis { count, packed, .. }, stride) in
             part.axes.iter().zip(strides).filter(|(axis, _)| axis.count > 1)
         {
-            if levels.is_empty() && packed == run && stride == run as isize {
+            if loops.is_empty() && packed == run && stride == run as isize {
                 run *= count;
             } else {
-                levels.push(Level { count, packed: Divisor::new(packed), stride });
+                loops.push(Loop { count, packed: Divisor::new(packed), stride });
             }
         }
-        levels.reverse();
-        Self { first, boxes: Divisor::new(part.packed_stride), levels, run }
+        let reach =
+            part.element_bytes + part.axes.iter().map(|axis| (axis.count - 1) * axis.packed).sum::<u32>();
+        let span = part.packed_of(boxes.start)..part.packed_of(boxes.end - 1) + reach;
+        Self { level, span, boxes: Divisor::new(part.packed_stride), loops, run }
     }
 
-    /// Visits the changes at `span` that are the part's, each with its box's number, its offset there, and its step.
+    /// Visits the changes that fall in the boxes, each with its box's number among them, its offset in that box,
+    /// and its step.
     #[inline(always)]
-    pub fn place(&self, changes: &Changes, span: std::ops::Range<u32>, visit: impl FnMut(usize, isize, i64)) {
+    pub fn place(&self, changes: &Changes, mut visit: impl FnMut(usize, isize, i64)) {
         let before = |offset| changes.indices.partition_point(|&index| index < offset);
-        let range = before(span.start)..before(span.end);
-        let (offsets, steps) = (&changes.indices[range.clone()], &changes.steps[range]);
-        // The usual depths get loops of their own.
-        match self.levels[..] {
-            [] => self.place_by(&[], offsets, steps, visit),
-            [level] => self.place_by(&[level], offsets, steps, visit),
-            ref levels => self.place_by(levels, offsets, steps, visit),
+        let (first, end) = (before(self.span.start), before(self.span.end));
+        let mut batch = Batch { numbers: [0; BATCH_CHANGES], within: [0; BATCH_CHANGES] };
+        for start in (first..end).step_by(BATCH_CHANGES) {
+            let len = BATCH_CHANGES.min(end - start);
+            let (offsets, steps) = (&changes.indices[start..][..len], &changes.steps[start..][..len]);
+            with_vectors!(self.level, |_vectors| self.locate(offsets, &mut batch));
+            for (index, &step) in steps.iter().enumerate() {
+                if batch.numbers[index] != OUTSIDE {
+                    visit(batch.numbers[index] as usize, batch.within[index], step);
+                }
+            }
         }
     }
 
     #[inline(always)]
-    fn place_by(
-        &self,
-        levels: &[Level],
-        offsets: &[u32],
-        steps: &[i64],
-        mut visit: impl FnMut(usize, isize, i64),
-    ) {
-        let Self { first, boxes, run, .. } = *self;
-        for (&offset, &step) in offsets.iter().zip(steps) {
-            let (number, mut rest) = boxes.divide(offset - first);
-            let (mut within, mut is_inside) = (0isize, true);
-            for level in levels {
-                let index;
-                (index, rest) = level.packed.divide(rest);
-                within = within.wrapping_add(level.stride.wrapping_mul(index as isize));
-                is_inside &= index < level.count;
+    fn locate(&self, offsets: &[u32], Batch { numbers, within }: &mut Batch) {
+        let (len, first, boxes, run) =
+            (offsets.len().min(BATCH_CHANGES), self.span.start, self.boxes, self.run);
+        let mut rests = [0; BATCH_CHANGES];
+        for at in 0..len {
+            (numbers[at], rests[at]) = boxes.divide(offsets[at].wrapping_sub(first));
+            within[at] = 0;
+        }
+        for &Loop { count, packed, stride } in self.loops.iter().rev() {
+            for at in 0..len {
+                let (index, rest) = packed.divide(rests[at]);
+                rests[at] = rest;
+                within[at] = within[at].wrapping_add(stride.wrapping_mul(index as isize));
+                numbers[at] |= if index < count { 0 } else { OUTSIDE };
             }
-            if is_inside && rest < run {
-                visit(number as usize, within + rest as isize, step);
+        }
+        for at in 0..len {
+            within[at] = within[at].wrapping_add(rests[at] as isize);
+            numbers[at] |= if rests[at] < run { 0 } else { OUTSIDE };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn division_is_exact_for_every_packed_offset() {
+        const LIMIT: u32 = MAX_EXTENT_BYTES as u32;
+        let near_powers = (1..LIMIT.ilog2()).flat_map(|bits| [(1 << bits) - 1, (1 << bits) + 1]);
+        for value in (1..10_000).chain(near_powers).chain((1..LIMIT).step_by(997)).chain([LIMIT - 1, LIMIT]) {
+            // The error is largest just below the highest multiple.
+            let multiple = LIMIT / value * value;
+            for offset in [0, value - 1, multiple - 1, multiple.min(LIMIT - 1), LIMIT - 1] {
+                assert_eq!(Divisor::new(value).divide(offset), (offset / value, offset % value));
             }
         }
     }

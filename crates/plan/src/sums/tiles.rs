@@ -2,7 +2,7 @@
 
 use std::slice;
 
-use super::{Corner, Key, Products, Stride, Sum};
+use super::{Corner, Key, Products, Stride, Sum, subtract};
 use crate::{
     changes::vectors::{Level, Portable, Vectors, with_vectors},
     kernel::prefetch,
@@ -74,43 +74,75 @@ impl Multiplier for Portable {
     }
 }
 
+/// The tiles that a [`Table`] is for.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Shape {
+    run: u32,
+    extent_stride: u32,
+    /// Whether the rows are adjacent in memory, and long enough to be read as one row with [`Seam`]s.
+    is_flat: bool,
+}
+
+/// Corrects a word of a flat tile in which a row ends, since its later bytes lie elsewhere in the extent.
+#[derive(Clone, Copy)]
+struct Seam {
+    word: u32,
+    /// The bits of the word that belong to the earlier row.
+    shift: u32,
+    /// The key that the other bits should have, less the one that they got.
+    key: Key,
+}
+
 /// The keys of a tile's words, counted from its corner. A row's last word may be a part of one.
 #[derive(Default)]
 pub(super) struct Table {
     pub level: Level,
-    /// The run and the stride in the extent that the keys are for.
-    shape: (u32, u32),
-    keys: Vec<Key>,
-    limbs: Vec<Limbs>,
+    shape: Shape,
+    /// The rows that it has keys for, and those that a tile may have.
+    keyed_rows: u32,
     rows: u32,
     row_stride: isize,
+    keys: Vec<Key>,
+    limbs: Vec<Limbs>,
+    /// In a flat tile, one for each row but the first.
+    seams: Vec<Seam>,
 }
 
 impl Table {
     /// Makes it fit the tiles of these rows, each of which has `run` bytes.
     pub fn prepare(&mut self, run: u32, rows: Stride) {
-        let run = run.min(TILE_BYTES);
-        let row_words = (run as usize).div_ceil(WORD_BYTES);
-        self.rows = rows.count.min(TILE_BYTES / (row_words * WORD_BYTES) as u32);
+        let is_flat = rows.memory == run as isize && (WORD_BYTES as u32 + 1..=TILE_BYTES).contains(&run);
+        let shape = Shape { run: run.min(TILE_BYTES), extent_stride: rows.extent, is_flat };
+        self.rows = rows.count.min(TILE_BYTES / shape.run.next_multiple_of(WORD_BYTES as u32));
         self.row_stride = rows.memory;
-        if self.shape != (run, rows.extent) {
-            self.shape = (run, rows.extent);
-            self.keys.clear();
-            self.limbs.clear();
+        if self.shape == shape && self.rows <= self.keyed_rows {
+            return;
         }
-        for row in (self.keys.len() / row_words) as u32..self.rows {
-            let first = self.keys.len();
-            self.keys
-                .extend((0..row_words).map(|word| Key::at(row * rows.extent + (word * WORD_BYTES) as u32)));
-            let limbs = |keys: &[Key; LINE_WORDS]| {
-                Limbs(
-                    [0, 1, 2]
-                        .map(|limb| keys.map(|key| key.0 >> (limb * LIMB_BITS) & ((1 << LIMB_BITS) - 1))),
-                )
-            };
-            self.limbs
-                .extend(self.keys[first..].as_chunks().0[..run as usize / LINE_BYTES].iter().map(limbs));
+        (self.shape, self.keyed_rows) = (shape, self.rows);
+        self.keys.clear();
+        self.limbs.clear();
+        self.seams.clear();
+        let (run, stride) = (shape.run, rows.extent);
+        if is_flat {
+            self.add_row(self.rows * run, |at| at / run * stride + at % run);
+            self.seams.extend((1..self.rows).map(|row| {
+                let (word, shift) = (row * run / WORD_BYTES as u32, row * run % WORD_BYTES as u32 * u8::BITS);
+                let got = if shift == 0 { row * stride } else { (row - 1) * stride + run };
+                Seam { word, shift, key: Key(subtract(Key::at(row * stride).0, Key::at(got).0)) }
+            }));
+        } else {
+            (0..self.rows).for_each(|row| self.add_row(run, |at| row * stride + at));
         }
+    }
+
+    /// Adds the keys of `len` bytes that are adjacent in memory. `offset` says where each lies in the extent.
+    fn add_row(&mut self, len: u32, offset: impl Fn(u32) -> u32) {
+        let first = self.keys.len();
+        self.keys.extend((0..len).step_by(WORD_BYTES).map(|at| Key::at(offset(at))));
+        let limbs = |keys: &[Key; LINE_WORDS]| {
+            Limbs([0, 1, 2].map(|limb| keys.map(|key| key.0 >> (limb * LIMB_BITS) & ((1 << LIMB_BITS) - 1))))
+        };
+        self.limbs.extend(self.keys[first..].as_chunks().0[..len as usize / LINE_BYTES].iter().map(limbs));
     }
 
     /// The most rows in a tile.
@@ -123,7 +155,7 @@ impl Table {
     pub unsafe fn sum(&self, tiles: &[Tile]) -> Sum {
         // SAFETY: the caller's promise is the same.
         unsafe {
-            match self.shape.0 {
+            match self.shape.run {
                 1 => self.sum_narrow::<1>(tiles),
                 2 => self.sum_narrow::<2>(tiles),
                 3 => self.sum_narrow::<3>(tiles),
@@ -137,7 +169,7 @@ impl Table {
 
     /// How many tiles ahead memory is asked for.
     fn ahead(&self) -> usize {
-        PREFETCH_BYTES.div_ceil((self.rows * self.shape.0) as usize).min(MAX_PREFETCH_TILES)
+        PREFETCH_BYTES.div_ceil((self.rows * self.shape.run) as usize).min(MAX_PREFETCH_TILES)
     }
 
     /// Sums tiles whose rows are one word or less.
@@ -169,14 +201,16 @@ impl Table {
     unsafe fn sum_wide(&self, multiplier: impl Multiplier, tiles: &[Tile]) -> Sum {
         let (ahead, stride, mut total) = (self.ahead(), self.row_stride, Products::default());
         let (row_words, row_lines) =
-            ((self.shape.0 as usize).div_ceil(WORD_BYTES), self.shape.0 as usize / LINE_BYTES);
+            ((self.shape.run as usize).div_ceil(WORD_BYTES), self.shape.run as usize / LINE_BYTES);
         for (index, tile) in tiles.iter().enumerate() {
             let (mut at, mut soon) =
                 (tile.corner.memory, tiles.get(index + ahead).unwrap_or(tile).corner.memory);
             let (mut sums, mut rests) = (multiplier.start(), Products::default());
-            for row in 0..tile.rows as usize {
+            let (rows, len) =
+                if self.shape.is_flat { (1, tile.rows * tile.run) } else { (tile.rows, tile.run) };
+            for row in 0..rows as usize {
                 // SAFETY: the caller vouches for the row.
-                let bytes = unsafe { slice::from_raw_parts(at, tile.run as usize) };
+                let bytes = unsafe { slice::from_raw_parts(at, len as usize) };
                 let (lines, rest) = bytes.as_chunks::<LINE_BYTES>();
                 let keys = &self.keys[row * row_words..][..bytes.len().div_ceil(WORD_BYTES)];
                 let (line_keys, limbs) =
@@ -189,9 +223,15 @@ impl Table {
                     prefetch(soon.wrapping_add(bytes.len() - 1));
                     add_rest(&mut rests, bytes, lines.len() * LINE_WORDS, keys);
                 }
+                if self.shape.is_flat {
+                    let words = bytes.as_chunks().0;
+                    for seam in &self.seams[..tile.rows as usize - 1] {
+                        rests.add(u64::from_le_bytes(words[seam.word as usize]) >> seam.shift, seam.key);
+                    }
+                }
                 (at, soon) = (at.wrapping_offset(stride), soon.wrapping_offset(stride));
             }
-            if row_lines > 0 {
+            if len as usize >= LINE_BYTES {
                 rests.add_products(multiplier.finish(sums));
             }
             total.add(rests.sum().0, Key::at(tile.corner.extent));
