@@ -200,3 +200,30 @@ impl<'a> Cursor<'a> {
         Some(runs)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Lanes, changes};
+
+    #[test]
+    fn every_level_gives_the_same_cut() {
+        let (old, mut random) = (vec![0x80; 3 * WINDOW_BYTES as usize], fastrand::Rng::with_seed(1));
+        let mut new = old.clone();
+        (0..old.len() / 30).for_each(|_| new[random.usize(..old.len())] = random.u8(..));
+        let delta = changes::encode(&Lanes::uniform(2, old.len()), &old, &new).unwrap();
+        let mut stencil = Stencil::default();
+        stencil.gathers[1].push(Piece::new(10, &[700, 66], &[1000, 1]));
+        stencil.gathers[1].push(Piece::new(100, &[700, 800], &[1000, 1]));
+        let cuts: Vec<_> = Level::all()
+            .map(|level| {
+                let (mut cutter, mut cut) = (Cutter::default(), Vec::new());
+                cutter.window.level = level;
+                cutter.load(&Delta::parse(&delta).unwrap()).unwrap();
+                cutter.cut(&stencil, &mut cut).unwrap();
+                cut
+            })
+            .collect();
+        assert!(cuts.iter().all(|cut| cut.len() > 1000 && *cut == cuts[0]));
+    }
+}

@@ -226,3 +226,68 @@ impl iter::Sum for Sum {
         sums.fold(Self::default(), Add::add)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::changes::vectors::Level;
+
+    fn times(a: u64, b: u64) -> u64 {
+        (u128::from(a) * u128::from(b) % u128::from(PRIME)) as u64
+    }
+
+    fn power(base: u64, exponent: u64) -> u64 {
+        let step =
+            |power, bit: u32| times(times(power, power), if exponent >> bit & 1 == 1 { base } else { 1 });
+        (0..u64::BITS).rev().fold(1, step)
+    }
+
+    #[test]
+    fn every_level_sums_as_plain_arithmetic_does() {
+        let (mut random, mut memory) = (fastrand::Rng::with_seed(1), vec![0xff; 1 << 18]);
+        // The first half has the largest words, which would overflow first.
+        random.fill(&mut memory[1 << 17..]);
+        let mut summers: Vec<_> = Level::all().map(|level| (level, Summer::default())).collect();
+        for run in (1..=140).chain([1068, 2047, 2048, 4095, 4096, 4097, 4100, 9000]) {
+            for (padding, start) in [(0, 0), (0, 1 << 17), (3, 1), (3, 1 << 17)] {
+                let (count, extent) = (random.u32(1..=1 + 20_000 / run), random.u32(..1 << 24));
+                let rows =
+                    Stride { count, memory: (run + padding) as isize, extent: run + random.u32(..500) };
+                let mut expected = 0;
+                for row in 0..count {
+                    let bytes = &memory[start + row as usize * rows.memory as usize..][..run as usize];
+                    let value = bytes.iter().rev().fold(0, |sum, &byte| times(sum, 256) + u64::from(byte));
+                    expected =
+                        (expected + times(value, power(256, (extent + row * rows.extent).into()))) % PRIME;
+                }
+                for (level, summer) in &mut summers {
+                    summer.table.level = *level;
+                    let corner = Corner { memory: memory[start..].as_ptr(), extent };
+                    // SAFETY: the same rows were just sliced.
+                    let sum = unsafe { summer.sum(run, &mut [rows], &[corner]) };
+                    assert_eq!(sum, Sum(expected), "{level:?}, a run of {run}, {rows:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn the_largest_steps_in_every_lane_add_up() {
+        for step in [i64::from(u32::MAX), -i64::from(u32::MAX)] {
+            let mut steps = Steps::default();
+            (0..MAX_EXTENT_BYTES as u32).step_by(4).for_each(|offset| steps += Steps::of(step, offset));
+            let all_ones = Sum(power(256, MAX_EXTENT_BYTES as u64)) - Sum(1);
+            assert_eq!(steps.sum(), if step > 0 { all_ones } else { -all_ones });
+        }
+    }
+
+    /// Two equal keys would let their elements be swapped unnoticed.
+    #[test]
+    fn no_two_offsets_have_the_same_key() {
+        let mut key = BYTE_KEY;
+        for _ in 1..MAX_EXTENT_BYTES {
+            assert_ne!(key, Key::ONE);
+            key = key.times(BYTE_KEY);
+        }
+    }
+}

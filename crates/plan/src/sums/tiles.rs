@@ -20,6 +20,8 @@ const _: () = assert!(super::PRIME >> (3 * LIMB_BITS) == 0);
 /// About how far ahead memory is asked for.
 const PREFETCH_BYTES: usize = 4096;
 const MAX_PREFETCH_TILES: usize = 16;
+/// A tile's ends are asked for this many tiles ahead, so that its pages are looked up before its lines are wanted.
+const PAGE_WALK_TILES: usize = 8;
 
 /// Rows of adjacent bytes, with the strides of a [`Table`].
 #[derive(Clone, Copy)]
@@ -205,6 +207,11 @@ impl Table {
         for (index, tile) in tiles.iter().enumerate() {
             let (mut at, mut soon) =
                 (tile.corner.memory, tiles.get(index + ahead).unwrap_or(tile).corner.memory);
+            if let Some(far) = tiles.get(index + PAGE_WALK_TILES) {
+                let last_row = far.corner.memory.wrapping_offset((far.rows - 1) as isize * stride);
+                prefetch(far.corner.memory);
+                prefetch(last_row.wrapping_add(far.run as usize - 1));
+            }
             let (mut sums, mut rests) = (multiplier.start(), Products::default());
             let (rows, len) =
                 if self.shape.is_flat { (1, tile.rows * tile.run) } else { (tile.rows, tile.run) };
