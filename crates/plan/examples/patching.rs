@@ -37,6 +37,9 @@ const CASES: &[Case] = &[
     REAL,
     Case { name: "blocks", grids: &[&[16, 8], &[1, 128]], ..REAL },
     Case { name: "rows", grids: &[&[128, 1]], ..REAL },
+    // The other design: stores cut for hosts of eight readers, and each host cuts its share again.
+    Case { name: "for hosts", grids: &[&[1, 16], &[16, 1]], tensors: 234, ..REAL },
+    Case { name: "on a host", shape: &[8192, 267], grids: &[&[1, 8]], ..REAL },
     Case { name: "0.1%", changed: 0.001, ..REAL },
     Case { name: "20%", changed: 0.2, tensors: 500, ..REAL },
     Case { name: "fp32", dtype: DType::F32, tensors: 1000, ..REAL },

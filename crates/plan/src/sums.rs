@@ -182,6 +182,7 @@ impl Add for Sum {
     type Output = Self;
 
     #[inline(always)]
+    #[expect(clippy::suspicious_arithmetic_impl, reason = "it subtracts the negative")]
     fn add(self, other: Self) -> Self {
         Self(subtract(self.0, PRIME - other.0))
     }
