@@ -34,6 +34,7 @@ pub(super) struct Tile {
 /// The keys of eight adjacent words, in thirds from the lowest.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
+#[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only vectors multiply by thirds"))]
 pub(super) struct Limbs(pub [[u64; LINE_WORDS]; 3]);
 
 /// A way to add up whole lines of words times their keys.
