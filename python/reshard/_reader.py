@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
 from . import _native
-from ._arguments import TRANSFER_TIMEOUT, read_timeout, seconds, selector, text
+from ._arguments import TRANSFER_TIMEOUT, Deadline, read_timeout, seconds, selector, text
 from ._closing import Closing
 from ._dtypes import numpy_dtype
 from ._errors import NotFound
@@ -40,8 +40,9 @@ class Reader(Closing):
         `version` is a number or a pin's name, and by default the latest. With `after`, it is the newest
         version that exists above that number, and the call waits for one, by default for ever.
         """
+        deadline = Deadline(read_timeout(timeout, after), 0)
         with self.stage(version, after=after, timeout=timeout) as staged:
-            return staged.apply()
+            return staged.apply(None if timeout is None else deadline.left())
 
     def stage(
         self,
@@ -55,7 +56,8 @@ class Reader(Closing):
 
         It takes the arguments of `fetch`. With `wait=False` it returns at once and stages in the background.
         """
-        staged = Staged(self, self._native.stage(selector(version, after), read_timeout(timeout, after)))
+        native = self._native.stage(selector(version, after), read_timeout(timeout, after))
+        staged = Staged(self, native, seconds(timeout, TRANSFER_TIMEOUT))
         if wait:
             try:
                 staged.wait()
@@ -79,13 +81,14 @@ class Reader(Closing):
 class Staged(Closing):
     """A version that is on this host, or on its way there. It is held until this is closed."""
 
-    def __init__(self, reader: Reader, native: _native.Staged) -> None:
+    def __init__(self, reader: Reader, native: _native.Staged, timeout: float) -> None:
         self._reader = reader
+        self._timeout = timeout
         self._native = native
         self._info: Info | None = None
 
     def ready(self) -> bool:
-        """Tell whether `apply` would go ahead, or raise, without waiting."""
+        """Tell whether staging has ended, so that `apply` would go ahead or raise."""
         return self._native.ready()
 
     def wait(self, timeout: float | None = None) -> int:
@@ -93,16 +96,20 @@ class Staged(Closing):
         return self._wait(timeout).version
 
     def apply(self, timeout: float | None = None) -> int:
-        """Copy the version into the reader's arrays, and return its number. It waits like `wait` first."""
-        version = self.wait(timeout)
-        self._native.copy(self._reader._arrays, None)
-        return version
+        """Bring the reader's arrays to this version, and return its number. It waits like `wait` first.
+
+        If the arrays aren't as the reader left them, it pulls what they lack, within the same timeout.
+        If it fails, they are as they were.
+        """
+        left = self._wait_and_leave(timeout)
+        self._native.copy(self._reader._arrays, None, left)
+        return self.version
 
     def copy(self, shards: Iterable[Shard], timeout: float | None = None) -> None:
         """Copy any part of the reader's boxes into other arrays. It waits like `wait` first."""
         arrays = examine(shards, writable=True)
-        self.wait(timeout)
-        self._native.copy(self._reader._arrays, arrays)
+        left = self._wait_and_leave(timeout)
+        self._native.copy(self._reader._arrays, arrays, left)
 
     @property
     def info(self) -> Info:
@@ -122,6 +129,17 @@ class Staged(Closing):
     def close(self) -> None:
         """Release the version, or stop staging it."""
         self._native.close()
+
+    def _check(self, timeout: float | None) -> _native.Checked:
+        """The first step of `apply`, which does all that needs the network and leaves the arrays alone."""
+        left = self._wait_and_leave(timeout)
+        return self._native.check(self._reader._arrays, left)
+
+    def _wait_and_leave(self, timeout: float | None) -> float:
+        """Wait until the version is staged, and return the seconds that are left for pulling more."""
+        deadline = Deadline(timeout, math.inf)
+        self.wait(timeout)
+        return self._timeout if timeout is None else deadline.left()
 
     def _wait(self, timeout: float | None) -> Info:
         limit = seconds(timeout, math.inf)

@@ -56,7 +56,7 @@ impl Held {
     /// `by_node` has the host's node renew the hold, so that it outlasts a pause of this process.
     pub(crate) async fn take(store: &Store, model: &str, selector: Selector, by_node: bool) -> Result<Self> {
         let from_node = match store.node().filter(|_| by_node) {
-            Some(node) => Some(node.hold(model, &selector).await.map_err(NodeError::from)),
+            Some(node) => Some(node.hold(model, &selector, None).await.map_err(NodeError::from)),
             None => None,
         };
         let (id, version, resolved, keeper) = match from_node {

@@ -30,7 +30,7 @@ mod store;
 mod writer;
 
 pub use hold::{Held, Tensor};
-pub use reader::{Reader, Staged};
+pub use reader::{Checked, Reader, Staged};
 pub use reshard_base::{Error, ErrorKind, NodeId, Result};
 pub use reshard_net::{Address, Traffic, Url};
 pub use reshard_plan::{DType, Destinations, Layout, RawArray, Shard, Sources};
@@ -38,6 +38,7 @@ pub use reshard_proto::{
     ClusterStatus, Durability, GroupPhase, GroupStatus, HoldStatus, Manifest, ModelSummary, NodeStats,
     NodeStatus, PublishOptions, Selector, Settings, SyncReport, Usage, VersionInfo, VoterStatus,
 };
+pub use reshard_stager::SpillFailure;
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{Commit, Writer, WriterOptions};
 

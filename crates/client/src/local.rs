@@ -8,7 +8,7 @@ use reshard_net::{Address, Connection, Lane};
 use reshard_proto::{
     HoldId, NodeStats, Selector, VersionInfo,
     limits::HOLD_RENEWAL,
-    message::{DataRequest, DataResponse},
+    message::{Basis, DataRequest, DataResponse},
 };
 use reshard_session::expect;
 use reshard_session::{Lease, Renewal, Session, exchange};
@@ -74,10 +74,10 @@ impl LocalNode {
     }
 
     /// Has the node resolve and hold a version.
-    pub async fn hold(&self, model: &str, selector: &Selector) -> Result<NodeHold> {
+    pub async fn hold(&self, model: &str, selector: &Selector, basis: Option<Basis>) -> Result<NodeHold> {
         let mark = self.session.marks.lock().of(model);
         let mut connection = self.connect().await?;
-        let request = DataRequest::Hold { model: model.to_owned(), selector: selector.clone(), basis: None };
+        let request = DataRequest::Hold { model: model.to_owned(), selector: selector.clone(), basis };
         let response = self.exchange(&mut connection, &request).await?;
         let (id, version) = expect!(response, DataResponse::Held { hold, version } => (hold, version))?;
         if *selector == Selector::Latest {

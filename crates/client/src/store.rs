@@ -312,6 +312,13 @@ impl Store {
         &self.session
     }
 
+    /// A handle on the same cluster and node, whose tasks run on the caller's runtime.
+    pub(crate) fn twin(&self) -> Self {
+        let session = self.session.twin();
+        let node = self.node().map(|node| Arc::new(LocalNode::new(session.clone(), node.address.clone())));
+        Self { session, node }
+    }
+
     pub(crate) fn node(&self) -> Option<&LocalNode> {
         self.node.as_deref()
     }

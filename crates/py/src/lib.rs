@@ -22,7 +22,7 @@ mod _native {
     use crate::{
         arrays::Arrays,
         process::shut_down,
-        reader::{Held, Reader, Staged, Version},
+        reader::{Checked, Held, Reader, Staged, Version},
         store::Store,
         wait::Canceller,
         writer::{Commit, Writer},

@@ -1,10 +1,13 @@
 //! Staging, applying and holding versions.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use pyo3::{prelude::*, types::PyTuple};
-use reshard_client::{self as client, Error, Layout, Result, VersionInfo};
-use tokio::sync::SetOnce;
+use reshard_client::{self as client, Error, Layout, Result, SpillFailure, VersionInfo};
+use tokio::sync::{Mutex, SetOnce};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -29,6 +32,10 @@ impl Reader {
         let stage = async move { _ = result.set(reader.stage(selector(which), seconds(timeout)).await) };
         let task = AbortOnDropHandle::new(self.handle.process.runtime_for(py, self.bytes)?.spawn(stage));
         Ok(Staged(self.handle.child("staged version or its reader", Staging { outcome, _task: task })))
+    }
+
+    fn keep_mirror(&self) -> PyResult<()> {
+        self.handle.get().map(|reader| reader.keep_mirror())
     }
 
     fn check_open(&self) -> PyResult<()> {
@@ -69,27 +76,109 @@ impl Staged {
         })
     }
 
-    /// Fills the reader's `own` arrays, or else `part`, which has any part of their boxes.
-    fn copy(&self, py: Python<'_>, own: &Arrays, part: Option<&Arrays>) -> PyResult<()> {
+    /// Fills the reader's `own` arrays, or else `part`, which has any part of their boxes. `timeout` is for pulling
+    /// what they lack.
+    fn copy(&self, py: Python<'_>, own: &Arrays, part: Option<&Arrays>, timeout: f64) -> PyResult<()> {
         self.0.get()?;
         let arrays = part.unwrap_or(own);
         let (locked, _owners) = arrays.lock(py)?;
         self.0.call(py, async |staging| {
             let (staged, mut destinations) = (staging.staged().await?, locked.destinations().await?);
-            let version = staged.version().number;
-            if let Some(part) = part {
-                staged.copy(&part.shards, &mut destinations)?;
-                own.note_copied(version, part);
-            } else {
-                staged.apply(&mut destinations)?;
-                own.note_filled(version);
-            }
-            Ok(())
+            let checked = match part {
+                Some(part) => staged.check_part(&part.shards, seconds(timeout)).await?,
+                None => staged.check(&destinations, seconds(timeout)).await?,
+            };
+            let outcome = checked.write_reporting(&mut destinations);
+            note(own, part, Outcome::of(&outcome, staged.version().number));
+            outcome.map_err(|failure| failure.error)
         })
+    }
+
+    /// The first step of filling `own`, which leaves them as they are.
+    fn check(&self, py: Python<'_>, own: Py<Arrays>, timeout: f64) -> PyResult<Checked> {
+        self.0.get()?;
+        let (version, checked) = {
+            let (locked, _owners) = own.get().lock(py)?;
+            self.0.call(py, async |staging| {
+                let (staged, destinations) = (staging.staged().await?, locked.destinations().await?);
+                Ok((staged.version().number, staged.check(&destinations, seconds(timeout)).await?))
+            })?
+        };
+        let may_fail = checked.may_fail();
+        let handle = self.0.child("staged version or its reader", Mutex::new(Some(checked)));
+        Ok(Checked { handle, own, version, may_fail, wrote: AtomicBool::new(false) })
     }
 
     fn close(&self) {
         self.0.close();
+    }
+}
+
+/// What a write did to its destinations.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Untouched,
+    Torn,
+    Filled(u64),
+}
+
+impl Outcome {
+    fn of(result: &Result<(), SpillFailure>, version: u64) -> Self {
+        match result {
+            Ok(()) => Self::Filled(version),
+            Err(SpillFailure { wrote: true, .. }) => Self::Torn,
+            Err(_) => Self::Untouched,
+        }
+    }
+}
+
+/// Records which version the reader's `own` arrays hold, after a write to them or to `part`.
+fn note(own: &Arrays, part: Option<&Arrays>, outcome: Outcome) {
+    let version = match outcome {
+        Outcome::Untouched => return,
+        // No version has this number.
+        Outcome::Torn => 0,
+        Outcome::Filled(version) => version,
+    };
+    match part {
+        Some(part) => own.note_copied(version, part),
+        None => own.note_filled(version),
+    }
+}
+
+/// A staged version that can be written into the arrays that were checked, with no network.
+#[pyclass(frozen, module = "reshard._native")]
+pub struct Checked {
+    handle: Handle<Mutex<Option<client::Checked>>>,
+    own: Py<Arrays>,
+    version: u64,
+    #[pyo3(get)]
+    may_fail: bool,
+    wrote: AtomicBool,
+}
+
+#[pymethods]
+impl Checked {
+    fn write(&self, py: Python<'_>) -> PyResult<()> {
+        self.handle.get()?;
+        let own = self.own.get();
+        let (locked, _owners) = own.lock(py)?;
+        self.handle.call(py, async |checked| {
+            let mut destinations = locked.destinations().await?;
+            let checked = checked.lock().await.take();
+            let checked = checked.ok_or_else(|| Error::invalid("a check serves for one write"))?;
+            let result = checked.write_reporting(&mut destinations);
+            let outcome = Outcome::of(&result, self.version);
+            self.wrote.store(outcome != Outcome::Untouched, Relaxed);
+            note(own, None, outcome);
+            result.map_err(|failure| failure.error)
+        })
+    }
+
+    /// Whether `write` has changed the arrays, also if it raised.
+    #[getter]
+    fn wrote(&self) -> bool {
+        self.wrote.load(Relaxed)
     }
 }
 

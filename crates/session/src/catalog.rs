@@ -52,6 +52,11 @@ impl Bearings {
         }
     }
 
+    /// Bearings that learn whatever these do, and the other way round.
+    pub fn shared(&self) -> Self {
+        Self { search: self.search.clone(), seen: self.seen.clone(), answered: AtomicBool::new(false) }
+    }
+
     /// Takes in the leader's reply to a call that said `sent`. The leader has checked that it descends from that.
     fn accept(&self, sent: Stamp, Sighting { stamp, voters }: Sighting) -> Result<()> {
         let mut is_in_line = true;

@@ -107,8 +107,25 @@ impl Session {
         delta: bool,
         own: Option<(String, PathBuf)>,
     ) -> Arc<Self> {
+        let bearings = catalog::Bearings::new(endpoint.url().addresses());
+        Self::with_bearings(environment, endpoint, delta, own, bearings)
+    }
+
+    /// A session on the caller's runtime that shares this one's connections and what it knows of the catalog.
+    pub fn twin(&self) -> Arc<Self> {
+        let (endpoint, own) = (self.endpoint.clone(), self.own.clone());
+        Self::with_bearings(Environment::real(), endpoint, self.delta, own, self.bearings.shared())
+    }
+
+    fn with_bearings(
+        environment: Environment,
+        endpoint: Endpoint,
+        delta: bool,
+        own: Option<(String, PathBuf)>,
+        bearings: catalog::Bearings,
+    ) -> Arc<Self> {
         Arc::new(Self {
-            bearings: catalog::Bearings::new(endpoint.url().addresses()),
+            bearings,
             marks: Mutex::default(),
             endpoint,
             delta,

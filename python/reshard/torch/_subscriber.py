@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import torch.distributed as dist
 
-from reshard import InvalidArgument, Staged, Store
+from reshard import InvalidArgument, Staged, Store, _native
 from reshard._arguments import Deadline, read_timeout, refuse
 from reshard._closing import Closing
 
@@ -27,6 +27,15 @@ class _Vote(NamedTuple):
     keys: int
     #: Whether the rank applies through code that may fail.
     may_fail: bool
+
+
+class _Attempt(NamedTuple):
+    """A version that this rank has staged."""
+
+    look: Look
+    staged: Staged
+    #: What `Target.check_tensors` gave, if the version is about to be applied.
+    checked: _native.Checked | None
 
 
 class Subscriber(Closing):
@@ -80,32 +89,34 @@ class Subscriber(Closing):
 
         The arguments are those of `reshard.Reader.fetch`.
         """
-        look, staged, may_fail = self._stage(version, after, timeout)
-        with staged:
-            return self._apply(look, staged, may_fail)
+        attempt, may_fail = self._stage(version, after, timeout, applies=True)
+        with attempt.staged:
+            return self._apply(attempt, may_fail)
 
     def stage(
         self, version: int | str | None = None, *, after: int | None = None, timeout: float | None = None
     ) -> StagedWeights:
         """Bring a version to this host without touching the target. It takes the arguments of `fetch`."""
-        return StagedWeights(self, self._stage(version, after, timeout)[1])
+        return StagedWeights(self, self._stage(version, after, timeout, applies=False)[0].staged)
 
     def close(self) -> None:
         """Release the staged versions, and end a wait in another thread."""
         self._target.close()
 
     def _stage(
-        self, version: int | str | None, after: int | None, timeout: float | None
-    ) -> tuple[Look, Staged, bool]:
-        attempts: list[tuple[Look, Staged]] = []
+        self, version: int | str | None, after: int | None, timeout: float | None, *, applies: bool
+    ) -> tuple[_Attempt, bool]:
+        attempts: list[_Attempt] = []
         with ExitStack() as unless_returned:
 
             def attempt(look: Look, version: int | str | None, after: int | None) -> _Vote:
-                staged = self._target.stage(look, version, after, Deadline(read_timeout(timeout, after), 0))
-                attempts.append((look, unless_returned.enter_context(staged)))
-                self._target.check_ties(look, staged)
-                self._target.preload(staged)
-                return self._vote(look, staged)
+                deadline = Deadline(read_timeout(timeout, after), 0)
+                staged = unless_returned.enter_context(self._target.stage(look, version, after, deadline))
+                self._target.check_ties(look, staged, deadline.left())
+                self._target.preload(staged, deadline.left())
+                checked = self._target.check_tensors(staged, deadline.left()) if applies else None
+                attempts.append(_Attempt(look, staged, checked))
+                return self._vote(attempts[-1])
 
             def catch_up(mine: _Vote, newest: int) -> _Vote:
                 if mine.version == newest:
@@ -113,7 +124,7 @@ class Subscriber(Closing):
                 if not (version is None or isinstance(version, str)):
                     raise InvalidArgument(f"this rank asked for version {version}, and another for {newest}")
                 # A second look could be a collective call of the module's, which the ranks ahead don't make.
-                look, staged = attempts[-1]
+                look, staged, _ = attempts[-1]
                 staged.close()
                 return attempt(look, newest, None)
 
@@ -126,12 +137,14 @@ class Subscriber(Closing):
                 votes = self._team.agree(lambda: catch_up(mine, newest))
             self._check_keys(votes)
             unless_returned.pop_all()
-        return *attempts[-1], any(vote.may_fail for vote in votes)
+        return attempts[-1], any(vote.may_fail for vote in votes)
 
-    def _vote(self, look: Look, staged: Staged) -> _Vote:
+    def _vote(self, attempt: _Attempt) -> _Vote:
+        look, staged, checked = attempt
         keys = self._target.keys
         token = hash((tuple(keys.missing), tuple(keys.unexpected), bool(keys.read)))
-        return _Vote(staged.version, token, look.loader is not None or not look.scan.all_direct)
+        runs_targets_code = look.loader is not None or not look.scan.all_direct
+        return _Vote(staged.version, token, runs_targets_code or (checked is not None and checked.may_fail))
 
     def _check_keys(self, votes: list[_Vote]) -> None:
         """Pipeline stages hold different tensors, so a key is unexpected only if it is on every rank."""
@@ -147,30 +160,31 @@ class Subscriber(Closing):
         lists = (self.missing_keys, self.unexpected_keys)
         _keys.check(self._name, votes[0].version, *lists, strict=self._strict, reads=self._reads)
 
-    def _apply(self, look: Look, staged: Staged, may_fail: bool) -> int:
+    def _apply(self, attempt: _Attempt, may_fail: bool) -> int:
         def apply() -> None:
-            finish(lambda: self._target.apply(look, staged))
+            finish(lambda: self._target.apply(*attempt))
 
         if may_fail:
             self._team.agree(apply, outcome="the ranks hold different weights until a fetch succeeds")
         else:
             apply()
-        return staged.version
+        return attempt.staged.version
 
     def _apply_later(self, staged: Staged, timeout: float | None) -> int:
         """The target may have changed since `stage`, so the ranks vote again."""
-        looks: list[Look] = []
+        attempts: list[_Attempt] = []
 
         def check() -> _Vote:
-            looks.append(self._target.check(staged))
-            return self._vote(looks[0], staged)
+            look = self._target.check(staged)
+            attempts.append(_Attempt(look, staged, self._target.check_tensors(staged, timeout)))
+            return self._vote(attempts[0])
 
         votes = self._team.agree(check, timeout)
         versions = [vote.version for vote in votes]
         if len(set(versions)) > 1:
             raise InvalidArgument(f"the ranks tried to apply different versions: {versions}")
         self._check_keys(votes)
-        return self._apply(looks[0], staged, any(vote.may_fail for vote in votes))
+        return self._apply(attempts[0], any(vote.may_fail for vote in votes))
 
 
 class StagedWeights(Closing):
@@ -189,7 +203,8 @@ class StagedWeights(Closing):
     def apply(self, timeout: float | None = None) -> int:
         """Copy the version into the target as it is now, and return its number.
 
-        `timeout` is the seconds to wait for the other ranks of the group.
+        `timeout` is the seconds to wait for the other ranks of the group, and to pull what the target lacks if
+        it isn't as the subscriber left it.
         """
         return self._subscriber._apply_later(self._staged, timeout)
 

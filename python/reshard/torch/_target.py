@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import torch
 
-from reshard import Info, InvalidArgument, NotFound, Reader, Staged, Store
+from reshard import Info, InvalidArgument, NotFound, Reader, Staged, Store, _native
 from reshard._arguments import Deadline
 
 from ._binding import Binding, room_like, shards_of
@@ -88,13 +88,13 @@ class Target:
         with staged:
             return self._stage_matched(look, staged.version, None, deadline)
 
-    def check_ties(self, look: Look, staged: Staged) -> None:
+    def check_ties(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version that gives one tensor of the target two different values."""
         for names in self.keys.twins.items():
             for position, cut in self.keys.read[names[0]].locals:
                 rooms = [room_like(look.scan.tensors[position]) for _ in names]
                 for name, room in zip(names, rooms, strict=True):
-                    staged.copy(shards_of(name, room, cut, self._options(name)))
+                    staged.copy(shards_of(name, room, cut, self._options(name)), timeout)
                 if not torch.equal(*(room.view(-1).view(torch.uint8) for room in rooms)):
                     raise InvalidArgument(
                         f"tensors {names[1]!r} and {names[0]!r} are tied in the target, but differ in "
@@ -102,11 +102,11 @@ class Target:
                         "as with tie_word_embeddings=False, or tie them in the trainer"
                     )
 
-    def preload(self, staged: Staged) -> None:
+    def preload(self, staged: Staged, timeout: float | None) -> None:
         """Do the part of applying that the target's tensors don't notice."""
         if not self._opened()[1].borrows:
             self._preloaded = None
-            staged.apply()
+            staged.apply(timeout)
             self._preloaded = staged
 
     def check(self, staged: Staged) -> Look:
@@ -121,14 +121,16 @@ class Target:
         staged.copy([])
         return look
 
-    def apply(self, look: Look, staged: Staged) -> None:
-        reader, binding = self._opened()
-        before, written = reader.version, False
+    def check_tensors(self, staged: Staged, timeout: float | None) -> _native.Checked | None:
+        """Pull whatever the tensors lack, so that `apply` needs no network. It is None if none is written."""
+        return None if self._preloaded is staged else staged._check(timeout)
+
+    def apply(self, look: Look, staged: Staged, checked: _native.Checked | None) -> None:
+        _, binding = self._opened()
         try:
-            if self._preloaded is not staged:
+            if checked is not None:
                 self._preloaded = None
-                staged.apply()
-            written = True
+                checked.write()
             binding.upload(look.scan)
             if look.loader is None:
                 # Autograd, and caches of derived weights, go by this count to notice a change.
@@ -137,7 +139,7 @@ class Target:
                 look.loader.load(self.keys)
             self.version = staged.version
         except BaseException:
-            if written or reader.version != before:
+            if checked is None or checked.wrote:
                 self.version = None
             raise
         if look.loader is not None:
@@ -177,5 +179,8 @@ class Target:
         else:
             reader = self._store.reader(self._model, binding.shards)
             self.close()
+        if look.loader is not None:
+            # A loader's tensors are new for every version, so they are never the base of patches.
+            reader._native.keep_mirror()
         self._open, self._preloaded = (reader, binding), None
         self._entries, self.keys, self._matched = entries, keys, info

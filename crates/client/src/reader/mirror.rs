@@ -1,0 +1,60 @@
+//! A private copy of the view, for readers whose arrays can't be patched.
+
+use std::sync::Arc;
+
+use reshard_base::Result;
+use reshard_memory::Memory;
+use reshard_plan::Destinations;
+
+use super::{
+    base::{Contents, State},
+    patches::Patches,
+    plans::Bound,
+    whole::Whole,
+};
+
+/// The view's bytes in the order of its own plan. Nothing else writes them, so their sums are trusted.
+///
+/// A copy out of it may be under way on another thread. So it is changed only where it has one owner.
+pub(super) struct Mirror {
+    pub state: Arc<State>,
+    memory: Memory,
+}
+
+impl Mirror {
+    /// A mirror of a whole version, in the memory of the `old` one if that fits.
+    pub fn of(bound: &Bound, whole: &Whole, old: Option<Arc<Self>>) -> Result<Self> {
+        let len = bound.own_plan().bytes() as usize;
+        let reused = old.and_then(Arc::into_inner).map(|old| old.memory).filter(|memory| memory.len() == len);
+        let mut memory = reused.map_or_else(|| Memory::private(len), Ok)?;
+        whole.repack(bound, &mut memory)?;
+        let sums = bound.sums(bound.in_mirror(), &Destinations::contiguous([&mut memory[..]]));
+        Ok(Self { state: Arc::new(State { contents: whole.contents.clone(), sums }), memory })
+    }
+
+    /// Brings it to the patches' target. It must lack no piece for that.
+    pub fn patch(mirror: &mut Arc<Self>, bound: &Bound, patches: &Patches) -> Result<()> {
+        if Arc::get_mut(mirror).is_none() {
+            let mut memory = Memory::private(mirror.memory.len())?;
+            memory.copy_from_slice(&mirror.memory);
+            *mirror = Arc::new(Self { state: mirror.state.clone(), memory });
+        }
+        let Self { state, memory } = Arc::get_mut(mirror).expect("it has one owner");
+        patches.write(
+            bound,
+            bound.in_mirror(),
+            &state.sums,
+            &mut Destinations::contiguous([&mut memory[..]]),
+        )?;
+        *state = patches.target.clone();
+        Ok(())
+    }
+
+    pub fn holds(&self, contents: &Contents) -> bool {
+        self.state.contents == *contents
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.memory
+    }
+}

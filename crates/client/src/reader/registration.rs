@@ -1,0 +1,60 @@
+//! A reader's standing ties to its node: its place in the host's demand, and its mappings of the node's buffers.
+
+use std::{collections::BTreeMap, os::fd::OwnedFd, sync::Arc};
+
+use parking_lot::Mutex;
+use reshard_base::Result;
+use reshard_memory::Mapping;
+use reshard_proto::message::{DataRequest, DataResponse};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::source::Source;
+use crate::local::LocalNode;
+
+/// The node's buffers, by id. Mapping one again would cost a page fault for every few pages.
+#[derive(Default)]
+pub(super) struct Mappings(Mutex<BTreeMap<u64, Arc<Mapping>>>);
+
+impl Mappings {
+    /// Maps a buffer. `live` are those that the node may hand out again.
+    pub fn open(&self, id: u64, descriptor: OwnedFd, live: &[u64]) -> Result<Arc<Mapping>> {
+        let mapped = self.0.lock().get(&id).cloned();
+        let mapping = mapped.map_or_else(|| Mapping::open(descriptor).map(Arc::new), Ok)?;
+        self.0.lock().insert(id, mapping.clone());
+        self.keep_only(live);
+        Ok(mapping)
+    }
+
+    pub fn keep_only(&self, live: &[u64]) {
+        self.0.lock().retain(|id, _| live.contains(id));
+    }
+}
+
+/// The view is in its host's demand for as long as this task has the connection.
+#[derive(Default)]
+pub(super) struct Registration(tokio::sync::Mutex<Option<AbortOnDropHandle<()>>>);
+
+impl Registration {
+    /// Registers the view, unless the node that it was registered with is still there.
+    pub async fn ensure(&self, source: &Source, node: &LocalNode) -> Result<()> {
+        let mut task = self.0.lock().await;
+        if task.as_ref().is_some_and(|task| !task.is_finished()) {
+            return Ok(());
+        }
+        let mut connection = node.connect().await?;
+        let (model, view) = (source.wanted.model.clone(), source.wanted.demand.clone());
+        node.exchange(&mut connection, &DataRequest::Register { model, view }).await?;
+        let mappings = source.mappings.clone();
+        // A buffer that the node has freed stays in memory until every reader has unmapped it.
+        let unmap_freed = async move {
+            while let Ok(Some(Ok(DataResponse::Buffers(live)))) =
+                connection.next_request::<Result<DataResponse>>().await
+            {
+                mappings.keep_only(&live);
+            }
+            mappings.keep_only(&[]);
+        };
+        *task = Some(AbortOnDropHandle::new(source.session().environment.spawn(unmap_freed)));
+        Ok(())
+    }
+}

@@ -1,0 +1,61 @@
+//! A version that was staged whole.
+
+use std::sync::Arc;
+
+use reshard_base::{Error, Result};
+use reshard_memory::Mapping;
+use reshard_plan::{ApplyPlan, Destinations, View};
+use reshard_stager::{Loan, SpillFailure, Spilled};
+
+use super::{
+    base::Contents,
+    plans::{Bound, Planned},
+    source::Hold,
+};
+
+/// Where the bytes are.
+pub(super) enum Buffer {
+    Shared(Arc<Mapping>),
+    Own(Loan),
+    Spilled(Spilled),
+}
+
+/// A buffer that has all of the view, among other bytes.
+pub(super) struct Whole {
+    pub contents: Contents,
+    pub planned: Arc<Planned>,
+    pub buffer: Buffer,
+    /// The node lends its buffer for as long as this lasts.
+    pub hold: Arc<Hold>,
+}
+
+impl Whole {
+    pub fn is_spilled(&self) -> bool {
+        matches!(self.buffer, Buffer::Spilled(_))
+    }
+
+    /// Fills the destinations of `view`, for which `apply` was planned.
+    pub fn copy(
+        &self,
+        view: &View,
+        apply: &ApplyPlan,
+        destinations: &mut Destinations<'_>,
+    ) -> Result<(), SpillFailure> {
+        let bytes: &[u8] = match &self.buffer {
+            Buffer::Shared(mapping) => mapping,
+            Buffer::Own(staging) => staging.buffer(),
+            Buffer::Spilled(file) => return file.copy(&self.hold.bound.layout, view, destinations),
+        };
+        apply.run(bytes, destinations).map_err(|error| SpillFailure { error, wrote: false })
+    }
+
+    /// Copies the view into a mirror's memory.
+    pub fn repack(&self, bound: &Bound, mirror: &mut [u8]) -> Result<()> {
+        let bytes: &[u8] = match &self.buffer {
+            Buffer::Shared(mapping) => mapping,
+            Buffer::Own(staging) => staging.buffer(),
+            Buffer::Spilled(_) => return Err(Error::full("its host had no memory to stage the view in")),
+        };
+        bound.own_plan().repack(&bound.layout, &self.planned.plan, bytes, mirror)
+    }
+}
