@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Question;
+use super::{Committed, Question};
 use crate::world::{note, world};
 
 #[derive(Default)]
@@ -34,13 +34,18 @@ pub(super) fn latest(&Question { model, floor, .. }: &Question, number: u64) {
     seen(model, number);
 }
 
-/// The newest version that exists may be below the latest, but only by versions that were removed.
-pub(super) fn newest(question: &Question, number: u64) {
-    let model = question.model;
-    let is_there = |higher: &u64| {
-        super::committed(model, *higher).is_some_and(|version| version.was_there_throughout(question))
-    };
-    let passed_over = (number + 1..=question.floor).find(is_there);
-    require!(Order, passed_over.is_none(), "{number} isn't the newest of {model:?}: {passed_over:?} exists");
+/// The newest version that exists may be below the latest, but at some moment of the call none above it was there.
+pub(super) fn newest(&Question { model, asked, .. }: &Question, number: u64) {
+    let world = world();
+    let history = world.judge.history.borrow();
+    let above = history.range((model.to_owned(), number + 1)..=(model.to_owned(), u64::MAX));
+    let above = above.map(|(_, version)| version);
+    let is_there =
+        |version: &Committed, at| version.time < at && version.hidden.is_none_or(|hidden| hidden > at);
+    // The last of them can only have gone as one was hidden.
+    let mut moments =
+        above.clone().filter_map(|version| version.hidden).filter(|at| *at > asked).chain([asked]);
+    let was_newest = moments.any(|at| !above.clone().any(|version| is_there(version, at)));
+    require!(Order, was_newest, "version {number} was never the newest of {model:?} during the call");
     seen(model, number);
 }
