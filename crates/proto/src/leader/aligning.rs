@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 
 use super::{Call, Step};
 use crate::{
-    catalog::NewGroup,
+    VersionInfo,
+    catalog::{Catalog, NewGroup},
     message::{CatalogResponse, Closing},
+    rejoin::Footing,
 };
 
 /// The steps at which the ranks of one publish are.
@@ -40,7 +42,8 @@ impl Alignment {
     pub fn answer(&mut self, step: &mut Step, group: &NewGroup, closings: &BTreeMap<u32, Closing>) {
         let Some(ahead) = self.ahead.filter(|_| !self.calls.is_empty()) else { return };
         let newest = step.catalog.models.get(&group.model).and_then(|model| model.visible().next_back());
-        let newest = newest.map(|version| &version.info).filter(|info| info.run == group.run);
+        let newest =
+            newest.map(|version| &version.info).filter(|info| is_of_launch(step.catalog, info, group));
         for (call, behind) in self.calls.extract_if(.., |_, own| *own < ahead) {
             let saved_as = newest.filter(|info| info.step == Some(behind)).map(|info| info.number);
             step.reply(call, Ok(CatalogResponse::Behind { ahead, saved_as }));
@@ -51,4 +54,15 @@ impl Alignment {
             }
         }
     }
+}
+
+/// Whether the ranks of `group` published this version. A later launch may have the same run name and the same steps,
+/// but its first group starts together, as no group does that reopens after a failure.
+fn is_of_launch(catalog: &Catalog, version: &VersionInfo, group: &NewGroup) -> bool {
+    let first = version.publish.group;
+    let mut since = catalog.groups.range(first + 1..).map(|(_, later)| &later.sealed);
+    let starts_afresh = |later: &NewGroup| {
+        (&later.model, &later.run, later.footing) == (&group.model, &group.run, Footing::Together)
+    };
+    version.run == group.run && catalog.groups.contains_key(&first) && !since.any(starts_afresh)
 }

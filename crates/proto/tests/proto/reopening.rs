@@ -91,3 +91,20 @@ fn a_rank_from_an_earlier_attempt_neither_joins_nor_disturbs_the_restarted_ones(
     rig.pass(20, &[]);
     assert_eq!(rig.reply(waiting), None);
 }
+
+#[test]
+fn a_step_that_an_earlier_launch_saved_under_the_same_run_name_is_not_this_ones() {
+    let mut rig = Rig::with_group(2);
+    (0..2).for_each(|rank| _ = rig.send(closing(FIRST, rank, [1, 2], at(10))));
+    rig.confirm_all();
+    (0..2).for_each(|rank| _ = rig.send(opening("a", rank, 2, u64::from(rank) + 10)));
+    for rank in 0..2 {
+        let mut progress = Progress::new(2, Footing::Together);
+        progress.fail_publish(u64::from(rank) + 1);
+        rig.send(reopening(rank, u64::from(rank) + 20, &progress));
+    }
+    let publish = PublishId { group: 3, sequence: 0 };
+    rig.send(CatalogRequest::Align { publish, rank: 1, step: 12 });
+    let answer = rig.ask(CatalogRequest::Align { publish, rank: 0, step: 10 });
+    assert_eq!(answer, Ok(CatalogResponse::Behind { ahead: 12, saved_as: None }));
+}
