@@ -1,51 +1,78 @@
-# Simulating the protocol
+# Simulating the product
 
 ## The problem
 
-The catalog and its leader are state machines with no I/O, and their bugs need rare orders of events: a retry that
-meets a fresh leader, an entry that commits after its proposer has gone. Real processes seldom reach such orders,
-and can't replay them.
+The bugs of a commit, a hold or a repair need rare orders of events: a retry that meets a fresh leader, an entry that
+commits after its proposer has gone. Real processes seldom reach such orders, and can't replay them.
+
+The first simulation ran the real catalog and leader among models of the writer, the stager and the store. The models
+drifted: their writer gave up on unreachable stores after 30 s, and the real one after 120 s. A bug in the real ones
+could never show, and the delta path was about to be rewritten.
 
 ## Options
 
 | Option | Verdict |
 |---|---|
-| The real node and client over a simulated network | Not tried. They use memfds, blocking threads, files and the kernel's random numbers, and each would need a seam. `reshard chaos` covers that code instead. |
-| Clients written as event-driven state machines | Not tried. The real writer is async code, and a model in another style is hard to compare with it. |
-| **The real state machines, with async models of the rest on Tokio's paused clock** | Chosen. The modelled writer and reader read like the real ones. |
+| The real state machines, with async models of the rest | The first choice. It was cheap, 0.22 s a seed, and drifted. |
+| Clients written as event-driven state machines | Not tried. It would have meant rewriting the writer and the reader. |
+| A runtime for each process, stepped in turn, as turmoil does | Not tried. Every process would be stepped through each of about 200,000 idle milliseconds. |
+| Replacing `getrandom` and the clock at link time | Not tried. It needs no seams, but Tokio mixes a process-wide counter into its seeds, so parallel runs wouldn't replay. |
+| **The real client and node on one paused Tokio runtime, behind four seams** | Chosen. A seed takes about 1.8 s of CPU. |
 
-Real: `Catalog` and its encoding, `Leader`, placement, layouts, plans, the pull `Scheduler`, seals and the delta kernel.
-Modelled: Raft's log (which has [its own simulation](voter-recovery.md)), links, disks, processes, stores, writers and
-stagers. A run stays deterministic through one thread, one generator, ordered maps and `biased` selects. A test compares
-the fingerprints of two runs of the same seeds.
+| Seam | The product's | The simulation's |
+|---|---|---|
+| `Environment`: tasks, blocking work, randomness, surroundings | The process | A set of tasks that is paused and killed together |
+| `Transport` and `Link`, under frames, keepalives and patience | Sockets, TLS and the handshake | Queues that delay, lose, duplicate, damage and partition, and pass descriptors |
+| `Disk` | A folder | Files with a page cache, which tear, fill up, flip bits and go back in time |
+| `Consensus` | Raft, which has [its own simulation](voter-recovery.md) | One log, with proposals in doubt and leaders that learn late |
 
 Each seed picks 3 to 6 stores, rates of loss, delay, duplication and damage, and a pace of faults. It has 90 s of faults
 on two models, then must recover with no help. About 15% of the seeds destroy copies faster than repair replaces them.
 Those may lose versions, but every other check applies.
 
+## Replaying a seed
+
+A test compares the fingerprints of two runs of the same seeds. Clippy keeps other clocks, generators, spawns and hash
+maps out of the four crates that the simulation runs.
+
+- Tokio's `select!` and `watch` draw from a generator that only an unstable flag can seed. So every `select!` is
+  `biased`, and each wake goes through a dispatcher that sorts the woken tasks and then shuffles them by the seed.
+- The first two runs still parted after 7 s. The pool of idle connections was a `HashMap`, in a crate that the lint
+  doesn't cover. Nothing iterated over it, but dropping it closed the connections in a random order.
+
+## Judging real stores
+
+A judge asks one function which extents a machine could give. It opens a copy of the disk's synced part and verifies
+every file. A freed file lingers with its header, so a file counts only while the store lists it too. Frees are found by
+comparing a store's inventory after each step of its node. The ids of holds and publishes, which the client doesn't
+show, are read off the wire.
+
+A blocking write is one step, so no crash could fall inside it. The disk therefore keeps, now and then, its state in
+the middle of a write, and the node is crashed back to that state before anything has heard of the write.
+
+The models could skip a delta or apply it twice. The real code can't be told to, so links now replace a payload with an
+earlier one of its length, or blank its end, and readers' arrays are put back to the version before.
+
+A hold lapsed under a reader in none of the first 100 seeds: the real reader renews its hold itself when its node is
+silent. Lagging readers now sometimes have their whole machine paused for 30 to 70 s, which gave 5 lapses.
+
 ## Results
-
-Seeds 0 to 4999 show no violation. They took 18.5 minutes of CPU time on a busy machine, in the test profile.
-
-| In 5,000 seeds | Count |
-|---|---|
-| Versions committed, read, deleted | 270,353, 704,772, 233,047 |
-| Elections; proposals lost; proposals committed by the next leader | 46,367; 17,428; 17,443 |
-| Requests to a deposed leader | 850,444 |
-| Crashes, pauses, partitions | 92,648, 37,431, 35,799 |
-| Wipes, rollbacks, damaged copies found, copies repaired | 8,312, 4,186, 29,396, 241,634 |
-| Deltas; missed; doubled | 3,610,699; 28,943; 27,510 |
 
 `cargo test` runs 100 seeds, and fails too if they miss any kind of fault. They catch each bug in
 `testing/mutants/sim-*.patch`:
 
-| Bug | Seeds that fail, of 100 | Checker |
+| Bug | Seeds that fail, of the first 32 | Checker |
 |---|---|---|
-| Ranks of two launches form one group | 14 | Reading |
-| A deposed leader answers `latest` | 22 | Order |
-| A held version is deleted | 98 | Deletion in 85; 13 end first as Progress failures, such as a panic |
-| A failed confirmation counts, so one copy is acknowledged | 53 | Saving |
-| Uncommitted extents are freed after 10 s | 18 | Deletion in 16, Saving in 2 |
+| The writer reports a failure without asking for the outcome | 8 | Refusals |
+| The stager ignores a parcel's checksum | 14 | Reading |
+| The store keeps an extent that was damaged on its way | 15 | Saving in 14, Reading in 1 |
+| Ranks of two launches form one group | 4 | Reading |
+| Reopened ranks are taken to be in step | 16 | Reading |
+| A deposed leader answers `latest` | 7 | Order in 6 |
+| A held version is deleted | 29 | Deletion in 24 |
+| A failed confirmation counts, so one copy is acknowledged | 22 | Saving |
+| Uncommitted extents are freed after 10 s | 8 | Deletion in 7, Saving in 1 |
+| A moved copy is freed without checking the holders | 1 | Saving |
 
 ## Bugs
 
@@ -57,6 +84,8 @@ Seeds 0 to 4999 show no violation. They took 18.5 minutes of CPU time on a busy 
 | An inventory that was overtaken, or sent to a deposed leader, stayed stale until the store next changed. | Reading the code | The leader asks again every 15 s. |
 | Two copies whose stores came back on one host stayed there. | Reading the code | Repair parts them. |
 | A removed store stayed in the status for two minutes, as a stager that is down. | Wiping real nodes in turn | The leader forgets it with the entry. |
+| A relaunch under the same run name, one step behind after reopening, was told that its step was saved. The version was the earlier launch's. | 2 of the first 750 seeds with the real writer. The model had ignored that answer. | The version counts only if no group of that run has started afresh since. |
+| Each connection's task took 187,480 bytes, because nested futures are stored more than once. | The simulation's stack overflowed | Long work is boxed, which leaves 7,888. |
 
 A wrong guess: the simulation was expected to find the stale inventory, and 1,200 seeds passed without the fix. The
 likely reason is that the last launch makes every store report again. Copies are now also checked before that launch,
@@ -78,7 +107,8 @@ The test bounds all but the last column.
 
 ## Limits
 
-- A bug in the real client, store or stager isn't seen here, and the models must be kept in step with them by hand.
-  They leave out racing a slow store, memory budgets and the buffers shared with readers.
+- TLS, the handshake, the node's folder, the spill file and the system calls behind `Disk` don't run here. A sync that is missing
+  from those calls is for `reshard chaos` to find.
+- Links take every write whole, so nothing waits for bandwidth. Memory budgets are never reached.
 - For voters, promise 6 is checked only as far as rebuilding the catalog from an old or missing snapshot.
-- Extents have 256 bytes, so each has one chunk and one parcel.
+- Extents have 1,024 bytes, so each has one chunk and one parcel.
