@@ -6,6 +6,7 @@ reshard bench halvard --rank-command "$(which python) $PWD/bench/scripts/python_
 import json
 import math
 import os
+import random
 import sys
 import time
 from collections.abc import Iterator
@@ -21,6 +22,8 @@ from reshard._dtypes import numpy_dtype
 
 # How many elements' data is made at a time.
 BATCH_ELEMENTS = 1 << 16
+# The share of a version's changes that falls on elements that change in every version.
+RESTLESS_SHARE = 1 / 16
 
 
 def scramble(keys: np.ndarray, *salts: int) -> np.ndarray:
@@ -29,6 +32,30 @@ def scramble(keys: np.ndarray, *salts: int) -> np.ndarray:
         keys = (keys + np.uint64(salt)) * np.uint64(0xD6E8FEB86659FD93)
         keys ^= keys >> np.uint64(32)
     return keys
+
+
+def uniform(keys: np.ndarray, salt: int) -> np.ndarray:
+    """A number between 0 and 1 for each key."""
+    return (scramble(keys, salt, 0) >> np.uint64(11)) / 2**53
+
+
+def generations(keys: np.ndarray, version: int, fraction: float) -> np.ndarray:
+    """How often each element has changed by `version`."""
+    restless, phases = fraction * RESTLESS_SHARE, uniform(keys, 1)
+    calm = np.floor((version * (fraction - restless) + phases) / (1 - restless))
+    return np.where(phases < 1 - restless, calm, version).astype(np.uint64)
+
+
+def steps(keys: np.ndarray) -> np.ndarray:
+    """Each element's step: 1 (85%), 2 to 7 (13%) or 8 to 127 (2%), with either sign."""
+    sizes = np.interp(uniform(keys, 2), [0, 0.85, 0.98, 1], [1, 2, 8, 128]).astype(np.int64)
+    return np.where(uniform(keys, 3) < 0.5, sizes, -sizes).view(np.uint64)
+
+
+def weights(keys: np.ndarray) -> np.ndarray:
+    """Normal numbers, by the Box-Muller transform."""
+    normal: np.ndarray = np.sqrt(-2 * np.log1p(-uniform(keys, 4))) * np.cos(math.tau * uniform(keys, 5))
+    return normal * 0.02
 
 
 class Part:
@@ -59,13 +86,18 @@ class Part:
         for at in range(0, len(self.indices), step):
             tensors = scramble(self.indices[at : at + step, None], self.data["seed"], self.spec["entry"])
             keys = tensors + self.positions
-            values = scramble(keys, version, 0)
-            if (fraction := self.data["changed_fraction"]) < 1:
-                values = scramble(keys, 1, 0)
-                for later in range(2, version + 1):
-                    changed = scramble(keys, later, 1, 0) < np.uint64(fraction * 2**64)
-                    values[changed] = scramble(keys[changed], later, 0)
+            changes = generations(keys, version, self.data["changed_fraction"])
+            if self.data["changes"] == "steps":
+                values = weights(keys).astype(self.arrays.dtype).view(self.bits.dtype) + changes * steps(keys)
+            else:
+                values = scramble(scramble(keys, 6, 0) + changes, 0, 0)
             yield self.bits[at : at + step], values.astype(self.bits.dtype)
+
+    def changed_elements(self, version: int, earlier: int | None) -> int:
+        if earlier is None:
+            return self.bits.size
+        pairs = zip(self.batches(version), self.batches(earlier), strict=True)
+        return sum(int(np.count_nonzero(new != old)) for (_, new), (_, old) in pairs)
 
 
 class Rank:
@@ -77,7 +109,9 @@ class Rank:
             node=not setup["no_node"], delta=not setup["no_delta"], timeout=self.timeout
         )
         self.parts = [Part(spec, setup["data"]) for spec in setup["parts"]]
+        self.data, self.reading = setup["data"], setup["reader"]
         self.failed, self.reported_bytes = False, 0
+        self.checked: int | None = None
 
     def open(self) -> object:
         shards = [shard for part in self.parts for shard in part.shards()]
@@ -88,10 +122,23 @@ class Rank:
         return "ready"
 
     def prepare(self, version: int) -> object:
+        if self.launch or self.checked is None:
+            self.fill(version)
+            return "ready"
+        dice = random.Random(f"{self.data['seed']} {self.reading['rank']} {version}")
+        lot, arrays = dice.random(), [part.bits for part in self.parts if part.bits.size]
+        if lot < self.data["spoiled_fraction"] / 2:
+            self.fill(version)
+        elif lot < self.data["spoiled_fraction"] and arrays:
+            bits = dice.choice(arrays)
+            bits.flat[dice.randrange(bits.size)] ^= 1
+        return "ready"
+
+    def fill(self, version: int) -> None:
+        """Give a writer the version's bits, and a reader their complement."""
         for part in self.parts:
             for bits, expected in part.batches(version):
                 bits[:] = expected if self.launch else ~expected
-        return "ready"
 
     def publish(self, at_ns: int) -> object:
         time.sleep(max(0, at_ns - time.monotonic_ns()) / 1e9)
@@ -119,14 +166,19 @@ class Rank:
         return {"read": {"called_ns": called, "staged_ns": arrived, "applied_ns": applied}}
 
     def check(self, version: int) -> object:
-        verified = wrong = 0
-        for part in [] if self.failed else self.parts:
-            for bits, expected in part.batches(version):
-                verified += bits.nbytes
-                wrong += int(np.count_nonzero((bits ^ expected).view(np.uint8)))
+        found = dict.fromkeys(["verified_bytes", "wrong_bytes", "changed_bytes", "changed_elements"], 0)
+        if not self.failed:
+            for part, counted in zip(self.parts, self.reading["counted"], strict=True):
+                for bits, expected in part.batches(version):
+                    found["verified_bytes"] += bits.nbytes
+                    found["wrong_bytes"] += int(np.count_nonzero((bits ^ expected).view(np.uint8)))
+                changed = part.changed_elements(version, self.checked) if counted else 0
+                found["changed_elements"] += changed
+                found["changed_bytes"] += changed * part.bits.itemsize
+            self.checked = version
         received = self.store.traffic().received - self.reported_bytes
         self.reported_bytes += received
-        return {"checked": {"verified_bytes": verified, "wrong_bytes": wrong, "received_bytes": received}}
+        return {"checked": {**found, "received_bytes": received}}
 
 
 def answer(reply: object) -> None:

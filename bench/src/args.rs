@@ -71,6 +71,9 @@ pub struct BenchArgs {
     /// Make the run's folder, with the nodes' data and all logs, inside DIR [default: the temporary folder]
     #[arg(long)]
     pub(crate) dir: Option<PathBuf>,
+    /// First measure each machine's memory, disk and link rates, and report them too
+    #[arg(long)]
+    pub(crate) probe: bool,
     /// Keep the run's folder
     #[arg(long)]
     pub(crate) keep: bool,

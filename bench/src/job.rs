@@ -64,6 +64,16 @@ impl Job {
         }
     }
 
+    /// Whether a node is down after `version`, and returns in a later one.
+    pub fn has_absentee_after(&self, version: u64) -> bool {
+        let mut later = self
+            .workload
+            .faults
+            .iter()
+            .filter(|fault| (version + 1..=self.workload.versions).contains(&fault.version));
+        later.any(|fault| fault.killed_before().is_some_and(|killed_before| killed_before <= version))
+    }
+
     /// How long one call of a rank or a node may take. A fault may hold it up for as long as it lasts.
     pub fn timeout(&self) -> Duration {
         let longest_fault_ms = self.workload.faults.iter().map(|fault| fault.for_ms).max().unwrap_or(0);

@@ -175,6 +175,16 @@ mod tests {
     }
 
     #[test]
+    fn an_eighth_of_the_real_job_has_its_bytes_on_each_host() {
+        let (eighth, real) = (topology("halvard-real-eighth", None), topology("halvard-real", None));
+        assert_eq!((eighth.hosts.len(), real.hosts.len()), (12, 96));
+        for (place, host) in eighth.hosts.iter().enumerate() {
+            let ratio = host.array_bytes as f64 / real.hosts[8 * place].array_bytes as f64;
+            assert!((0.98..1.02).contains(&ratio), "{host:?}");
+        }
+    }
+
+    #[test]
     fn few_stores_are_joined_by_a_spare_voter_and_can_set_the_bound() {
         let bulk = topology("bulk", None);
         assert_eq!((bulk.select(Host::is_store), bulk.select(Host::is_voter)), (vec![0, 1], vec![0, 1, 2]));

@@ -4,15 +4,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::values::{Block, Found, Progress, Task, Values};
+use super::{
+    tables::SPAN,
+    values::{Buffer, Progress, Values},
+};
 use crate::workload::{Changes, Part, mix};
 
-/// How many elements are made or checked at a time. Their positions stay in the nearest cache.
-const BLOCK: usize = 2048;
-/// Positions are written this many at a time, so that a short row needs no loop for its tail.
-const STRIDE: usize = 16;
-/// The positions that fit in 32 bits. Each such span of a tensor has its positions scrambled another way.
-const SPAN: u64 = 1 << 32;
 /// 2^64 over the golden ratio. Its multiples spread evenly, however few are taken.
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -34,15 +31,33 @@ pub enum Spoiling {
     Everything,
 }
 
+/// What a check found.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Found {
+    pub wrong_bytes: u64,
+    /// The elements that should differ from the earlier version, and their bytes.
+    pub changed_elements: u64,
+    pub changed_bytes: u64,
+}
+
+impl std::ops::AddAssign for Found {
+    fn add_assign(&mut self, other: Self) {
+        self.wrong_bytes += other.wrong_bytes;
+        self.changed_elements += other.changed_elements;
+        self.changed_bytes += other.changed_bytes;
+    }
+}
+
 impl Data {
     /// Fills `array`, which is `part`'s box of tensor `index`, with `version`.
     pub fn make(&self, version: u64, part: &Part, index: u64, array: &mut [u8]) {
-        self.run(Task::Write(0), version, part, index, array);
+        self.run(Task::Make, version, part, index, array);
     }
 
     /// Makes every byte of `array` differ from `version`.
     pub fn poison(&self, version: u64, part: &Part, index: u64, array: &mut [u8]) {
-        self.run(Task::Write(u8::MAX), version, part, index, array);
+        self.make(version, part, index, array);
+        array.iter_mut().for_each(|byte| *byte = !*byte);
     }
 
     /// Compares `array` with `version`, and counts what has changed since `earlier`: all, if there is none.
@@ -73,14 +88,97 @@ impl Data {
 
     fn run(&self, task: Task, version: u64, part: &Part, index: u64, array: &mut [u8]) -> Found {
         let values = Values::new(mix(mix(self.seed, part.entry), index), part.dtype, self.changes);
-        let (progress, width) = (Progress::new(version, self.changed_fraction), part.dtype.bytes() as usize);
-        let (mut walk, mut buffer, mut total) = (Walk::new(part), [0; BLOCK + STRIDE], Found::default());
-        for bytes in array.chunks_mut(BLOCK * width) {
-            let positions = walk.take(bytes.len() / width, &mut buffer);
-            total += Block { values, positions, progress }.run(task, bytes);
+        let progress = Progress::new(version, self.changed_fraction);
+        let pass = Pass { task, values, progress, part };
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the processor has the instructions that the function is compiled for.
+            return unsafe { pass.run_with_avx2(array) };
         }
-        total
+        pass.run(array)
     }
+}
+
+#[derive(Clone, Copy)]
+enum Task {
+    Make,
+    /// Compare the array with its version, and that version with this earlier one.
+    Check(Progress),
+}
+
+/// One pass over one array.
+struct Pass<'a> {
+    task: Task,
+    values: Values,
+    progress: Progress,
+    part: &'a Part,
+}
+
+impl Pass<'_> {
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "avx2")]
+    fn run_with_avx2(&self, array: &mut [u8]) -> Found {
+        self.run(array)
+    }
+
+    #[inline(always)]
+    fn run(&self, array: &mut [u8]) -> Found {
+        match (self.part.dtype.bytes(), self.values.takes_steps()) {
+            (1, false) => self.run_as::<1, false>(array),
+            (2, false) => self.run_as::<2, false>(array),
+            (4, false) => self.run_as::<4, false>(array),
+            (_, false) => self.run_as::<8, false>(array),
+            (1, true) => self.run_as::<1, true>(array),
+            (2, true) => self.run_as::<2, true>(array),
+            (4, true) => self.run_as::<4, true>(array),
+            (_, true) => self.run_as::<8, true>(array),
+        }
+    }
+
+    #[inline(always)]
+    fn run_as<const WIDTH: usize, const STEPS: bool>(&self, array: &mut [u8]) -> Found {
+        let (mut walk, mut found) = (Walk::new(self.part), Found::default());
+        let mut buffers = [[[0; WIDTH]; 2 * SPAN]; 2];
+        for block in array.as_chunks_mut::<WIDTH>().0.chunks_mut(SPAN) {
+            let len = block.len();
+            let Task::Check(earlier) = self.task else {
+                let buffer = std::array::from_mut(&mut buffers[0]);
+                self.fill::<WIDTH, STEPS, 1>(&mut walk, len, [self.progress], buffer);
+                block.copy_from_slice(&buffers[0][..len]);
+                continue;
+            };
+            self.fill::<WIDTH, STEPS, 2>(&mut walk, len, [self.progress, earlier], &mut buffers);
+            let (expected, before) = (&buffers[0][..len], &buffers[1][..len]);
+            found.changed_elements += differences(expected, before);
+            if block != expected {
+                found.wrong_bytes += differences(block.as_flattened(), expected.as_flattened());
+            }
+        }
+        Found { changed_bytes: found.changed_elements * WIDTH as u64, ..found }
+    }
+
+    /// Puts each version's next `len` elements at the start of its buffer.
+    #[inline(always)]
+    fn fill<const WIDTH: usize, const STEPS: bool, const VERSIONS: usize>(
+        &self,
+        walk: &mut Walk,
+        len: usize,
+        versions: [Progress; VERSIONS],
+        buffers: &mut [Buffer<WIDTH>; VERSIONS],
+    ) {
+        let mut filled = 0;
+        while filled < len {
+            let (position, taken) = walk.take(len - filled);
+            self.values.fill::<WIDTH, STEPS, VERSIONS>((position, taken), &versions, (buffers, filled));
+            filled += taken;
+        }
+    }
+}
+
+/// In how many places two blocks differ. The count is narrow so that a vector holds many.
+#[inline(always)]
+fn differences<T: PartialEq>(left: &[T], right: &[T]) -> u64 {
+    left.iter().zip(right).fold(0u16, |count, (left, right)| count + u16::from(left != right)).into()
 }
 
 /// Goes through a box in row-major order, as runs that are contiguous in the whole tensor.
@@ -112,28 +210,20 @@ impl Walk {
         }
     }
 
-    /// The positions of the next `count` elements.
-    fn take<'a>(&mut self, count: usize, buffer: &'a mut [u32; BLOCK + STRIDE]) -> &'a [u32] {
-        let mut filled = 0;
-        while filled < count {
-            let position = self.run_start + self.taken_of_run;
-            let len =
-                (self.run_len - self.taken_of_run).min(SPAN - position % SPAN).min((count - filled) as u64);
-            let first = (position as u32).wrapping_add((position / SPAN).wrapping_mul(GOLDEN) as u32);
-            let mut next: [u32; STRIDE] = std::array::from_fn(|lane| first.wrapping_add(lane as u32));
-            for positions in &mut buffer[filled..].as_chunks_mut().0[..(len as usize).div_ceil(STRIDE)] {
-                *positions = next;
-                next = next.map(|position| position.wrapping_add(STRIDE as u32));
-            }
-            filled += len as usize;
-            self.taken_of_run += len;
-            if self.taken_of_run == self.run_len {
-                self.next_run();
-            }
+    /// The first position and the number of the next elements, at most `most`, that lie in one run and one span.
+    #[inline(always)]
+    fn take(&mut self, most: usize) -> (u64, usize) {
+        let position = self.run_start + self.taken_of_run;
+        let len =
+            (self.run_len - self.taken_of_run).min(SPAN as u64 - position % SPAN as u64).min(most as u64);
+        self.taken_of_run += len;
+        if self.taken_of_run == self.run_len {
+            self.next_run();
         }
-        &buffer[..count]
+        (position, len as usize)
     }
 
+    #[inline(always)]
     fn next_run(&mut self) {
         self.taken_of_run = 0;
         for axis in &mut self.axes {
@@ -214,6 +304,107 @@ mod tests {
                     "{changed} changed at {fraction} after version {version}"
                 );
             }
+        }
+    }
+
+    /// The bf16 elements of a tensor that takes steps.
+    fn stepped(version: u64) -> Vec<u16> {
+        let (part, mut array) =
+            (part(Element::Bf16, &[2000, 1000], &[0, 0], &[2000, 1000]), vec![0; 4_000_000]);
+        Data { changes: Changes::Steps, ..data(0.02) }.make(version, &part, 0, &mut array);
+        array.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect()
+    }
+
+    /// The position and the step of each element that changes after `version`.
+    fn steps_after(version: u64) -> Vec<(usize, i16)> {
+        let steps = stepped(version + 1)
+            .into_iter()
+            .zip(stepped(version))
+            .map(|(new, old)| new.wrapping_sub(old) as i16);
+        steps.enumerate().filter(|&(_, step)| step != 0).collect()
+    }
+
+    #[track_caller]
+    fn assert_near(value: f64, expected: f64, tolerance: f64) {
+        assert!((value - expected).abs() <= tolerance, "{value} is not {expected} ± {tolerance}");
+    }
+
+    #[test]
+    fn steps_start_from_normal_weights_and_have_their_distribution() {
+        let weights: Vec<f64> =
+            stepped(1).into_iter().map(|bits| f32::from_bits(u32::from(bits) << 16).into()).collect();
+        for (deviations, expected) in [(1.0, 0.683), (2.0, 0.954), (5.0, 1.0)] {
+            let within = weights.iter().filter(|weight| weight.abs() < deviations * 0.02).count();
+            assert_near(within as f64 / 2e6, expected, 0.02);
+        }
+        for version in [1, 53, 5000] {
+            let steps = steps_after(version);
+            let share = |sizes: std::ops::RangeInclusive<i16>| {
+                steps.iter().filter(|(_, step)| sizes.contains(step)).count() as f64 / steps.len() as f64
+            };
+            assert_near(steps.len() as f64 / 2e6, 0.02, 0.0005);
+            assert_near(share(1..=127), 0.5, 0.015);
+            assert_near(share(-1..=1), 0.85, 0.01);
+            assert_near(share(-7..=7), 0.98, 0.004);
+            assert_eq!(share(-127..=127), 1.0);
+            let next: std::collections::HashMap<_, _> = steps_after(version + 1).into_iter().collect();
+            let again = steps.iter().filter(|(position, _)| next.contains_key(position)).count();
+            assert_near(again as f64 / steps.len() as f64, 1.0 / 16.0, 0.01);
+        }
+    }
+
+    #[test]
+    fn the_changes_leave_a_codec_nothing_to_gain() {
+        let steps = steps_after(7);
+        let gaps: Vec<usize> = steps.windows(2).map(|pair| pair[1].0 - pair[0].0).collect();
+        // Independent positions have geometric gaps, whose entropy at 2% is 7.07 bits.
+        let mut counts = std::collections::HashMap::<_, f64>::new();
+        gaps.iter().for_each(|gap| *counts.entry(gap).or_default() += 1.0 / gaps.len() as f64);
+        assert_near(counts.values().map(|share| -share * share.log2()).sum(), 7.07, 0.04);
+        let distinct: std::collections::HashSet<_> = gaps.windows(6).collect();
+        assert!(gaps.len() - distinct.len() < 20, "runs of gaps repeat");
+    }
+
+    #[test]
+    fn a_check_counts_exactly_what_changed_and_vectors_agree_with_portable_code() {
+        let dtypes = [Element::Bool, Element::F8E4m3, Element::F16, Element::F32, Element::I64];
+        for (dtype, changes) in
+            dtypes.into_iter().flat_map(|dtype| [(dtype, Changes::Random), (dtype, Changes::Steps)])
+        {
+            let (data, part) =
+                (Data { changes, ..data(0.1) }, part(dtype, &[90, 1500], &[3, 1000], &[80, 34]));
+            let [old, mut new] = [3, 5].map(|version| {
+                let mut array = vec![0; part.box_bytes() as usize];
+                let (values, progress) =
+                    (Values::new(mix(mix(7, 3), 0), dtype, changes), Progress::new(version, 0.1));
+                Pass { task: Task::Make, values, progress, part: &part }.run(&mut array);
+                array
+            });
+            let width = dtype.bytes() as usize;
+            let changed_elements =
+                old.chunks(width).zip(new.chunks(width)).filter(|(old, new)| old != new).count() as u64;
+            let expected =
+                Found { wrong_bytes: 0, changed_elements, changed_bytes: changed_elements * dtype.bytes() };
+            assert_eq!(data.check(5, Some(3), &part, 0, &mut new), expected, "{dtype:?} {changes:?}");
+            assert!(changed_elements > 200);
+        }
+    }
+
+    #[test]
+    fn the_spoiled_share_of_readers_holds_in_every_version() {
+        for (spoiled_fraction, version) in
+            [0.0, 0.25, 1.0].into_iter().flat_map(|share| [(share, 2), (share, 3)])
+        {
+            let data = Data { spoiled_fraction, ..data(0.02) };
+            let share = |wanted| {
+                (0..256).filter(|&rank| data.spoiling(rank, version) == wanted).count() as f64 / 256.0
+            };
+            assert_near(
+                share(Spoiling::Nothing),
+                1.0 - spoiled_fraction,
+                0.02 * spoiled_fraction.fract().ceil(),
+            );
+            assert_near(share(Spoiling::Everything), spoiled_fraction / 2.0, 0.02);
         }
     }
 

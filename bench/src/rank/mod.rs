@@ -2,6 +2,7 @@
 
 pub mod data;
 pub mod protocol;
+mod tables;
 mod values;
 
 use std::{
@@ -10,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use data::{Data, Spoiling};
+use data::{Data, Found, Spoiling};
 use protocol::{Checked, Order, Published, Read, Reply, Setup};
 use reshard_base::{Context, Error, Result};
 use reshard_client::{
@@ -22,7 +23,6 @@ use tokio::{
     io::{AsyncBufReadExt, BufReader},
     net::unix::pipe,
 };
-use values::Found;
 
 use crate::{
     clock::now_ns,
@@ -261,5 +261,28 @@ impl Rank {
         let (result, arrays) = task.await.expect("making and checking data can't fail");
         self.arrays = Some(arrays);
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::Workload;
+
+    #[test]
+    fn spoiling_hits_nothing_or_one_element_or_every_byte() {
+        let workload = Workload::parse(include_str!("../workload/quick.json")).unwrap();
+        let data = Data { seed: 1, changed_fraction: 0.02, changes: workload.changes, spoiled_fraction: 1.0 };
+        let parts = workload.groups[0].mesh.parts(3);
+        let (bytes, counted) = (parts.iter().map(Part::bytes).sum::<u64>(), vec![true; parts.len()]);
+        let mut arrays = Arrays::new(parts).unwrap();
+        let elements = [0, bytes - 1, u64::MAX].map(|lot| (Spoiling::Element(lot), 1));
+        for (spoiling, wrong_bytes) in
+            [(Spoiling::Nothing, 0), (Spoiling::Everything, bytes)].into_iter().chain(elements)
+        {
+            arrays.each().for_each(|(part, index, array)| data.make(2, part, index, array));
+            arrays.spoil(spoiling, &data, 2);
+            assert_eq!(arrays.check(&data, 2, None, &counted).wrong_bytes, wrong_bytes, "{spoiling:?}");
+        }
     }
 }

@@ -44,11 +44,30 @@ impl Round<'_> {
         let at = self.reach(fault.phase, fault.at).await?;
         let (host, action) = (self.find(fault.node).await?, fault.action);
         let after_s = start.elapsed().as_secs_f64();
-        self.crew.on_host(host, Step::Fault { host, action, undo: false }).await?;
-        sleep(Duration::from_millis(fault.for_ms.into())).await;
+        if action != Action::Return {
+            self.inflict(host, fault).await?;
+        }
         self.crew.on_host(host, Step::Fault { host, action, undo: true }).await?;
         let name = self.crew.job.topology.hosts[host].name.clone();
         Ok(FaultReport { action, host: name, place: host, phase: fault.phase, at, after_s })
+    }
+
+    /// Kills the nodes that are down from this version on, and that return in it or in a later one.
+    pub(super) async fn kill_absentees(&self) -> Result<()> {
+        let workload = &self.crew.job.workload;
+        let due = |fault: &&Fault| {
+            fault.killed_before() == Some(self.version) && fault.version <= workload.versions
+        };
+        for fault in workload.faults.iter().filter(due) {
+            self.inflict(self.find(fault.node).await?, fault).await?;
+        }
+        Ok(())
+    }
+
+    async fn inflict(&self, host: usize, fault: &Fault) -> Result<()> {
+        self.crew.on_host(host, Step::Fault { host, action: fault.action, undo: false }).await?;
+        sleep(Duration::from_millis(fault.for_ms.into())).await;
+        Ok(())
     }
 
     /// Waits until `wanted` of the phase's bytes have moved, or the phase is over. Returns the share that

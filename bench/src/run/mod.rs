@@ -27,6 +27,7 @@ use crate::{
     rank::protocol::Order,
     share::{
         Share, all,
+        rates::Rates,
         remote::{self, Follower, Lifeline},
         step::Step,
     },
@@ -70,22 +71,27 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
         |path| File::create(path).map_err(|error| Error::invalid(format!("cannot write {path:?}: {error}")));
     let timeline = job.args.timeline.as_ref().map(create).transpose()?;
     job.args.report.as_ref().map(create).transpose()?;
+    let machines = if job.args.probe { probe(crew).await? } else { Vec::new() };
     start(crew).await?;
 
-    let (mut report, mut last) = (Report::new(job), Record::default());
+    let (mut report, mut last) = (Report { machines, ..Report::new(job) }, Record::default());
     let every_host = 0..job.topology.hosts.len();
     let mut baseline = crew.count(every_host.clone()).await?;
     let mut usage = crew.everywhere(Step::Measure).await?.usage;
-    let opening = Instant::now();
-    crew.ask(Team::Writers, Order::Open).await?;
-    report.open_writers_s = opening.elapsed().as_secs_f64();
+    report.open_writers_s = open_writers(crew).await?;
 
     for version in 1..=job.workload.versions {
         let joining =
             job.workload.groups.iter().enumerate().filter(|(_, group)| group.from_version == version);
         all(joining.map(|(group, _)| crew.ask(Team::Readers(group), Order::Open))).await?;
+        let mut reopen_writers_s = None;
+        if job.workload.relaunch_at.contains(&version) {
+            crew.everywhere(Step::RelaunchWriters { run: new_run() }).await?;
+            reopen_writers_s = Some(open_writers(crew).await?);
+        }
         last =
             Round::new(crew, version, baseline).play(usage).await.context(|| format!("version {version}"))?;
+        last.reopen_writers_s = reopen_writers_s;
         usage = last.settled_usage[1].clone();
         progress(job, format!("Version {version} of {}: {}", job.workload.versions, report.add(job, &last)));
         if let Some(path) = &job.args.report {
@@ -94,7 +100,7 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
         }
         note_failures(job, &last);
         baseline = last.counters[1].clone();
-        if !last.faults.is_empty() {
+        if !last.faults.is_empty() && !job.has_absentee_after(version) {
             crew.own
                 .cluster
                 .wait_ready(job.timeout())
@@ -108,6 +114,26 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
         file.write_all(timeline::draw(job, &last).as_bytes()).context(|| "cannot write the timeline")?;
     }
     Ok(report.all_right())
+}
+
+async fn probe(crew: &Crew<'_>) -> Result<Vec<Rates>> {
+    progress(crew.job, "Probing the machines");
+    crew.everywhere(Step::ProbeMachine).await?;
+    let mut rates = crew.everywhere(Step::ProbeLink).await?.rates;
+    rates.sort_by_key(|rates| rates.machine);
+    progress(crew.job, table::rates(&rates).trim_end());
+    Ok(rates)
+}
+
+/// Returns the seconds that it took.
+async fn open_writers(crew: &Crew<'_>) -> Result<f64> {
+    let opening = Instant::now();
+    crew.ask(Team::Writers, Order::Open).await?;
+    Ok(opening.elapsed().as_secs_f64())
+}
+
+fn new_run() -> String {
+    format!("bench-{:016x}", random_u64())
 }
 
 /// Starts the nodes, configures the model and starts the ranks.
@@ -141,7 +167,7 @@ async fn start(crew: &Crew<'_>) -> Result<()> {
         .await?;
 
     progress(job, "Starting the ranks");
-    crew.everywhere(Step::StartRanks { run: format!("bench-{:016x}", random_u64()) }).await.map(drop)
+    crew.everywhere(Step::StartRanks { run: new_run() }).await.map(drop)
 }
 
 fn note_failures(job: &Job, record: &Record) {

@@ -9,7 +9,10 @@ use super::{fault::FaultReport, round::Record};
 use crate::{
     clock::seconds,
     job::Job,
-    share::step::{Kind, Used},
+    share::{
+        rates::Rates,
+        step::{Kind, Used},
+    },
     topology::{COPIES, Host},
 };
 
@@ -26,6 +29,8 @@ pub struct Report {
     pub peak_memory_bytes: BTreeMap<Kind, u64>,
     /// How far apart the machines' clocks may have been.
     pub clock_error_s: f64,
+    /// Empty without `--probe`.
+    pub machines: Vec<Rates>,
     /// Absent until there is a second version.
     pub summary: Option<Summary>,
     pub versions: Vec<VersionReport>,
@@ -53,7 +58,7 @@ pub struct Spread {
 }
 
 impl Spread {
-    fn of(times: impl Iterator<Item = f64>) -> Option<Self> {
+    pub fn of(times: impl Iterator<Item = f64>) -> Option<Self> {
         let mut times: Vec<f64> = times.collect();
         times.sort_by(f64::total_cmp);
         let (count, worst) = (times.len(), *times.last()?);
@@ -92,6 +97,7 @@ pub struct VersionReport {
     pub faulted: bool,
     pub sync_s: Option<f64>,
     pub healthy_sync_s: Option<f64>,
+    pub reopen_writers_s: Option<f64>,
     pub commit_s: f64,
     pub commit_to_last_s: Option<f64>,
     pub trainer_blocked_s: f64,
@@ -205,7 +211,11 @@ impl VersionReport {
         let (topology, start_ns, commit_ns) = (&job.topology, record.start_ns(), record.commit_ns());
         let due = |host: &Host| record.due.iter().find(|due| host.group() == Some(due.group));
         let is_prompt = |host: usize| due(&topology.hosts[host]).is_some_and(|due| due.prompt);
-        let is_healthy = |host: usize| record.faults.iter().all(|fault| fault.place != host);
+        let from_version =
+            |host: usize| topology.hosts[host].group().map(|group| job.workload.groups[group].from_version);
+        let joins_late = |host: usize| record.version > 1 && from_version(host) == Some(record.version);
+        let is_healthy =
+            |host: usize| !joins_late(host) && record.faults.iter().all(|fault| fault.place != host);
         let last_ns = record.last_applied_ns(is_prompt);
         let healthy_last_ns = record.last_applied_ns(|host| is_prompt(host) && is_healthy(host));
         let (everyone, readers) = (topology.select(|_| true), topology.select(|host| host.group().is_some()));
@@ -218,6 +228,7 @@ impl VersionReport {
             faulted: !record.faults.is_empty(),
             sync_s: last_ns.map(|last_ns| seconds(start_ns, last_ns)),
             healthy_sync_s: healthy_last_ns.map(|last_ns| seconds(start_ns, last_ns)),
+            reopen_writers_s: record.reopen_writers_s,
             commit_s: seconds(start_ns, commit_ns),
             commit_to_last_s: last_ns.map(|last_ns| seconds(commit_ns, last_ns)),
             trainer_blocked_s: blocked.fold(0.0, f64::max),

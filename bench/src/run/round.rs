@@ -56,6 +56,8 @@ pub struct Record {
     /// At the end of the round before and of this one, so that work between two syncs counts too.
     pub settled_usage: [Vec<Used>; 2],
     pub disk_used_bytes: u64,
+    /// How long the writers took to open, if they were relaunched before this version.
+    pub reopen_writers_s: Option<f64>,
     pub clock_error_s: f64,
 }
 
@@ -91,6 +93,7 @@ impl<'a> Round<'a> {
         let teams =
             self.due.iter().map(|due| (due.team(), due.version)).chain([(Team::Writers, self.version)]);
         all(teams.map(|(team, version)| crew.ask(team, Order::Prepare { version }))).await?;
+        self.kill_absentees().await?;
         let clock_error_s = crew.align_clocks().await?;
 
         let usage_before = crew.everywhere(Step::Measure).await?.usage;
@@ -166,7 +169,7 @@ impl Record {
                 }
             }
         }
-        let readers = self.due.iter().map(|due| due.team().mesh(workload).ranks() as usize).sum::<usize>();
+        let readers = self.due.iter().map(|due| workload.groups[due.group].ranks() as usize).sum::<usize>();
         if (self.reads.len() + self.failures.len(), self.checks.len()) != (readers, readers) {
             return Err(Error::invalid(format!(
                 "not every reader read and checked version {}",

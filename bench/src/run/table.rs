@@ -6,7 +6,10 @@ use super::{
     fault::FaultReport,
     report::{Report, Spread, Summary, VersionReport},
 };
-use crate::text::{Bytes, time};
+use crate::{
+    share::rates::Rates,
+    text::{Bytes, time},
+};
 
 /// With fewer versions than this, a 99th percentile is just the worst.
 const VERSIONS_FOR_PERCENTILES: usize = 100;
@@ -56,6 +59,22 @@ fn list<K, V>(entries: &BTreeMap<K, V>, entry: impl Fn(&K, &V) -> String) -> Str
     entries.iter().map(|(key, value)| entry(key, value)).collect::<Vec<_>>().join(", ")
 }
 
+/// The median and the least of each of the machines' rates, one line each.
+pub fn rates(machines: &[Rates]) -> String {
+    let line = |title: &str, rate: fn(&Rates) -> Option<f64>| {
+        let median = Bytes(Spread::of(machines.iter().filter_map(rate))?.median as u64);
+        let least = Bytes(machines.iter().filter_map(rate).reduce(f64::min)? as u64);
+        Some(format!("{title:18} median {median}/s, least {least}/s\n"))
+    };
+    let lines = [
+        line("Copy, one core:", |rates| Some(rates.copy_one_core)),
+        line("Copy, all cores:", |rates| Some(rates.copy_all_cores)),
+        line("Synced writes:", |rates| Some(rates.disk_write)),
+        line("Link:", |rates| rates.link),
+    ];
+    lines.into_iter().flatten().collect()
+}
+
 /// The line that is printed when a version ends.
 impl fmt::Display for VersionReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -74,7 +93,16 @@ impl fmt::Display for VersionReport {
         ];
         let times = times.map(|(name, seconds)| format!("{name} {}", time(seconds)));
         let sizes = sizes.map(|(name, bytes)| format!("{name} {}", Bytes(bytes)));
-        write!(formatter, "{}; {}", times.join(", "), sizes.join(", "))
+        write!(formatter, "{}; {}", times.join(", "), sizes.join(", "))?;
+        if self.healthy_sync_s != self.sync_s {
+            write!(formatter, "; undisturbed readers done in {}", time(self.healthy_sync_s))?;
+        }
+        if self.reopen_writers_s.is_some() {
+            write!(formatter, "; new writers opened in {}", time(self.reopen_writers_s))?;
+        }
+        self.faults.iter().try_for_each(|FaultReport { action, host, at, after_s, .. }| {
+            write!(formatter, "; {action} of {host} at {at:.2}, after {}", time(*after_s))
+        })
     }
 }
 
@@ -128,6 +156,7 @@ impl fmt::Display for Report {
             }
         }
         writeln!(formatter)?;
+        formatter.write_str(&rates(&self.machines))?;
         if self.bound_s.is_some() {
             writeln!(formatter, "Link bound:        {}", time(self.bound_s))?;
         }

@@ -1,17 +1,19 @@
 //! One machine's share of a benchmark: its hosts' nodes and ranks, and the steps that it takes with them.
 
 mod rank_process;
+pub mod rates;
 pub mod remote;
 mod room;
 pub mod step;
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, net::TcpListener, time::Duration};
 
 use futures::{TryStreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rank_process::RankProcess;
-use reshard_base::{Error, Result};
-use reshard_kit::{Cluster, Usage};
+use rates::Rates;
+use reshard_base::{Context, Error, Result};
+use reshard_kit::{Cluster, Network, Usage};
 use rustix::process::Signal;
 use step::{Counters, Kind, Outcome, Step, Used};
 use tokio::{sync::Mutex as AsyncMutex, time::sleep};
@@ -19,6 +21,7 @@ use tokio::{sync::Mutex as AsyncMutex, time::sleep};
 use crate::{clock::now_ns, job::Job, text::note, topology::Team, workload::Action};
 
 const LIVENESS_POLL: Duration = Duration::from_millis(250);
+const LINK_PATIENCE: Duration = Duration::from_secs(30);
 const SLOW_SHARE: f64 = 0.1;
 
 /// What is remembered of a node, for when it can't be asked.
@@ -37,6 +40,8 @@ pub struct Share<'a> {
     teams: HashMap<Team, AsyncMutex<Vec<RankProcess>>>,
     /// For each host of this machine that has a node.
     tallies: HashMap<usize, Mutex<Tally>>,
+    /// What the first step of a probe leaves for the second.
+    probed: Mutex<Option<(Rates, Option<TcpListener>)>>,
     pub cluster: Cluster,
 }
 
@@ -54,7 +59,13 @@ impl<'a> Share<'a> {
             .local_hosts()
             .filter(|(_, host)| host.node.is_some())
             .map(|(host, _)| (host, Mutex::default()));
-        Ok(Self { job, teams: teams.collect(), tallies: tallies.collect(), cluster })
+        Ok(Self {
+            job,
+            teams: teams.collect(),
+            tallies: tallies.collect(),
+            probed: Mutex::default(),
+            cluster,
+        })
     }
 
     /// Takes a step. Several may be under way at once.
@@ -76,7 +87,13 @@ impl<'a> Share<'a> {
         match step {
             Step::Clock => outcome.clock_ns = now_ns(),
             Step::StartNodes { url } => self.cluster.start_all(url.parse()?)?,
-            Step::StartRanks { run } => self.start_ranks(&run).await?,
+            Step::StartRanks { run } => self.start_ranks(&run, |_| true).await?,
+            Step::RelaunchWriters { run } => {
+                self.team(Team::Writers)?.lock().await.clear();
+                self.start_ranks(&run, |team| team == Team::Writers).await?;
+            }
+            Step::ProbeMachine => self.probe_machine().await?,
+            Step::ProbeLink => outcome.rates.push(self.probe_link().await?),
             Step::Tell { team, order } => {
                 for rank in self.team(team)?.lock().await.iter_mut() {
                     rank.tell(&order).await?;
@@ -109,9 +126,9 @@ impl<'a> Share<'a> {
             .ok_or_else(|| Error::invalid(format!("this machine runs no node on host {host}")))
     }
 
-    async fn start_ranks(&self, run: &str) -> Result<()> {
+    async fn start_ranks(&self, run: &str, wanted: fn(Team) -> bool) -> Result<()> {
         for (place, host) in self.job.local_hosts() {
-            let Some(team) = host.team else { continue };
+            let Some(team) = host.team.filter(|&team| wanted(team)) else { continue };
             let mut ranks = self.team(team)?.lock().await;
             for rank in host.ranks.clone() {
                 ranks.push(RankProcess::spawn(self.job, &self.cluster, place, team, rank)?);
@@ -119,10 +136,36 @@ impl<'a> Share<'a> {
             // Starting thousands of ranks takes a while, and Ctrl-C and keepalives shouldn't wait for it.
             tokio::task::yield_now().await;
         }
-        for (&team, ranks) in &self.teams {
+        for (&team, ranks) in self.teams.iter().filter(|(team, _)| wanted(**team)) {
             all(ranks.lock().await.iter_mut().map(|rank| rank.set_up(self.job, team, run))).await?;
         }
         Ok(())
+    }
+
+    /// The link is probed on the port of the machine's first node, which has not started yet.
+    async fn probe_machine(&self) -> Result<()> {
+        let (machine, folder) = (self.job.network.own_machine(), self.cluster.folder().to_owned());
+        let rates = blocking(move || Rates::measure(machine, &folder)).await?;
+        let listener = match &self.job.network {
+            Network::Machines { machines, own } if machines.len() > 1 => {
+                let address = machines[*own].addresses(1)?.listen;
+                Some(TcpListener::bind(&address).context(|| format!("cannot listen on {address}"))?)
+            }
+            _ => None,
+        };
+        *self.probed.lock() = Some((rates, listener));
+        Ok(())
+    }
+
+    async fn probe_link(&self) -> Result<Rates> {
+        let (rates, listener) =
+            self.probed.lock().take().ok_or_else(|| Error::invalid("no probe has begun"))?;
+        let (Some(listener), Network::Machines { machines, own }) = (listener, &self.job.network) else {
+            return Ok(rates);
+        };
+        let next = machines[(own + 1) % machines.len()].addresses(1)?.advertise;
+        let link = blocking(move || rates::link_rate(&listener, &next, LINK_PATIENCE)).await?;
+        Ok(Rates { link: Some(link), ..rates })
     }
 
     async fn count(&self, host: usize) -> Result<Counters> {
@@ -156,8 +199,7 @@ impl<'a> Share<'a> {
     async fn disk_used_bytes(&self) -> u64 {
         let stores = self.job.local_hosts().filter(|(_, host)| host.is_store());
         let folders: Vec<_> = stores.map(|(host, _)| self.cluster.data_dir(host)).collect();
-        let measure = move || folders.iter().map(|folder| room::used_bytes(folder)).sum();
-        tokio::task::spawn_blocking(measure).await.expect("measuring a folder can't fail")
+        blocking(move || folders.iter().map(|folder| room::used_bytes(folder)).sum()).await
     }
 
     async fn measure(&self) -> Vec<Used> {
@@ -185,7 +227,7 @@ impl<'a> Share<'a> {
             Action::Slow => return self.cluster.fabric()?.throttle(host, SLOW_SHARE),
             Action::Partition => return self.cluster.fabric()?.isolate(host),
             Action::Pause => self.cluster.pause(host),
-            Action::Kill | Action::KillWipe => {
+            Action::Kill | Action::KillWipe | Action::Return => {
                 (tally.counted_before, tally.used_before) = (counters, self.node_usage(host, &tally));
                 self.cluster.kill(host);
             }
@@ -200,7 +242,7 @@ impl<'a> Share<'a> {
             Action::Slow => return self.cluster.fabric()?.throttle(host, 1.0),
             Action::Partition => return self.cluster.fabric()?.rejoin(host),
             Action::Pause => self.cluster.resume(host),
-            Action::Kill | Action::KillWipe => self.cluster.start(host)?,
+            Action::Kill | Action::KillWipe | Action::Return => self.cluster.start(host)?,
         }
         tally.frozen = None;
         Ok(())
@@ -213,6 +255,11 @@ impl Drop for Share<'_> {
         let ranks = self.teams.values_mut().flat_map(|ranks| ranks.get_mut());
         ranks.for_each(|rank| rank.process.signal(Signal::KILL));
     }
+}
+
+/// Runs `work` on a thread of its own, so that the machine goes on answering.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.expect("measuring doesn't panic")
 }
 
 /// Runs `tasks` side by side, and returns the first error as soon as there is one. Results come in any order.

@@ -6,6 +6,7 @@ use reshard_client::NodeStats;
 use reshard_kit::Usage;
 use serde::{Deserialize, Serialize};
 
+use super::rates::Rates;
 use crate::{
     rank::protocol::{Order, Reply},
     topology::Team,
@@ -20,6 +21,12 @@ pub enum Step {
     StartNodes { url: String },
     /// Start the ranks, and wait until they have connected.
     StartRanks { run: String },
+    /// Kill the writers, and start others in their place.
+    RelaunchWriters { run: String },
+    /// Measure the rates of memory and disk, and get ready for the next step.
+    ProbeMachine,
+    /// Measure the link, with all machines sending in a ring. Gives all of the machine's rates.
+    ProbeLink,
     /// Give each rank of a team an order.
     Tell { team: Team, order: Order },
     /// Wait for one reply from each rank of a team.
@@ -44,6 +51,7 @@ pub struct Outcome {
     /// One entry for each process.
     pub usage: Vec<Used>,
     pub disk_used_bytes: u64,
+    pub rates: Vec<Rates>,
 }
 
 impl Outcome {
@@ -52,6 +60,7 @@ impl Outcome {
         self.counters.extend(other.counters);
         self.usage.extend(other.usage);
         self.disk_used_bytes += other.disk_used_bytes;
+        self.rates.extend(other.rates);
     }
 }
 

@@ -104,6 +104,8 @@ impl Element {
 pub struct WritersEntry {
     pub mesh: Vec<u32>,
     pub rules: Vec<RuleEntry>,
+    #[serde(default)]
+    pub relaunch_at: Vec<u64>,
 }
 
 #[derive(Debug, Deserialize)]
@@ -124,6 +126,15 @@ pub struct ReadersEntry {
     pub ranks_per_host: u32,
     #[serde(default)]
     pub shuffled: bool,
+    pub late: Option<Late>,
+}
+
+/// The last hosts of a reader group, which join after the others.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Late {
+    pub hosts: usize,
+    pub from_version: u64,
 }
 
 #[derive(Debug, Deserialize)]
@@ -185,6 +196,14 @@ pub struct Fault {
     pub action: Action,
     pub node: Target,
     pub for_ms: u32,
+    pub down_from: Option<u64>,
+}
+
+impl Fault {
+    /// For a node that returns, the version before which it is killed.
+    pub fn killed_before(&self) -> Option<u64> {
+        (self.action == Action::Return).then(|| self.down_from.unwrap_or(self.version))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -202,6 +221,8 @@ pub enum Action {
     Pause,
     Slow,
     Partition,
+    /// The node has been killed earlier, and starts again.
+    Return,
 }
 
 impl fmt::Display for Action {

@@ -9,7 +9,7 @@ mod tests;
 use std::{collections::HashSet, fs, io::Read, path::Path, sync::Arc, time::Duration};
 
 pub use file::{Action, Changes, Element, Fault, Phase, RANKS_PER_HOST, Target};
-use file::{File, ReadersEntry, TensorEntry};
+use file::{File, Late, ReadersEntry, TensorEntry};
 pub use mesh::Mesh;
 pub use part::{Part, shards};
 use reshard_base::{Context, Error, Hash, Result};
@@ -72,15 +72,17 @@ pub struct Workload {
     pub tensor_count: u64,
     pub model_bytes: u64,
     pub writers: Mesh,
+    /// The versions before which all writers are replaced by new processes.
+    pub relaunch_at: Vec<u64>,
     pub groups: Vec<Group>,
     pub faults: Vec<Fault>,
 }
 
 /// Readers that share a mesh and a schedule.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Group {
     pub name: String,
-    pub mesh: Mesh,
+    pub mesh: Arc<Mesh>,
     /// The ranks of each of its hosts.
     pub hosts: Vec<Vec<u32>>,
     pub every: u64,
@@ -98,12 +100,29 @@ impl Group {
         Ok(Self {
             name: entry.name,
             hosts: deal(mesh.ranks(), entry.ranks_per_host, entry.shuffled.then_some(seed)),
-            mesh,
+            mesh: Arc::new(mesh),
             every: entry.every,
             lag: entry.lag.into(),
             start_delay: Duration::from_millis(entry.start_delay_ms.into()),
             from_version: entry.from_version,
         })
+    }
+
+    /// Makes a group of their own out of the hosts that join late.
+    fn split_off(&mut self, key: &str, Late { hosts, from_version }: Late) -> Result<Self> {
+        let some = (1..self.hosts.len()).contains(&hosts);
+        require(some, &format!("{key}.late.hosts"), "must be at least 1, and fewer than the group has")?;
+        require(
+            from_version > self.from_version,
+            &format!("{key}.late.from_version"),
+            "must be later than the group's",
+        )?;
+        let hosts = self.hosts.split_off(self.hosts.len() - hosts);
+        Ok(Self { name: format!("{}-late", self.name), hosts, from_version, ..self.clone() })
+    }
+
+    pub fn ranks(&self) -> u32 {
+        self.hosts.iter().map(|ranks| ranks.len() as u32).sum()
     }
 
     /// The version that the group reads when `newest` is published, if it reads then.
@@ -128,7 +147,7 @@ impl Workload {
     }
 
     pub fn readers(&self) -> u32 {
-        self.groups.iter().map(|group| group.mesh.ranks()).sum()
+        self.groups.iter().map(Group::ranks).sum()
     }
 
     pub fn parse(text: &str) -> Result<Self> {
@@ -150,23 +169,20 @@ impl Workload {
         }
         let mut groups = Vec::<Group>::new();
         for (at, entry) in file.readers.into_iter().enumerate() {
-            let unique = groups.iter().all(|group| group.name != entry.name);
-            require(unique, &format!("readers[{at}].name"), &format!("{:?} is used twice", entry.name))?;
-            groups.push(Group::new(
-                &format!("readers[{at}]"),
-                entry,
-                tensors.clone(),
-                mix(file.seed, at as u64),
-            )?);
+            let (key, late) = (format!("readers[{at}]"), entry.late);
+            let mut group = Group::new(&key, entry, tensors.clone(), mix(file.seed, at as u64))?;
+            let late = late.map(|late| group.split_off(&key, late)).transpose()?;
+            for group in [group].into_iter().chain(late) {
+                let unique = groups.iter().all(|other| other.name != group.name);
+                require(unique, &format!("{key}.name"), &format!("{:?} is used twice", group.name))?;
+                groups.push(group);
+            }
         }
+        let relaunch_at = file.writers.relaunch_at;
+        let published = relaunch_at.iter().all(|version| (2..=file.versions).contains(version));
+        require(published, "writers.relaunch_at", "each must lie between 2 and `versions`")?;
         for (at, fault) in file.faults.iter().enumerate() {
-            let published = (1..=file.versions).contains(&fault.version);
-            require(published, &format!("faults[{at}].version"), "must lie between 1 and `versions`")?;
-            require(
-                (0.0..=1.0).contains(&fault.at),
-                &format!("faults[{at}].at"),
-                "must lie between 0 and 1",
-            )?;
+            check_fault(&format!("faults[{at}]"), fault, file.versions)?;
         }
         let File { name, seed, versions, changed_fraction, changes, faults, .. } = file;
         let hash = Hash::of(text.as_bytes());
@@ -181,10 +197,37 @@ impl Workload {
             tensor_count,
             model_bytes,
             writers,
+            relaunch_at,
             groups,
             faults,
         })
     }
+}
+
+fn check_fault(key: &str, fault: &Fault, versions: u64) -> Result<()> {
+    require(
+        (1..=versions).contains(&fault.version),
+        &format!("{key}.version"),
+        "must lie between 1 and `versions`",
+    )?;
+    require((0.0..=1.0).contains(&fault.at), &format!("{key}.at"), "must lie between 0 and 1")?;
+    let Some(killed_before) = fault.killed_before() else {
+        return require(
+            fault.down_from.is_none(),
+            &format!("{key}.down_from"),
+            "goes only with the action \"return\"",
+        );
+    };
+    require(
+        fault.node != Target::Leader,
+        &format!("{key}.node"),
+        "a node that returns must be a store or a stager",
+    )?;
+    require(
+        (1..=fault.version).contains(&killed_before),
+        &format!("{key}.down_from"),
+        "must lie between 1 and `version`",
+    )
 }
 
 /// Deals ranks to hosts: in order, or at random if there is a seed.

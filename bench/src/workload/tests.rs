@@ -58,11 +58,45 @@ fn every_built_in_workload_is_valid() {
 }
 
 #[test]
+fn settings_amend_a_workload_and_ranks_are_dealt_as_it_says() {
+    let with = |settings: &[&str]| {
+        let settings: Vec<_> = settings.iter().map(|&setting| setting.to_owned()).collect();
+        Workload::parse(&amend(example().to_string(), &settings)?)
+    };
+    let in_order = with(&["readers.0.ranks_per_host=3"]).unwrap();
+    assert_eq!(in_order.groups[0].hosts, [&[0, 1, 2][..], &[3, 4, 5], &[6, 7]]);
+    let mut shuffled =
+        with(&["readers.0.ranks_per_host=3", "readers.0.shuffled=true"]).unwrap().groups[0].hosts.concat();
+    assert!(!shuffled.is_sorted());
+    shuffled.sort();
+    assert_eq!(shuffled, in_order.groups[0].hosts.concat());
+
+    assert_eq!(
+        [in_order, with(&["changed_fraction=0.99"]).unwrap()].map(|workload| workload.spoiled_fraction),
+        [1.0, 0.0]
+    );
+    for (setting, problem) in [
+        ("seed", "KEY=JSON"),
+        ("name=plain", "no JSON"),
+        ("readers.1.lag=1", "no object"),
+        ("sed=1", "unknown field"),
+    ] {
+        assert!(with(&[setting]).unwrap_err().message.contains(problem), "{setting}");
+    }
+}
+
+#[test]
 fn errors_name_the_key() {
     let cases = [
         ("", "verions", json!(3), "verions: unknown field"),
         ("", "versions", json!(0), "versions: must"),
         ("", "changed_fraction", json!(1.5), "changed_fraction: must"),
+        ("", "changes", json!("leaps"), "changes: unknown variant"),
+        ("", "spoiled_fraction", json!(2), "spoiled_fraction: must"),
+        ("/writers", "relaunch_at", json!([1]), "writers.relaunch_at: each must"),
+        ("/readers/0", "ranks_per_host", json!(0), "readers[0].ranks_per_host: must"),
+        ("/readers/0", "late", json!({"hosts": 1, "from_version": 4}), "readers[0].late.hosts: must"),
+        ("/faults/0", "down_from", json!(1), "faults[0].down_from: goes only"),
         ("/tensors/0", "dtype", json!("f12"), "tensors[0].dtype: unknown variant"),
         ("/tensors/0", "name", json!("plain"), "tensors[0].name: needs {i}"),
         ("/tensors/0", "count", json!(u64::MAX), "tensors[0].count: must"),

@@ -108,6 +108,41 @@ fn faults_strike_and_are_undone() {
 }
 
 #[test]
+fn steps_survive_spoiled_arrays_a_returning_store_a_relaunch_and_a_late_host() {
+    let mut workload = workload();
+    workload["versions"] = json!(7);
+    workload["changes"] = json!("steps");
+    workload["spoiled_fraction"] = json!(0.25);
+    workload["writers"]["relaunch_at"] = json!([5]);
+    workload["readers"][0]["late"] = json!({ "hosts": 1, "from_version": 6 });
+    workload["faults"] = json!([{ "version": 3, "down_from": 2, "phase": "publish", "at": 0, "action": "return", "node": 1, "for_ms": 0 }]);
+    let home = home_with(&workload);
+    let report = bench(&home, &["--report", "report.json"]).json();
+    assert_eq!(
+        report,
+        serde_json::from_slice::<Value>(&fs::read(home.path("report.json")).unwrap()).unwrap()
+    );
+
+    let totals = ["wrong_bytes", "failed_reads", "verified_bytes"].map(|key| report[key].as_u64().unwrap());
+    assert_eq!(totals, [0, 0, (7 + 2) * (MODEL_BYTES + 7 * 4)], "{report}");
+    assert_eq!(report["versions"][2]["faults"][0]["action"], "return");
+    assert!(
+        report["versions"][4]["reopen_writers_s"].is_f64()
+            && report["versions"][5]["reopen_writers_s"].is_null()
+    );
+    assert!(report["versions"][5]["groups"]["columns-late"].is_f64());
+    // A host's first read changes all of its demand, in which the scalar counts once.
+    let changed = |version: usize| report["versions"][version - 1]["changed_bytes"].as_u64().unwrap();
+    assert_eq!(changed(1), MODEL_BYTES);
+    for step in [changed(2), changed(5), changed(6) - MODEL_BYTES, changed(7) / 2] {
+        assert!((MODEL_BYTES / 12..MODEL_BYTES / 8).contains(&step), "{report}");
+    }
+    assert!(report["versions"][0]["disk_used_bytes"].as_u64().unwrap() >= 2 * MODEL_BYTES);
+    assert!(report["versions"][6]["stager_memory_bytes"].as_u64().unwrap() > 0);
+    assert_eq!(report["summary"]["sync_s"]["count"], 6);
+}
+
+#[test]
 fn wrong_bytes_fail_the_run() {
     // Writers get another seed than readers.
     let home = home_with(&workload());
@@ -175,13 +210,19 @@ fn machines_share_a_run_if_they_agree() {
         let shared = ["--machines", &machines, "--secret-file", "secret", "--machine"];
         thread::scope(|scope| {
             let follower = scope.spawn(|| bench(&home, &[&shared[..], &["1"], follower_options].concat()));
-            (bench(&home, &[&shared[..], &["0"]].concat()), follower.join().unwrap())
+            (bench(&home, &[&shared[..], &["0", "--probe"]].concat()), follower.join().unwrap())
         })
     };
 
     let (coordinator, follower) = run(&[]);
-    assert_all_right(&coordinator.json(), 3);
+    let report = coordinator.json();
+    assert_all_right(&report, 3);
     assert_eq!(follower.ok(), "");
+    for (machine, rate) in
+        ["copy_all_cores", "disk_write", "link"].into_iter().flat_map(|rate| [(0, rate), (1, rate)])
+    {
+        assert!(report["machines"][machine][rate].as_f64().unwrap() > 0.0);
+    }
 
     let (coordinator, follower) = run(&["--no-stagers"]);
     coordinator.fails(InvalidArgument, &["the machines differ"]);
