@@ -98,7 +98,10 @@ impl Worker {
         self.lag(staged.version()).await;
         self.disturb_array();
         let before = self.array.clone();
-        let applied = staged.apply(&mut Destinations::contiguous([&mut self.array[..]]));
+        let mut destinations = Destinations::contiguous([&mut self.array[..]]);
+        // `Staged::apply` does the same, but on a thread of its own if it has to pull.
+        let applied =
+            staged.check(&destinations, DEADLINE).await.and_then(|checked| checked.write(&mut destinations));
         self.judge(holding, staged.version(), before, applied)
     }
 
