@@ -7,7 +7,7 @@ use reshard_net::{Connection, Role};
 use reshard_proto::message::{DataRequest, DataResponse};
 
 use reshard_session::serve::{Failure, Served, reply, working};
-use reshard_store::Store;
+use reshard_store::{Offer, Store};
 
 use crate::{Node, server::require};
 
@@ -30,9 +30,13 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
     use DataRequest::*;
     match &request {
         Put { .. } => require(connection, Role::Writer)?,
-        Confirm { .. } | Repair { .. } | ReadExtent { .. } | Survey { .. } | ReadChunk { .. } => {
-            require(connection, Role::Node)?
-        }
+        Confirm { .. }
+        | Repair { .. }
+        | ReadExtent { .. }
+        | Survey { .. }
+        | ReadChunk { .. }
+        | Lineage(_)
+        | ReadDelta(_) => require(connection, Role::Node)?,
         Register { .. } | Hold { .. } if !connection.is_local() => {
             return Err(Error::invalid("a node stages only for the clients on its Unix socket").into());
         }
@@ -54,7 +58,9 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             reply(connection, DataResponse::Answer(answer), &[]).await
         }
         Put { store: id, turn, seal, durability, base } => {
-            store(node, Some(id))?.put(connection, turn, seal, durability, base).await
+            store(node, Some(id))?
+                .put(&node.session, connection, Offer { turn, seal, durability }, base)
+                .await
         }
         Confirm { store: id, publish, extents, durability } => {
             store(node, Some(id))?.confirm(publish, &extents, durability)?;
@@ -65,6 +71,8 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             reply(connection, DataResponse::Done, &[]).await
         }
         ReadExtent { id, digest } => store(node, None)?.send_extent(connection, id, digest).await,
+        Lineage(state) => store(node, None)?.send_lineage(connection, state).await,
+        ReadDelta(link) => store(node, None)?.send_delta(connection, link).await,
         Survey { id, digest } => store(node, None)?.send_remains(connection, id, digest).await,
         ReadChunk { seal, chunk } => store(node, None)?.send_chunk(connection, seal, chunk).await,
         Cut { id, name, gather, base } => store(node, None)?.cut(connection, id, name, &gather, base).await,

@@ -3,6 +3,7 @@
 
 mod attempt;
 pub mod catalog;
+pub mod chain;
 mod health;
 mod inventory;
 pub mod leader;

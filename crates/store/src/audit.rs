@@ -1,13 +1,15 @@
 //! What a store really has, for checkers that don't take its word.
 
+use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
 use reshard_memory::Budget;
-use reshard_proto::{ExtentId, salvage::Outline};
+use reshard_proto::{Durability, ExtentId, salvage::Outline};
 use reshard_session::Environment;
 
 use super::{
     Disk, Store,
     file::{Files, Found},
+    index::Index,
 };
 
 /// What can be read from a disk alone.
@@ -20,18 +22,34 @@ pub struct Audit {
 }
 
 impl Audit {
-    /// Reads every file. Like a store that starts, it deletes spares, so give it a copy of the disk.
+    /// Reads every file, and rebuilds every state. Like a store that starts, it deletes spares, so give it a copy of
+    /// the disk.
     pub fn of(environment: Environment, disk: Box<dyn Disk>) -> Result<Self> {
-        let (_, found) = Files::open(environment, disk, Budget::new("an audit", u64::MAX))?;
-        let mut audit = Self::default();
+        let (files, found) = Files::open(environment, disk, Budget::new("an audit", u64::MAX))?;
+        let (mut audit, mut intact) = (Self::default(), Vec::new());
         for found in found {
-            match found {
-                Found::Extent { seal, file } if file.verify(&seal).is_ok() => {
-                    audit.intact.push((seal.id, seal.digest()));
+            match &found {
+                Found::Named { seal, link: None, file, flaw: None } if file.verify(seal).is_ok() => {
+                    intact.push(found);
                 }
+                Found::Named { link: Some(link), file, flaw: None, .. }
+                    if file.verify_delta(link).is_ok() =>
+                {
+                    intact.push(found);
+                }
+                Found::Named { .. } => {}
                 Found::Nameless { file, .. } => audit.nameless.push(file.outline()?),
-                _ => {}
             }
+        }
+        let index = Mutex::new(Index::new(intact, 0));
+        let states = index.lock().all_states();
+        for state in states {
+            let routes = index.lock().routes(state);
+            let is_intact = routes.iter().any(|chain| {
+                let span = 0..chain.head().seal.len as usize;
+                chain.deltas.is_empty() || chain.read(&index, |all| all.scan(&files, span, |_, _| {})).is_ok()
+            });
+            audit.intact.extend(is_intact.then_some((state.id, state.digest)));
         }
         Ok(audit)
     }
@@ -40,7 +58,10 @@ impl Audit {
 impl Store {
     /// The sound copies that a crash would take, with their digests.
     pub fn only_in_memory(&self) -> Vec<(ExtentId, Hash)> {
-        let unsaved = self.copies().into_iter().filter(|copy| copy.file.get().is_none());
-        unsaved.map(|copy| (copy.seal.id, copy.digest)).collect()
+        let index = self.index.lock();
+        let chains = index.listed().filter_map(|id| index.chain(index.sound(id).next()?.state()));
+        let unsaved =
+            chains.filter(|chain| !chain.due_on_disk(Durability::Disk).all(|copy| copy.is_on_disk()));
+        unsaved.map(|chain| (chain.head().seal.id, chain.head().digest)).collect()
     }
 }

@@ -1,61 +1,22 @@
-//! Giving extents out: as parcels, as deltas of parcels, or whole for repair.
+//! Giving extents out: as parcels, or whole for repair.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use reshard_base::{Hash, Result};
 use reshard_memory::{Budget, Buffer, Pool};
 use reshard_net::Connection;
-use reshard_plan::{Gather, delta};
+use reshard_plan::Gather;
 use reshard_proto::{
     ExtentId,
-    message::{Base, DataResponse, ParcelName, delta_limit},
+    message::{Base, DataResponse, ParcelName},
 };
 use reshard_session::outlet::Payload;
 use reshard_session::serve::{Served, reply, working};
 
-use super::{ExtentCopy, Store, read::Span};
+use super::{Store, read::Span};
 
-/// The most bytes of deltas that are kept for other hosts with the same demand.
-const DELTA_CACHE_BYTES: usize = 16 << 20;
-/// And the most deltas.
-const DELTAS_CACHED: usize = 1024;
 /// How long the buffers for packing outlast the last request.
 const SCRATCH_KEPT_FOR: Duration = Duration::from_secs(2);
-
-struct Delta {
-    name: ParcelName,
-    base: Base,
-    /// Part of the key, so that one reader's wrong strides can't reach another.
-    gather: Gather,
-    sum: u64,
-    bytes: Vec<u8>,
-}
-
-/// The deltas that were sent last.
-#[derive(Default)]
-pub(super) struct Deltas {
-    newest_first: VecDeque<Arc<Delta>>,
-    bytes: usize,
-}
-
-impl Deltas {
-    fn find(&self, name: ParcelName, base: Base, gather: &Gather) -> Option<Arc<Delta>> {
-        self.newest_first
-            .iter()
-            .find(|delta| (delta.name, delta.base, &delta.gather) == (name, base, gather))
-            .cloned()
-    }
-
-    fn add(&mut self, delta: Delta) -> Arc<Delta> {
-        let delta = Arc::new(delta);
-        self.bytes += delta.bytes.len();
-        self.newest_first.push_front(delta.clone());
-        while self.bytes > DELTA_CACHE_BYTES || self.newest_first.len() > DELTAS_CACHED {
-            self.bytes -= self.newest_first.pop_back().map_or(0, |oldest| oldest.bytes.len());
-        }
-        delta
-    }
-}
 
 /// The buffers that parcels are packed into. [`super::CUTS_AT_ONCE`] bounds them, and not a budget.
 pub(super) fn scratch_pool() -> Arc<Pool> {
@@ -79,43 +40,31 @@ impl Packed<'_> {
 }
 
 impl Store {
-    /// Sends a parcel, as a delta if this store has the base and the delta is short.
+    /// Sends a parcel.
     pub async fn cut(
         self: &Arc<Self>,
         connection: &mut Connection,
         id: ExtentId,
         name: ParcelName,
         gather: &Gather,
-        base: Option<Base>,
+        _: Option<Base>,
     ) -> Served {
         self.traffic.note();
         let copy = self.find_readable(id, name.digest)?;
         let len = gather.check(u64::from(copy.seal.len))? as usize;
-        if let Some(delta) = base.and_then(|base| self.deltas.lock().find(name, base, gather)) {
-            return self.outlet.send(connection, delta.sum, Payload::Delta(&delta.bytes)).await;
-        }
         let read = async {
             let needs_scratch = gather.as_range().is_none() || copy.memory.lock().is_none();
             let permit = if needs_scratch { self.cuts.acquire().await.ok() } else { None };
-            Ok((permit, self.read(&copy, gather).await?, self.base_span(&copy, base, gather).await))
+            Ok((permit, self.read(&copy, gather).await?))
         };
-        let (_permit, span, base) = working(connection, read).await?;
+        let (_permit, span) = working(connection, read).await?;
         let packed = self.pack(&span, gather, len)?;
         let parcel = packed.bytes();
-        let (sum, mut bytes) = (name.checksum(parcel), Vec::new());
-        let pays = |(_, old): &(Base, Span)| {
-            self.pack(old, gather, len)
-                .is_ok_and(|old| delta::encode(old.bytes(), parcel, delta_limit(len), &mut bytes))
+        let payload = match &span {
+            Span::Packed(_) => Payload::Heap(parcel),
+            Span::Memory(_) => Payload::Pooled(parcel),
         };
-        let base = base.filter(pays).map(|(base, _)| base);
-        let delta =
-            base.map(|base| self.deltas.lock().add(Delta { name, base, gather: gather.clone(), sum, bytes }));
-        let payload = match (&delta, &span) {
-            (Some(delta), _) => Payload::Delta(&delta.bytes),
-            (None, Span::Packed(_)) => Payload::Heap(parcel),
-            (None, Span::Memory(_)) => Payload::Pooled(parcel),
-        };
-        self.outlet.send(connection, sum, payload).await
+        self.outlet.send(connection, name.checksum(parcel), payload).await
     }
 
     fn pack<'a>(&self, span: &'a Span, gather: &Gather, len: usize) -> Result<Packed<'a>> {
@@ -139,18 +88,6 @@ impl Store {
         }
     }
 
-    async fn base_span(
-        self: &Arc<Self>,
-        copy: &ExtentCopy,
-        base: Option<Base>,
-        gather: &Gather,
-    ) -> Option<(Base, Span)> {
-        let base = base?;
-        let old = self.find(ExtentId { publish: base.publish, index: copy.seal.id.index }, base.digest);
-        let old = old.ok().filter(|old| old.seal.len == copy.seal.len)?;
-        Some((base, self.read(&old, gather).await.ok()?))
-    }
-
     /// Sends a whole extent with its seal.
     pub async fn send_extent(
         self: &Arc<Self>,
@@ -159,7 +96,7 @@ impl Store {
         digest: Hash,
     ) -> Served {
         let copy = self.find_readable(id, digest)?;
-        let bytes = working(connection, async { Ok(self.read_whole(&copy).await?) }).await?;
+        let bytes = working(connection, async { Ok(self.read_once(&copy).await?) }).await?;
         reply(connection, DataResponse::Extent(copy.seal.clone()), &bytes).await
     }
 }

@@ -5,8 +5,10 @@ use std::{
     io,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
 
+use parking_lot::Mutex;
 use reshard_base::Result;
 use rustix::fs::{Advice, OFlags, fadvise, fstatvfs};
 
@@ -54,13 +56,22 @@ pub struct Space {
 pub struct Folder {
     dir: PathBuf,
     handle: File,
+    /// How many syncs of the names have begun.
+    name_syncs: AtomicU64,
+    /// The number of the last that succeeded. It is locked during a sync.
+    names_synced: Mutex<u64>,
 }
 
 impl Folder {
     /// Opens the folder, and creates it if need be.
     pub fn open(dir: &Path) -> Result<Self> {
         reshard_net::create_dir(dir)?;
-        Ok(Self { dir: dir.to_owned(), handle: File::open(dir)? })
+        Ok(Self {
+            dir: dir.to_owned(),
+            handle: File::open(dir)?,
+            name_syncs: 0.into(),
+            names_synced: 0.into(),
+        })
     }
 }
 
@@ -85,8 +96,16 @@ impl Disk for Folder {
         if new { self.sync_names() } else { Ok(()) }
     }
 
+    /// Callers that wait share one sync, but only one that begins after their call.
     fn sync_names(&self) -> io::Result<()> {
-        self.handle.sync_all()
+        let too_early = self.name_syncs.load(SeqCst);
+        let mut synced = self.names_synced.lock();
+        if *synced <= too_early {
+            let number = self.name_syncs.fetch_add(1, SeqCst) + 1;
+            self.handle.sync_all()?;
+            *synced = number;
+        }
+        Ok(())
     }
 
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {

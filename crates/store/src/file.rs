@@ -1,11 +1,11 @@
 //! Extent files: their space, their reuse, and reading them with checks.
 //!
-//! Files are overwritten, because a new file also needs its blocks and its name synced. A write that a crash
+//! Freed files of whole extents are overwritten, because a new file also needs its blocks and its name synced.
+//! Deltas differ in length, and always get new files. A write that a crash
 //! tears fails its checksums, and was never acknowledged. A file goes only once it is freed, however damaged it is.
 
 use std::{
     io,
-    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -16,19 +16,21 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{Context, Error, Result, checksum};
-use reshard_memory::{Budget, Memory, Pool};
+use reshard_memory::{Budget, Buffer, Memory, Pool};
 use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES};
-use reshard_proto::{Seal, salvage::Outline};
+use reshard_proto::{Seal, chain::Link, salvage::Outline};
 use reshard_session::Environment;
 use tokio::time::Instant;
 
 use super::{
     disk::{Disk, FileReader},
     fault::Fault,
-    header::{HEADER_BYTES, Header, Label},
+    header::{DeltaFrame, HEADER_BYTES, Header, Label, read_link},
 };
 
 const SUFFIX: &str = "extent";
+/// A delta is at most as long as its extent, and its frame adds less than a block.
+const MAX_BODY_BYTES: usize = MAX_EXTENT_BYTES + HEADER_BYTES;
 /// The most that is left free on the disk, so that the catalog's log can still be written.
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 
@@ -42,10 +44,8 @@ struct Slot {
 
 /// A file that was on the disk at the start.
 pub(super) enum Found {
-    /// Its header and its length are right. Its chunks aren't checked yet.
-    Extent { seal: Seal, file: ExtentFile },
-    /// Its header is right, and it is too short.
-    Truncated { seal: Seal, file: ExtentFile },
+    /// It is known which extent or delta it holds. Its bytes aren't checked yet, but it may have a `flaw` already.
+    Named { seal: Seal, link: Option<Link>, file: ExtentFile, flaw: Option<String> },
     /// Its header is wrong or unreadable. `claim` is what stands in the seal's place.
     Nameless { claim: Option<Seal>, file: ExtentFile, why: String },
 }
@@ -101,7 +101,7 @@ impl Files {
     fn adopt(self: &Arc<Self>, path: PathBuf) -> Result<Option<Found>> {
         let mut len = 0;
         let header = self.disk.read(&path).and_then(|file| {
-            len = file.size()?.saturating_sub(HEADER_BYTES as u64).min(MAX_EXTENT_BYTES as u64) as usize;
+            len = file.size()?.saturating_sub(HEADER_BYTES as u64).min(MAX_BODY_BYTES as u64) as usize;
             read_header(&*file)
         });
         let (label, why) = match header.map_err(|error| unreadable(&path, error)) {
@@ -119,12 +119,20 @@ impl Files {
             }
             self.hold(slot)
         };
+        let named = |seal: Seal, link: Option<Link>, flaw: Option<String>| {
+            let full_len = link.as_ref().map_or(seal.len as usize, |link| DeltaFrame::of(link).len());
+            let (file, flaw) =
+                (hold(full_len), flaw.or((len < full_len).then(|| format!("{path:?} is too short"))));
+            link.as_ref().inspect(|_| file.never_reuse());
+            Some(Found::Named { seal, link, file, flaw })
+        };
         Ok(match label {
-            Label::Extent(seal) if len < seal.len as usize => {
-                Some(Found::Truncated { file: hold(seal.len as usize), seal })
-            }
-            Label::Extent(seal) => Some(Found::Extent { file: hold(seal.len as usize), seal }),
-            Label::Damaged(claim) => Some(Found::Nameless { claim, file: hold(len), why }),
+            Label::Extent(seal) => named(seal, None, None),
+            Label::Delta(link) => named(link.seal.clone(), Some(link), None),
+            Label::Damaged(claim) => match self.second_link(&path, len) {
+                Some(link) => named(link.seal.clone(), Some(link), Some(why)),
+                None => Some(Found::Nameless { claim, file: hold(len.min(MAX_EXTENT_BYTES)), why }),
+            },
             Label::Spare => {
                 self.remove(&path);
                 None
@@ -132,20 +140,33 @@ impl Files {
         })
     }
 
+    /// The link in the body of a file whose header is lost, if the file is a delta's.
+    fn second_link(&self, path: &Path, len: usize) -> Option<Link> {
+        let mut start = vec![0; len.min(HEADER_BYTES)];
+        self.disk.read(path).and_then(|file| file.read_at(&mut start, HEADER_BYTES)).ok()?;
+        // A whole extent's bytes could look like a link, but hardly like one that also gives the file's length.
+        read_link(&start).filter(|link| DeltaFrame::of(link).len() == len)
+    }
+
+    /// A buffer of one chunk.
+    pub fn chunk_buffer(&self) -> Result<Buffer> {
+        self.chunks.take(CHUNK_BYTES)
+    }
+
     pub fn used(&self) -> u64 {
         self.budget.used() + *self.overdraft.lock()
     }
 
-    /// Writes an extent, and returns once it would survive a loss of power. It may take `credit_bytes` more than
+    /// Writes a file, and returns once it would survive a loss of power. It may take `credit_bytes` more than
     /// the store may keep, for a caller that frees as much once it has written.
-    pub fn write(self: &Arc<Self>, seal: &Seal, bytes: &[u8], credit_bytes: u64) -> Result<ExtentFile> {
+    pub fn write(self: &Arc<Self>, header: &Header, bytes: &[u8], credit_bytes: u64) -> Result<ExtentFile> {
         let spare = {
             let mut spares = self.spares.lock();
             spares.iter().rposition(|spare| spare.len == bytes.len()).map(|at| spares.remove(at))
         };
         let new = spare.is_none();
         let slot = spare.map_or_else(|| self.claim_or_make_room(bytes.len(), credit_bytes), Ok)?;
-        self.fill(slot, new, &Header::of_extent(seal), bytes).map(|slot| self.hold(slot))
+        self.fill(slot, new, header, bytes).map(|slot| self.hold(slot))
     }
 
     /// Makes a spare file with its blocks already written.
@@ -252,23 +273,11 @@ impl ExtentFile {
         self.with_reader(|file| read_chunks(file, seal, first_chunk, bytes))
     }
 
-    /// Shows `visit` each chunk that `span` touches, checked, with its offset.
-    pub fn scan(
-        &self,
-        seal: &Seal,
-        span: Range<usize>,
-        mut visit: impl FnMut(&[u8], usize),
-    ) -> Result<(), Fault> {
-        let mut buffer = self.files.chunks.take(CHUNK_BYTES)?;
-        self.with_reader(|file| {
-            for index in span.start / CHUNK_BYTES..span.end.div_ceil(CHUNK_BYTES) {
-                let start = index * CHUNK_BYTES;
-                let chunk = &mut buffer[..CHUNK_BYTES.min(seal.len as usize - start)];
-                read_chunks(file, seal, index, chunk)?;
-                visit(chunk, start);
-            }
-            Ok(())
-        })
+    /// Reads a delta, unchecked.
+    pub fn read_delta(&self, link: &Link) -> Result<Vec<u8>, Fault> {
+        let mut delta = vec![0; link.len as usize];
+        let start = HEADER_BYTES + DeltaFrame::of(link).delta().start;
+        self.with_reader(|file| file.read_at(&mut delta, start)).map(|()| delta)
     }
 
     /// Syncs the file and its name, which a process that crashed may have left unsynced.
@@ -277,21 +286,48 @@ impl ExtentFile {
         Ok(self.files.disk.sync_names().context(|| format!("syncing {:?}", self.files.disk.dir()))?)
     }
 
-    /// Checks the whole file on the disk.
+    /// Checks a whole extent's file on the disk.
     pub fn verify(&self, seal: &Seal) -> Result<(), Fault> {
+        let (len, mut buffer) = (seal.len as usize, self.files.chunk_buffer()?);
+        self.read_back(Label::Extent(seal.clone()), |file| {
+            (0..len.div_ceil(CHUNK_BYTES)).try_for_each(|chunk| {
+                read_chunks(file, seal, chunk, &mut buffer[..CHUNK_BYTES.min(len - chunk * CHUNK_BYTES)])
+            })
+        })
+    }
+
+    /// Checks a delta's file on the disk.
+    pub fn verify_delta(&self, link: &Link) -> Result<(), Fault> {
+        let frame = DeltaFrame::of(link);
+        self.read_back(Label::Delta(link.clone()), |file| {
+            let mut body = vec![0; frame.len()];
+            file.read_at(&mut body, HEADER_BYTES)?;
+            match frame.surrounds(&body) && checksum(&body[frame.delta()]) == link.sum {
+                true => Ok(()),
+                false => Err(io::Error::other("a delta's checksum is wrong")),
+            }
+        })
+    }
+
+    /// Reads past the page cache, and leaves nothing in it, so that checking every base takes no fresh memory.
+    fn read_back(
+        &self,
+        label: Label,
+        check_body: impl FnOnce(&dyn FileReader) -> io::Result<()>,
+    ) -> Result<(), Fault> {
         self.with_reader(|file| {
             file.forget_cache()?;
-            match read_header(file)?.label() {
-                Ok(Label::Extent(found)) if found == *seal => Ok(()),
-                _ => Err(io::Error::other("its header is wrong")),
+            if read_header(file)?.label().ok() != Some(label) {
+                return Err(io::Error::other("its header is wrong"));
             }
-        })?;
-        self.scan(seal, 0..seal.len as usize, |_, _| {})
+            check_body(file)?;
+            file.forget_cache()
+        })
     }
 
     /// Checksums the chunks as they are, for a file that has no seal to check them against.
     pub fn outline(&self) -> Result<Outline> {
-        let (len, mut buffer) = (self.slot().len, self.files.chunks.take(CHUNK_BYTES)?);
+        let (len, mut buffer) = (self.slot().len, self.files.chunk_buffer()?);
         let mut sums = Vec::new();
         for start in (0..len).step_by(CHUNK_BYTES) {
             let chunk = &mut buffer[..CHUNK_BYTES.min(len - start)];
@@ -309,8 +345,8 @@ impl ExtentFile {
         result.map_err(|error| unreadable(self.path(), error))
     }
 
-    /// Keeps the file from ever holding another extent, since its blocks may be bad.
-    pub fn distrust(&self) {
+    /// Keeps the file from ever holding another extent, since its blocks may be bad or its length is odd.
+    pub fn never_reuse(&self) {
         self.reusable.store(false, Relaxed);
     }
 

@@ -3,15 +3,18 @@
 //! | Bytes | Contents |
 //! |---|---|
 //! | 0..8 | The checksum of bytes 8..4096 |
-//! | 8..16 | `RSHDEXT`, or `RSHDSPR` in a spare, and the format's version, one byte |
-//! | 16..4096 | The extent's [`Seal`], then zeros |
-//! | 4096.. | The extent |
+//! | 8..16 | `RSHDEXT`, `RSHDDLT` for a delta or `RSHDSPR` in a spare, and the format's version, one byte |
+//! | 16..4096 | The extent's [`Seal`] or the delta's [`Link`], then zeros |
+//! | 4096.. | The extent, or the delta in its [`DeltaFrame`] |
+
+use std::ops::Range;
 
 use reshard_base::{Error, Result, checksum, decode, encode};
-use reshard_proto::Seal;
+use reshard_proto::{Seal, chain::Link};
 
 pub(super) const HEADER_BYTES: usize = 4096;
 const EXTENT_MAGIC: &[u8; 7] = b"RSHDEXT";
+const DELTA_MAGIC: &[u8; 7] = b"RSHDDLT";
 /// A spare says that it is one, because a header of zeros may be an extent's that the disk has lost.
 const SPARE_MAGIC: &[u8; 7] = b"RSHDSPR";
 const FORMAT: u8 = 1;
@@ -24,6 +27,7 @@ pub(super) struct Header(pub [u8; HEADER_BYTES]);
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Label {
     Extent(Seal),
+    Delta(Link),
     Spare,
     /// The header is torn or damaged. What stands in the seal's place is right only if it has a committed digest.
     Damaged(Option<Seal>),
@@ -32,6 +36,10 @@ pub(super) enum Label {
 impl Header {
     pub fn of_extent(seal: &Seal) -> Self {
         Self::new(EXTENT_MAGIC, &encode(seal))
+    }
+
+    pub fn of_delta(link: &Link) -> Self {
+        Self::new(DELTA_MAGIC, &encode(link))
     }
 
     pub fn of_spare() -> Self {
@@ -53,12 +61,57 @@ impl Header {
         let is_intact = header[..8] == checksum(&header[8..]).to_le_bytes();
         match (&header[8..15], header[15]) {
             (magic, _) if is_intact && magic == SPARE_MAGIC => Ok(Label::Spare),
-            (magic, _) if !is_intact || magic != EXTENT_MAGIC => Ok(Label::Damaged(seal.ok())),
+            (magic, _) if !is_intact || magic != EXTENT_MAGIC && magic != DELTA_MAGIC => {
+                Ok(Label::Damaged(seal.ok()))
+            }
+            (magic, FORMAT) if magic == DELTA_MAGIC => {
+                Ok(read_link(&header[16..]).map_or(Label::Damaged(None), Label::Delta))
+            }
             (_, FORMAT) => seal.map(Label::Extent),
             (_, format) => {
                 Err(Error::invalid(format!("it has format {format}, and this release reads {FORMAT}")))
             }
         }
+    }
+}
+
+/// The link at the start of these bytes, if it makes sense.
+pub(super) fn read_link(bytes: &[u8]) -> Option<Link> {
+    decode::<Link>(bytes, "a delta's header").ok().filter(|link| link.check().is_ok())
+}
+
+/// The body of a delta's file: the link again, the delta, and zeros that fill the last block.
+///
+/// A whole extent's seal follows from its bytes if the header is lost. A link doesn't, so it is there twice.
+pub(super) struct DeltaFrame {
+    link: Vec<u8>,
+    delta_len: usize,
+}
+
+impl DeltaFrame {
+    pub fn of(link: &Link) -> Self {
+        Self { link: encode(link), delta_len: link.len as usize }
+    }
+
+    /// The body's length.
+    pub fn len(&self) -> usize {
+        self.delta().end.next_multiple_of(HEADER_BYTES)
+    }
+
+    /// Where the delta is in the body.
+    pub fn delta(&self) -> Range<usize> {
+        self.link.len()..self.link.len() + self.delta_len
+    }
+
+    /// Writes all of the body but the delta.
+    pub fn surround(&self, body: &mut [u8]) {
+        body[..self.link.len()].copy_from_slice(&self.link);
+        body[self.delta().end..self.len()].fill(0);
+    }
+
+    /// Whether all of the body but the delta is right.
+    pub fn surrounds(&self, body: &[u8]) -> bool {
+        body.starts_with(&self.link) && body[self.delta().end..].iter().all(|byte| *byte == 0)
     }
 }
 

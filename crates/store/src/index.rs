@@ -1,94 +1,40 @@
-//! Which copies a store has, and which of them are in quarantine.
+//! Which copies a store has, which of them are in quarantine, and which extents it answers for.
+//!
+//! An extent is *listed* from when it is kept until the leader frees it, and only listed extents are in the inventory.
+//! A copy stays for as long as a listed extent rests on it: see [`ancestry`].
 //!
 //! A file in quarantine stays where it is, untouched, so a restart finds it again. It counts for nothing, but gives
 //! its good chunks to readers and to repair. It is freed once a synced copy has replaced it, or on the leader's word.
 
+mod ancestry;
+
 use std::{
-    collections::BTreeMap,
-    ops::RangeInclusive,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use parking_lot::Mutex;
-use reshard_base::{Error, Hash, Result};
-use reshard_memory::Buffer;
-use reshard_proto::{
-    Discard, Durability, ExtentId, Generation, Inventory, Ledger, PublishId, Seal, salvage::Outline,
-};
+pub(super) use ancestry::{Anchor, RECENT_DELTAS};
+use reshard_base::{Error, Result};
+use reshard_proto::{Discard, Durability, ExtentId, Generation, Inventory, Ledger, PublishId, chain::State};
 
 use super::{
+    copy::{ExtentCopy, Nameless},
     file::{ExtentFile, Found},
-    read::Reads,
-    scrub::Schedule,
 };
 
-/// This store's copy of one extent.
-pub(super) struct ExtentCopy {
-    pub seal: Seal,
-    pub digest: Hash,
-    pub memory: Mutex<Option<Arc<Buffer>>>,
-    pub file: OnceLock<ExtentFile>,
-    /// Whether this process has written or verified it. Only then does it count towards a commit.
-    pub checked: AtomicBool,
-    pub quarantined: AtomicBool,
-    pub scrub: Mutex<Schedule>,
-    pub reads: tokio::sync::Mutex<Reads>,
-}
-
-impl ExtentCopy {
-    pub fn new(seal: Seal, memory: Option<Arc<Buffer>>, file: Option<ExtentFile>) -> Arc<Self> {
-        Arc::new(Self {
-            digest: seal.digest(),
-            seal,
-            checked: memory.is_some().into(),
-            quarantined: false.into(),
-            scrub: Mutex::new(Schedule::new(memory.is_some())),
-            reads: Default::default(),
-            memory: Mutex::new(memory),
-            file: file.map_or_else(OnceLock::new, OnceLock::from),
-        })
-    }
-
-    pub fn is_as_durable_as(&self, durability: Durability) -> bool {
-        durability == Durability::Memory || self.file.get().is_some()
-    }
-
-    /// Lets go of the memory, if the disk has the extent too.
-    pub fn uncache(&self) -> bool {
-        self.file.get().is_some() && self.memory.lock().take().is_some()
-    }
-
-    fn free(&self) {
-        self.file.get().inspect(|file| file.free());
-    }
-}
-
-/// A file in quarantine whose header doesn't say which extent it holds.
-pub(super) struct Nameless {
-    pub file: ExtentFile,
-    /// What stands in the seal's place.
-    pub claim: Option<Seal>,
-    outline: Mutex<Option<Outline>>,
-}
-
-impl Nameless {
-    /// Reads the whole file the first time.
-    pub fn outline(&self) -> Result<Outline> {
-        let mut kept = self.outline.lock();
-        match &*kept {
-            Some(outline) => Ok(outline.clone()),
-            None => Ok(kept.insert(self.file.outline()?).clone()),
-        }
-    }
-}
+type Copies = BTreeMap<ExtentId, Arc<ExtentCopy>>;
 
 pub(super) struct Index {
-    sound: BTreeMap<ExtentId, Arc<ExtentCopy>>,
+    /// The sound copies. An extent that was compacted is in both.
+    wholes: Copies,
+    deltas: Copies,
     damaged: BTreeMap<ExtentId, Vec<Arc<ExtentCopy>>>,
     nameless: Vec<Arc<Nameless>>,
+    listed: BTreeSet<ExtentId>,
+    /// The extents that work in progress rests on.
+    anchors: Vec<std::sync::Weak<ExtentId>>,
+    /// Whether any copy may have become needless since the last collection.
+    may_have_garbage: bool,
     ledger: Ledger,
     damage_found: u64,
 }
@@ -96,29 +42,42 @@ pub(super) struct Index {
 impl Index {
     /// Lists the files that were on the disk at the start. `process` is random, and names this start.
     pub fn new(files: Vec<Found>, process: u64) -> Self {
-        let (sound, damaged, nameless, damage_found) = Default::default();
-        let mut index = Self { sound, damaged, nameless, ledger: Ledger::new(process), damage_found };
-        for found in files {
-            match found {
+        let (wholes, deltas, damaged, nameless, listed, anchors) = Default::default();
+        let ledger = Ledger::new(process);
+        let mut index = Self {
+            wholes,
+            deltas,
+            damaged,
+            nameless,
+            listed,
+            anchors,
+            may_have_garbage: true,
+            ledger,
+            damage_found: 0,
+        };
+        files.into_iter().for_each(|found| index.adopt(found));
+        index
+    }
+
+    fn adopt(&mut self, found: Found) {
+        match found {
+            Found::Named { seal, link, file, flaw } => {
+                let copy = ExtentCopy::of_file(seal, link, file, false);
+                let id = copy.seal.id;
+                self.listed.insert(id);
+                flaw.as_ref().inspect(|why| self.report_damage(&id.to_string(), why));
                 // A crash can leave an extent twice, and either may be the torn or damaged one.
-                Found::Extent { seal, file } if index.sound.contains_key(&seal.id) => {
-                    index.set_aside(ExtentCopy::new(seal, None, Some(file)));
-                }
-                Found::Extent { seal, file } => {
-                    index.sound.insert(seal.id, ExtentCopy::new(seal, None, Some(file)));
-                }
-                Found::Truncated { seal, file } => {
-                    index.report_damage(&seal.id.to_string(), &format!("{:?} is too short", file.path()));
-                    index.set_aside(ExtentCopy::new(seal, None, Some(file)));
-                }
-                Found::Nameless { claim, file, why } => {
-                    index.report_damage("an extent file", &why);
-                    file.distrust();
-                    index.nameless.push(Arc::new(Nameless { file, claim, outline: Mutex::default() }));
+                if flaw.is_some() || self.has_other_bytes(&copy) || self.kind_of(&copy).contains_key(&id) {
+                    self.set_aside(copy);
+                } else {
+                    self.kind_of(&copy).insert(id, copy);
                 }
             }
+            Found::Nameless { claim, file, why } => {
+                self.report_damage("an extent file", &why);
+                self.nameless.push(Nameless::new(file, claim));
+            }
         }
-        index
     }
 
     /// How many damaged files this process has found.
@@ -126,29 +85,60 @@ impl Index {
         self.damage_found
     }
 
-    /// The inventory, unless its generation is `known`.
+    /// The inventory, unless its generation is `known`. An extent is sound only if its whole chain is.
     pub fn inventory_since(&self, known: Option<Generation>) -> Option<Inventory> {
         let generation = self.ledger.generation();
-        (known != Some(generation)).then(|| Inventory {
-            generation,
-            sound: self.sound.keys().copied().collect(),
-            damaged: self.damaged.keys().copied().collect(),
-            nameless: !self.nameless.is_empty(),
+        (known != Some(generation)).then(|| {
+            let sound = self.rebuildable();
+            let is_damaged = |id: &ExtentId| !sound.contains_key(id) || self.damaged.contains_key(id);
+            Inventory {
+                generation,
+                sound: self.listed().filter(|id| sound.contains_key(id)).collect(),
+                damaged: self.listed().filter(is_damaged).collect(),
+                nameless: !self.nameless.is_empty(),
+            }
         })
     }
 
-    pub fn sound(&self, id: ExtentId) -> Option<&Arc<ExtentCopy>> {
-        self.sound.get(&id)
+    pub fn listed(&self) -> impl DoubleEndedIterator<Item = ExtentId> {
+        self.listed.iter().copied()
     }
 
+    pub fn is_listed(&self, id: ExtentId) -> bool {
+        self.listed.contains(&id)
+    }
+
+    /// Answers for an extent from now on.
+    pub fn list(&mut self, id: ExtentId) {
+        if self.listed.insert(id) {
+            self.ledger.note_change();
+        }
+    }
+
+    /// The extent's sound copies, the whole one first.
+    pub fn sound(&self, id: ExtentId) -> impl DoubleEndedIterator<Item = &Arc<ExtentCopy>> {
+        self.wholes.get(&id).into_iter().chain(self.deltas.get(&id))
+    }
+
+    /// The sound delta that leads to a state.
+    pub fn delta(&self, state: State) -> Option<&Arc<ExtentCopy>> {
+        self.deltas.get(&state.id).filter(|copy| copy.digest == state.digest)
+    }
+
+    /// Each comes after those that it rests on.
     pub fn all_sound(&self) -> impl Iterator<Item = &Arc<ExtentCopy>> {
-        self.sound.values()
+        self.wholes.values().chain(self.deltas.values())
     }
 
-    /// The copies with this digest, those in quarantine included, best first.
-    pub fn candidates(&self, id: ExtentId, digest: Hash) -> impl Iterator<Item = &Arc<ExtentCopy>> {
-        let damaged = self.damaged.get(&id).into_iter().flatten().rev();
-        self.sound.get(&id).into_iter().chain(damaged).filter(move |copy| copy.digest == digest)
+    /// The states of which it has any copy.
+    pub fn all_states(&self) -> BTreeSet<State> {
+        self.all_sound().chain(self.damaged.values().flatten()).map(|copy| copy.state()).collect()
+    }
+
+    /// The copies of a state, those in quarantine included, best first.
+    pub fn candidates(&self, state: State) -> impl Iterator<Item = &Arc<ExtentCopy>> {
+        let damaged = self.damaged.get(&state.id).into_iter().flatten().rev();
+        self.sound(state.id).chain(damaged).filter(move |copy| copy.digest == state.digest)
     }
 
     pub fn nameless(&self) -> Vec<Arc<Nameless>> {
@@ -163,45 +153,54 @@ impl Index {
 
     /// Lets go of one copy's memory, if any can be spared. What a damaged file lacks goes last.
     pub fn evict_one(&self) -> bool {
-        self.sound.values().any(|copy| copy.uncache())
-            || self.damaged.values().flatten().any(|copy| copy.memory.lock().take().is_some())
+        self.evict_whole()
+            || self.deltas.values().any(|copy| copy.uncache_delta())
+            || self.damaged.values().flatten().any(|copy| {
+                let had_whole = copy.memory.lock().take().is_some();
+                had_whole || copy.uncache_delta()
+            })
+    }
+
+    /// Lets go of one whole extent that can be read again.
+    pub fn evict_whole(&self) -> bool {
+        self.all_sound().any(|copy| copy.uncache())
     }
 
     /// Adds a copy, unless one that is as good came first. A copy that was acknowledged is never replaced by
     /// other bytes, or by a less durable one.
     pub fn insert(&mut self, copy: Arc<ExtentCopy>) -> Result<()> {
-        if let Some(first) = self.sound.get(&copy.seal.id) {
-            if first.digest != copy.digest {
-                copy.free();
-                return Err(Error::conflict(format!("this store has other bytes as {}", copy.seal.id)));
-            }
-            if copy.file.get().is_none() {
-                return Ok(());
-            }
+        let id = copy.seal.id;
+        if self.has_other_bytes(&copy) {
+            copy.free();
+            return Err(Error::conflict(format!("this store has other bytes as {id}")));
         }
-        self.ledger.note_change();
-        self.sound.insert(copy.seal.id, copy.clone()).inspect(|replaced| replaced.free());
-        self.free_replaced_by(&copy);
+        let is_durable = self.chain(copy.state()).is_some_and(|chain| chain.head().is_on_disk());
+        if !copy.is_on_disk() && (is_durable || self.kind_of(&copy).contains_key(&id)) {
+            return Ok(());
+        }
+        self.note_change();
+        let state = copy.state();
+        self.kind_of(&copy).insert(id, copy).inspect(|replaced| replaced.free());
+        self.free_replaced(state);
         Ok(())
     }
 
-    /// Frees the extent's files in quarantine, if this copy, which was just written or verified, is on the disk.
-    pub fn free_replaced_by(&mut self, copy: &Arc<ExtentCopy>) {
-        if copy.file.get().is_some()
-            && self.is_listed(copy)
-            && let Some(replaced) = self.damaged.remove(&copy.seal.id)
+    /// Frees a state's files in quarantine, if its chain is checked and on the disk.
+    pub fn free_replaced(&mut self, state: State) {
+        if self.damaged.contains_key(&state.id)
+            && self.chain(state).is_some_and(|chain| chain.is_settled(Durability::Disk))
         {
-            replaced.iter().for_each(|replaced| replaced.free());
-            self.ledger.note_change();
+            self.damaged.remove(&state.id).iter().flatten().for_each(|replaced| replaced.free());
+            self.note_change();
         }
     }
 
-    /// Takes a copy in which damage was found out of the count, so that it is repaired.
+    /// Takes a copy in which damage was found out of the count, and all that rests on it, so that it is repaired.
     pub fn quarantine(&mut self, copy: &Arc<ExtentCopy>, why: &str) {
-        copy.file.get().inspect(|file| file.distrust());
-        if self.is_listed(copy) {
+        copy.file.get().inspect(|file| file.never_reuse());
+        if self.kind_of(copy).get(&copy.seal.id).is_some_and(|sound| Arc::ptr_eq(sound, copy)) {
             self.report_damage(&copy.seal.id.to_string(), why);
-            self.sound.remove(&copy.seal.id);
+            self.kind_of(copy).remove(&copy.seal.id);
             self.set_aside(copy.clone());
         }
     }
@@ -209,11 +208,11 @@ impl Index {
     /// Keeps a copy that mustn't be counted on, for the bytes that it may still give.
     pub fn set_aside(&mut self, copy: Arc<ExtentCopy>) {
         copy.quarantined.store(true, Relaxed);
-        copy.file.get().inspect(|file| file.distrust());
+        copy.file.get().inspect(|file| file.never_reuse());
         let others = self.damaged.entry(copy.seal.id).or_default();
-        others.retain(|other| other.file.get().is_some());
+        others.retain(|other| other.is_on_disk());
         others.push(copy);
-        self.ledger.note_change();
+        self.note_change();
     }
 
     /// Notes that a leader may come to rely on this store's copy.
@@ -221,33 +220,38 @@ impl Index {
         self.ledger.note_repair(id);
     }
 
-    pub fn free_publish(&mut self, publish: PublishId) {
-        self.free(ExtentId { publish, index: 0 }..=ExtentId { publish, index: u32::MAX });
+    /// Notes that a file has passed its first check, which may make its ancestors needless.
+    pub fn note_check(&mut self) {
+        self.may_have_garbage = true;
     }
 
-    /// Carries out the part of the leader's order that no repair has overtaken.
-    pub fn discard(&mut self, order: Discard) {
-        let order = self.ledger.admit(order);
-        for id in order.extents {
-            self.free(id..=id);
-        }
-        if order.nameless {
-            self.nameless.drain(..).for_each(|nameless| nameless.file.free());
-            self.ledger.note_change();
-        }
-    }
-
-    fn free(&mut self, extents: RangeInclusive<ExtentId>) {
-        self.sound.extract_if(extents.clone(), |_, _| true).for_each(|(_, copy)| copy.free());
-        self.damaged
-            .extract_if(extents, |_, _| true)
-            .flat_map(|(_, copies)| copies)
-            .for_each(|copy| copy.free());
+    /// Notes that the inventory, and what is needed, may have changed.
+    pub fn note_change(&mut self) {
+        self.may_have_garbage = true;
         self.ledger.note_change();
     }
 
-    fn is_listed(&self, copy: &Arc<ExtentCopy>) -> bool {
-        self.sound.get(&copy.seal.id).is_some_and(|listed| Arc::ptr_eq(listed, copy))
+    /// Frees dead publishes, and carries out the part of the leader's order that no repair has overtaken.
+    pub fn free(&mut self, dead: Vec<PublishId>, order: Discard) {
+        let order = self.ledger.admit(order);
+        let of_publish = |publish| ExtentId { publish, index: 0 }..=ExtentId { publish, index: u32::MAX };
+        for extents in dead.into_iter().map(of_publish).chain(order.extents.iter().map(|id| *id..=*id)) {
+            self.listed.extract_if(extents, |_| true).for_each(drop);
+            self.note_change();
+        }
+        if order.nameless {
+            self.nameless.drain(..).for_each(|nameless| nameless.file.free());
+            self.note_change();
+        }
+        self.collect();
+    }
+
+    fn kind_of(&mut self, copy: &ExtentCopy) -> &mut Copies {
+        if copy.link.is_some() { &mut self.deltas } else { &mut self.wholes }
+    }
+
+    fn has_other_bytes(&self, copy: &ExtentCopy) -> bool {
+        self.sound(copy.seal.id).any(|first| first.digest != copy.digest)
     }
 
     fn report_damage(&mut self, what: &str, why: &str) {

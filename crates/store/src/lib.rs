@@ -1,4 +1,4 @@
-//! The extent store: every extent on disk, and the newest in memory too.
+//! The extent store: every extent on disk, whole or as a delta on a chain, and the newest in memory too.
 //!
 //! It knows nothing of tensors or versions. It takes extents, cuts parcels by the strides that a reader
 //! sends, and frees an extent only on the catalog's word.
@@ -7,20 +7,27 @@
 
 mod admission;
 mod audit;
+mod chain;
+mod compact;
+mod copy;
 mod cut;
+mod deltas;
 mod direct;
 mod disk;
 mod fault;
 mod file;
 mod header;
 mod index;
+mod lineage;
 mod mend;
 mod patches;
 mod read;
 mod receive;
 mod remains;
 mod scrub;
+mod settle;
 mod share;
+mod sources;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -35,14 +42,18 @@ use std::{
 };
 
 pub use audit::Audit;
+use copy::ExtentCopy;
 pub use disk::{Disk, FileReader, Folder, Space};
 use fault::Fault;
-use file::{ExtentFile, Files};
-use index::{ExtentCopy, Index};
+use file::Files;
+use index::Index;
 use parking_lot::Mutex;
+pub use receive::Offer;
 use reshard_base::{Context, Error, Hash, NodeId, Result};
 use reshard_memory::{Budget, Pool};
-use reshard_proto::{Discard, Durability, ExtentId, Generation, Inventory, NodeStats, PublishId, Seal};
+use reshard_proto::{
+    Discard, Durability, ExtentId, Generation, Inventory, NodeStats, PublishId, chain::State,
+};
 use reshard_session::serve::Failure;
 use reshard_session::{Environment, outlet::Outlet};
 use tokio::sync::{Semaphore, watch};
@@ -70,6 +81,7 @@ pub struct Store {
     files: Arc<Files>,
     memory: Arc<Budget>,
     pool: Arc<Pool>,
+    delta_pool: Arc<Pool>,
     scratch: Arc<Pool>,
     admission: admission::Admission,
     /// Has a clone for each extent that has memory and isn't saved yet.
@@ -77,9 +89,10 @@ pub struct Store {
     cuts: Semaphore,
     patch_cuts: patches::Cuts,
     reading: read::Permits,
-    deltas: Mutex<cut::Deltas>,
+    delta_writes: Semaphore,
+    compaction: compact::Compaction,
     traffic: share::Traffic,
-    repair_share: share::Share,
+    copying: lineage::Copying,
     scrub_deadline: scrub::Deadline,
     open_groups: watch::Sender<BTreeSet<u64>>,
     stopping: AtomicBool,
@@ -110,15 +123,17 @@ impl Store {
             environment,
             files,
             pool: Pool::new(memory.clone(), false),
+            delta_pool: Pool::new(memory.clone(), false),
             memory,
             scratch: cut::scratch_pool(),
             admission: Default::default(),
             arrivals: Arc::default(),
             cuts: Semaphore::new(CUTS_AT_ONCE),
             reading: Default::default(),
-            deltas: Mutex::default(),
+            delta_writes: Semaphore::new(deltas::DELTAS_WRITTEN_AT_ONCE),
+            compaction: Default::default(),
             traffic: share::Traffic::new(),
-            repair_share: mend::repair_share(),
+            copying: Default::default(),
             scrub_deadline: Default::default(),
             open_groups: watch::Sender::default(),
             stopping: false.into(),
@@ -127,6 +142,7 @@ impl Store {
         });
         store.environment.spawn(store.clone().keep_spares());
         store.environment.spawn(store.clone().scrub());
+        store.environment.spawn(store.clone().keep_compacting());
         Ok(store)
     }
 
@@ -158,22 +174,18 @@ impl Store {
     pub fn follow(&self, dead: Vec<PublishId>, surplus: Discard, open_groups: BTreeSet<u64>) {
         self.trim_scratch();
         self.patch_cuts.trim(&open_groups);
-        let mut index = self.index.lock();
-        dead.into_iter().for_each(|publish| index.free_publish(publish));
-        index.discard(surplus);
+        self.index.lock().free(dead, surplus);
         self.open_groups.send_replace(open_groups);
     }
 
-    /// Checks that it has these extents, as durably as asked.
+    /// Checks that it has these extents and all that they rest on, as durably as asked.
     pub fn confirm(&self, publish: PublishId, extents: &[(u32, Hash)], durability: Durability) -> Result<()> {
         self.check_running()?;
         for (index, digest) in extents {
-            let copy = self.find(ExtentId { publish, index: *index }, *digest)?;
-            if !copy.checked.load(Relaxed) || !copy.is_as_durable_as(durability) {
-                return Err(Error::unavailable(format!(
-                    "store {} can't vouch for {}",
-                    self.id, copy.seal.id
-                )));
+            let (id, held) = (ExtentId { publish, index: *index }, self.index.lock());
+            let chain = held.chain(State { id, digest: *digest }).filter(|_| held.is_listed(id));
+            if !chain.ok_or_else(|| self.absent(id))?.is_settled(durability) {
+                return Err(Error::unavailable(format!("store {} can't vouch for {id}", self.id)));
             }
         }
         Ok(())
@@ -184,11 +196,9 @@ impl Store {
     pub async fn stop(self: &Arc<Self>) {
         self.stopping.store(true, Relaxed);
         self.blocking(|store| {
-            for copy in store.copies().into_iter().filter(|copy| copy.file.get().is_none()) {
-                let Some(memory) = copy.memory.lock().clone() else { continue };
-                match store.files.write(&copy.seal, &memory, 0) {
-                    Ok(file) => drop(copy.file.set(file)),
-                    Err(error) => tracing::warn!(%error, "can't save {}", copy.seal.id),
+            for copy in store.copies() {
+                if let Err(error) = copy.save(&store.files, 0) {
+                    tracing::warn!(%error, "can't save {}", copy.seal.id);
                 }
             }
         })
@@ -206,59 +216,15 @@ impl Store {
         self.index.lock().all_sound().cloned().collect()
     }
 
-    /// The sound copy. Only bytes that match the digest are ever served.
-    fn find(&self, id: ExtentId, digest: Hash) -> Result<Arc<ExtentCopy>, Fault> {
-        let copy = self.index.lock().sound(id).filter(|copy| copy.digest == digest).cloned();
-        copy.ok_or_else(|| self.absent(id))
-    }
-
-    /// The sound copy, or else one in quarantine, which may still have the chunks that a read needs.
+    /// The sound copy, or else one in quarantine, which may still have the chunks that a read needs. Only bytes
+    /// that match the digest are ever served.
     fn find_readable(&self, id: ExtentId, digest: Hash) -> Result<Arc<ExtentCopy>, Fault> {
-        let copy = self.index.lock().candidates(id, digest).next().cloned();
+        let copy = self.index.lock().candidates(State { id, digest }).next().cloned();
         copy.ok_or_else(|| self.absent(id))
     }
 
     fn absent(&self, id: ExtentId) -> Fault {
         Fault::Absent(format!("store {} doesn't have {id}", self.id))
-    }
-
-    /// Reads a copy back from the disk. One that an earlier process wrote is synced first.
-    async fn verify(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
-        let copy = copy.clone();
-        self.blocking(move |store| {
-            if !copy.checked.load(Relaxed) {
-                store.with_file(&copy, |file, _| file.sync())?;
-            }
-            store.with_file(&copy, |file, seal| file.verify(seal))?;
-            copy.checked.store(true, Relaxed);
-            store.index.lock().free_replaced_by(&copy);
-            Ok(())
-        })
-        .await
-    }
-
-    /// [`Self::with_file`] on another thread.
-    async fn on_disk<T: Send + 'static>(
-        self: &Arc<Self>,
-        copy: &Arc<ExtentCopy>,
-        work: impl FnOnce(&ExtentFile, &Seal) -> Result<T, Fault> + Send + 'static,
-    ) -> Result<T, Fault> {
-        let copy = copy.clone();
-        self.blocking(move |store| store.with_file(&copy, work)).await
-    }
-
-    /// Runs `work` on a copy's file. A copy that turns out to be damaged goes into quarantine.
-    fn with_file<T>(
-        &self,
-        copy: &Arc<ExtentCopy>,
-        work: impl FnOnce(&ExtentFile, &Seal) -> Result<T, Fault>,
-    ) -> Result<T, Fault> {
-        let file = copy.file.get().ok_or_else(|| self.absent(copy.seal.id))?;
-        let result = work(file, &copy.seal);
-        if let Err(Fault::Damaged(why)) = &result {
-            self.index.lock().quarantine(copy, why);
-        }
-        result
     }
 
     /// Runs `work` to its end on another thread, even if the caller is cancelled.

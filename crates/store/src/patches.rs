@@ -24,7 +24,7 @@ use reshard_proto::{
 use reshard_session::serve::{Served, reply, working};
 use tokio::{sync::Semaphore, time::Instant};
 
-use super::{Store, fault::Fault};
+use super::{Store, deltas::StoredDelta, fault::Fault};
 
 /// An answer takes no more extents once it has this many bytes.
 const ANSWER_BYTES: u64 = 4 << 20;
@@ -160,24 +160,7 @@ impl Habits {
     }
 }
 
-#[derive(Clone)]
-struct StoredDelta {
-    id: ExtentId,
-    parent_digest: Hash,
-    digest: Hash,
-    bytes: Bytes,
-}
-
 impl Store {
-    async fn deltas_since(
-        &self,
-        _: ExtentId,
-        _: Hash,
-        _: PublishId,
-    ) -> Result<Option<Vec<StoredDelta>>, Fault> {
-        Ok(None)
-    }
-
     /// Sends the patches of the request's first extents.
     pub async fn patches(self: &Arc<Self>, connection: &mut Connection, request: PatchRequest) -> Served {
         self.traffic.note();

@@ -1,4 +1,4 @@
-//! Reading extents that only the disk has.
+//! Reading extents that aren't whole in memory: from their files, or rebuilt from their chains.
 //!
 //! Checking a parcel takes every chunk that it touches, which for a narrow column is the whole extent. So an
 //! extent that is in demand returns to memory for a while, if the budget has room. Otherwise it passes
@@ -11,16 +11,21 @@ use std::{
 };
 
 use reshard_base::Result;
-use reshard_memory::{Buffer, Memory};
+use reshard_memory::{Budget, Buffer, Pool};
 use reshard_plan::{CHUNK_BYTES, Gather};
+use reshard_proto::Seal;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::Instant,
 };
 
-use super::{ExtentCopy, Store, fault::Fault};
+use super::{
+    ExtentCopy, Store,
+    chain::{Chain, Rebuilder},
+    fault::Fault,
+};
 
-/// How many whole extents may be in memory beyond the budget, for repair or as the bases of deltas.
+/// How many whole extents may be in memory beyond the budget, for repair or for readers.
 const EXTENTS_OVER_BUDGET: usize = 2;
 /// How many parcels are read from the disk at a time, each through a buffer of its own.
 const SCANS_AT_ONCE: usize = 16;
@@ -33,6 +38,8 @@ const DEMAND_LASTS: Duration = Duration::from_secs(3);
 pub(super) struct Permits {
     scans: Arc<Semaphore>,
     extents: Arc<Semaphore>,
+    /// For those extents, and for the one that is being compacted.
+    buffers: Arc<Pool>,
 }
 
 impl Default for Permits {
@@ -40,7 +47,21 @@ impl Default for Permits {
         Self {
             scans: Semaphore::new(SCANS_AT_ONCE).into(),
             extents: Semaphore::new(EXTENTS_OVER_BUDGET).into(),
+            buffers: Pool::new(Budget::new("the extents that are being read", u64::MAX), false),
         }
+    }
+}
+
+impl Permits {
+    /// A buffer that is at least as long as the extent. There are few sizes, so that buffers are reused.
+    pub fn extent_buffer(&self, seal: &Seal) -> Result<Buffer> {
+        self.buffers.take((seal.len as usize).next_power_of_two())
+    }
+
+    /// Frees the spare buffers, but for this many.
+    pub fn keep_spares(&self, count: usize) {
+        let mut places = 0..self.buffers.spare_ids().len().saturating_sub(count);
+        self.buffers.keep_spares(|_| places.next().is_none());
     }
 }
 
@@ -62,7 +83,7 @@ pub(super) enum Span {
 /// All of an extent's bytes.
 pub(super) enum Whole {
     Memory(Arc<Buffer>),
-    OverBudget { bytes: Memory, _permit: OwnedSemaphorePermit },
+    OverBudget { buffer: Buffer, len: usize, _permit: OwnedSemaphorePermit },
 }
 
 impl Deref for Whole {
@@ -71,7 +92,7 @@ impl Deref for Whole {
     fn deref(&self) -> &[u8] {
         match self {
             Self::Memory(buffer) => buffer,
-            Self::OverBudget { bytes, .. } => bytes,
+            Self::OverBudget { buffer, len, .. } => &buffer[..*len],
         }
     }
 }
@@ -90,10 +111,14 @@ impl Store {
             return Ok(Span::Memory(memory));
         }
         let (gather, permit) = (gather.clone(), self.reading.scans.clone().acquire_owned().await);
-        self.on_disk(copy, move |file, seal| {
+        let copy = copy.clone();
+        self.blocking(move |store| {
             let _permit = permit;
-            let mut parcel = vec![0; gather.check(seal.len.into())? as usize];
-            file.scan(seal, span, |chunk, start| gather.pack_window(chunk, start, &mut parcel))?;
+            let mut parcel = vec![0; gather.check(copy.seal.len.into())? as usize];
+            store.rebuild(&copy, |rebuilder| {
+                rebuilder
+                    .scan(&store.files, span.clone(), |chunk, at| gather.pack_window(chunk, at, &mut parcel))
+            })?;
             Ok(Span::Packed(parcel))
         })
         .await
@@ -101,15 +126,51 @@ impl Store {
 
     /// Gets a whole extent, checked if it comes from the disk.
     pub(super) async fn read_whole(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<Whole, Fault> {
-        if let Some(memory) = self.cached(copy, copy.seal.sums.len()).await? {
+        match self.cached(copy, copy.seal.sums.len()).await? {
+            Some(memory) => Ok(Whole::Memory(memory)),
+            None => self.read_once(copy).await,
+        }
+    }
+
+    /// [`Self::read_whole`] for an extent that won't be wanted again, and so shouldn't stay in memory.
+    pub(super) async fn read_once(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<Whole, Fault> {
+        if let Some(memory) = copy.memory.lock().clone() {
             return Ok(Whole::Memory(memory));
         }
         let permit = self.reading.extents.clone().acquire_owned().await.expect("it is never closed");
-        self.on_disk(copy, move |file, seal| {
-            let mut bytes = Memory::private(seal.len as usize)?;
-            file.read(seal, 0, &mut bytes).map(|()| Whole::OverBudget { bytes, _permit: permit })
+        let buffer = self.load(copy, self.reading.extent_buffer(&copy.seal)?).await?;
+        Ok(Whole::OverBudget { buffer, len: copy.seal.len as usize, _permit: permit })
+    }
+
+    /// Puts the whole extent at the start of the buffer.
+    async fn load(self: &Arc<Self>, copy: &Arc<ExtentCopy>, mut buffer: Buffer) -> Result<Buffer, Fault> {
+        let copy = copy.clone();
+        self.blocking(move |store| {
+            store.rebuild(&copy, |rebuilder| rebuilder.fill(0, &mut buffer[..copy.seal.len as usize]))?;
+            Ok(buffer)
         })
         .await
+    }
+
+    /// Runs `work` on each chain that leads to the copy's state, until one has the chunks that it reads.
+    pub(super) fn rebuild(
+        &self,
+        copy: &Arc<ExtentCopy>,
+        mut work: impl FnMut(&Rebuilder) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let mut routes = self.index.lock().routes(copy.state());
+        // A whole copy can be read to the end even if it was freed meanwhile.
+        if routes.is_empty() && copy.link.is_none() {
+            routes.push(Chain { base: copy.clone(), deltas: Vec::new() });
+        }
+        let mut result = Err(self.absent(copy.seal.id));
+        for chain in routes {
+            result = chain.read(&self.index, &mut work);
+            if matches!(result, Ok(()) | Err(Fault::Failed(_))) {
+                break;
+            }
+        }
+        result
     }
 
     /// The copy's memory, loaded if this read of `chunks` makes that worthwhile. Loading evicts no extent.
@@ -127,10 +188,10 @@ impl Store {
         *reads = Reads { chunks: reads.chunks + chunks, last: Some(Instant::now()) };
         let worthwhile =
             reads.chunks * LOAD_AT_ONE_IN >= copy.seal.sums.len() && !copy.quarantined.load(Relaxed);
-        let Some(Ok(mut buffer)) = worthwhile.then(|| self.pool.take(copy.seal.len as usize)) else {
+        let Some(Ok(buffer)) = worthwhile.then(|| self.pool.take(copy.seal.len as usize)) else {
             return Ok(None);
         };
-        match self.on_disk(copy, move |file, seal| file.read(seal, 0, &mut buffer).map(|()| buffer)).await {
+        match self.load(copy, buffer).await {
             Ok(loaded) => Ok(Some(copy.memory.lock().insert(Arc::new(loaded)).clone())),
             // The damage may be in chunks that this read doesn't need.
             Err(Fault::Damaged(_)) => Ok(None),

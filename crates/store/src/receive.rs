@@ -5,18 +5,22 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, Hash, Result, checksum};
-use reshard_memory::Buffer;
+use reshard_base::{Error, Result, checksum};
+use reshard_memory::{Buffer, Pool};
 use reshard_net::Connection;
-use reshard_plan::{CHUNK_BYTES, Delta, MAX_EXTENT_BYTES};
+use reshard_plan::CHUNK_BYTES;
 use reshard_proto::{
     Durability, ExtentId, PublishId, Seal,
-    message::{Base, Body, DataResponse, Descent},
+    chain::{Link, State, check_seal},
+    message::{Body, Change, DataResponse, Descent},
 };
-use reshard_session::serve::{Failure, Served, reply, working};
+use reshard_session::{
+    Session,
+    serve::{Failure, Served, reply, working},
+};
 use tokio::time::{Instant, sleep};
 
-use super::{ExtentCopy, Store, read::Whole};
+use super::{ExtentCopy, Store, header::DeltaFrame, settle::Check};
 
 /// How long an extent waits for memory that no arriving extent has. Readers may be about to let go of some.
 const WAIT_FOR_MEMORY: Duration = Duration::from_secs(2);
@@ -24,116 +28,152 @@ const WAIT_FOR_MEMORY: Duration = Duration::from_secs(2);
 const WAIT_BEHIND_ARRIVALS: Duration = Duration::from_secs(120);
 /// How often it looks again.
 const MEMORY_POLL: Duration = Duration::from_millis(5);
-/// How many of a group's publishes stay in memory: the newest, and the base of its deltas.
+/// How many of a group's publishes stay in memory: the newest, and the one that readers may still be on.
 pub(super) const PUBLISHES_CACHED: u64 = 2;
 
 /// The memory of an extent that isn't saved yet.
 pub(super) struct Arrival {
     pub buffer: Buffer,
     /// A clone of [`Store::arrivals`].
-    pub _counted: Arc<()>,
+    pub counted: Arc<()>,
+}
+
+/// An extent that a writer offers.
+pub struct Offer {
+    /// Orders the extents that wait.
+    pub turn: u32,
+    /// What its bytes must be.
+    pub seal: Seal,
+    /// How it must be kept.
+    pub durability: Durability,
 }
 
 impl Store {
     /// Takes an extent from a writer, and answers once it is as safe as asked.
     pub async fn put(
         self: &Arc<Self>,
+        session: &Session,
         connection: &mut Connection,
-        turn: u32,
-        seal: Seal,
-        durability: Durability,
-        base: Option<Descent>,
+        offer: Offer,
+        descent: Option<Descent>,
     ) -> Served {
         self.traffic.note();
-        if !working(connection, self.has(seal.id, seal.digest(), durability)).await? {
-            let arrival = self.take_body(connection, turn, &seal, base).await?;
-            let len = u64::from(seal.len);
-            working(connection, self.save(seal, arrival, durability)).await?;
-            self.counters.stored.fetch_add(len, Relaxed);
+        check_seal(&offer.seal)?;
+        let state = State::of(&offer.seal);
+        let parent = descent.as_ref().map(|Descent { base, .. }| State {
+            id: ExtentId { publish: base.publish, ..state.id },
+            digest: base.digest,
+        });
+        if !working(connection, self.has(state, offer.durability)).await? {
+            self.take(session, connection, &offer, parent.zip(descent)).await?;
             self.traffic.note();
         }
-        reply(connection, DataResponse::Kept { is_delta: false }, &[]).await
+        let is_delta = self.index.lock().delta(state).is_some_and(|delta| delta.parent() == parent);
+        reply(connection, DataResponse::Kept { is_delta }, &[]).await
     }
 
-    async fn take_body(
+    /// Keeps the extent as a delta if it can, and otherwise whole.
+    async fn take(
         self: &Arc<Self>,
+        session: &Session,
         connection: &mut Connection,
-        turn: u32,
-        seal: &Seal,
-        base: Option<Descent>,
-    ) -> Result<Arrival, Failure> {
+        offer: &Offer,
+        descent: Option<(State, Descent)>,
+    ) -> Served {
+        match descent {
+            Some((parent, Descent { holders, change: Change::Delta { len, sum, inline }, .. })) => {
+                let link = Link { seal: offer.seal.clone(), parent, count: 0, len, sum };
+                let _anchor = self.index.lock().anchor(parent.id);
+                let footing = self.footing(session, &link, &holders, offer.durability);
+                if link.check().is_ok()
+                    && let Some(chain) = working(connection, footing).await?
+                {
+                    let count = chain.next_count(&self.index.lock());
+                    drop(chain);
+                    return self.take_delta(connection, offer, Link { count, ..link.clone() }, inline).await;
+                }
+            }
+            Some((parent, Descent { change: Change::Unknown(lanes), .. })) => {
+                lanes.check(offer.seal.len as usize)?;
+                let whole = self.take_whole(connection, offer).await?;
+                return working(connection, self.save_as_delta(offer, (parent, lanes), whole)).await;
+            }
+            None => {}
+        }
+        let whole = self.take_whole(connection, offer).await?;
+        working(connection, self.save(offer.seal.clone(), whole, offer.durability)).await
+    }
+
+    async fn take_whole(&self, connection: &mut Connection, offer: &Offer) -> Result<Arrival, Failure> {
         // The host's own writers don't use the link.
         let remote = !connection.is_local();
         let admitted = async {
-            let permit = if remote { Some(self.admission.enter(turn).await) } else { None };
-            Ok((
-                permit,
-                self.buffer_for(seal).await?,
-                self.base_for(seal, base.map(|descent| descent.base)).await,
-            ))
+            let permit = if remote { Some(self.admission.enter(offer.turn).await) } else { None };
+            Ok((permit, self.buffer_for(&offer.seal).await?))
         };
-        let (_permit, mut arrival, base) = working(connection, admitted).await?;
-        let buffer = &mut arrival.buffer;
-        reply(connection, DataResponse::Admitted { delta: base.is_some() }, &[]).await?;
-        match (connection.recv().await.map_err(Failure::Broken)?, base) {
-            (Body::Full, _) => {
-                let sums = read_chunks(connection, buffer).await.map_err(Failure::Broken)?;
-                Ok(check_arrival(seal, &sums).map(|()| arrival)?)
-            }
-            (Body::Delta(len), Some(base)) if len as usize <= buffer.len() => {
-                let mut delta = vec![0; len as usize];
-                connection.read_payload(&mut delta).await.map_err(Failure::Broken)?;
-                buffer.copy_from_slice(&base);
-                Delta::parse(&delta)?.patch(0, buffer)?;
-                if !seal.matches(0, buffer) {
-                    return Err(
-                        Error::invalid(format!("the delta for {} gave the wrong bytes", seal.id)).into()
-                    );
-                }
-                Ok(arrival)
-            }
-            (Body::Delta(_), _) => {
-                Err(Failure::Broken(Error::invalid("a delta came unasked, or is too long")))
-            }
+        let (_permit, mut arrival) = working(connection, admitted).await?;
+        reply(connection, DataResponse::Admitted { delta: false }, &[]).await?;
+        if connection.recv::<Body>().await.map_err(Failure::Broken)? != Body::Full {
+            return Err(Failure::Broken(Error::invalid("a delta came unasked")));
         }
+        let sums = read_chunks(connection, &mut arrival.buffer).await.map_err(Failure::Broken)?;
+        Ok(check_arrival(&offer.seal, &sums).map(|()| arrival)?)
     }
 
-    async fn base_for(self: &Arc<Self>, seal: &Seal, base: Option<Base>) -> Option<Whole> {
-        let Base { publish, digest } = base?;
-        let copy = self.find(ExtentId { publish, index: seal.id.index }, digest).ok()?;
-        self.read_whole(&copy).await.ok().filter(|_| copy.seal.len == seal.len)
-    }
-
-    /// Whether it has the extent already, as durably as asked.
-    async fn has(self: &Arc<Self>, id: ExtentId, digest: Hash, durability: Durability) -> Result<bool> {
+    /// Whether it has the extent already, as durably as asked. It is listed then, even if it was only an ancestor.
+    async fn has(self: &Arc<Self>, state: State, durability: Durability) -> Result<bool> {
         self.check_running()?;
-        Ok(match self.find(id, digest) {
-            Ok(copy) if copy.is_as_durable_as(durability) => {
-                copy.checked.load(Relaxed) || self.verify(&copy).await.is_ok()
-            }
-            _ => false,
-        })
+        let _anchor = self.index.lock().anchor(state.id);
+        let has_it = self.settle(state, durability, Check::Unchecked).await.is_ok();
+        has_it.then(|| self.index.lock().list(state.id));
+        Ok(has_it)
     }
 
     /// Memory for an extent: that of the same extent two publishes ago, a spare, or the oldest cached one's.
     pub(super) async fn buffer_for(&self, seal: &Seal) -> Result<Arrival> {
-        let (ExtentId { publish, index }, len) = (seal.id, seal.len as usize);
-        check_shape(seal)?;
-        if let Some(sequence) = publish.sequence.checked_sub(PUBLISHES_CACHED) {
-            let old = ExtentId { publish: PublishId { sequence, ..publish }, index };
-            self.index.lock().sound(old).map(|copy| copy.uncache());
+        check_seal(seal)?;
+        self.uncache_before(seal.id);
+        self.wait_for_memory(&self.pool, seal.len as usize).await
+    }
+
+    /// Memory for the body of a delta's file.
+    pub(super) async fn buffer_for_delta(&self, link: &Link) -> Result<Arrival> {
+        self.uncache_before(link.seal.id);
+        self.wait_for_memory(&self.delta_pool, delta_capacity(link)).await
+    }
+
+    /// [`Self::buffer_for_delta`], unless it would wait.
+    pub(super) fn buffer_for_delta_now(&self, link: &Link) -> Option<Arrival> {
+        self.take_memory(&self.delta_pool, delta_capacity(link)).ok()
+    }
+
+    fn uncache_before(&self, ExtentId { publish, index }: ExtentId) {
+        let Some(sequence) = publish.sequence.checked_sub(PUBLISHES_CACHED) else { return };
+        for copy in self.index.lock().sound(ExtentId { publish: PublishId { sequence, ..publish }, index }) {
+            copy.uncache();
+            copy.uncache_delta();
         }
+    }
+
+    async fn wait_for_memory(&self, pool: &Arc<Pool>, len: usize) -> Result<Arrival> {
         let began = Instant::now();
         let mut give_up = began + WAIT_FOR_MEMORY;
         loop {
             if Arc::strong_count(&self.arrivals) > 1 {
                 give_up = (Instant::now() + WAIT_FOR_MEMORY).min(began + WAIT_BEHIND_ARRIVALS);
             }
-            match self.pool.take(len) {
-                Ok(buffer) => return Ok(Arrival { buffer, _counted: self.arrivals.clone() }),
+            match self.take_memory(pool, len) {
+                Err(_) if Instant::now() <= give_up => sleep(MEMORY_POLL).await,
+                result => return result,
+            }
+        }
+    }
+
+    fn take_memory(&self, pool: &Arc<Pool>, len: usize) -> Result<Arrival> {
+        loop {
+            match pool.take(len) {
                 Err(_) if self.index.lock().evict_one() => {}
-                Err(error) if Instant::now() > give_up => return Err(error),
-                Err(_) => sleep(MEMORY_POLL).await,
+                buffer => return Ok(Arrival { buffer: buffer?, counted: self.arrivals.clone() }),
             }
         }
     }
@@ -144,18 +184,40 @@ impl Store {
         arrival: Arrival,
         durability: Durability,
     ) -> Result<()> {
+        let (len, copy) = (seal.len, ExtentCopy::of_whole(seal, arrival.buffer));
+        self.keep_listed(copy, arrival.counted, durability).await?;
+        self.counters.stored.fetch_add(len.into(), Relaxed);
+        Ok(())
+    }
+
+    /// Adds a copy that has arrived to the inventory, once it is as safe as asked.
+    pub(super) async fn keep_listed(
+        self: &Arc<Self>,
+        copy: Arc<ExtentCopy>,
+        counted: Arc<()>,
+        durability: Durability,
+    ) -> Result<()> {
+        let list = |store: &Self, copy: Arc<ExtentCopy>| {
+            let (id, mut index) = (copy.seal.id, store.index.lock());
+            index.insert(copy).map(|()| index.list(id))
+        };
         if durability == Durability::Memory {
-            self.index.lock().insert(ExtentCopy::new(seal, Some(Arc::new(arrival.buffer)), None))?;
+            list(self, copy)?;
             // If the store began to stop meanwhile, this copy may not be saved with the rest.
             return self.check_running();
         }
         self.blocking(move |store| {
-            let Arrival { buffer, _counted } = arrival;
-            let file = store.files.write(&seal, &buffer, 0)?;
-            store.index.lock().insert(ExtentCopy::new(seal, Some(Arc::new(buffer)), Some(file)))
+            let _counted = counted;
+            copy.save(&store.files, 0)?;
+            list(store, copy)
         })
         .await
     }
+}
+
+/// There are few sizes, so that buffers are reused.
+fn delta_capacity(link: &Link) -> usize {
+    DeltaFrame::of(link).len().next_power_of_two()
 }
 
 /// Fills the buffer, and checksums each chunk while it is still in the cache.
@@ -166,17 +228,6 @@ pub(super) async fn read_chunks(connection: &mut Connection, buffer: &mut [u8]) 
         sums.push(checksum(chunk));
     }
     Ok(sums)
-}
-
-/// Checks a seal that a peer has sent.
-pub(super) fn check_shape(seal: &Seal) -> Result<()> {
-    let len = seal.len as usize;
-    if !(1..=MAX_EXTENT_BYTES).contains(&len) || seal.sums.len() != len.div_ceil(CHUNK_BYTES) {
-        return Err(Error::invalid(format!(
-            "an extent has 1 to {MAX_EXTENT_BYTES} bytes, and a checksum for each chunk"
-        )));
-    }
-    Ok(())
 }
 
 pub(super) fn check_arrival(seal: &Seal, sums: &[u64]) -> Result<()> {

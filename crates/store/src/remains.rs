@@ -1,20 +1,47 @@
-//! Giving repair what is left of an extent: its seal, and single chunks from any file that still has them.
+//! Giving repair what is left of an extent: its ancestors, its seal, and deltas and single chunks from any file
+//! that still has them.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use reshard_base::{Error, Hash, Result};
 use reshard_net::Connection;
 use reshard_plan::CHUNK_BYTES;
 use reshard_proto::{
     ExtentId, Seal,
+    chain::{Link, State, check_seal},
     message::DataResponse,
     salvage::{MAX_OUTLINES, Remains},
 };
 use reshard_session::serve::{Served, reply, working};
 
-use super::{Store, fault::Fault, receive::check_shape};
+use super::{Store, fault::Fault};
 
 impl Store {
+    /// Sends what this store has of a state and its ancestors.
+    pub async fn send_lineage(&self, connection: &mut Connection, state: State) -> Served {
+        let lineage = self.index.lock().lineage(state);
+        reply(connection, DataResponse::Lineage(lineage), &[]).await
+    }
+
+    /// Sends a delta, from whichever file has it right.
+    pub async fn send_delta(self: &Arc<Self>, connection: &mut Connection, link: Link) -> Served {
+        let delta = working(connection, self.blocking(move |store| Ok(store.find_delta(&link)?))).await?;
+        reply(connection, DataResponse::Done, &delta).await
+    }
+
+    pub(super) fn find_delta(&self, link: &Link) -> Result<Bytes, Fault> {
+        let is_same = |own: &Link| (own.parent, own.len, own.sum) == (link.parent, link.len, link.sum);
+        let copies: Vec<_> = self.index.lock().candidates(State::of(&link.seal)).cloned().collect();
+        for copy in copies.iter().filter(|copy| copy.link.as_ref().is_some_and(is_same)) {
+            match copy.read_delta(&self.index) {
+                Ok((delta, true)) => return Ok(delta),
+                other => _ = was_found(other.map(drop))?,
+            }
+        }
+        Err(Fault::Absent(format!("store {} has no good delta of {}", self.id, link.seal.id)))
+    }
+
     /// Sends what this store knows of an extent.
     pub async fn send_remains(
         self: &Arc<Self>,
@@ -51,7 +78,7 @@ impl Store {
 
     /// Sends one chunk, from whichever file has it right.
     pub async fn send_chunk(self: &Arc<Self>, connection: &mut Connection, seal: Seal, chunk: u32) -> Served {
-        check_shape(&seal)?;
+        check_seal(&seal)?;
         if chunk as usize >= seal.sums.len() {
             return Err(Error::invalid(format!("{} has no chunk {chunk}", seal.id)).into());
         }
@@ -60,17 +87,13 @@ impl Store {
         reply(connection, DataResponse::Done, &bytes).await
     }
 
-    fn find_chunk(&self, seal: &Seal, chunk: usize) -> Result<Vec<u8>, Fault> {
+    pub(super) fn find_chunk(&self, seal: &Seal, chunk: usize) -> Result<Vec<u8>, Fault> {
         let range = chunk * CHUNK_BYTES..(seal.len as usize).min((chunk + 1) * CHUNK_BYTES);
         let mut bytes = vec![0; range.len()];
-        let copies: Vec<_> = self.index.lock().candidates(seal.id, seal.digest()).cloned().collect();
-        for copy in copies {
-            if let Some(memory) = copy.memory.lock().clone() {
-                return Ok(memory[range].to_vec());
-            }
-            if was_found(self.with_file(&copy, |file, seal| file.read(seal, chunk, &mut bytes)))? {
-                return Ok(bytes);
-            }
+        if let Ok(copy) = self.find_readable(seal.id, seal.digest())
+            && was_found(self.rebuild(&copy, |rebuilder| rebuilder.fill(chunk, &mut bytes)))?
+        {
+            return Ok(bytes);
         }
         let files = self.index.lock().nameless();
         for nameless in files {

@@ -1,6 +1,10 @@
 //! Reading every file back from the disk now and then, so that damage is repaired before it is needed.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -11,6 +15,8 @@ use super::{ExtentCopy, Store, fault::Fault, share::Share};
 const FIRST_AFTER: Duration = Duration::from_secs(30);
 /// The longest gap between scrubs of one copy.
 const MAX_GAP: Duration = Duration::from_secs(6 * 3600);
+/// The longest for a copy in a chain. Nothing else reads those, and damage in one reaches every later version.
+const MAX_GAP_IN_CHAIN: Duration = Duration::from_secs(15 * 60);
 /// How fast the scrub reads an idle store, unless the store is too large for that.
 const BYTES_PER_S: f64 = 64e6;
 /// The scrub keeps one part in this many of its speed on a busy store.
@@ -28,18 +34,25 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(60);
 pub(super) struct Schedule {
     due: Instant,
     gap: Duration,
+    /// When the copy was last read back, or made.
+    last: Instant,
 }
 
 impl Schedule {
     /// A copy that was found on the disk is due at once.
     pub fn new(just_written: bool) -> Self {
         let wait = if just_written { FIRST_AFTER } else { Duration::ZERO };
-        Self { due: Instant::now() + wait, gap: FIRST_AFTER }
+        Self { due: Instant::now() + wait, gap: FIRST_AFTER, last: Instant::now() }
+    }
+
+    fn is_due(&self, is_in_chain: bool) -> bool {
+        self.due <= Instant::now() || is_in_chain && self.last.elapsed() >= MAX_GAP_IN_CHAIN
     }
 
     fn advance(&mut self) {
         self.gap = (2 * self.gap).min(MAX_GAP);
-        self.due = Instant::now() + self.gap;
+        self.last = Instant::now();
+        self.due = self.last + self.gap;
     }
 }
 
@@ -69,15 +82,11 @@ impl Store {
         let share = Share::new(SHARE_ONE_IN, YIELDS_AT_MOST);
         loop {
             sleep(POLL).await;
-            let is_due =
-                |copy: &Arc<ExtentCopy>| copy.file.get().is_some() && copy.scrub.lock().due <= Instant::now();
-            // Weak, so that a long pass doesn't keep deleted extents.
-            let due: Vec<_> =
-                self.copies().into_iter().filter(is_due).map(|copy| Arc::downgrade(&copy)).collect();
+            let (due, bytes_per_s) = self.plan_scrub();
             self.scrub_deadline.set_has_work(!due.is_empty());
             let mut failure = None;
             for copy in due {
-                let work = async { self.scrub_copy(copy.upgrade()?).await.err() };
+                let work = async { self.scrub_copy(copy.upgrade()?, bytes_per_s).await.err() };
                 failure = share.run(&self.traffic, work).await.or(failure);
             }
             if let Some(error) = failure {
@@ -86,22 +95,39 @@ impl Store {
         }
     }
 
-    async fn scrub_copy(self: &Arc<Self>, copy: Arc<ExtentCopy>) -> reshard_base::Result<()> {
+    /// The copies that are due, and the speed at which even a store that is always busy keeps the longest gaps.
+    /// They are weak, so that a long pass doesn't keep deleted extents.
+    fn plan_scrub(&self) -> (Vec<Weak<ExtentCopy>>, f64) {
+        let copies = self.copies();
+        let parents: BTreeSet<_> = copies.iter().filter_map(|copy| copy.parent()).collect();
+        let (mut due, mut bytes_per_s) = (Vec::new(), 0.0);
+        for copy in &copies {
+            let Some(file) = copy.file.get() else { continue };
+            let is_in_chain = copy.link.is_some() || parents.contains(&copy.state());
+            let gap = if is_in_chain { MAX_GAP_IN_CHAIN } else { MAX_GAP };
+            bytes_per_s += file.bytes() as f64 * f64::from(SHARE_ONE_IN) / gap.as_secs_f64();
+            due.extend(copy.scrub.lock().is_due(is_in_chain).then(|| Arc::downgrade(copy)));
+        }
+        (due, BYTES_PER_S.max(bytes_per_s))
+    }
+
+    async fn scrub_copy(
+        self: &Arc<Self>,
+        copy: Arc<ExtentCopy>,
+        bytes_per_s: f64,
+    ) -> reshard_base::Result<()> {
+        let read = copy.clone();
         // Damage is counted and logged where it is found.
-        if let Err(Fault::Failed(error)) = self.verify(&copy).await {
+        if let Err(Fault::Failed(error)) = self.blocking(move |store| store.verify(&read)).await {
             return Err(error);
         }
         copy.scrub.lock().advance();
-        let pause = Duration::from_secs_f64(f64::from(copy.seal.len) / self.scrub_bytes_per_s());
+        let len = copy.link.as_ref().map_or(copy.seal.len, |link| link.len);
+        let pause = Duration::from_secs_f64(f64::from(len) / bytes_per_s);
         drop(copy);
         self.scrub_deadline.extend(ALLOWANCE_PER_COPY + pause * (SHARE_ONE_IN + 1));
         sleep(pause).await;
         Ok(())
-    }
-
-    /// Even a store that is always busy is read through within the longest gap.
-    fn scrub_bytes_per_s(&self) -> f64 {
-        BYTES_PER_S.max(self.files.used() as f64 * f64::from(SHARE_ONE_IN) / MAX_GAP.as_secs_f64())
     }
 }
 

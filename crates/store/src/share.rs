@@ -27,6 +27,14 @@ impl Traffic {
     pub fn is_idle(&self) -> bool {
         self.quiet_for() >= LULL
     }
+
+    /// Waits until the store is idle, but no longer than this.
+    pub async fn lull_or(&self, longest: Duration) {
+        let end = Instant::now() + longest;
+        while !self.is_idle() && Instant::now() < end {
+            sleep((end - Instant::now()).min(LULL / 2)).await;
+        }
+    }
 }
 
 /// A guaranteed part of the time. After each piece of work, the next waits in proportion, and only for a busy store.
@@ -45,9 +53,7 @@ impl Share {
     /// Waits for the turn of `work`, and runs it.
     pub async fn run<T>(&self, traffic: &Traffic, work: impl Future<Output = T>) -> T {
         let turn = *self.next_turn.lock();
-        while !traffic.is_idle() && Instant::now() < turn {
-            sleep((turn - Instant::now()).min(LULL / 2)).await;
-        }
+        traffic.lull_or(turn.saturating_duration_since(Instant::now())).await;
         let began = Instant::now();
         let result = work.await;
         *self.next_turn.lock() =

@@ -14,6 +14,11 @@ use super::{Store, receive::PUBLISHES_CACHED};
 /// group that publishes more often than that needs several at once.
 const SURPLUS_LASTS: Duration = Duration::from_secs(2);
 
+/// The most spare files, and buffers, for groups that have published once. Their next versions may be deltas.
+const SPECULATIVE_BYTES: usize = 256 << 20;
+/// How many buffers for compaction and repair are kept while a group may publish.
+const READ_BUFFERS_KEPT: usize = 2;
+
 /// How many spares of each length are wanted.
 #[derive(Default)]
 struct Wanted(BTreeMap<usize, usize>);
@@ -48,6 +53,13 @@ impl Store {
         self.unload_idle();
         let (mut buffers, mut files) = self.wanted_spares(groups);
         self.pool.keep_spares(|len| buffers.take(len));
+        let mut deltas = self.wanted_for_deltas(groups);
+        self.reading.keep_spares(if deltas.0.is_empty() && self.traffic.is_idle() {
+            0
+        } else {
+            READ_BUFFERS_KEPT
+        });
+        self.delta_pool.keep_spares(|len| deltas.take(len));
         self.files
             .keep_spares(|len, age| files.take(len) || (age < SURPLUS_LASTS && files.0.contains_key(&len)));
         buffers
@@ -57,11 +69,26 @@ impl Store {
         files.lens().take_while(|_| self.traffic.is_idle()).try_for_each(|len| self.files.prepare(len))
     }
 
-    /// A group's next publish will bring the same extents as its newest did.
+    /// No more buffers than those in which open groups' deltas are cached.
+    fn wanted_for_deltas(&self, groups: &BTreeSet<u64>) -> Wanted {
+        let mut wanted = Wanted::default();
+        for copy in self.copies().iter().filter(|copy| groups.contains(&copy.seal.id.publish.group)) {
+            copy.delta.lock().as_ref().inspect(|delta| wanted.add(delta.capacity()));
+        }
+        wanted
+    }
+
+    /// A group's next publish will bring the same extents whole as its newest did.
     fn wanted_spares(&self, groups: &BTreeSet<u64>) -> (Wanted, Wanted) {
+        let copies: Vec<_> = {
+            let index = self.index.lock();
+            let open = index.listed().filter(|id| groups.contains(&id.publish.group));
+            // An extent that was compacted came as a delta.
+            open.filter_map(|id| index.sound(id).next_back()).cloned().collect()
+        };
         let mut extents = BTreeMap::new();
         let mut newest = BTreeMap::new();
-        for copy in self.copies().into_iter().filter(|copy| groups.contains(&copy.seal.id.publish.group)) {
+        for copy in copies {
             let (id, on_disk) = (copy.seal.id, copy.file.get().is_some());
             newest.insert(id.publish.group, id.publish.sequence);
             let (last, cached) = extents.entry((id.publish.group, id.index)).or_insert((copy.clone(), 0));
@@ -69,12 +96,17 @@ impl Store {
             *last = copy;
         }
         let (mut buffers, mut files) = (Wanted::default(), Wanted::default());
-        for (last, cached) in extents.into_values() {
-            let publish = last.seal.id.publish;
+        let mut speculative_bytes = 0;
+        for (last, cached) in extents.into_values().filter(|(last, _)| last.link.is_none()) {
+            let (publish, len) = (last.seal.id.publish, last.seal.len as usize);
+            if publish.sequence == 0 {
+                speculative_bytes += len;
+            }
             // The newest publish may be only half here, so the one before counts too.
-            if publish.sequence.saturating_add(1) >= newest[&publish.group] {
-                (cached < PUBLISHES_CACHED).then(|| buffers.add(last.seal.len as usize));
-                last.file.get().inspect(|_| files.add(last.seal.len as usize));
+            let is_recent = publish.sequence.saturating_add(1) >= newest[&publish.group];
+            if is_recent && (publish.sequence > 0 || speculative_bytes <= SPECULATIVE_BYTES) {
+                (cached < PUBLISHES_CACHED).then(|| buffers.add(len));
+                last.file.get().inspect(|_| files.add(len));
             }
         }
         (buffers, files)

@@ -84,8 +84,9 @@ async fn repair_goes_on_while_a_store_is_never_idle() {
     let (rig, tiny) = (Rig::launch(&[VOTER, STORE, STORE], &[]).await, sized(1, 2048));
     rig.configure(VERSIONS, Durability::Disk).await;
     let mut ranks = [Rank::open(&rig.store, &tiny, 0, 1).await];
-    for _ in 0..VERSIONS {
-        commit(&mut ranks, &tiny).await;
+    // Every byte changes, so that each version is stored whole and repair has all of it to copy.
+    for version in 0..VERSIONS {
+        commit(&mut ranks, &sized(version.into(), 2048)).await;
     }
     rig.wipe(2).unwrap();
     rig.start(2).unwrap();

@@ -9,6 +9,7 @@ use super::Descent;
 use super::{Basis, Bundles, PatchRelay, PatchRequest};
 use crate::{
     Durability, ExtentId, HoldId, Located, NodeStats, PublishId, Seal, Selector, VersionInfo,
+    chain::{Ancestor, Link, State},
     salvage::{Remains, RepairOrder},
 };
 
@@ -35,6 +36,10 @@ pub enum DataRequest {
     /// answered and part of the extent is in none, and `Conflict` that a source which may have it didn't answer.
     /// Any other error is this store's own.
     Repair { store: NodeId, order: RepairOrder },
+    /// Answered with `Lineage`: what the store has of this state and of those before it, newest first.
+    Lineage(State),
+    /// Answered with `Done`, then the delta, from any file that has it right.
+    ReadDelta(Link),
     /// Answered with `Remains`.
     Survey { id: ExtentId, digest: Hash },
     /// Answered with `Done`, then one chunk of the extent, from any file that has it right.
@@ -85,6 +90,7 @@ pub enum DataResponse {
         is_delta: bool,
     },
     Extent(Seal),
+    Lineage(Vec<Ancestor>),
     Remains(Remains),
     /// `sum` is [`ParcelName::checksum`] of the whole parcel, also when a delta follows.
     Parcel {

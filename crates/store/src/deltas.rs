@@ -1,0 +1,214 @@
+//! Taking deltas onto chains, and giving them out again.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use bytes::Bytes;
+use reshard_base::{Error, Hash, Result, checksum};
+use reshard_net::Connection;
+use reshard_plan::{CHUNK_BYTES, Delta, Lanes, changes};
+use reshard_proto::{
+    Durability, ExtentId, PublishId, Seal,
+    chain::{Link, State},
+    message::{Body, DataResponse},
+};
+use reshard_session::{
+    Session,
+    serve::{Failure, Served, reply, working},
+};
+
+use super::{
+    Store,
+    chain::Chain,
+    compact::MAX_CHAIN_LENGTH,
+    copy::ExtentCopy,
+    fault::Fault,
+    header::DeltaFrame,
+    receive::{Arrival, Offer},
+    settle::Check,
+};
+
+/// How many deltas are written at a time. Their syncs then share the file system's commits.
+pub(super) const DELTAS_WRITTEN_AT_ONCE: usize = 64;
+
+/// The checked bytes of one hop of a chain.
+#[derive(Clone)]
+pub(crate) struct StoredDelta {
+    pub id: ExtentId,
+    pub parent_digest: Hash,
+    pub digest: Hash,
+    pub bytes: Bytes,
+}
+
+impl Store {
+    /// The chain that a delta may be put on: that of exactly its parent, checked, as durable as the delta must be,
+    /// and not too long. If this store lacks it or has it damaged, it is taken from one of the `holders`.
+    pub(super) async fn footing(
+        self: &Arc<Self>,
+        session: &Session,
+        link: &Link,
+        holders: &[String],
+        durability: Durability,
+    ) -> Result<Option<Chain>> {
+        let find = async {
+            let chain = match self.settle(link.parent, durability, Check::Unchecked).await {
+                Err(Fault::Absent(_)) => self.take_over(session, link.parent, holders, durability).await?,
+                chain => chain?,
+            };
+            if chain.deltas.len() < MAX_CHAIN_LENGTH {
+                return Ok(chain);
+            }
+            self.compact(link.parent).await?;
+            self.settle(link.parent, durability, Check::Unchecked).await
+        };
+        match find.await {
+            Ok(chain) => Ok(Some(chain).filter(|chain| chain.head().seal.len == link.seal.len)),
+            Err(Fault::Failed(error)) => Err(error),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Takes in a delta whose parent's chain is settled. Unless it came `inline`, the writer is asked for it.
+    pub(super) async fn take_delta(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        offer: &Offer,
+        link: Link,
+        inline: Option<Bytes>,
+    ) -> Served {
+        let is_on_the_link = inline.is_none() && !connection.is_local();
+        let admitted = async {
+            let permit = if is_on_the_link { Some(self.admission.enter(offer.turn).await) } else { None };
+            Ok((permit, self.buffer_for_delta(&link).await?))
+        };
+        let (permit, mut arrival) = working(connection, admitted).await?;
+        let delta = &mut arrival.buffer[DeltaFrame::of(&link).delta()];
+        match inline {
+            Some(inline) if inline.len() == delta.len() => delta.copy_from_slice(&inline),
+            Some(_) => return Err(Error::invalid("a delta isn't as long as its offer says").into()),
+            None => ask_for_delta(connection, delta).await?,
+        }
+        drop(permit);
+        check_delta(&link, delta)?;
+        working(connection, self.save_delta(link, arrival, offer.durability)).await
+    }
+
+    /// Keeps a whole extent as its delta from `parent`, if this store has that and the delta is short.
+    pub(super) async fn save_as_delta(
+        self: &Arc<Self>,
+        offer: &Offer,
+        (parent, lanes): (State, Lanes),
+        whole: Arrival,
+    ) -> Result<()> {
+        let (seal, durability) = (offer.seal.clone(), offer.durability);
+        let _anchor = self.index.lock().anchor(parent.id);
+        let mut link = Link { seal: seal.clone(), parent, count: 0, len: 0, sum: 0 };
+        let find_old = async {
+            let chain = self.settle(parent, durability, Check::Unchecked).await.ok()?;
+            let fits = chain.head().seal.len == offer.seal.len && chain.deltas.len() < MAX_CHAIN_LENGTH;
+            let count = chain.next_count(&self.index.lock());
+            Some((count, self.read_once(fits.then(|| chain.head())?).await.ok()?))
+        };
+        let old = if link.check().is_ok() { find_old.await } else { None };
+        let Some((count, old)) = old else { return self.save(seal, whole, durability).await };
+        let (delta, whole) =
+            self.blocking(move |store| (store.proven_delta(&seal, &lanes, &old, &whole.buffer), whole)).await;
+        if let Some(delta) = delta {
+            (link.count, link.len, link.sum) = (count, delta.len() as u32, checksum(&delta));
+            // Waiting for memory while holding some could last for ever, so the whole is kept if there is none.
+            if link.check().is_ok()
+                && let Some(mut arrival) = self.buffer_for_delta_now(&link)
+            {
+                drop(whole);
+                arrival.buffer[DeltaFrame::of(&link).delta()].copy_from_slice(&delta);
+                return self.save_delta(link, arrival, durability).await;
+            }
+        }
+        self.save(link.seal, whole, durability).await
+    }
+
+    /// The delta from `old` to `new`, if it is short and decoding it gives the sealed bytes.
+    fn proven_delta(&self, seal: &Seal, lanes: &Lanes, old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
+        let bytes = changes::encode(lanes, old, new)?;
+        let (delta, mut buffer) = (Delta::parse(&bytes).ok()?, self.files.chunk_buffer().ok()?);
+        let is_right = old.chunks(CHUNK_BYTES).enumerate().all(|(chunk, old)| {
+            let patched = &mut buffer[..old.len()];
+            patched.copy_from_slice(old);
+            delta.patch(chunk, patched).is_ok() && seal.matches(chunk, patched)
+        });
+        is_right.then_some(bytes)
+    }
+
+    /// Returns once the delta and all that it rests on are as safe as asked.
+    pub(super) async fn save_delta(
+        self: &Arc<Self>,
+        link: Link,
+        arrival: Arrival,
+        durability: Durability,
+    ) -> Result<()> {
+        let (len, copy) = (link.len, ExtentCopy::of_delta(link, arrival.buffer));
+        let state = copy.state();
+        let turn = self.delta_writes.acquire().await;
+        self.keep_listed(copy, arrival.counted, durability).await?;
+        drop(turn);
+        self.counters.stored.fetch_add(len.into(), Relaxed);
+        let chain = self.settle(state, durability, Check::Unchecked).await.map_err(|fault| match fault {
+            Fault::Failed(error) => error,
+            _ => Error::unavailable(format!("store {} has lost what {} rests on", self.id, state.id)),
+        })?;
+        self.compaction.note_growth(&chain);
+        Ok(())
+    }
+
+    /// The deltas that lead from the extent's state in `base` to this one, oldest first, if this store has them all.
+    pub(super) async fn deltas_since(
+        self: &Arc<Self>,
+        id: ExtentId,
+        digest: Hash,
+        base: PublishId,
+    ) -> Result<Option<Vec<StoredDelta>>, Fault> {
+        let Some(copies) = self.index.lock().deltas_since(State { id, digest }, base) else {
+            return Ok(None);
+        };
+        let mut deltas = Vec::new();
+        for copy in copies {
+            let (state, parent) = (copy.state(), copy.parent().expect("the copy is a delta"));
+            let read = match copy.cached_delta() {
+                Some(bytes) => Ok((bytes, true)),
+                None => self.blocking(move |store| copy.read_delta(&store.index)).await,
+            };
+            match read {
+                Ok((bytes, true)) => deltas.push(StoredDelta {
+                    id: state.id,
+                    parent_digest: parent.digest,
+                    digest: state.digest,
+                    bytes,
+                }),
+                Err(Fault::Failed(error)) => return Err(error.into()),
+                _ => return Ok(None),
+            }
+        }
+        Ok(Some(deltas))
+    }
+}
+
+async fn ask_for_delta(connection: &mut Connection, delta: &mut [u8]) -> Served {
+    reply(connection, DataResponse::Admitted { delta: true }, &[]).await?;
+    let read = async {
+        if connection.recv::<Body>().await? != Body::Delta(delta.len() as u32) {
+            return Err(Error::invalid("what came isn't the delta that was offered"));
+        }
+        connection.read_payload(delta).await
+    };
+    read.await.map_err(Failure::Broken)
+}
+
+/// Checks all that can be checked without the base.
+pub(super) fn check_delta(link: &Link, delta: &[u8]) -> Result<()> {
+    if checksum(delta) != link.sum {
+        return Err(Error::unavailable(format!("the delta of {} was damaged on its way", link.seal.id)));
+    }
+    if Delta::parse(delta)?.extent_len() != link.seal.len as usize {
+        return Err(Error::invalid(format!("the delta of {} is for another length", link.seal.id)));
+    }
+    Ok(())
+}

@@ -1,0 +1,182 @@
+//! What rests on what: finding an extent's chain, and freeing the copies that no chain needs.
+//!
+//! A delta names its parent, and points at no copy of it. So a base that is mended, or made by compaction, serves
+//! every later state at once.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use reshard_proto::{
+    ExtentId, PublishId,
+    chain::{Ancestor, Condition, State},
+};
+
+use super::Index;
+use crate::{chain::Chain, compact::MAX_CHAIN_LENGTH, copy::ExtentCopy};
+
+/// How many deltas stay behind a chain's newest state, even if a base has replaced them, for readers that skip.
+pub(crate) const RECENT_DELTAS: usize = 8;
+/// The most states that are searched for damaged files, described to a peer, or sent to a reader as deltas.
+const MAX_ANCESTORS: usize = 2 * MAX_CHAIN_LENGTH;
+
+/// Keeps an extent's chain from being freed, until it is dropped.
+pub(crate) struct Anchor {
+    _id: Arc<ExtentId>,
+}
+
+impl Index {
+    /// The shortest chain of sound copies that gives a state.
+    pub fn chain(&self, mut state: State) -> Option<Chain> {
+        let mut deltas = Vec::new();
+        loop {
+            let copy = self.sound(state.id).next().filter(|copy| copy.digest == state.digest)?.clone();
+            let Some(parent) = copy.parent() else {
+                deltas.reverse();
+                return Some(Chain { base: copy, deltas });
+            };
+            deltas.push(copy);
+            state = parent;
+        }
+    }
+
+    /// Every chain that may give some of a state's chunks, through copies in quarantine too. The shortest comes first.
+    pub fn routes(&self, state: State) -> Vec<Chain> {
+        let (mut routes, mut deltas) = (Vec::new(), Vec::new());
+        for state in self.ancestors(state) {
+            let wholes = self.candidates(state).filter(|copy| copy.link.is_none());
+            routes.extend(wholes.map(|base| Chain { base: base.clone(), deltas: deltas.clone() }));
+            match self.best_delta(state) {
+                Some(delta) if !self.has_base(state.id) => deltas.insert(0, delta.clone()),
+                _ => break,
+            }
+        }
+        routes
+    }
+
+    /// The deltas that lead from the extent's state in `base` to `state`, oldest first. They need no base.
+    pub fn deltas_since(&self, state: State, base: PublishId) -> Option<Vec<Arc<ExtentCopy>>> {
+        let mut deltas = Vec::new();
+        for state in self.ancestors(state).take_while(|state| state.id.publish >= base) {
+            if state.id.publish == base {
+                deltas.reverse();
+                return Some(deltas);
+            }
+            deltas.push(self.delta(state)?.clone());
+        }
+        None
+    }
+
+    /// What this store has of a state and of those before it, newest first.
+    pub fn lineage(&self, state: State) -> Vec<Ancestor> {
+        self.ancestors(state).map(|state| self.ancestor(state)).collect()
+    }
+
+    /// What this store has of a state.
+    pub fn ancestor(&self, state: State) -> Ancestor {
+        let condition = |copy: Option<&Arc<ExtentCopy>>| match copy {
+            None => Condition::Missing,
+            Some(copy) if copy.quarantined.load(Relaxed) => Condition::Damaged,
+            Some(_) => Condition::Sound,
+        };
+        let delta = self.best_delta(state);
+        Ancestor {
+            state,
+            whole: condition(self.candidates(state).find(|copy| copy.link.is_none())),
+            delta: condition(delta),
+            link: delta.and_then(|delta| delta.link.clone()),
+            is_sound: self.chain(state).is_some(),
+        }
+    }
+
+    /// The extents that have a sound chain, each with its newest copy. A file never counts on top of mere memory.
+    pub(super) fn rebuildable(&self) -> BTreeMap<ExtentId, &ExtentCopy> {
+        let mut found: BTreeMap<_, &ExtentCopy> = BTreeMap::new();
+        for copy in self.all_sound() {
+            let bears = |parent: State| {
+                let below = found.get(&parent.id).filter(|below| below.digest == parent.digest);
+                below.is_some_and(|below| below.is_on_disk() || !copy.is_on_disk())
+            };
+            if copy.parent().is_none_or(bears) {
+                found.entry(copy.seal.id).or_insert(copy);
+            }
+        }
+        found
+    }
+
+    pub fn anchor(&mut self, id: ExtentId) -> Anchor {
+        let id = Arc::new(id);
+        // Only a full list is swept, so that adding stays cheap on average.
+        if self.anchors.len() == self.anchors.capacity() {
+            self.sweep_anchors();
+        }
+        self.anchors.push(Arc::downgrade(&id));
+        Anchor { _id: id }
+    }
+
+    /// Frees the copies that no listed extent, no work in progress and no reader that skips has a use for.
+    pub fn collect(&mut self) {
+        self.sweep_anchors();
+        if !self.may_have_garbage {
+            return;
+        }
+        let replaced: Vec<_> = self.damaged.keys().filter_map(|id| self.sound(*id).next()).collect();
+        let replaced: Vec<_> = replaced.into_iter().map(|copy| copy.state()).collect();
+        replaced.into_iter().for_each(|state| self.free_replaced(state));
+
+        let (needed, mut useful_deltas) = (self.needed(), self.recent_deltas());
+        useful_deltas.extend(needed.iter().filter(|id| !self.has_base(**id)));
+        let wholes = self.wholes.extract_if(.., |id, _| !needed.contains(id));
+        let deltas = self.deltas.extract_if(.., |id, _| !useful_deltas.contains(id));
+        wholes.chain(deltas).for_each(|(_, copy)| copy.free());
+        let damaged = self.damaged.extract_if(.., |id, _| !needed.contains(id));
+        damaged.flat_map(|(_, copies)| copies).for_each(|copy| copy.free());
+        self.may_have_garbage = false;
+    }
+
+    fn sweep_anchors(&mut self) {
+        let before = self.anchors.len();
+        self.anchors.retain(|anchor| anchor.strong_count() > 0);
+        self.may_have_garbage |= self.anchors.len() < before;
+    }
+
+    /// The listed and anchored extents, and all that they rest on. Damaged deltas lead to their parents too.
+    fn needed(&self) -> BTreeSet<ExtentId> {
+        let anchored = self.anchors.iter().filter_map(|anchor| anchor.upgrade()).map(|id| *id);
+        let (mut needed, mut pending) = (BTreeSet::new(), Vec::from_iter(self.listed().chain(anchored)));
+        while let Some(id) = pending.pop() {
+            if needed.insert(id) && !self.has_base(id) {
+                let copies = self.sound(id).chain(self.damaged.get(&id).into_iter().flatten());
+                pending.extend(copies.filter_map(|copy| copy.parent()).map(|parent| parent.id));
+            }
+        }
+        needed
+    }
+
+    fn recent_deltas(&self) -> BTreeSet<ExtentId> {
+        let mut recent = BTreeSet::new();
+        for newest in self.listed().rev() {
+            if !recent.contains(&newest) {
+                let deltas = successors(self.deltas.get(&newest), |delta| self.delta(delta.parent()?));
+                recent.extend(deltas.take(RECENT_DELTAS).map(|delta| delta.seal.id));
+            }
+        }
+        recent
+    }
+
+    /// Whether the extent needs no ancestor. A whole file that isn't checked may be a compaction that a crash tore.
+    fn has_base(&self, id: ExtentId) -> bool {
+        self.wholes.get(&id).is_some_and(|whole| whole.checked.load(Relaxed))
+    }
+
+    fn best_delta(&self, state: State) -> Option<&Arc<ExtentCopy>> {
+        self.candidates(state).find(|copy| copy.link.is_some())
+    }
+
+    /// The state, its parent, and so on.
+    fn ancestors(&self, state: State) -> impl Iterator<Item = State> {
+        successors(Some(state), |state| self.best_delta(*state)?.parent()).take(MAX_ANCESTORS)
+    }
+}

@@ -1,0 +1,304 @@
+//! Getting a chain from other stores: for repair, and for a new holder that is offered a delta.
+//!
+//! The store asks what the others have of the state and its ancestors, picks where to start, and climbs from there.
+//! Each step is a delta's file as it is, or else the state whole: see [`super::mend`]. So the stores may have compacted
+//! at different points, and each may be damaged, and a chain that is already here in part costs only the rest.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use reshard_base::{Error, ErrorKind, Result};
+use reshard_proto::{
+    Durability,
+    chain::{Ancestor, Condition, Link, State},
+    salvage::RepairOrder,
+};
+use reshard_session::Session;
+use tokio::sync::{OwnedMutexGuard, Semaphore};
+
+use super::{
+    Store,
+    chain::Chain,
+    compact::MAX_CHAIN_LENGTH,
+    copy::ExtentCopy,
+    deltas::check_delta,
+    fault::Fault,
+    header::DeltaFrame,
+    index::Anchor,
+    settle::Check,
+    share::Share,
+    sources::{Lineages, Sources},
+};
+
+/// Repair gets one part in this many of a busy store's time.
+const SHARE_ONE_IN: u32 = 4;
+/// The longest that repair gives way to live traffic, for each extent.
+const YIELDS_AT_MOST: Duration = Duration::from_secs(2);
+/// How many chains are taken over at a time.
+const TAKEN_OVER_AT_ONCE: usize = 8;
+/// The most holders that a writer's offer can make this store ask.
+const MAX_HOLDERS_ASKED: usize = 4;
+/// A climb can uncover damage that nobody knew of. It is tried this often, as long as that happens.
+const MAX_CLIMBS: usize = 3;
+
+/// Paces the copying of chains.
+pub(super) struct Copying {
+    repair_share: Share,
+    takeovers: Semaphore,
+    /// By the extent's index, so that versions which share a chain fetch it once.
+    turns: Mutex<BTreeMap<u32, Weak<tokio::sync::Mutex<()>>>>,
+}
+
+impl Default for Copying {
+    fn default() -> Self {
+        Self {
+            repair_share: Share::new(SHARE_ONE_IN, YIELDS_AT_MOST),
+            takeovers: Semaphore::new(TAKEN_OVER_AT_ONCE),
+            turns: Mutex::default(),
+        }
+    }
+}
+
+impl Copying {
+    async fn turn(&self, index: u32) -> OwnedMutexGuard<()> {
+        let turn = {
+            let mut turns = self.turns.lock();
+            turns.retain(|_, turn| turn.strong_count() > 0);
+            let turn = turns.get(&index).and_then(Weak::upgrade).unwrap_or_default();
+            turns.insert(index, Arc::downgrade(&turn));
+            turn
+        };
+        turn.lock_owned().await
+    }
+}
+
+/// The state that is wanted, and how.
+#[derive(Clone, Copy)]
+struct Goal {
+    state: State,
+    durability: Durability,
+    /// Which of the files that are already here are read back.
+    check: Check,
+}
+
+/// A state that this store can't rebuild, and what is known of it.
+struct Rung<'a> {
+    own: Ancestor,
+    others: Vec<(&'a str, Ancestor)>,
+    _anchor: Anchor,
+}
+
+impl Rung<'_> {
+    fn all(&self) -> impl Iterator<Item = &Ancestor> {
+        std::iter::once(&self.own).chain(self.others.iter().map(|(_, other)| other))
+    }
+
+    fn link(&self) -> Option<&Link> {
+        let sound = self.all().filter(|known| known.delta == Condition::Sound);
+        sound.chain(self.all()).find_map(|known| known.link.as_ref())
+    }
+
+    /// Whether another store can give it as a base: from a whole file, or the chunks that this store's lacks.
+    fn is_a_good_base(&self) -> bool {
+        let is_good = |other: &Ancestor| {
+            other.whole == Condition::Sound || other.is_sound && self.own.whole == Condition::Damaged
+        };
+        self.others.iter().any(|(_, other)| is_good(other))
+    }
+}
+
+/// The states to get, newest first.
+struct Ladder<'a> {
+    rungs: Vec<Rung<'a>>,
+    /// The chain of the oldest rung's parent, if the climb starts from that.
+    ground: Option<(Chain, Anchor)>,
+}
+
+impl Ladder<'_> {
+    /// Starts from the newest base that is to be had, unless a few deltas are all that is missing.
+    fn shorten(&mut self) {
+        let has_delta = |rung: &Rung| rung.all().any(|known| known.delta == Condition::Sound);
+        let is_short = |(ground, _): &(Chain, _)| ground.deltas.len() + self.rungs.len() <= MAX_CHAIN_LENGTH;
+        if self.ground.as_ref().is_some_and(is_short) && self.rungs.iter().all(has_delta) {
+            return;
+        }
+        if let Some(place) = self.rungs.iter().position(Rung::is_a_good_base) {
+            self.rungs.truncate(place + 1);
+            self.ground = None;
+        }
+    }
+}
+
+impl Store {
+    /// Makes sure that this store has a sound copy of an extent. What was lying around is read back first.
+    pub async fn repair(self: &Arc<Self>, session: &Session, order: &RepairOrder) -> Result<()> {
+        self.check_running()?;
+        let _anchor = {
+            let mut index = self.index.lock();
+            index.note_repair(order.id);
+            index.anchor(order.id)
+        };
+        let state = State { id: order.id, digest: order.digest };
+        let goal = Goal { state, durability: order.durability, check: Check::All };
+        let work = self.obtain(session, goal, &order.sources);
+        self.copying.repair_share.run(&self.traffic, work).await.map_err(|fault| match fault {
+            // The leader takes these two kinds for news of the sources.
+            Fault::Failed(Error { kind: ErrorKind::NotFound | ErrorKind::Conflict, message, .. }) => {
+                Error::unavailable(message)
+            }
+            fault => fault.into(),
+        })?;
+        self.index.lock().list(order.id);
+        self.check_running()
+    }
+
+    /// Takes a state's chain from the first of its holders that can give it. The caller has anchored the state.
+    pub(super) async fn take_over(
+        self: &Arc<Self>,
+        session: &Session,
+        state: State,
+        holders: &[String],
+        durability: Durability,
+    ) -> Result<Chain, Fault> {
+        let goal = Goal { state, durability, check: Check::Unchecked };
+        for holder in holders.chunks(1).take(MAX_HOLDERS_ASKED) {
+            let _permit = self.copying.takeovers.acquire().await;
+            match self.obtain(session, goal, holder).await {
+                Ok(chain) => {
+                    // Readers of the next delta don't need the base.
+                    chain.base.uncache();
+                    return Ok(chain);
+                }
+                Err(Fault::Failed(error)) => return Err(error.into()),
+                Err(_) => {}
+            }
+        }
+        Err(self.absent(state.id))
+    }
+
+    async fn obtain(
+        self: &Arc<Self>,
+        session: &Session,
+        goal: Goal,
+        sources: &[String],
+    ) -> Result<Chain, Fault> {
+        let _turn = self.copying.turn(goal.state.id.index).await;
+        if let Some(chain) = self.settled(goal, goal.state).await? {
+            return Ok(chain);
+        }
+        let (mut sources, mut known, mut result) = (Sources::new(session, sources), None, None);
+        for _ in 0..MAX_CLIMBS {
+            let lineages = sources.lineages(goal.state).await;
+            let now_known = Some((self.index.lock().lineage(goal.state), lineages.clone()));
+            if std::mem::replace(&mut known, now_known) == known {
+                break;
+            }
+            let ladder = self.ladder(goal, lineages).await?;
+            match self.climb(goal, ladder, &mut sources).await {
+                Err(fault @ (Fault::Absent(_) | Fault::Damaged(_) | Fault::Unreachable(_))) => {
+                    result = Some(fault)
+                }
+                done => return done,
+            }
+        }
+        Err(sources.give_up(goal.state, result.expect("it has climbed once")))
+    }
+
+    /// The state's chain, if this store has it sound.
+    async fn settled(self: &Arc<Self>, goal: Goal, state: State) -> Result<Option<Chain>> {
+        match self.settle(state, goal.durability, goal.check).await {
+            Ok(chain) => Ok(Some(chain)),
+            Err(Fault::Failed(error)) => Err(error),
+            Err(_) => Ok(None),
+        }
+    }
+
+    /// Goes back from the goal, until it meets a state that this store has or nobody knows a parent.
+    async fn ladder<'a>(self: &Arc<Self>, goal: Goal, mut lineages: Lineages<'a>) -> Result<Ladder<'a>> {
+        let (mut ladder, mut next) = (Ladder { rungs: Vec::new(), ground: None }, Some(goal.state));
+        while let Some(state) = next {
+            let anchor = self.index.lock().anchor(state.id);
+            if let Some(chain) = self.settled(goal, state).await? {
+                ladder.ground = Some((chain, anchor));
+                break;
+            }
+            let (own, others) = (self.index.lock().ancestor(state), lineages.remove(&state));
+            let rung = Rung { own, others: others.unwrap_or_default(), _anchor: anchor };
+            next = rung.link().map(|link| link.parent);
+            ladder.rungs.push(rung);
+        }
+        ladder.shorten();
+        Ok(ladder)
+    }
+
+    /// A step that fails isn't the end, since a later state may be whole somewhere.
+    async fn climb(
+        self: &Arc<Self>,
+        goal: Goal,
+        ladder: Ladder<'_>,
+        sources: &mut Sources<'_>,
+    ) -> Result<Chain, Fault> {
+        let (mut has_parent, mut failure) = (ladder.ground.is_some(), None);
+        for (place, rung) in ladder.rungs.iter().enumerate().rev() {
+            if has_parent && self.copy_delta(goal, rung, sources).await? {
+                continue;
+            }
+            let is_an_end = place == 0 || place + 1 == ladder.rungs.len();
+            if has_parent || is_an_end || rung.all().any(|known| known.whole != Condition::Missing) {
+                failure = self.copy_whole(&rung.own, goal.durability, sources).await.err();
+                if let Some(Fault::Failed(error)) = failure {
+                    return Err(error.into());
+                }
+                has_parent = failure.is_none();
+            }
+        }
+        failure.map_or(Ok(()), Err)?;
+        let chain = self.settle(goal.state, goal.durability, Check::Unchecked).await?;
+        // A delta with a right checksum may be in quarantine for giving wrong bytes, and then so does its twin.
+        if ladder.rungs.iter().any(|rung| rung.own.delta == Condition::Damaged) {
+            let (chain, span) = (chain.clone(), 0..chain.head().seal.len as usize);
+            self.blocking(move |store| {
+                chain.read(&store.index, |all| all.scan(&store.files, span, |_, _| {}))
+            })
+            .await?;
+        }
+        Ok(chain)
+    }
+
+    /// Tells whether this store now has the rung's delta.
+    async fn copy_delta(
+        self: &Arc<Self>,
+        goal: Goal,
+        rung: &Rung<'_>,
+        sources: &mut Sources<'_>,
+    ) -> Result<bool> {
+        let Some(link) = rung.link() else { return Ok(false) };
+        if rung.own.delta == Condition::Sound {
+            return Ok(true);
+        }
+        let (mut arrival, place) = (self.buffer_for_delta(link).await?, DeltaFrame::of(link).delta());
+        let (delta, own_link) = (&mut arrival.buffer[place], link.clone());
+        match self.blocking(move |store| store.find_delta(&own_link)).await {
+            Ok(own) => delta.copy_from_slice(&own),
+            Err(Fault::Failed(error)) => return Err(error),
+            Err(_) => {
+                let holders = rung.others.iter().filter(|(_, other)| other.link.is_some());
+                if !sources.fetch_delta(holders.map(|(source, _)| *source).collect(), link, delta).await {
+                    return Ok(false);
+                }
+            }
+        }
+        if check_delta(link, delta).is_err() {
+            return Ok(false);
+        }
+        let copy = ExtentCopy::of_delta(link.clone(), arrival.buffer);
+        self.keep_mended(copy.clone(), arrival.counted, goal.durability, false).await?;
+        copy.uncache_delta();
+        self.counters.repaired.fetch_add(link.len.into(), Relaxed);
+        Ok(true)
+    }
+}

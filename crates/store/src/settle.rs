@@ -1,0 +1,73 @@
+//! Making sure of a whole chain before anything counts on it: each copy is checked, and synced if it must be.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use reshard_proto::{Durability, chain::State};
+
+use super::{Store, chain::Chain, copy::ExtentCopy, fault::Fault};
+
+/// Which files are read back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Check {
+    /// Those that this process has neither written nor read back.
+    Unchecked,
+    /// All, because they may have been lying around.
+    All,
+}
+
+impl Store {
+    /// Gives a state's chain once all of it is checked and as durable as asked.
+    pub(super) async fn settle(
+        self: &Arc<Self>,
+        state: State,
+        durability: Durability,
+        mut check: Check,
+    ) -> Result<Chain, Fault> {
+        // Damage or compaction may change the chain meanwhile, so it is looked up again after each pass.
+        loop {
+            let chain = self.index.lock().chain(state).ok_or_else(|| self.absent(state.id))?;
+            if check == Check::Unchecked && chain.is_settled(durability) {
+                return Ok(chain);
+            }
+            if self.blocking(move |store| store.check_and_save(&chain, durability, check)).await? {
+                check = Check::Unchecked;
+            }
+        }
+    }
+
+    /// Tells whether the chain was sound. It looks at every file, so that one repair mends all the damage.
+    fn check_and_save(&self, chain: &Chain, durability: Durability, check: Check) -> Result<bool, Fault> {
+        let mut is_sound = true;
+        for copy in chain.copies().filter(|copy| copy.is_on_disk()) {
+            if check == Check::All || !copy.checked.load(Relaxed) {
+                match self.verify(copy) {
+                    Err(Fault::Damaged(_)) => is_sound = false,
+                    result => result?,
+                }
+            }
+        }
+        for copy in chain.due_on_disk(durability).filter(|copy| is_sound && !copy.is_on_disk()) {
+            copy.save(&self.files, 0)?;
+            self.index.lock().note_change();
+        }
+        self.index.lock().free_replaced(chain.head().state());
+        Ok(is_sound)
+    }
+
+    /// Reads a copy's file back from the disk. One that an earlier process wrote is synced first.
+    pub(super) fn verify(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
+        if !copy.checked.load(Relaxed) {
+            copy.with_file(&self.index, |file| file.sync())?;
+        }
+        copy.with_file(&self.index, |file| match &copy.link {
+            Some(link) => file.verify_delta(link),
+            None => file.verify(&copy.seal),
+        })?;
+        let mut index = self.index.lock();
+        if !copy.checked.swap(true, Relaxed) {
+            index.note_check();
+        }
+        index.free_replaced(copy.state());
+        Ok(())
+    }
+}
