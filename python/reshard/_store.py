@@ -57,7 +57,7 @@ def connect(
         url: The default is `$RESHARD_URL`, else this user's running `reshard up`.
         socket: The socket of this host's node. The default is `$RESHARD_SOCKET`, else where a node puts it.
         node: False ignores this host's node.
-        delta: False never sends or asks for deltas. A writer then keeps one snapshot instead of two.
+        delta: False never sends or asks for deltas.
         timeout: Seconds to wait for a voter.
     """
     if not isinstance(socket, str | os.PathLike | None):

@@ -37,14 +37,19 @@ impl Client {
         self.timeout.unwrap_or(DEFAULT_BULK_TIMEOUT)
     }
 
+    /// A command that reads does so once, and has no use for a base.
     pub async fn connect(&self) -> Result<Store> {
+        self.connect_with(ConnectOptions { no_delta: true, ..Default::default() }).await
+    }
+
+    /// Lets the stores keep what is published as deltas from the last version.
+    pub async fn connect_to_publish(&self) -> Result<Store> {
+        self.connect_with(ConnectOptions::default()).await
+    }
+
+    async fn connect_with(&self, options: ConnectOptions) -> Result<Store> {
         let from_file = self.url_file.as_deref().map(files::read_url).transpose()?.map(|url| url.reveal());
-        // A command publishes or reads once, so it has no use for a second snapshot to compare with.
-        let options = ConnectOptions {
-            url: self.url.clone().or(from_file),
-            no_delta: true,
-            ..ConnectOptions::default()
-        };
+        let options = ConnectOptions { url: self.url.clone().or(from_file), ..options };
         Store::connect(options, self.timeout()).await
     }
 }

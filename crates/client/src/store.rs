@@ -32,7 +32,7 @@ pub struct ConnectOptions {
     pub socket: Option<PathBuf>,
     /// Don't look for a node on this host.
     pub no_node: bool,
-    /// Never send or ask for deltas. A writer then keeps one snapshot instead of two.
+    /// Never send or ask for deltas.
     pub no_delta: bool,
 }
 

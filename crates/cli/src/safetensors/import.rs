@@ -57,7 +57,7 @@ pub async fn import(args: ImportArgs) -> Result<()> {
     let (tensors, bytes) = (sizes.len(), sizes.iter().sum());
     let shares = share_out(&sizes, thread::available_parallelism().map_or(1, usize::from).min(MAX_RANKS));
 
-    let (store, timeout) = (args.client.connect().await?, args.client.bulk_timeout());
+    let (store, timeout) = (args.client.connect_to_publish().await?, args.client.bulk_timeout());
     let cannot_import = || format!("cannot import {:?}", args.path);
     preflight::check(&store, &args.model, &options, bytes, timeout).await.context(cannot_import)?;
 
