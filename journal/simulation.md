@@ -56,6 +56,9 @@ earlier one of its length, or blank its end, and readers' arrays are put back to
 A hold lapsed under a reader in none of the first 100 seeds: the real reader renews its hold itself when its node is
 silent. Lagging readers now sometimes have their whole machine paused for 30 to 70 s, which gave 5 lapses.
 
+One alarm was the judge's own. A reader was paused while its node told it, truly, that a version was lost. The version
+was deleted before the reader woke, so the judge found no lost extent. It now remembers which versions died lost.
+
 ## Results
 
 `cargo test` runs 100 seeds, and fails too if they miss any kind of fault. They catch each bug in

@@ -141,6 +141,7 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
     }
     for (model, version) in versions(before).filter(|(model, old)| !has(after, model, old.info.number)) {
         note("version deleted", (model, version.info.number));
+        refusals::deleted(version);
         deletion::deleted(model, &version.info, after);
         hide(model, Some(version.info.number));
     }

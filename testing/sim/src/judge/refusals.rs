@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use reshard_base::{Error, ErrorKind};
-use reshard_proto::{HoldId, PublishId, Selector, VersionInfo};
+use reshard_proto::{ExtentId, HoldId, PublishId, Selector, VersionInfo, catalog::Version};
 
 use super::{Committed, Question, deletion, saving};
 use crate::world::{note, world};
@@ -13,6 +13,8 @@ pub(super) struct Record {
     /// Publishes of which a rank was told that they will never commit.
     failed: BTreeSet<PublishId>,
     committed: BTreeSet<PublishId>,
+    /// Versions that were lost when they were deleted. A reader that was paused hears of the loss after that.
+    died_lost: BTreeSet<PublishId>,
 }
 
 pub(super) fn committed(publish: PublishId) {
@@ -64,12 +66,22 @@ pub(super) fn resolved(question: &Question, selector: &Selector, answer: Result<
     require!(Refusals, right, "{selector:?} of {:?} was answered with {answer:?}", question.model);
 }
 
+fn is_lost(version: &Version) -> bool {
+    let id = |index| ExtentId { publish: version.info.publish, index };
+    (0..).zip(&version.extents).any(|(index, placed)| saving::good_hosts(id(index), placed).is_empty())
+}
+
+pub(super) fn deleted(version: &Version) {
+    if is_lost(version) {
+        world().judge.refusals.borrow_mut().died_lost.insert(version.info.publish);
+    }
+}
+
 /// A held version can only fail to be read if the hold lapsed, or both copies of an extent are gone.
 pub fn read_failed(hold: HoldId, version: &VersionInfo, error: &Error) {
     note("read refused", (version.number, error));
     let world = world();
-    let log = world.log.borrow();
-    let mut extents = log.catalog.extents().filter(|(id, _)| id.publish == version.publish);
-    let lost = extents.any(|(id, placed)| saving::good_hosts(id, placed).is_empty());
+    let lost = world.log.borrow().catalog.version_of(version.publish).is_some_and(is_lost)
+        || world.judge.refusals.borrow().died_lost.contains(&version.publish);
     require!(Refusals, lost || deletion::has_lapsed(hold), "reading version {}: {error}", version.number);
 }
