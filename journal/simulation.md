@@ -59,6 +59,10 @@ silent. Lagging readers now sometimes have their whole machine paused for 30 to 
 One alarm was the judge's own. A reader was paused while its node told it, truly, that a version was lost. The version
 was deleted before the reader woke, so the judge found no lost extent. It now remembers which versions died lost.
 
+Chains of deltas outdated three rules. A freed file may stay while a listed extent rests on it. Bytes survive a lost
+header if an audit with the headers put back finds them. And damage that no store has noticed was always excused at a
+commit, which now covers a delta whose base a fault has damaged.
+
 ## Results
 
 `cargo test` runs 100 seeds, and fails too if they miss any kind of fault. They catch each bug in

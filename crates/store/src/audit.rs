@@ -3,7 +3,7 @@
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
 use reshard_memory::Budget;
-use reshard_proto::{Durability, ExtentId, salvage::Outline};
+use reshard_proto::{Durability, ExtentId};
 use reshard_session::Environment;
 
 use super::{
@@ -17,8 +17,8 @@ use super::{
 pub struct Audit {
     /// The extents whose bytes it gives whole and right, with their digests.
     pub intact: Vec<(ExtentId, Hash)>,
-    /// The files whose headers don't say what they hold.
-    pub nameless: Vec<Outline>,
+    /// Each extent that has a delta file, and the extent on which that rests.
+    pub parents: Vec<(ExtentId, ExtentId)>,
 }
 
 impl Audit {
@@ -28,6 +28,9 @@ impl Audit {
         let (files, found) = Files::open(environment, disk, Budget::new("an audit", u64::MAX))?;
         let (mut audit, mut intact) = (Self::default(), Vec::new());
         for found in found {
+            if let Found::Named { seal, link: Some(link), .. } = &found {
+                audit.parents.push((seal.id, link.parent.id));
+            }
             match &found {
                 Found::Named { seal, link: None, file, flaw: None } if file.verify(seal).is_ok() => {
                     intact.push(found);
@@ -37,8 +40,7 @@ impl Audit {
                 {
                     intact.push(found);
                 }
-                Found::Named { .. } => {}
-                Found::Nameless { file, .. } => audit.nameless.push(file.outline()?),
+                _ => {}
             }
         }
         let index = Mutex::new(Index::new(intact, 0));

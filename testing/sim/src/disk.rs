@@ -32,6 +32,8 @@ struct File {
     /// What is sure to survive a loss of power.
     synced: Rc<Vec<u8>>,
     is_name_synced: bool,
+    /// The start of its header before a fault damaged that.
+    sound_header: Option<Vec<u8>>,
 }
 
 /// All that a machine keeps.
@@ -63,6 +65,17 @@ impl Disk {
         Self { files: files.collect(), ..Self::new(self.id) }
     }
 
+    /// The synced part as it would be had no header been damaged, if any was.
+    pub fn with_sound_headers(&self) -> Option<Self> {
+        let mut disk = self.synced_part();
+        let mut was_damaged = false;
+        for file in disk.files.values_mut() {
+            let Some(header) = file.sound_header.take() else { continue };
+            (file.cached, was_damaged) = (overlay(&file.cached, &header), true);
+        }
+        was_damaged.then_some(disk)
+    }
+
     /// Whatever wasn't synced may have reached the disk, wholly, partly or not at all.
     pub fn lose_power(&mut self) {
         self.changes += 1;
@@ -91,9 +104,13 @@ impl Disk {
     fn damage(&mut self, share: f64, part: impl Fn(&mut [u8]) -> Option<&mut [u8]>) {
         self.changes += 1;
         for file in self.files.values_mut().filter(|file| file.cached == file.synced && chance(share)) {
+            let header = file.synced.get(..HEADER_FIELDS_BYTES).map(<[u8]>::to_vec);
             if let Some(part) = part(&mut Rc::make_mut(&mut file.synced)[..]).filter(|part| !part.is_empty())
             {
                 flip_a_bit(part);
+            }
+            if let Some(header) = header.filter(|header| !file.synced.starts_with(header)) {
+                file.sound_header.get_or_insert(header);
             }
             file.cached = file.synced.clone();
         }
@@ -118,7 +135,7 @@ impl Disk {
             self.interrupted = Some(Box::new(midway));
         }
         let file = self.file(path)?;
-        file.cached = overlay(&file.cached, bytes);
+        (file.cached, file.sound_header) = (overlay(&file.cached, bytes), None);
         self.sync(path)?;
         if new {
             self.sync_names();

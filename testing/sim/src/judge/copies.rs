@@ -12,7 +12,7 @@ use reshard_store::Audit;
 
 use super::{deletion, saving};
 use crate::{
-    disk::Mounted,
+    disk::{Disk, Mounted},
     world::{note, world},
 };
 
@@ -57,12 +57,7 @@ fn audit(machine: usize) -> Rc<Audit> {
     let disk = world.machines[machine].disk.borrow();
     known(machine, |known| {
         known.audit.take_if(|(changes, _)| *changes != disk.changes);
-        let read = || {
-            let copy = Mounted::new(Rc::new(RefCell::new(disk.synced_part())));
-            let audit =
-                Audit::of(world.background.environment(), copy).expect("a disk in memory can be read");
-            (disk.changes, Rc::new(audit))
-        };
+        let read = || (disk.changes, Rc::new(audit_of(disk.synced_part())));
         known.audit.get_or_insert_with(read).1.clone()
     })
 }
@@ -97,15 +92,37 @@ pub fn replicas(machine: usize) -> Rc<Replicas> {
     replicas
 }
 
-/// Whether a file that has lost its header has all of the extent's bytes.
+/// Whether the machine's files have all of the extent's bytes, though some of them have lost their header.
 pub fn has_without_header(machine: usize, id: ExtentId, digest: Hash) -> bool {
-    audit(machine).nameless.iter().any(|outline| outline.seal(id, digest).is_some())
+    let (world, extent) = (world(), (id, digest));
+    let Some(disk) = world.machines[machine].disk.borrow().with_sound_headers() else { return false };
+    !audit(machine).intact.contains(&extent) && audit_of(disk).intact.contains(&extent)
 }
 
-/// An extent that is still on the disk, although the store has freed it.
+/// The extents on which the machine's synced delta files for this one rest.
+pub fn ancestors(machine: usize, id: ExtentId) -> Vec<ExtentId> {
+    let audit = audit(machine);
+    let parent =
+        |id: &ExtentId| audit.parents.iter().find(|(child, _)| child == id).map(|(_, parent)| *parent);
+    std::iter::successors(parent(&id), parent).collect()
+}
+
+fn audit_of(disk: Disk) -> Audit {
+    let copy = Mounted::new(Rc::new(RefCell::new(disk)));
+    Audit::of(world().background.environment(), copy).expect("a disk in memory can be read")
+}
+
+/// An extent that is still on the disk, although the store has freed it and lists nothing that rests on it.
 pub(super) fn unlisted_file(machine: usize) -> Option<String> {
     let (has, audit) = (inventory(machine)?, audit(machine));
-    let (id, _) = audit.intact.iter().find(|(id, _)| !lists(&has, *id))?;
+    let mut needed: BTreeSet<_> = has.sound.iter().chain(has.damaged.iter()).collect();
+    // A parent is of a lower publish than its child, so one pass downwards finds all ancestors.
+    for (child, parent) in audit.parents.iter().collect::<BTreeSet<_>>().into_iter().rev() {
+        if needed.contains(child) {
+            needed.insert(*parent);
+        }
+    }
+    let (id, _) = audit.intact.iter().find(|(id, _)| !needed.contains(id))?;
     Some(format!("the file of {id} is never deleted on machine {machine}"))
 }
 

@@ -30,6 +30,8 @@ pub(super) struct Record {
     losses: BTreeMap<(ExtentId, NodeId), Loss>,
     /// When the last rank first said that it was done.
     closed: BTreeMap<PublishId, Time>,
+    /// The copies that their stores listed as sound at that moment.
+    listed_at_close: BTreeSet<(ExtentId, NodeId)>,
     closers: BTreeSet<(PublishId, u32)>,
     /// Publishes that have met more failures than they are promised to survive.
     excused: BTreeSet<PublishId>,
@@ -59,6 +61,12 @@ pub fn rank_closes(publish: PublishId, rank: u32) {
         return;
     }
     record.closed.insert(publish, now());
+    record.listed_at_close.retain(|(id, _)| id.publish != publish);
+    for (index, machine) in world.machines.iter().enumerate() {
+        let Some(has) = copies::inventory(index) else { continue };
+        let listed = has.sound.iter().filter(|id| id.publish == publish);
+        record.listed_at_close.extend(listed.map(|id| (id, machine.disk.borrow().id)));
+    }
     for ((id, store), loss) in record.losses.iter_mut().filter(|((id, _), _)| id.publish == publish) {
         let is_listed = |machine| copies::inventory(machine).is_some_and(|has| has.sound.contains(*id));
         if machine_of(*store).is_some_and(is_listed) {
@@ -157,6 +165,12 @@ pub(super) fn discarded(machine: usize, id: ExtentId) {
     }
 }
 
+/// The fault that has damaged what a delta rests on, if the store still took the delta for sound when all ranks were done.
+fn inherited_loss(record: &Record, store: NodeId, id: ExtentId) -> Option<&Loss> {
+    let machine = machine_of(store).filter(|_| record.listed_at_close.contains(&(id, store)))?;
+    copies::ancestors(machine, id).into_iter().find_map(|ancestor| record.losses.get(&(ancestor, store)))
+}
+
 /// A copy may be missing only if it went after all ranks were done: that is the one crash to survive.
 pub(super) fn committed(version: &Version, asked: Durability) {
     let (world, publish, durability) = (world(), version.info.publish, version.info.durability);
@@ -170,7 +184,8 @@ pub(super) fn committed(version: &Version, asked: Durability) {
             let loss = record.losses.get(&(id, *holder));
             let late =
                 loss.filter(|loss| loss.unnoticed_at >= record.closed[&publish] && is_right(&loss.replica));
-            host_with(*holder, id, is_right).or(late.map(|loss| loss.host.clone()))
+            let lost = late.or_else(|| inherited_loss(&record, *holder, id));
+            host_with(*holder, id, is_right).or(lost.map(|loss| loss.host.clone()))
         };
         let hosts: BTreeSet<_> = placed.holders.iter().filter_map(host).collect();
         require!(Saving, hosts.len() == 2, "{id} was committed with copies on {hosts:?} only");
