@@ -1,4 +1,7 @@
-"""Time repair after a store is lost: `sudo python3 bench/scripts/repair.py RESHARD bench/workloads/halvard.json`."""
+"""Time repair after a store is lost.
+
+sudo python3 bench/scripts/repair.py RESHARD bench/workloads/halvard.json
+"""
 
 import contextlib
 import json

@@ -23,8 +23,8 @@ const DENSE_FRACTION: f64 = 0.25;
 const CHAIN_FACTOR: f64 = 1.6;
 /// A stager's patches take at most this share of its host's demand.
 const PATCH_SHARE: f64 = 0.1;
-/// A stager is taken to spill a whole version to its folder if that is over this share of the memory.
-const UNSPILLED_SHARE: f64 = 0.25;
+/// A stager's default budget, as a share of the memory. A larger whole version spills to its folder.
+const UNSPILLED_SHARE: f64 = 0.5;
 /// The unit of a file's block count.
 const BLOCK_BYTES: u64 = 512;
 
