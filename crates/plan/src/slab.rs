@@ -67,32 +67,59 @@ impl Plan {
     /// Fills the start of `out` with this plan's bytes, from the staging buffer of a plan that covers it.
     /// On an error, `out` may be partly written.
     pub fn repack(&self, layout: &Layout, from: &Plan, staged: &[u8], out: &mut [u8]) -> Result<()> {
-        if self.layout != layout.hash() || from.layout != layout.hash() {
-            return Err(Error::invalid("a plan was made for another layout"));
-        }
-        for (len, needed) in [(staged.len(), from.bytes()), (out.len(), self.bytes())] {
-            if (len as u64) < needed {
-                return Err(Error::invalid(format!("a staging buffer has {len} of {needed} bytes")));
-            }
-        }
-        let (mut their_extents, mut copied) = (from.extents(), 0);
-        for (extent, ours) in self.extents() {
-            let Some((_, theirs)) = their_extents.find(|&(other, _)| other == extent) else { break };
-            // An extent's slabs are in the order of their blocks.
-            let theirs = from.slabs(theirs);
-            for to in self.slabs(ours) {
-                let block = to.take.block_offset;
-                let first = theirs.partition_point(|slab| slab.take.block_offset < block);
-                for from in theirs[first..].iter().take_while(|slab| slab.take.block_offset == block) {
-                    // SAFETY: each buffer has its plan's length, and one is borrowed exclusively.
-                    copied += unsafe { copy_common(from, &to, staged.as_ptr(), out.as_mut_ptr()) };
-                }
-            }
-        }
+        let copied = self.repack_window(layout, from, 0..from.bytes(), staged, out)?;
         if copied != self.bytes() {
             return Err(Error::invalid("the view is not all staged"));
         }
         Ok(())
+    }
+
+    /// [`Plan::repack`] from one window of that buffer, which `staged` starts with. The window must start and end
+    /// between parcels. It returns how many bytes it has written.
+    pub fn repack_window(
+        &self,
+        layout: &Layout,
+        from: &Plan,
+        window: Range<u64>,
+        staged: &[u8],
+        out: &mut [u8],
+    ) -> Result<u64> {
+        if self.layout != layout.hash() || from.layout != layout.hash() {
+            return Err(Error::invalid("a plan was made for another layout"));
+        }
+        for (len, needed) in
+            [(staged.len(), window.end.saturating_sub(window.start)), (out.len(), self.bytes())]
+        {
+            if (len as u64) < needed {
+                return Err(Error::invalid(format!("a staging buffer has {len} of {needed} bytes")));
+            }
+        }
+        let source = staged.as_ptr().wrapping_sub(window.start as usize);
+        let (mut our_extents, mut copied) = (self.extents().peekable(), 0);
+        for (extent, theirs) in from.extents() {
+            while our_extents.next_if(|&(other, _)| other < extent).is_some() {}
+            let Some((_, ours)) = our_extents.next_if(|&(other, _)| other == extent) else { continue };
+            let theirs = theirs.start.max(window.start)..theirs.end.min(window.end);
+            if theirs.is_empty() {
+                continue;
+            }
+            // An extent's slabs are in the order of their blocks.
+            let theirs = from.slabs(theirs);
+            let is_inside =
+                |slab: &Slab<'_>| slab.staged + slab.positions.len() as u64 * slab.box_bytes() <= window.end;
+            if !theirs.last().is_none_or(is_inside) {
+                return Err(Error::invalid("a window of a staging buffer splits an element"));
+            }
+            for to in self.slabs(ours) {
+                let block = to.take.block_offset;
+                let first = theirs.partition_point(|slab| slab.take.block_offset < block);
+                for from in theirs[first..].iter().take_while(|slab| slab.take.block_offset == block) {
+                    // SAFETY: one slab lies in the window and the other in `out`, which is borrowed exclusively.
+                    copied += unsafe { copy_common(from, &to, source, out.as_mut_ptr()) };
+                }
+            }
+        }
+        Ok(copied)
     }
 }
 

@@ -88,6 +88,13 @@ fn check_whole_path(seed: u64, side: u64, extent_bytes: &[usize]) {
             let (mut repacked, expected) = (vec![0; staged.len()], common::stage(&layout, &own, &snapshots));
             own.repack(&layout, &plan, &staged, &mut repacked).unwrap();
             assert!(repacked[..expected.len()] == expected, "wrong bytes in another order");
+            repacked.fill(0);
+            for parcel in (0..plan.parcel_count()).map(|index| plan.parcel(index)) {
+                let window = parcel.offset..parcel.offset + u64::from(parcel.len);
+                let bytes = &staged[window.start as usize..window.end as usize];
+                own.repack_window(&layout, &plan, window, bytes, &mut repacked).unwrap();
+            }
+            assert!(repacked[..expected.len()] == expected, "wrong bytes from windows");
             assert_eq!(
                 plan.repack(&layout, &own, &expected, &mut repacked).is_ok(),
                 own.bytes() == plan.bytes()

@@ -153,6 +153,22 @@ impl Spilled {
         Ok(())
     }
 
+    /// Fills `out` with the bytes of `plan`, in that plan's order. On an error it may be partly written.
+    pub fn repack(&self, layout: &Layout, plan: &Plan, out: &mut [u8]) -> Result<()> {
+        let (mut buffer, mut first, mut copied) = (Vec::new(), 0, 0);
+        while first < self.plan.parcel_count() {
+            let (parcels, bytes) = self.window_from(first);
+            first = parcels.end;
+            buffer.resize((bytes.end - bytes.start) as usize, 0);
+            self.read(parcels, &mut buffer)?;
+            copied += plan.repack_window(layout, &self.plan, bytes, &buffer, out)?;
+        }
+        if copied != plan.bytes() {
+            return Err(Error::invalid("the view is not all staged"));
+        }
+        Ok(())
+    }
+
     /// The parcels of the window that begins with `first`, and their place in the file.
     fn window_from(&self, first: u32) -> (Range<u32>, Range<u64>) {
         let start = self.plan.parcel(first).offset;

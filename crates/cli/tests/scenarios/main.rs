@@ -13,6 +13,7 @@ mod ext4;
 mod histories;
 mod lapses;
 mod order;
+mod patching;
 mod readers;
 mod relayed_patches;
 mod rig;

@@ -82,6 +82,10 @@ impl Rig {
         Store::connect(options(self, Some(host)), WAIT).await.unwrap()
     }
 
+    pub async fn client(&self, host: Option<usize>, has_deltas: bool) -> Store {
+        Store::connect(ConnectOptions { no_delta: !has_deltas, ..options(self, host) }, WAIT).await.unwrap()
+    }
+
     /// Runs `work` with a client on a runtime of its own, which then stands still, like a stopped process.
     /// Shutting the runtime down closes its connections without a word, like a killed one.
     pub async fn frozen_after<T: Send + 'static>(
@@ -161,8 +165,12 @@ pub struct Rank {
 
 impl Rank {
     pub async fn open(store: &Store, like: &Model, rank: u32, world_size: u32) -> Self {
+        Self::open_in("launch", store, like, rank, world_size).await
+    }
+
+    pub async fn open_in(run: &str, store: &Store, like: &Model, rank: u32, world_size: u32) -> Self {
         let place = (rank.into(), world_size.into());
-        let options = WriterOptions { rank, world_size, run: "launch".into(), ..Default::default() };
+        let options = WriterOptions { rank, world_size, run: run.into(), ..Default::default() };
         Self {
             writer: store.writer(MODEL, shards(&cut(like, &[place])), options, WAIT).await.unwrap(),
             place,

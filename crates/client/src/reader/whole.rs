@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reshard_base::{Error, Result};
+use reshard_base::Result;
 use reshard_memory::Mapping;
 use reshard_plan::{ApplyPlan, Destinations, View};
 use reshard_stager::{Loan, SpillFailure, Spilled};
@@ -54,7 +54,7 @@ impl Whole {
         let bytes: &[u8] = match &self.buffer {
             Buffer::Shared(mapping) => mapping,
             Buffer::Own(staging) => staging.buffer(),
-            Buffer::Spilled(_) => return Err(Error::full("its host had no memory to stage the view in")),
+            Buffer::Spilled(file) => return file.repack(&bound.layout, bound.own_plan(), mirror),
         };
         bound.own_plan().repack(&bound.layout, &self.planned.plan, bytes, mirror)
     }

@@ -1,0 +1,116 @@
+//! A node that hands over wrong patches, as a bug in cutting or relaying would.
+
+use std::{ops::Deref, sync::Arc};
+
+use reshard_base::{Error, Result};
+use reshard_client::{ConnectOptions, Store};
+use reshard_memory::{Budget, Pool};
+use reshard_net::{Address, Connection, Endpoint};
+use reshard_plan::Demand;
+use reshard_proto::message::{DataRequest, DataResponse, Patch};
+use reshard_session::{Lease, Session};
+use reshard_stager::Stagings;
+
+use super::job::{Cost::*, *};
+use crate::{
+    common::{WAIT, tensors::shards},
+    rig::*,
+};
+
+type Mistake = fn(&mut [Patch]);
+
+fn cuts(patch: &mut Patch) -> &mut Vec<impl Clone + Deref<Target = [u8]> + From<Vec<u8>>> {
+    let Patch::Cuts(cuts) = patch else { panic!("a sparse step came whole") };
+    cuts
+}
+
+/// Each with what it may cost the reader. The reader is two versions behind.
+const MISTAKES: [(&str, Mistake, Cost); 6] = [
+    ("a hop is missing", |patches| drop(cuts(&mut patches[3]).pop()), Little),
+    ("a hop is doubled", |patches| cuts(&mut patches[3]).extend_from_within(..1), Little),
+    ("two extents' patches are swapped", |patches| patches.swap(3, 4), Little),
+    (
+        "a bit is flipped",
+        |patches| {
+            let cut = &mut cuts(&mut patches[3])[0];
+            let mut bytes = cut.to_vec();
+            bytes[cut.len() / 2] ^= 4;
+            *cut = bytes.into();
+        },
+        Little,
+    ),
+    ("a whole piece is too short", |patches| patches[3] = Patch::Whole(vec![0; 8].into()), Little),
+    ("all hops are missing", |patches| patches.fill(Patch::Cuts(Vec::new())), Whole),
+];
+
+/// Serves one of a reader's connections. It refuses to stage whole versions, so the reader pulls those itself.
+async fn serve(
+    mut connection: Connection,
+    session: Arc<Session>,
+    view: Demand,
+    mistake: Mistake,
+) -> Result<()> {
+    let mut lease = None;
+    while let Some(request) = connection.next_request().await? {
+        let mut patches = None;
+        let response = match request {
+            DataRequest::Hold { selector, .. } => {
+                let lease = lease.insert(Lease::take(&session, MODEL, selector).await?);
+                Ok(DataResponse::Held { hold: lease.id(), version: lease.resolved.version.clone() })
+            }
+            DataRequest::Stage { basis: None, .. } => Err(Error::unavailable("this node has only patches")),
+            DataRequest::Stage { basis, .. } => {
+                let lease = lease.as_ref().unwrap();
+                let layout = session.layout(lease.resolved.version.layout, None).await?;
+                let stages =
+                    Stagings::new(session.clone(), MODEL, Pool::new(Budget::new("nothing", 0), false), None);
+                let mut cut =
+                    stages.patches(&view, basis, lease.id(), &lease.resolved, &layout).await?.unwrap();
+                mistake(&mut cut.patches);
+                let digests = lease.resolved.manifest.extents.iter().map(|entry| entry.digest).collect();
+                let count = patches.insert(cut.patches).len();
+                Ok(DataResponse::Patched { order: cut.order, count, digests })
+            }
+            _ => Ok(DataResponse::Done),
+        };
+        connection.send(&response).await?;
+        if let Some(patches) = patches {
+            connection.send(&patches).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wrong_patches_are_refused_and_their_pieces_pulled_whole() {
+    let mut job = Job::launch(1, &[]).await;
+    job.step().await;
+    job.step().await;
+    let (url, view) = (job.url().unwrap(), Demand::of(&shards(&columns(job.version(1)))).unwrap());
+    for (number, (name, mistake, cost)) in MISTAKES.into_iter().enumerate() {
+        let (socket, endpoint) = (job.folder().join(format!("{number}.sock")), Endpoint::new(url).unwrap());
+        let listener = endpoint.listen(&Address::Unix(socket.clone())).await.unwrap();
+        let (session, view) = (Session::new(endpoint, true, None), view.clone());
+        tokio::spawn(async move {
+            while let Ok(incoming) = listener.accept().await {
+                let (session, view) = (session.clone(), view.clone());
+                tokio::spawn(async move {
+                    serve(incoming.greet().await?.establish().await?, session, view, mistake).await
+                });
+            }
+        });
+        for view in [columns as View, cast] {
+            let options = ConnectOptions {
+                url: Some(url.reveal()),
+                socket: Some(socket.clone()),
+                ..Default::default()
+            };
+            let mut worker =
+                Worker::on(&job, Store::connect(options, WAIT).await.unwrap(), false, view).await;
+            worker.fetch(&job, 1).await;
+            let staged = worker.stage(3).await;
+            assert_eq!(staged.is_patches(), cost == Little, "{name}");
+            assert_eq!(worker.apply(&job, &staged).await, cost, "{name}");
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! Readers that patch: each way of missing the base gives exact bytes, and costs no more than it must.
+
+mod bases;
+mod failures;
+mod job;
+mod miscuts;
+mod random;
