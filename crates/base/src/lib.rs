@@ -1,11 +1,12 @@
-//! What every other crate shares: the error type, hashes and checksums, the ids of nodes, and the stamps
-//! of the catalog.
+//! What every other crate shares: the error type, hashes and checksums, the ids of nodes, the stamps
+//! of the catalog, and the table of timeouts.
 
 mod error;
 mod hash;
 mod id;
 mod owner;
 mod stamp;
+pub mod timing;
 
 pub use error::{Context, Error, ErrorKind, Result};
 pub use hash::{Checksum, Hash, checksum};

@@ -3,19 +3,19 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_base::{Error, Result};
+use reshard_base::{
+    Error, Result,
+    timing::{HOLD_RENEWAL, NODE_PATIENCE},
+};
 use reshard_net::{Address, Connection, Lane};
 use reshard_proto::{
     HoldId, NodeStats, Selector, VersionInfo,
-    limits::HOLD_RENEWAL,
     message::{Basis, DataRequest, DataResponse},
 };
 use reshard_session::expect;
 use reshard_session::{Lease, Renewal, Session, exchange};
 use tokio::{sync::oneshot, time::Instant};
 
-/// How long the node may be silent. Going on without it costs the relay, so this is generous.
-const NODE_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a node that kept a client waiting is left alone.
 const SILENT_NODE_RESTS: Duration = Duration::from_secs(10);
 

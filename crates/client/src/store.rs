@@ -7,7 +7,7 @@ use futures::{
     future::{Either, ready, select},
     stream::FuturesUnordered,
 };
-use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result};
+use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result, timing::PATIENCE};
 use reshard_memory::{Budget, Pool};
 use reshard_net::{Address, Connection, Endpoint, Lane, Traffic, Url};
 use reshard_plan::{Layout, Shard};
@@ -18,7 +18,7 @@ use reshard_proto::{
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
 };
 use reshard_session::expect;
-use reshard_session::{Environment, PATIENCE, Session};
+use reshard_session::{Environment, Session};
 use reshard_stager::Stagings;
 
 use crate::{Held, Reader, Tensor, Writer, WriterOptions, local::LocalNode};

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Result, timing::KEEPALIVE};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -18,8 +18,6 @@ use crate::{
 
 /// The longest message. Payloads don't count.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
-/// How often [`Connection::working`] tells the peer that this side is alive.
-pub const KEEPALIVE: Duration = Duration::from_millis(250);
 
 /// The lengths that stand for a keepalive and for a passed file descriptor. Neither has a body.
 const KEEPALIVE_FRAME: u32 = 0;

@@ -30,7 +30,7 @@ mod url;
 mod voucher;
 
 pub use address::{Address, Lane};
-pub use connection::{Connection, KEEPALIVE, MAX_FRAME_BYTES};
+pub use connection::{Connection, MAX_FRAME_BYTES};
 pub use create::create_dir;
 pub use endpoint::Endpoint;
 pub use handshake::PROTOCOL_VERSION;

@@ -1,8 +1,8 @@
 //! The data lane: requests to a node's store and stager.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use reshard_base::{Error, NodeId, Result};
+use reshard_base::{Error, NodeId, Result, timing::PEER_PATIENCE};
 use reshard_net::{Connection, Role};
 use reshard_proto::message::{DataRequest, DataResponse};
 
@@ -10,9 +10,6 @@ use reshard_session::serve::{Failure, Served, reply, working};
 use reshard_store::{Offer, Store};
 
 use crate::{Node, server::require};
-
-/// How long a peer may stall in mid-exchange while it holds one of this node's buffers.
-const PEER_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()> {
     connection.set_patience(PEER_PATIENCE);

@@ -12,10 +12,12 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::Result;
+use reshard_base::{
+    Result,
+    timing::{HEARTBEAT, NODE_READY_FOR},
+};
 use reshard_proto::{
     Condition, Generation,
-    limits::HEARTBEAT,
     message::{CatalogRequest, CatalogResponse, Heartbeat},
 };
 use reshard_session::expect;
@@ -29,8 +31,6 @@ const QUICK_HEARTBEAT: Duration = Duration::from_millis(50);
 const QUICK_FOR: Duration = Duration::from_millis(400);
 /// A heartbeat that has found no leader for this long is out of date, and is made afresh.
 const STALE_AFTER: Duration = Duration::from_secs(10);
-/// How long after its last answered heartbeat a node is still ready. An election takes less.
-const READY_FOR: Duration = Duration::from_secs(5);
 /// How often a node asks for all revocations. Otherwise the leader only compares their number, and after a forced
 /// majority it may have as many as the node, but others.
 const REVOCATIONS_EVERY: Duration = Duration::from_secs(5);
@@ -46,7 +46,7 @@ pub(crate) struct Pulse {
 
 impl Pulse {
     pub fn reaches_leader(&self) -> bool {
-        self.answered.lock().is_some_and(|answered| answered.elapsed() < READY_FOR)
+        self.answered.lock().is_some_and(|answered| answered.elapsed() < NODE_READY_FOR)
     }
 
     pub fn is_stopping(&self) -> bool {

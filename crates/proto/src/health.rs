@@ -1,9 +1,8 @@
 //! Judging a [`ClusterStatus`], for the command, the page and the metrics alike.
 
-use crate::{
-    ClusterStatus, GroupPhase, NodeStatus, SourceKey, StagingReport, StagingState,
-    limits::REPAIR_OVERDUE_AFTER,
-};
+use reshard_base::timing::REPAIR_OVERDUE_AFTER;
+
+use crate::{ClusterStatus, GroupPhase, NodeStatus, SourceKey, StagingReport, StagingState};
 
 /// A voter this many entries behind has stopped following, whereas a few are always on their way.
 const MAX_LAG_ENTRIES: u64 = 100;

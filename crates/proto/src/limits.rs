@@ -1,6 +1,4 @@
-//! Limits on what users name and attach, and the periods that several parties must agree on.
-
-use std::time::Duration;
+//! Limits on what users name and attach.
 
 use reshard_base::{Error, Result};
 
@@ -12,15 +10,6 @@ pub const MAX_META_BYTES: usize = 1 << 20;
 pub const MAX_WORLD_SIZE: u32 = 1 << 16;
 /// The highest version number. It fits a signed 64-bit integer, as most languages want.
 pub const MAX_VERSION: u64 = i64::MAX as u64;
-
-/// How long a hold lasts without being renewed.
-pub const HOLD_LEASE: Duration = Duration::from_secs(30);
-/// How often a hold is renewed.
-pub const HOLD_RENEWAL: Duration = Duration::from_secs(3);
-/// How long an extent may wait for repair before the cluster's status says so.
-pub const REPAIR_OVERDUE_AFTER: Duration = Duration::from_secs(60);
-/// How often a node reports to the leader.
-pub const HEARTBEAT: Duration = Duration::from_millis(500);
 
 /// Checks a name. `what` says whose it is.
 pub fn check_name(what: &str, name: &str) -> Result<()> {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use reshard_base::{Era, Error, Result, Sighting, Stamp};
+use reshard_base::{Era, Error, Result, Sighting, Stamp, timing::RAFT_LISTEN_ALONE};
 use tokio::time::{interval, sleep, timeout};
 
 use crate::{
@@ -20,8 +20,6 @@ use crate::{
 const ASK_WITHIN: Duration = Duration::from_millis(20);
 /// How often a leader asks the nodes that have not answered it yet.
 const ASK_SILENT_EVERY: Duration = Duration::from_secs(1);
-/// How long a sole voter with no witness listens. A leader calls each of its members several times in this.
-const LISTEN_ALONE: Duration = Duration::from_millis(600);
 /// How long voters that have all restarted wait for witnesses of a forced majority.
 const GROUP_WAIT: Duration = Duration::from_secs(1);
 /// A sole voter that knows more other nodes than this must hear from one, or it may be the one that is cut off.
@@ -102,7 +100,7 @@ impl Member {
         let mut asked = self.witnesses(Vec::from_iter(known.clone()), &own.membership);
         let mut accounts = self.ask_all(&asked, Duration::MAX).await;
         if accounts.is_empty() {
-            sleep(LISTEN_ALONE).await;
+            sleep(RAFT_LISTEN_ALONE).await;
         }
         // Nodes that have called meanwhile may be unknown to an old log, or at new addresses.
         asked = &self.peers.callers() - &asked;

@@ -16,7 +16,10 @@ use openraft::{
     raft::{AppendEntriesRequest, AppendError, linearizable_read::LinearizerOption},
 };
 use parking_lot::Mutex;
-use reshard_base::{Error, NodeId, Result, Sighting, Stamp, decode, encode};
+use reshard_base::{
+    Error, NodeId, Result, Sighting, Stamp, decode, encode,
+    timing::{RAFT_DEADLINE, RAFT_HEARTBEAT, RAFT_LEASE, RAFT_START_WAIT},
+};
 use tokio::{
     sync::{Notify, mpsc, watch},
     time::timeout,
@@ -39,13 +42,8 @@ use crate::{
     upkeep::Compaction,
 };
 
-const HEARTBEAT_MS: u64 = 100;
-/// openraft refuses writes once its newest answered heartbeat was sent this long ago.
-const LEASE_MS: u64 = 20_000;
-/// The longest that a proposal, a read barrier or a change of membership waits.
-const DEADLINE: Duration = Duration::from_secs(20);
-/// How long a peer's message waits for this voter to start Raft.
-const START_WAIT: Duration = Duration::from_secs(1);
+const HEARTBEAT_MS: u64 = RAFT_HEARTBEAT.as_millis() as u64;
+const LEASE_MS: u64 = RAFT_LEASE.as_millis() as u64;
 const HANDOVER_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Member {
@@ -213,7 +211,7 @@ impl Member {
         let line = self.peers.line();
         if !self.runs_raft() {
             self.wanted.notify_one();
-            _ = timeout(START_WAIT, self.raft.subscribe().wait_for(Option::is_some)).await;
+            _ = timeout(RAFT_START_WAIT, self.raft.subscribe().wait_for(Option::is_some)).await;
         }
         let raft = self.raft()?;
         // The caller's message was meant for the line that this voter was on.
@@ -282,8 +280,8 @@ impl Member {
         let mut leadership = self.leadership.subscribe();
         tokio::select! {
             biased;
-            outcome = timeout(DEADLINE, work) => {
-                outcome.unwrap_or_else(|_| Err(Error::timeout(format!("the voters took over {DEADLINE:?}"))))
+            outcome = timeout(RAFT_DEADLINE, work) => {
+                outcome.unwrap_or_else(|_| Err(Error::timeout(format!("the voters took over {RAFT_DEADLINE:?}"))))
             }
             _ = leadership.wait_for(|now| *now != Leadership::Leading { term }) => {
                 Err(Error::unavailable("this voter lost its quorum or its leadership"))
@@ -298,7 +296,7 @@ impl Member {
 
     pub async fn read_barrier(&self) -> Result<()> {
         // openraft shares a round of heartbeats among the reads that began before it was sent.
-        let read_index = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(DEADLINE);
+        let read_index = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(RAFT_DEADLINE);
         self.as_leader(self.raft()?.ensure_linearizable(read_index)).await
     }
 

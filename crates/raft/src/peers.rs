@@ -11,7 +11,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use reshard_base::{Error, Line, Result, decode, encode};
+use reshard_base::{Error, Line, Result, decode, encode, timing::RAFT_STATUS_TIMEOUT};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
@@ -22,8 +22,6 @@ use crate::{
 };
 
 const MAX_KNOWN_ADDRESSES: usize = 256;
-/// The transport notices a silent peer much sooner. These end calls to one that is stuck but alive.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) type Statuses = BTreeMap<Id, Status>;
@@ -140,7 +138,7 @@ impl Peers {
         request: Request,
     ) -> Result<A> {
         let (limit, counted) = match &request {
-            Request::Status => (STATUS_TIMEOUT, false),
+            Request::Status => (RAFT_STATUS_TIMEOUT, false),
             Request::Append { request, .. } => (CALL_TIMEOUT, !request.entries.is_empty()),
             other => (CALL_TIMEOUT, matches!(other, Request::Snapshot { .. })),
         };

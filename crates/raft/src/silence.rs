@@ -4,18 +4,22 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use reshard_base::timing::{RAFT_LEADER_OUTWAITS, RAFT_MAX_SILENCE, RAFT_MIN_SILENCE};
 
 /// Silence is counted in ticks, not read from a clock, so little of it passes while this process is
 /// starved or paused and can't have heard anything.
 pub(crate) const TICK: Duration = Duration::from_millis(50);
-const MIN_PATIENCE_TICKS: u32 = 15;
-const MAX_PATIENCE_TICKS: u32 = 200;
+const MIN_PATIENCE_TICKS: u32 = ticks(RAFT_MIN_SILENCE);
+const MAX_PATIENCE_TICKS: u32 = ticks(RAFT_MAX_SILENCE);
 /// Patience is at least this many times the last gap between two messages.
 const GAP_FACTOR: u32 = 4;
 /// A prompt message takes one part in this many off the patience.
 const DECAY: u32 = 32;
-/// A leader outwaits its followers, since their answers also wait for their disks.
-const LEADER_EXTRA_TICKS: u32 = 35;
+const LEADER_EXTRA_TICKS: u32 = ticks(RAFT_LEADER_OUTWAITS);
+
+const fn ticks(duration: Duration) -> u32 {
+    (duration.as_millis() / TICK.as_millis()) as u32
+}
 
 struct Count {
     patience: u32,

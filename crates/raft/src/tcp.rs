@@ -1,13 +1,11 @@
 //! The transport over reshard-net. A message is its length in a frame, then its bytes as a payload,
 //! because entries and snapshots can be larger than a frame.
 
-use std::time::Duration;
-
 use futures::{
     FutureExt,
     future::{BoxFuture, ready},
 };
-use reshard_base::{Error, Result, Sighting, decode, encode};
+use reshard_base::{Error, Result, Sighting, decode, encode, timing::RAFT_PATIENCE};
 use reshard_net::{Address, Connection, Endpoint, Lane, Role};
 
 use crate::{
@@ -15,8 +13,6 @@ use crate::{
     message::{Account, Envelope, Request, Transport},
 };
 
-/// How long a peer may be silent. One that is merely slow sends keepalives.
-const PATIENCE: Duration = Duration::from_secs(4);
 const MAX_MESSAGE_BYTES: u64 = 2 << 30;
 
 pub(crate) struct Tcp(pub Endpoint);
@@ -24,7 +20,8 @@ pub(crate) struct Tcp(pub Endpoint);
 impl Transport for Tcp {
     fn call<'a>(&'a self, address: &'a str, request: Vec<u8>) -> BoxFuture<'a, Result<Vec<u8>>> {
         Box::pin(async move {
-            let mut connection = self.0.connect(&Address::Tcp(address.into()), Lane::Raft, PATIENCE).await?;
+            let mut connection =
+                self.0.connect(&Address::Tcp(address.into()), Lane::Raft, RAFT_PATIENCE).await?;
             send(&mut connection, &request).await?;
             let length = connection.recv().await?;
             let reply = read(&mut connection, length).await?;
@@ -55,7 +52,7 @@ async fn serve_with<'a>(
     mut connection: Connection,
     answer: impl Fn(Vec<u8>) -> BoxFuture<'a, Vec<u8>>,
 ) -> Result<()> {
-    connection.set_patience(PATIENCE);
+    connection.set_patience(RAFT_PATIENCE);
     if !connection.peer_role().covers(Role::Node) {
         let refusal = Error::denied(format!("a {} credential can't act as a voter", connection.peer_role()));
         send(&mut connection, &encode(&Err::<(), _>(&refusal))).await?;

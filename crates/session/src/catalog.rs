@@ -10,7 +10,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Error, Result, Sighting, Stamp};
+use reshard_base::{
+    Error, Result, Sighting, Stamp,
+    timing::{ATTEND_PATIENCE, PATIENCE},
+};
 use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use tokio::{
@@ -18,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{CatalogCall, CatalogReply, Errand, PATIENCE, Session, Signed, search::LeaderSearch};
+use super::{CatalogCall, CatalogReply, Errand, Session, Signed, search::LeaderSearch};
 
 /// The pause before trying again, times the failures so far.
 const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
@@ -26,8 +29,6 @@ const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
 const MAX_FAILURES: u32 = 15;
 /// After this many failures in a row a voter is given longer: the machine may just be busy.
 const FAILURES_PER_PATIENCE: u32 = 5;
-/// How long the leader may be silent towards a rank that shows it lives.
-const ATTEND_PATIENCE: Duration = Duration::from_secs(10);
 /// How often an idle client asks who the voters are.
 const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 /// How long an idle client looks for the leader, before it tries its node again.

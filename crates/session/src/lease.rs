@@ -1,29 +1,22 @@
 //! Holds that this process takes and renews itself. One that lapses, because the catalog couldn't be reached for
 //! a whole lease, is taken again as soon as it can be.
 
-use std::{
-    sync::{Arc, OnceLock, Weak},
-    time::Duration,
-};
+use std::sync::{Arc, OnceLock, Weak};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, Result};
+use reshard_base::{
+    Error, ErrorKind, Result,
+    timing::{HOLD_LEASE, HOLD_OVERDUE_AFTER, HOLD_RENEWAL, RENEWAL_ROUND},
+};
 use reshard_proto::{
     HoldId, Selector,
-    limits::{HOLD_LEASE, HOLD_RENEWAL},
     message::{CatalogRequest, CatalogResponse, Resolved},
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Session;
 use crate::expect;
-
-/// How long a round of renewals may take. Giving up now and then lets newer holds join in.
-const ROUND_TIME: Duration = Duration::from_secs(HOLD_LEASE.as_secs() / 3);
-/// A hold that no renewal has reached for this long is in danger, and there is still time for another process to
-/// renew it.
-const OVERDUE_AFTER: Duration = Duration::from_secs(HOLD_LEASE.as_secs() / 2);
 
 #[derive(Default)]
 pub(super) struct Leases {
@@ -93,7 +86,7 @@ async fn renew_for_ever(session: Weak<Session>) {
         // Counted from the start of a round, so that a round that found no leader is followed by another at once.
         next = Instant::now() + HOLD_RENEWAL;
         let Some(session) = session.upgrade() else { return };
-        _ = timeout(ROUND_TIME, session.renew()).await;
+        _ = timeout(RENEWAL_ROUND, session.renew()).await;
     }
 }
 
@@ -125,7 +118,7 @@ impl Lease {
         if let Some(loss) = hold.loss.get() {
             return Err(loss.clone());
         }
-        if hold.confirmed.lock().elapsed() > OVERDUE_AFTER {
+        if hold.confirmed.lock().elapsed() > HOLD_OVERDUE_AFTER {
             return Err(Error::unavailable("the renewals of this hold don't reach the catalog"));
         }
         Ok(())

@@ -28,7 +28,7 @@ pub use lease::Lease;
 pub use lease::Renewal;
 use parking_lot::Mutex;
 pub use recent::Recent;
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{Error, Hash, Result, timing::PATIENCE};
 use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::Layout;
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
@@ -36,8 +36,6 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::{task::JoinHandle, time::Instant};
 use tokio_util::task::TaskTracker;
 
-/// How long a peer may be silent before another is tried. A live one sends keepalives meanwhile.
-pub const PATIENCE: Duration = Duration::from_millis(1500);
 /// How many layouts a process keeps.
 const LAYOUTS_KEPT: usize = 16;
 /// How many of the leader's answers a courier keeps.

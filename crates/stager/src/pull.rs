@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Checksum, Context, Error, ErrorKind, Result};
+use reshard_base::{Checksum, Context, Error, ErrorKind, Result, timing::PATIENCE};
 use reshard_memory::Buffer;
 use reshard_net::Connection;
 use reshard_plan::{Parcel, copy_past_cache};
@@ -27,7 +27,7 @@ use crate::{
     slots::{Filled, Slots, Space},
     staging::Input,
 };
-use reshard_session::{PATIENCE, Session, exchange};
+use reshard_session::{Session, exchange};
 
 /// How often pulls in flight are checked for falling behind.
 const CHECK_EVERY: Duration = Duration::from_millis(50);

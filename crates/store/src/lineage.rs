@@ -7,11 +7,10 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
-    time::Duration,
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, Result};
+use reshard_base::{Error, ErrorKind, Result, timing::REPAIR_YIELDS_AT_MOST};
 use reshard_proto::{
     Durability,
     chain::{Ancestor, Condition, Link, State},
@@ -36,8 +35,6 @@ use super::{
 
 /// Repair gets one part in this many of a busy store's time.
 const SHARE_ONE_IN: u32 = 4;
-/// The longest that repair gives way to live traffic, for each extent.
-const YIELDS_AT_MOST: Duration = Duration::from_secs(2);
 /// How many chains are taken over at a time.
 const TAKEN_OVER_AT_ONCE: usize = 8;
 /// The most holders that a writer's offer can make this store ask.
@@ -56,7 +53,7 @@ pub(super) struct Copying {
 impl Default for Copying {
     fn default() -> Self {
         Self {
-            repair_share: Share::new(SHARE_ONE_IN, YIELDS_AT_MOST),
+            repair_share: Share::new(SHARE_ONE_IN, REPAIR_YIELDS_AT_MOST),
             takeovers: Semaphore::new(TAKEN_OVER_AT_ONCE),
             turns: Mutex::default(),
         }

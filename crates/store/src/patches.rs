@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{Error, Hash, Result, timing::CUTS_LAST};
 use reshard_net::Connection;
 use reshard_plan::{Cutter, Delta, Stencil};
 use reshard_proto::{
@@ -34,8 +34,6 @@ const MIN_WHOLE_BYTES: u64 = 4096;
 const ORDERS_AT_ONCE: usize = 4;
 /// The most deltas that are being cut at a time. Each has a cutter of some megabytes.
 const MAX_CUTTERS: usize = 8;
-/// How long cuts, and the cutters' memory, outlast the last request for them.
-const CUTS_LAST: Duration = Duration::from_secs(5);
 /// How long a chain's stencils outlast the last request. It spans several of a slow trainer's steps.
 const STENCILS_LAST: Duration = Duration::from_secs(15 * 60);
 /// A stencil is forgotten once this many deltas in a row were cut for it in vain.

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, Result, checksum};
+use reshard_base::{Error, Result, checksum, timing::STORE_MEMORY_WAIT};
 use reshard_memory::{Buffer, Pool};
 use reshard_net::Connection;
 use reshard_plan::CHUNK_BYTES;
@@ -24,8 +24,6 @@ use super::{ExtentCopy, Store, header::DeltaFrame, settle::Check};
 
 /// How long an extent waits for memory that no arriving extent has. Readers may be about to let go of some.
 const WAIT_FOR_MEMORY: Duration = Duration::from_secs(2);
-/// How long it waits in all, behind extents on a slow link or on their way to a slow disk.
-const WAIT_BEHIND_ARRIVALS: Duration = Duration::from_secs(120);
 /// How often it looks again.
 const MEMORY_POLL: Duration = Duration::from_millis(5);
 /// How many of a group's publishes stay in memory: the newest, and the one that readers may still be on.
@@ -160,7 +158,7 @@ impl Store {
         let mut give_up = began + WAIT_FOR_MEMORY;
         loop {
             if Arc::strong_count(&self.arrivals) > 1 {
-                give_up = (Instant::now() + WAIT_FOR_MEMORY).min(began + WAIT_BEHIND_ARRIVALS);
+                give_up = (Instant::now() + WAIT_FOR_MEMORY).min(began + STORE_MEMORY_WAIT);
             }
             match self.take_memory(pool, len) {
                 Err(_) if Instant::now() <= give_up => sleep(MEMORY_POLL).await,

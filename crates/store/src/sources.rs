@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reshard_base::{Error, ErrorKind, checksum};
+use reshard_base::{Error, ErrorKind, checksum, timing::PATIENCE};
 use reshard_net::Connection;
 use reshard_proto::{
     Seal,
@@ -10,7 +10,7 @@ use reshard_proto::{
     message::{DataRequest, DataResponse},
     salvage::Remains,
 };
-use reshard_session::{PATIENCE, Session, exchange};
+use reshard_session::{Session, exchange};
 
 use super::fault::Fault;
 

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Result, timing::STORES_UNREACHABLE_FOR};
 use reshard_client::{PublishOptions, Store};
 use reshard_memory::{Memory, memory_limit};
 use reshard_net::Role;
@@ -18,8 +18,6 @@ use crate::output;
 
 /// Every extent is stored on this many hosts.
 const COPIES: usize = 2;
-/// How long an import waits for stores that are down, which is as long as a publish would.
-const STORES_PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Fails if a version of `bytes` with these options can't be committed now.
@@ -59,7 +57,7 @@ async fn wait_for_stores(store: &Store, timeout: Duration) -> Result<()> {
         if hosts >= COPIES {
             return Ok(());
         }
-        if start.elapsed() > timeout.min(STORES_PATIENCE) {
+        if start.elapsed() > timeout.min(STORES_UNREACHABLE_FOR) {
             return Err(Error::unavailable(format!(
                 "a version needs stores on {COPIES} hosts, and the cluster has them on {hosts}; see `reshard status`"
             )));

@@ -1,7 +1,7 @@
 //! Readers that pause, or lose their node.
 
+use reshard_base::timing::{HOLD_LEASE, HOLD_RENEWAL};
 use reshard_client::{Durability, Selector, Staged};
-use reshard_proto::limits::{HOLD_LEASE, HOLD_RENEWAL};
 
 use crate::{
     common::{

@@ -3,14 +3,17 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use reshard_base::{Context, ErrorKind, Hash, NodeId, Result};
+use reshard_base::{
+    Context, ErrorKind, Hash, NodeId, Result,
+    timing::{PATIENCE, PUT_SLOW_ON_A_CHAIN},
+};
 use reshard_net::{Address, Lane};
 use reshard_proto::{
     Durability, ExtentId, Placed, PublishId, Seal,
     message::{Base, Body, Change, DataRequest, DataResponse, Descent},
     placement::StoreEntry,
 };
-use reshard_session::{PATIENCE, exchange, expect};
+use reshard_session::{exchange, expect};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -32,8 +35,6 @@ const SLOW_FACTOR: u32 = 3;
 const SLOW_AT_LEAST: Duration = Duration::from_secs(1);
 /// A whole extent with no earlier one to compare with is slow after this long.
 const SLOW_AT_FIRST: Duration = Duration::from_secs(10);
-/// An extent on a chain is never called slow sooner than this, since a third store would have to copy the chain.
-const SLOW_ON_A_CHAIN: Duration = Duration::from_secs(5);
 
 /// A store that has an extent.
 pub(super) struct Holder {
@@ -153,7 +154,7 @@ impl Extent {
     }
 
     fn slow_after(&self) -> Duration {
-        let at_least = if self.link.is_some() { SLOW_ON_A_CHAIN } else { SLOW_AT_LEAST };
+        let at_least = if self.link.is_some() { PUT_SLOW_ON_A_CHAIN } else { SLOW_AT_LEAST };
         match self.rank.outlook.lock().slowest_whole {
             _ if !self.is_whole() => at_least,
             Some(slowest) => at_least.max(slowest * SLOW_FACTOR),

@@ -2,10 +2,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use reshard_base::{Error, ErrorKind};
+use reshard_base::{Error, ErrorKind, timing::STORES_UNREACHABLE_FOR};
 
-/// How long an extent waits for two stores to be reachable before the publish fails.
-const UNREACHABLE_FOR: Duration = Duration::from_secs(120);
 /// How long it waits for full stores to free something, once only that can help.
 const FULL_FOR: Duration = Duration::from_secs(5);
 
@@ -54,11 +52,11 @@ impl Waiting {
         let none_refused = shortfall.failures.iter().all(|(_, error)| error.is_transient());
         if none_refused || shortfall.is_mended_by(Error::is_transient) {
             self.full_since = None;
-            return elapsed < UNREACHABLE_FOR;
+            return elapsed < STORES_UNREACHABLE_FOR;
         }
         let full_since = *self.full_since.get_or_insert(elapsed);
         let may_pass = |error: &Error| error.is_transient() || error.kind == ErrorKind::Full;
-        shortfall.is_mended_by(may_pass) && elapsed < UNREACHABLE_FOR.min(full_since + FULL_FOR)
+        shortfall.is_mended_by(may_pass) && elapsed < STORES_UNREACHABLE_FOR.min(full_since + FULL_FOR)
     }
 }
 

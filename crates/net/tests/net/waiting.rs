@@ -2,8 +2,8 @@
 
 use std::{future::pending, time::Duration};
 
-use reshard_base::ErrorKind::Unavailable;
-use reshard_net::{Address, Endpoint, KEEPALIVE, Lane};
+use reshard_base::{ErrorKind::Unavailable, timing::KEEPALIVE};
+use reshard_net::{Address, Endpoint, Lane};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{Rig, TRANSPORTS, Transport, admin_url, assert_fails};

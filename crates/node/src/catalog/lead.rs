@@ -3,10 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use reshard_base::{Error, Result};
+use reshard_base::{
+    Error, Result,
+    timing::{LEADER_TICK, MAX_CLOCK_STEP, REPAIR_DEADLINE},
+};
 use reshard_proto::{
     Time,
-    leader::{Action, Call, Clock, Event, Leader, TICK, Ticket},
+    leader::{Action, Call, Clock, Event, Leader, Ticket},
     message::{CatalogRequest, CatalogResponse, DataRequest},
 };
 use reshard_raft::Leadership;
@@ -18,11 +21,8 @@ use tokio::{
 
 use super::{Consensus, passing::Routes};
 
-/// The most that the leader's clock moves between two events. A leader that was paused or starved must not
-/// blame others for the silence.
-const MAX_CLOCK_STEP: Duration = Duration::from_millis(250);
-/// The longest that a store may take to confirm or to repair one extent.
-const STORE_DEADLINE: Duration = Duration::from_secs(60);
+/// The longest that a store may take to confirm a publish's extents.
+const CONFIRM_DEADLINE: Duration = Duration::from_secs(60);
 
 type Reply = oneshot::Sender<Result<CatalogResponse>>;
 
@@ -54,7 +54,7 @@ pub(super) async fn run(
                 Term { environment: &environment, voter: &*voter, routes: &routes, replies: BTreeMap::new() };
             let error = term.lead(Leader::new(epoch, Time::ZERO), &mut inputs).await;
             tracing::warn!(%error, "the leader starts afresh");
-            tokio::time::sleep(TICK).await;
+            tokio::time::sleep(LEADER_TICK).await;
         };
         tokio::select! {
             biased;
@@ -75,7 +75,7 @@ impl<'a> Term<'a> {
     /// Returns when a proposal or a barrier fails, which leaves the leader's state in doubt.
     async fn lead(mut self, mut leader: Leader, inputs: &mut mpsc::UnboundedReceiver<Input>) -> Error {
         let mut running = FuturesUnordered::new();
-        let mut tick = tokio::time::interval(TICK);
+        let mut tick = tokio::time::interval(LEADER_TICK);
         tick.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let (mut now, mut last) = (Time::ZERO, Instant::now());
         loop {
@@ -127,14 +127,24 @@ impl<'a> Term<'a> {
                 ticket,
                 store.address,
                 DataRequest::Confirm { store: store.id, publish, extents, durability },
+                CONFIRM_DEADLINE,
             ),
-            Action::Repair { ticket, store, order } => {
-                self.ask(ticket, store.address, DataRequest::Repair { store: store.id, order })
-            }
+            Action::Repair { ticket, store, order } => self.ask(
+                ticket,
+                store.address,
+                DataRequest::Repair { store: store.id, order },
+                REPAIR_DEADLINE,
+            ),
         })
     }
 
-    fn ask(&self, ticket: Ticket, address: String, request: DataRequest) -> BoxFuture<'a, Result<Event>> {
+    fn ask(
+        &self,
+        ticket: Ticket,
+        address: String,
+        request: DataRequest,
+        deadline: Duration,
+    ) -> BoxFuture<'a, Result<Event>> {
         let routes = self.routes;
         let asked = async move { routes.ask(&address, request).await.map(drop) };
         let answered = move |result: Result<Result<()>, _>| {
@@ -144,6 +154,6 @@ impl<'a> Term<'a> {
                 result.inspect_err(|error| tracing::info!(%error, "a store failed the leader")),
             ))
         };
-        tokio::time::timeout(STORE_DEADLINE, asked).map(answered).boxed()
+        tokio::time::timeout(deadline, asked).map(answered).boxed()
     }
 }

@@ -5,15 +5,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_base::{NodeId, Result, Stamp};
+use reshard_base::{NodeId, Result, Stamp, timing::STORES_REPORT_WITHIN};
 use reshard_proto::{catalog::Command, message::CatalogRequest};
 use tokio::time::{Instant, sleep};
 
 use super::CatalogServer;
 
-/// How long a leader waits for a store's first inventory before it takes the store to be out of reach. A store may
-/// first have to try four lost voters.
-const REPORTS_WITHIN: Duration = Duration::from_secs(8);
 const POLL: Duration = Duration::from_millis(50);
 
 /// What this voter has heard as the leader, while the catalog watches.
@@ -43,7 +40,7 @@ impl CatalogServer {
         }
         self.reports.stores.lock().extend(report.map(|(store, _)| store));
         if let CatalogRequest::Open(opening) = request {
-            while since.elapsed() < REPORTS_WITHIN && self.awaits_reports(&opening.model) {
+            while since.elapsed() < STORES_REPORT_WITHIN && self.awaits_reports(&opening.model) {
                 sleep(POLL).await;
             }
         }

@@ -22,8 +22,11 @@ use access::Asked;
 pub use consensus::Consensus;
 use futures::future::join_all;
 use lead::Input;
-use reshard_base::{Error, ErrorKind, Result, Stamp, decode};
-use reshard_net::{Connection, KEEPALIVE, Role};
+use reshard_base::{
+    Error, ErrorKind, Result, Stamp, decode,
+    timing::{ATTEND_KEEPALIVE, KEEPALIVE},
+};
+use reshard_net::{Connection, Role};
 use reshard_proto::{
     ClusterStatus, NodeStats, VoterStatus,
     catalog::{Catalog, Change, Command, Outcome},
@@ -36,10 +39,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::server::require;
-
-/// Every rank always has an `Attend` open, and is patient with it. At the usual period, their keepalives would be
-/// most of the leader's packets.
-const ATTEND_KEEPALIVE: Duration = Duration::from_secs(2);
 
 /// The catalog, as Raft's state machine.
 #[derive(Default, Serialize, Deserialize)]

@@ -3,14 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use reshard_base::{Error, Result, Stamp, decode, encode};
+use reshard_base::{Error, Result, Stamp, decode, encode, timing::PATIENCE};
 use reshard_net::{Address, Lane};
 use reshard_proto::message::{CatalogResponse, DataRequest, DataResponse};
 use reshard_raft::Leadership;
 use reshard_session::expect;
-use reshard_session::{
-    CatalogCall, CatalogReply, Errand, PATIENCE, Session, Signed, call_voter, patience_for,
-};
+use reshard_session::{CatalogCall, CatalogReply, Errand, Session, Signed, call_voter, patience_for};
 
 use super::{CatalogServer, Traffic, frame_bytes};
 

@@ -2,13 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Result, timing::HOLD_LEASE};
 
 use super::{Call, Pending, Step};
 use crate::{
     HoldId, Time,
     catalog::{Command, Outcome},
-    limits::HOLD_LEASE,
     message::CatalogResponse,
 };
 

@@ -21,7 +21,7 @@ mod surplus;
 mod timeline;
 mod watchers;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 pub use cohorts::cohort_parts;
@@ -35,9 +35,6 @@ use crate::{
     message::{CatalogRequest, CatalogResponse},
     salvage::RepairOrder,
 };
-
-/// How often the caller sends [`Event::Tick`].
-pub const TICK: Duration = Duration::from_millis(50);
 
 /// A request that hasn't been answered. The caller numbers them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, Hash, NodeId, Result};
+use reshard_base::{
+    Error, Hash, NodeId, Result,
+    timing::{COHORTS_SETTLE, INVENTORY_TRAILS, NODE_DEAD_AFTER, STORE_LOST_AFTER},
+};
 
 use super::{Pending, Step, cohorts::Cohorts};
 use crate::{
@@ -15,14 +18,6 @@ use crate::{
     placement::{StoreEntry, Stores},
 };
 
-/// A node that is silent for this long gets no new extents, and leaves its cohorts.
-const DEAD_AFTER: Duration = Duration::from_secs(3);
-/// A store that is silent for this long has its extents copied elsewhere. A restart is shorter.
-const LOST_AFTER: Duration = Duration::from_secs(20);
-/// A new leader's cohorts are incomplete for this long, so nodes keep the lists that they have.
-const COHORTS_SETTLE: Duration = Duration::from_millis(1500);
-/// For this long after a commit, the holders' confirmations are newer than their inventories.
-const INVENTORY_TRAILS: Duration = Duration::from_millis(1500);
 /// A store is asked for its inventory again after this long. It sends each change only once, and that heartbeat
 /// may be overtaken by an older one, or reach a deposed leader.
 const INVENTORY_LASTS: Duration = Duration::from_secs(15);
@@ -152,7 +147,7 @@ impl Nodes {
 
     pub fn tick(&mut self, step: &Step) {
         self.committed.retain(|_, when| step.now <= *when + INVENTORY_TRAILS);
-        for node in self.heard.values_mut().filter(|node| step.now > node.heard + DEAD_AFTER) {
+        for node in self.heard.values_mut().filter(|node| step.now > node.heard + NODE_DEAD_AFTER) {
             for key in std::mem::take(&mut node.cohorts) {
                 self.cohorts.forget(&key);
             }
@@ -178,7 +173,7 @@ impl Nodes {
 
     /// Whether this leader has heard from the node lately.
     pub fn is_alive(&self, step: &Step, id: NodeId) -> bool {
-        self.heard.get(&id).is_some_and(|node| step.now <= node.heard + DEAD_AFTER)
+        self.heard.get(&id).is_some_and(|node| step.now <= node.heard + NODE_DEAD_AFTER)
     }
 
     /// Whether the node is alive, and runs as a store.
@@ -192,12 +187,13 @@ impl Nodes {
         let successor = |address: &str| {
             stores.iter().any(|(other, store)| store.address == address && self.is_storing(step, *other))
         };
-        self.silence(step, id) > DEAD_AFTER && stores.get(&id).is_some_and(|store| successor(&store.address))
+        self.silence(step, id) > NODE_DEAD_AFTER
+            && stores.get(&id).is_some_and(|store| successor(&store.address))
     }
 
     /// Whether to give up on the store's copies.
     pub fn is_lost(&self, step: &Step, id: NodeId) -> bool {
-        self.silence(step, id) > LOST_AFTER || self.is_replaced(step, id)
+        self.silence(step, id) > STORE_LOST_AFTER || self.is_replaced(step, id)
     }
 
     /// Whether the store's last inventory is without this extent.
@@ -250,7 +246,7 @@ impl Nodes {
         let entries = open.map(|(id, store)| StoreEntry {
             peer: Peer { id: *id, address: store.address.clone() },
             host: store.host.clone(),
-            alive: self.silence(step, *id) <= DEAD_AFTER,
+            alive: self.silence(step, *id) <= NODE_DEAD_AFTER,
         });
         Stores(entries.collect())
     }

@@ -5,7 +5,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{
+    Error, Hash, Result,
+    timing::{ATTEND_FOR, RANK_HANGUP_GRACE, RANK_SILENT_WHILE_AWAITED},
+};
 
 use super::{Call, Pending, Step, durability, lineage, nodes::Nodes, publishing::Publishes};
 use crate::{
@@ -15,12 +18,6 @@ use crate::{
     message::{CatalogResponse, Opening},
 };
 
-/// How long a rank's call is kept open.
-const ATTEND_FOR: Duration = Duration::from_secs(5);
-/// How long a rank has to come back after hanging up, which it also does when the leader seems slow.
-const HANGUP_GRACE: Duration = Duration::from_secs(8);
-/// How long other ranks wait for a silent one.
-const SILENT_WHILE_AWAITED: Duration = Duration::from_secs(40);
 /// How long a silent rank keeps an idle group open: long enough for a debugger.
 const SILENT_WHILE_IDLE: Duration = Duration::from_secs(3600);
 /// The most of a rank's own reason that goes into the log, and to every other rank.
@@ -37,8 +34,8 @@ struct Rank {
 impl Rank {
     /// Why the rank counts as lost, if it does.
     fn lost(&self, now: Time, awaited: bool) -> Option<&'static str> {
-        let past_grace = |since: Option<Time>| since.is_some_and(|since| now > since + HANGUP_GRACE);
-        let silence = if awaited { SILENT_WHILE_AWAITED } else { SILENT_WHILE_IDLE };
+        let past_grace = |since: Option<Time>| since.is_some_and(|since| now > since + RANK_HANGUP_GRACE);
+        let silence = if awaited { RANK_SILENT_WHILE_AWAITED } else { SILENT_WHILE_IDLE };
         if past_grace(self.hung_up) {
             Some("has exited or lost its connection")
         } else if awaited && past_grace(self.reopened) {

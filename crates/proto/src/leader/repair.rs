@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{ErrorKind, NodeId, Result};
+use reshard_base::{ErrorKind, NodeId, Result, timing::REPAIR_OVERDUE_AFTER};
 
 use super::{
     Action, Pending, Step,
@@ -20,7 +20,6 @@ use super::{
 use crate::{
     ExtentId, Peer, Placed, Time,
     catalog::{Change, Command},
-    limits::REPAIR_OVERDUE_AFTER,
     salvage::RepairOrder,
 };
 

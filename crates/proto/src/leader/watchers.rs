@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use reshard_base::timing::ANNOUNCE_DELTAS_WITHIN;
+
 use super::{
     Call, Step,
     publishing::{OpenPublish, Publishes},
@@ -13,8 +15,6 @@ use crate::{
 
 /// The longest that a stored extent goes unannounced while it waits for a batch to fill.
 const ANNOUNCE_WITHIN: Duration = Duration::from_millis(250);
-/// The same for a delta. Hosts pull those as fast as they come, so all that is unannounced at the end delays the sync.
-const ANNOUNCE_DELTAS_WITHIN: Duration = Duration::from_millis(80);
 /// With at least this many extents, the last deltas are worth pulling while the commit is on its way.
 const MIN_EXTENTS_FOR_LAST_BATCH: usize = 64;
 

@@ -2,12 +2,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use reshard_base::{Error, ErrorKind, Hash, NodeId, Result};
+use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, timing::LEADER_TICK};
 use reshard_plan::{DType, Declaration, Shard};
 use reshard_proto::{
     Durability, Inventory, Peer, Placed, PublishId, PublishOptions, Time,
     catalog::{Catalog, Command},
-    leader::{Action, Call, Clock, Event, Leader, TICK, Ticket},
+    leader::{Action, Call, Clock, Event, Leader, Ticket},
     message::{CatalogRequest, CatalogResponse, Closing, Heartbeat, Opening, Receipt},
     rejoin::Progress,
 };
@@ -184,13 +184,13 @@ impl Rig {
     pub fn pass(&mut self, seconds: u64, requests: &[CatalogRequest]) {
         for _ in 0..seconds {
             requests.iter().for_each(|request| _ = self.send(request.clone()));
-            self.tick(Duration::from_secs(1).div_duration_f64(TICK).round() as u32);
+            self.tick(Duration::from_secs(1).div_duration_f64(LEADER_TICK).round() as u32);
         }
     }
 
     pub fn tick(&mut self, ticks: u32) {
         for _ in 0..ticks {
-            self.now += TICK;
+            self.now += LEADER_TICK;
             self.handle(Event::Tick);
         }
     }

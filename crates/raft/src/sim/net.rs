@@ -3,12 +3,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use reshard_base::{Error, Result, Sighting, checksum, decode, encode};
+use reshard_base::{Error, Result, Sighting, checksum, decode, encode, timing::RAFT_PATIENCE};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -19,7 +18,6 @@ use crate::{
     tcp::testify,
 };
 
-const PATIENCE: Duration = Duration::from_secs(4);
 const RETRANSMIT_MS: u64 = 100;
 
 type Stall = dyn Fn(usize, usize, &Request) -> bool + Send;
@@ -78,8 +76,8 @@ async fn carry(net: &Mutex<Net>, link: (usize, usize), request: Option<Request>)
         let slowdown = if random.f32() < net.trouble { 100 } else { 1 };
         (random.u64(1..=net.delay_ms * slowdown), random.f32() < net.trouble)
     };
-    let deadline = Instant::now() + PATIENCE;
-    sleep(ms(delay).min(PATIENCE)).await;
+    let deadline = Instant::now() + RAFT_PATIENCE;
+    sleep(ms(delay).min(RAFT_PATIENCE)).await;
     let held = || {
         let net = net.lock();
         net.cut.contains(&link)

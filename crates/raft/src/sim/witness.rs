@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
+use reshard_base::timing::HEARTBEAT;
 use tokio::time::sleep;
 
-use super::{cluster::Cluster, ms};
-
-const HEARTBEAT_MS: u64 = 500;
+use super::cluster::Cluster;
 
 /// Reports from `host` to every voter that it can reach, as long as the host is up.
 pub async fn report(cluster: Arc<Cluster>, host: usize) {
@@ -15,7 +14,7 @@ pub async fn report(cluster: Arc<Cluster>, host: usize) {
         (host.address.clone(), host.seen.clone())
     };
     loop {
-        sleep(ms(HEARTBEAT_MS)).await;
+        sleep(HEARTBEAT).await;
         for target in cluster.all().filter(|&target| cluster.are_linked(host, target)) {
             let Some(voter) = cluster.voter(target) else { continue };
             let mut seen = seen.lock();

@@ -1,9 +1,9 @@
 //! The patches of one publish for one set of views, on their way to this host.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{Error, Hash, Result, timing::PATCHES_GATHER_FOR};
 use reshard_plan::Stencil;
 use reshard_proto::{
     HoldId, Located, Manifest,
@@ -24,9 +24,6 @@ use crate::{
     pull::Membership,
     repairs::{Progress, await_completion},
 };
-
-/// How long a relay that has some of the patches that it is asked for waits for the rest.
-const GATHER_FOR: Duration = Duration::from_millis(20);
 
 /// One view's patches.
 pub struct ViewPatches {
@@ -131,7 +128,7 @@ impl Patching {
         let mut shelf = self.shelf.clone();
         drop(shelf.wait_for(|shelf| asked.iter().any(|extent| is_settled(shelf, extent))).await);
         let all = shelf.wait_for(|shelf| asked.iter().all(|extent| is_settled(shelf, extent)));
-        drop(timeout(GATHER_FOR, all).await);
+        drop(timeout(PATCHES_GATHER_FOR, all).await);
         let shelf = self.shelf.borrow();
         if let Some(reason) = shelf.given_up {
             return Err(Error::unavailable(format!("this host takes the version whole: {reason}")));

@@ -6,14 +6,14 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Context, Error, Hash, Result};
+use reshard_base::{Context, Error, Hash, Result, timing::PATIENCE};
 use reshard_proto::{
     Located, PublishId,
     message::{
         Basis, Bundle, Bundles, DataRequest, DataResponse, Patch, PatchOrder, PatchRelay, PatchRequest,
     },
 };
-use reshard_session::{PATIENCE, Session, exchange, expect};
+use reshard_session::{Session, exchange, expect};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,

@@ -4,11 +4,9 @@
 //! whose source fails or falls silent moves on to the next. Patches are values and not writes to a buffer, so a slow
 //! request is left to run, and whichever answer comes first counts.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
+use reshard_base::timing::PATCH_SOURCE_SLOW_AFTER;
 use reshard_proto::{Located, Time, pull::Kind};
 
 /// How many requests one source has at a time. Several keep its link busy while it cuts or waits for more.
@@ -17,8 +15,6 @@ const REQUESTS_PER_SOURCE: usize = 3;
 const BATCH_EXTENTS: usize = 256;
 /// The most packed bytes of the views that one request covers. At 2% changed, its answer has about 400 kB.
 const BATCH_BYTES: u64 = 32 << 20;
-/// A source that has requests and answers none for this long loses its extents to the next.
-const SLOW_AFTER: Duration = Duration::from_secs(1);
 
 /// A store or a relay.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -163,7 +159,7 @@ impl Routes {
     }
 
     fn leave_slow_sources(&mut self, now: Time) {
-        let is_slow = |line: &Line| line.requests > 0 && now > line.heard + SLOW_AFTER;
+        let is_slow = |line: &Line| line.requests > 0 && now > line.heard + PATCH_SOURCE_SLOW_AFTER;
         let slow: Vec<_> =
             self.lines.iter().filter(|(_, line)| is_slow(line)).map(|(it, _)| it.clone()).collect();
         for source in slow {
@@ -224,6 +220,8 @@ fn take_batch(queue: &mut VecDeque<u32>, source: &Source, jobs: &BTreeMap<u32, J
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     fn located(index: u32) -> Located {

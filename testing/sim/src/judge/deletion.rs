@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reshard_base::Result;
+use reshard_base::{Result, timing::HOLD_LEASE};
 use reshard_proto::{
     ExtentId, HoldId, PublishId, Time, VersionInfo,
     catalog::{Catalog, Change, Command, Outcome},
-    limits::HOLD_LEASE,
     message::CatalogRequest,
 };
 
