@@ -281,7 +281,7 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
     for request in [
         put(MAX_EXTENT_BYTES as u32 + 1),
         put(u32::MAX),
-        DataRequest::Cut { id, name, gather: Gather::of_range(0..u32::MAX), base: None },
+        DataRequest::Cut { id, name, gather: Gather::of_range(0..u32::MAX) },
     ] {
         assert_error(ask_data(url, &door, &request).await, InvalidArgument, &[]);
     }

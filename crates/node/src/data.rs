@@ -72,7 +72,7 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         ReadDelta(link) => store(node, None)?.send_delta(connection, link).await,
         Survey { id, digest } => store(node, None)?.send_remains(connection, id, digest).await,
         ReadChunk { seal, chunk } => store(node, None)?.send_chunk(connection, seal, chunk).await,
-        Cut { id, name, gather, base } => store(node, None)?.cut(connection, id, name, &gather, base).await,
+        Cut { id, name, gather } => store(node, None)?.cut(connection, id, name, &gather).await,
         Patches(request) => store(node, None)?.patches(connection, request).await,
         RelayPatches(request) => Box::pin(node.stager.relay_patches(connection, request)).await,
         Relay(relay) => Box::pin(node.stager.relay(connection, relay)).await,

@@ -20,7 +20,6 @@ mod codec;
 mod cut;
 mod cutter;
 mod declaration;
-pub mod delta;
 mod demand;
 mod dtype;
 mod gather;

@@ -136,8 +136,9 @@ impl Session {
     pub async fn resolve_again(&self, model: &str, number: u64, hold: HoldId) -> Result<Resolved> {
         self.resolve(model, Selector::Number(number), hold).await.map_err(|error| match error.kind {
             ErrorKind::NotFound => Error::not_found(format!(
-                "version {number} of model {model:?} is gone: it was deleted while its hold had \
-                 lapsed, after {} s without a renewal reaching the catalog; hold another version",
+                "version {number} of model {model:?} is gone: either it was deleted while its hold had \
+                 lapsed, after {} s without a renewal reaching the catalog, or a forced majority lost the \
+                 version or its hold; hold another version",
                 HOLD_LEASE.as_secs()
             )),
             _ => error,

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use reshard_base::Error;
 use reshard_net::Connection;
-use reshard_proto::message::{Body, DataResponse};
+use reshard_proto::message::DataResponse;
 use tokio::{
     sync::Semaphore,
     time::{Instant, timeout},
@@ -22,7 +22,7 @@ use crate::serve::{Failure, Served, working};
 
 /// How many parcels a relay has on their way out at a time.
 const RELAY_SENDS: usize = 8;
-/// And a store. It pulls nothing itself, and its acknowledgements may be slow while writers fill its link.
+/// How many a store has. It pulls nothing itself, and its acknowledgements may be slow while writers fill its link.
 const STORE_SENDS: usize = 32;
 /// How long a slow or paused asker can keep one of those turns.
 const TURN_LASTS: Duration = Duration::from_secs(1);
@@ -33,8 +33,6 @@ const MAX_EXPECTED_DRAIN: Duration = Duration::from_millis(160);
 /// What is sent for a parcel.
 #[derive(Clone, Copy)]
 pub enum Payload<'a> {
-    /// A delta against the asker's base.
-    Delta(&'a [u8]),
     /// The parcel, on the heap.
     Heap(&'a [u8]),
     /// The parcel in a pool's buffer, whose pages the kernel may send without copying them.
@@ -74,7 +72,7 @@ impl Outlet {
         self.sent_bytes.fetch_add(bytes, Relaxed);
     }
 
-    /// Sends a parcel when its turn comes. `sum` is the whole parcel's checksum.
+    /// Sends a parcel when its turn comes. `sum` is the parcel's checksum.
     pub async fn send(&self, connection: &mut Connection, sum: u64, payload: Payload<'_>) -> Served {
         // Loopback has no queue.
         if connection.is_loopback() {
@@ -94,15 +92,14 @@ impl Outlet {
     }
 
     async fn write(&self, connection: &mut Connection, sum: u64, payload: Payload<'_>) -> Served {
-        let (body, bytes) = match payload {
-            Payload::Delta(bytes) => (Body::Delta(bytes.len() as u32), bytes),
-            Payload::Heap(bytes) | Payload::Pooled(bytes) => (Body::Full, bytes),
-        };
-        let response = Ok::<_, Error>(DataResponse::Parcel { sum, body });
+        let (Payload::Heap(bytes) | Payload::Pooled(bytes)) = payload;
+        let response = Ok::<_, Error>(DataResponse::Parcel { sum });
         let written = match payload {
             Payload::Pooled(_) => connection.lend(&response, bytes).await,
-            _ => connection.send_with(&response, bytes).await,
+            Payload::Heap(_) => connection.send_with(&response, bytes).await,
         };
-        written.map(|()| _ = self.sent_bytes.fetch_add(bytes.len() as u64, Relaxed)).map_err(Failure::Broken)
+        written.map_err(Failure::Broken)?;
+        self.count(bytes.len() as u64);
+        Ok(())
     }
 }

@@ -243,7 +243,7 @@ impl Pull {
         self.slots.tally.asked(&self.address);
         let mut connection = self.session.connect(&self.address, self.patience).await?;
         let response = exchange(&mut connection, &self.request(name)).await?;
-        let sum = expect!(response, DataResponse::Parcel { sum, .. } => sum)?;
+        let sum = expect!(response, DataResponse::Parcel { sum } => sum)?;
         let mut found = name.begin_checksum();
         read_summed(&mut connection, slot, &mut found).await?;
         connection.recycle();
@@ -259,7 +259,7 @@ impl Pull {
         match self.kind {
             Kind::Store => {
                 let id = ExtentId { publish: *publish, index: self.extent.index };
-                DataRequest::Cut { id, name, gather: plan.gather(self.parcel), base: None }
+                DataRequest::Cut { id, name, gather: plan.gather(self.parcel) }
             }
             Kind::Relay => DataRequest::Relay(Relay {
                 model: model.clone(),
@@ -267,7 +267,6 @@ impl Pull {
                 publish: *publish,
                 name,
                 extent: self.extent.clone(),
-                base: None,
             }),
         }
     }

@@ -8,7 +8,7 @@ use reshard_net::Connection;
 use reshard_plan::Gather;
 use reshard_proto::{
     ExtentId,
-    message::{Base, DataResponse, ParcelName},
+    message::{DataResponse, ParcelName},
 };
 use reshard_session::outlet::Payload;
 use reshard_session::serve::{Served, reply, working};
@@ -47,7 +47,6 @@ impl Store {
         id: ExtentId,
         name: ParcelName,
         gather: &Gather,
-        _: Option<Base>,
     ) -> Served {
         self.traffic.note();
         let copy = self.find_readable(id, name.digest)?;

@@ -21,7 +21,7 @@ fn requests() -> [DataRequest; 5] {
             base: None,
             turn: Default::default(),
         },
-        DataRequest::Cut { id, name, gather: Plan::new(&LAYOUT, &demand()).gather(0), base: None },
+        DataRequest::Cut { id, name, gather: Plan::new(&LAYOUT, &demand()).gather(0) },
         DataRequest::Answer(hash),
         DataRequest::Register { model: "m".into(), view: demand() },
         DataRequest::Hold { model: "m".into(), selector: Selector::Pin("p".into()), basis: None },

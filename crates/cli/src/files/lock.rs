@@ -18,12 +18,15 @@ const RETRY_AFTER: Duration = Duration::from_millis(20);
 const WARN_AFTER: Duration = Duration::from_secs(5);
 
 /// Dropping it unlocks the folder, and removes the lock's file.
-pub struct FolderLock {
+///
+/// The folder is a user's, so the lock leaves nothing in it, and works on a file system without locks. A node's
+/// [`FolderLock`](reshard_net::FolderLock) must do neither.
+pub struct ExportLock {
     path: PathBuf,
     _file: File,
 }
 
-impl FolderLock {
+impl ExportLock {
     /// Waits for the lock.
     pub async fn take(folder: &Path, timeout: Duration) -> Result<Self> {
         let (path, start) = (folder.join(LOCK_FILE), Instant::now());
@@ -66,7 +69,7 @@ fn try_take(path: &Path) -> io::Result<Option<File>> {
     Ok(taken.then_some(file))
 }
 
-impl Drop for FolderLock {
+impl Drop for ExportLock {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.path);
     }

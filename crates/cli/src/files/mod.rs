@@ -11,7 +11,7 @@ use std::{
 };
 
 pub use draft::{Draft, sync_folder};
-pub use lock::FolderLock;
+pub use lock::ExportLock;
 use reshard_base::{Context, Error, ErrorKind, Result};
 use reshard_net::Url;
 

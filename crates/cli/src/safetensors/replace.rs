@@ -25,7 +25,7 @@ use super::{
     index::{self, Index},
     source::{ADAPTER_CONFIG_FILE, CONFIG_FILE, FILE_SUFFIX, INDEX_FILE, WHOLE_FILE, configured_weights},
 };
-use crate::files::{Draft, FolderLock, ORDINARY, sync_folder};
+use crate::files::{Draft, ExportLock, ORDINARY, sync_folder};
 
 /// How long the old shards are gone before the new ones come. A loader that is opening one shard after another
 /// then fails on a missing one, where it would otherwise go on with the other version's.
@@ -100,7 +100,7 @@ impl<'a> Replacement<'a> {
             draft.sync()?;
         }
         // Nothing is awaited after this, so Ctrl-C can't stop the steps halfway.
-        let _lock = FolderLock::take(self.folder, timeout).await?;
+        let _lock = ExportLock::take(self.folder, timeout).await?;
         let old = self.old_files()?;
         let mut doomed: BTreeSet<String> = old.iter().chain(&self.names).cloned().collect();
         let unfinished = index::encode_unfinished(&doomed);

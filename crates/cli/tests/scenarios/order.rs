@@ -85,7 +85,6 @@ async fn a_relay_gives_no_parcel_to_a_host_with_another_order() {
             publish: info.version.publish,
             name: ParcelName { digest: extent.digest, demand: demand.hash(), order, index: 0 },
             extent: extent.clone(),
-            base: None,
         });
         let address = Address::Tcp(rig.address(2).into());
         endpoint.connect(&address, Lane::Data, WAIT).await.unwrap().call(&request).await.unwrap()

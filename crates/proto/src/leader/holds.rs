@@ -13,7 +13,7 @@ use crate::{
 
 /// While this many holds remain, releases wait for each other, so that a crowd shares a few log entries.
 const CROWD: usize = 8;
-/// For this long.
+/// How long releases gather into one entry.
 const RELEASES_GATHER_FOR: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]

@@ -5,8 +5,7 @@ use reshard_base::{Checksum, Hash, NodeId, encode};
 use reshard_plan::{Demand, Gather};
 use serde::{Deserialize, Serialize};
 
-use super::Descent;
-use super::{Basis, Bundles, PatchRelay, PatchRequest};
+use super::{Basis, Bundles, Descent, PatchRelay, PatchRequest};
 use crate::{
     Durability, ExtentId, HoldId, Located, NodeStats, PublishId, Seal, Selector, VersionInfo,
     chain::{Ancestor, Link, State},
@@ -27,7 +26,7 @@ pub enum DataRequest {
     Voters,
 
     /// Offers this store an extent. If it needs bytes that the request doesn't carry, it answers `Admitted` when it
-    /// has room, and reads a [`Body`] and its bytes. It answers `Kept` once the extent is as safe as asked.
+    /// has room, and reads a [`Body`](super::Body) and its bytes. It answers `Kept` once the extent is as safe as asked.
     /// `turn` counts the extents of the writer's host, and orders those that wait.
     Put { store: NodeId, turn: u32, seal: Seal, durability: Durability, base: Option<Descent> },
     /// Answered with `Done` if the node is this store and has all these extents, checked since it started.
@@ -47,7 +46,7 @@ pub enum DataRequest {
     /// Answered with `Extent`, then its bytes.
     ReadExtent { id: ExtentId, digest: Hash },
     /// Has a store cut a parcel. Answered with `Parcel`, then its bytes.
-    Cut { id: ExtentId, name: ParcelName, gather: Gather, base: Option<Base> },
+    Cut { id: ExtentId, name: ParcelName, gather: Gather },
     /// Has a store cut patches. Answered with `Bundles`.
     Patches(PatchRequest),
 
@@ -92,10 +91,9 @@ pub enum DataResponse {
     Extent(Seal),
     Lineage(Vec<Ancestor>),
     Remains(Remains),
-    /// `sum` is [`ParcelName::checksum`] of the whole parcel, also when a delta follows.
+    /// `sum` is [`ParcelName::checksum`] of the parcel.
     Parcel {
         sum: u64,
-        body: Body,
     },
     Held {
         hold: HoldId,
@@ -137,26 +135,6 @@ pub struct Relay {
     pub name: ParcelName,
     /// Its extent.
     pub extent: Located,
-    /// A publish of which the asker has the same parcel.
-    pub base: Option<PublishId>,
-}
-
-/// An earlier extent with the same index and layout, against which a delta is made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Base {
-    /// Its publish.
-    pub publish: PublishId,
-    /// Its digest.
-    pub digest: Hash,
-}
-
-/// What the bytes after a message are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Body {
-    /// The thing itself.
-    Full,
-    /// A delta of this many bytes against the base that was offered.
-    Delta(u32),
 }
 
 /// Names a parcel by what it is cut from, never by a version number.
@@ -186,10 +164,4 @@ impl ParcelName {
         sum.update(&encode(self));
         sum
     }
-}
-
-/// The longest delta that is worth sending in place of `len` bytes. Past it, the saving doesn't pay for
-/// encoding and patching.
-pub fn delta_limit(len: usize) -> usize {
-    len / 2
 }

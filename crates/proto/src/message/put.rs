@@ -1,14 +1,32 @@
 //! What a writer says about an extent's past when it offers the extent to a store.
 
 use bytes::Bytes;
-use reshard_base::checksum;
+use reshard_base::{Hash, checksum};
 use reshard_plan::Lanes;
 use serde::{Deserialize, Serialize};
 
-use super::Base;
+use crate::PublishId;
 
 /// The longest delta that travels inside its request, and so needs one round trip.
 const MAX_INLINE_DELTA_BYTES: usize = 768 << 10;
+
+/// An earlier extent with the same index and layout, against which a delta is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    /// Its publish.
+    pub publish: PublishId,
+    /// Its digest.
+    pub digest: Hash,
+}
+
+/// What the bytes that a writer sends after `Admitted` are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// The whole extent.
+    Full,
+    /// A delta of this many bytes against the base that was offered.
+    Delta(u32),
+}
 
 /// How an offered extent follows from an earlier one with the same index and layout.
 #[derive(Clone, Debug, Serialize, Deserialize)]
