@@ -8,12 +8,12 @@ use std::{
 };
 
 use reshard_base::{Context, Error, Result, random_u64};
-use reshard_client::Selector;
+use reshard_client::{Durability, Selector};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    extents::Extent,
+    extents::{Chains, Extent, Publish},
     models::{Model, Region, Stamp},
 };
 
@@ -62,8 +62,12 @@ pub enum Event {
         #[serde(default)]
         on_leader: bool,
     },
-    /// One node's stored copies were damaged or destroyed.
+    /// One node's stored copies were destroyed.
     Harm,
+    /// One node's stored copies were damaged, and it can't know that until it reads them.
+    Rot,
+    /// A fault is about to hit a store that has just begun or finished a new base.
+    Compacting,
     /// All that was harmed has two copies again.
     Repaired,
     /// A majority was forced. The survivor had every change that was made before this entry began. From then
@@ -74,6 +78,7 @@ pub enum Event {
         survey: String,
         node: String,
         extents: Vec<Extent>,
+        chains: Chains,
     },
     /// A process ended by itself, or panicked.
     Crash(String),
@@ -122,6 +127,8 @@ pub enum Call {
         regions: Vec<Region>,
         result: Result<Vec<u64>>,
     },
+    /// How the version came that a reader has just applied.
+    Came(Way),
     /// A read failed, and had changed its destinations.
     Scribbled,
     /// What a reader said that its arrays hold, and the version that its last successful read gave.
@@ -146,6 +153,21 @@ pub enum Call {
     Removed(u64),
 }
 
+/// How a version reached a reader's arrays.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Way {
+    Whole,
+    /// Whole, through a spill file.
+    Spilled,
+    /// As patches for the arrays.
+    Patched,
+    /// As patches for arrays that the caller had changed.
+    Mended,
+    /// As patches for the reader's mirror.
+    Mirrored,
+}
+
 /// The version that a call resolved to. `get` doesn't tell its origin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Found {
@@ -158,6 +180,8 @@ pub struct Origin {
     pub run: String,
     /// From the version's `meta`; `None` if that isn't a stamp.
     pub stamp: Option<Stamp>,
+    pub publish: Publish,
+    pub durability: Durability,
 }
 
 /// The kinds of fault.

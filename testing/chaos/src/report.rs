@@ -61,6 +61,43 @@ pub struct Checked {
     pub versions_on_disk: u64,
 }
 
+/// How often the ways that only some runs take were seen.
+#[derive(Debug, Default, Serialize)]
+pub struct Reached {
+    /// In deltas.
+    pub longest_chain: u64,
+    /// Listings of a node in which a delta rested on another launch's extent.
+    pub chains_across_launches: u64,
+    /// Those whose base a survey found.
+    pub compactions: u64,
+    pub faults_in_compaction: u64,
+    /// These count reads.
+    pub patches: u64,
+    pub patches_of_changed_arrays: u64,
+    pub patches_of_mirrors: u64,
+    pub spills: u64,
+}
+
+impl Reached {
+    fn counts(&self) -> [(&'static str, u64); 8] {
+        [
+            ("deltas in one chain", self.longest_chain),
+            ("chains across launches", self.chains_across_launches),
+            ("compactions", self.compactions),
+            ("faults in a compaction", self.faults_in_compaction),
+            ("patches in place", self.patches),
+            ("patches of changed arrays", self.patches_of_changed_arrays),
+            ("patches of mirrors", self.patches_of_mirrors),
+            ("spills", self.spills),
+        ]
+    }
+
+    /// What was never seen.
+    pub fn missed(&self) -> Vec<&'static str> {
+        self.counts().into_iter().filter(|(_, count)| *count == 0).map(|(name, _)| name).collect()
+    }
+}
+
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     pub seed: Option<u64>,
@@ -74,6 +111,9 @@ pub struct Report {
     /// The longest wait, after faults were undone, for repair and for every client to succeed.
     pub slowest_recovery_s: Option<f64>,
     pub checked: Checked,
+    pub reached: Reached,
+    /// The verdict says nothing about these.
+    pub unreached: Vec<&'static str>,
     pub violation_count: u64,
     pub violations: Vec<Violation>,
     /// Where the record and the logs are, if they were kept.
@@ -118,6 +158,11 @@ impl fmt::Display for Report {
              {ordered_calls} calls, {failed_calls} errors, {versions_on_disk} versions on the disks",
             read_bytes / 1_000_000
         )?;
+        let counts = self.reached.counts().map(|(name, count)| format!("{count} {name}"));
+        writeln!(out, "reached   {}", counts.join(", "))?;
+        if !self.unreached.is_empty() {
+            writeln!(out, "UNREACHED so not checked: {}", self.unreached.join(", "))?;
+        }
         for Violation { rule, at_s, what } in &self.violations {
             writeln!(out, "VIOLATION {} at {at_s:.3} s: {what}", format!("{rule:?}").to_lowercase())?;
         }

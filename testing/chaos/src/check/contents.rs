@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use reshard_base::checksum;
-use reshard_client::Durability;
 
 use super::{History, Judge, kept::Keeping};
 use crate::{
-    extents::Extent,
+    extents::{Extent, Publish},
     models::{Model, Region, Stamp, tally},
     record::{Call, Entry, Event, Time},
     report::Rule,
@@ -85,58 +84,110 @@ pub struct Survey<'a> {
     name: &'a str,
     from: Time,
     to: Time,
-    /// By the tally of all of a publish's extents: the fewest nodes that have any one of them.
-    copies: HashMap<u64, usize>,
-    /// The last harm that may still have been unrepaired.
-    harmed: Option<Time>,
+    /// By the tally of all of a publish's extents. A step that changes nothing has that of the one before.
+    copies: HashMap<u64, Vec<Copies>>,
+    /// The last harm that may still have been unrepaired, and whether it was rot.
+    harmed: Option<(Time, bool)>,
+}
+
+/// The fewest nodes that have any one extent of a publish.
+struct Copies {
+    publish: Publish,
+    intact: usize,
+    /// This also counts the nodes that have its delta, on a chain that is damaged.
+    stored: usize,
+}
+
+/// The nodes that have each extent intact, and those that have only its delta.
+#[derive(Default)]
+struct Holders<'a> {
+    intact: BTreeMap<Extent, BTreeSet<&'a str>>,
+    stranded: BTreeMap<(Publish, u64), BTreeSet<&'a str>>,
+}
+
+impl Holders<'_> {
+    fn by_tally(&self) -> HashMap<u64, Vec<Copies>> {
+        let mut copies = HashMap::<_, Vec<_>>::new();
+        for extents in Vec::from_iter(&self.intact).chunk_by(|(a, _), (b, _)| a.publish == b.publish) {
+            let publish = extents[0].0.publish;
+            let mut fewest = Copies { publish, intact: usize::MAX, stored: usize::MAX };
+            for (extent, nodes) in extents {
+                let stranded = self.stranded.get(&(publish, extent.index));
+                fewest.intact = fewest.intact.min(nodes.len());
+                fewest.stored = fewest.stored.min(stranded.map_or(nodes.len(), |it| it.union(nodes).count()));
+            }
+            let total = extents.iter().map(|(extent, _)| extent.tally).fold(0, u64::wrapping_add);
+            copies.entry(total).or_default().push(fewest);
+        }
+        copies
+    }
 }
 
 pub fn surveys(entries: &[Entry]) -> Vec<Survey<'_>> {
-    let mut gathered = BTreeMap::<&str, (Survey, BTreeMap<Extent, BTreeSet<&str>>)>::new();
+    let mut gathered = BTreeMap::<&str, (Survey, Holders)>::new();
     let mut harmed = None;
     for entry in entries {
         match &entry.event {
-            Event::Harm => harmed = Some(entry.to),
+            Event::Harm => harmed = Some((entry.to, false)),
+            Event::Rot => harmed = Some((entry.to, true)),
             Event::Repaired => harmed = None,
-            Event::Listing { survey: name, node, extents } => {
+            Event::Listing { survey: name, node, extents, chains } => {
                 let new = Survey { name, from: entry.from, to: entry.to, copies: HashMap::new(), harmed };
-                let (survey, holders) = gathered.entry(name).or_insert((new, BTreeMap::new()));
+                let (survey, holders) = gathered.entry(name).or_insert((new, Holders::default()));
                 (survey.from, survey.to) = (survey.from.min(entry.from), entry.to);
-                extents.iter().for_each(|extent| _ = holders.entry(*extent).or_default().insert(node));
+                extents.iter().for_each(|extent| _ = holders.intact.entry(*extent).or_default().insert(node));
+                chains
+                    .stranded
+                    .iter()
+                    .for_each(|id| _ = holders.stranded.entry(*id).or_default().insert(node));
             }
             _ => {}
         }
     }
-    let surveys = gathered.into_values().map(|(mut survey, holders)| {
-        for publish in Vec::from_iter(holders).chunk_by(|(a, _), (b, _)| a.publish == b.publish) {
-            let total = publish.iter().map(|(extent, _)| extent.tally).fold(0, u64::wrapping_add);
-            survey.copies.insert(total, publish.iter().map(|(_, nodes)| nodes.len()).min().unwrap_or(0));
+    gathered.into_values().map(|(survey, holders)| Survey { copies: holders.by_tally(), ..survey }).collect()
+}
+
+impl Survey<'_> {
+    /// Whether these copies are enough for a version whose first bytes were stored at this time.
+    fn accepts(&self, copies: &Copies, stored_from: Option<Time>) -> bool {
+        match self.harmed {
+            Some((at, _)) if Some(at) >= stored_from => copies.intact >= 1,
+            // A store takes deltas on a chain until it finds the damage in it.
+            Some((_, true)) => copies.intact >= 1 && copies.stored >= 2,
+            _ => copies.intact >= 2,
         }
-        survey
-    });
-    surveys.collect()
+    }
+}
+
+/// Whether the extents with this name may be those of `stamp`, rather than those of a step with the same bytes.
+fn may_be(history: &History, stamp: Stamp, id: Publish) -> bool {
+    let ids = &history.publishes[&stamp].ids;
+    let mut launch = history.publishes.range(Stamp { step: 0, ..stamp }..=Stamp { step: u32::MAX, ..stamp });
+    ids.contains(&id) || (ids.is_empty() && !launch.any(|(_, other)| other.ids.contains(&id)))
 }
 
 /// Every version that had to exist during a survey is found by its contents, twice.
 pub fn check_copies(judge: &mut Judge, keeping: &Keeping, surveys: &[Survey]) {
     let (history, model) = (keeping.history, keeping.history.model);
     let mut tallies = BTreeMap::new();
-    for survey in surveys.iter().filter(|_| model.spec().durability == Durability::Disk) {
+    for survey in surveys {
         let claims: BTreeMap<_, _> =
             keeping.throughout(survey.from, survey.to).map(|it| (it.version, it.why)).collect();
-        for (number, why) in claims {
+        for (number, why) in claims.into_iter().filter(|(number, _)| history.is_on_disk(Some(*number))) {
             let Some(version) = history.versions.get(&number) else { continue };
-            let copies = version.stamps.iter().filter_map(|stamp| {
-                let parts = || model.whole().into_iter().map(|region| tally(&model.bytes(*stamp, &region)));
-                survey.copies.get(tallies.entry(*stamp).or_insert_with(|| parts().fold(0, u64::wrapping_add)))
-            });
-            let copies = copies.max().copied().unwrap_or(0);
+            let mut found = Vec::new();
+            for stamp in version.stamps.iter().copied() {
+                let parts = || model.whole().into_iter().map(|region| tally(&model.bytes(stamp, &region)));
+                let total = tallies.entry(stamp).or_insert_with(|| parts().fold(0, u64::wrapping_add));
+                let alike = survey.copies.get(total).into_iter().flatten();
+                found.extend(alike.filter(|copies| may_be(history, stamp, copies.publish)));
+            }
             let stored_from =
                 version.stamps.iter().filter_map(|stamp| history.publishes[stamp].first_began).min();
-            let needed = if survey.harmed.is_some() && survey.harmed >= stored_from { 1 } else { 2 };
             judge.report.checked.versions_on_disk += 1;
-            if copies < needed {
+            if !found.iter().any(|copies| survey.accepts(copies, stored_from)) {
                 let (model, name) = (model.name(), survey.name);
+                let copies = found.iter().map(|copies| copies.intact).max().unwrap_or(0);
                 let what = format!(
                     "{model}: version {number} is {why}, but survey {name:?} found some of its bytes on {copies} nodes"
                 );

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::{Error, ErrorKind};
+use reshard_client::Durability;
 
 use super::forced::{Lapse, lapses};
 use crate::{
+    extents,
     models::{Model, Stamp},
     record::{Call, Entry, Event, Found, Origin, Time},
 };
@@ -31,6 +33,8 @@ pub struct Publish<'a> {
     pub refusals: BTreeMap<&'a str, &'a Error>,
     /// The numbers that it was acknowledged or seen as.
     pub numbers: BTreeSet<u64>,
+    /// The names that its extents have on the disks, if a client was told.
+    pub ids: BTreeSet<extents::Publish>,
 }
 
 pub struct Version<'a> {
@@ -42,6 +46,8 @@ pub struct Version<'a> {
     pub stamps: Vec<Stamp>,
     /// It can't have committed before this.
     pub began: Time,
+    /// Whether a client was told that it is on disk.
+    said_on_disk: bool,
 }
 
 pub struct History<'a> {
@@ -102,18 +108,34 @@ impl<'a> History<'a> {
             }
             Call::Resolve { result: Ok(Found { version, origin }), .. } => {
                 self.saw(entry, *version, origin.as_ref().and_then(|Origin { stamp, .. }| *stamp));
+                if let Some(Origin { stamp: Some(stamp), publish, durability, .. }) = origin {
+                    self.publishes.entry(*stamp).or_default().ids.insert(*publish);
+                    let version = self.versions.get_mut(version).expect("it was just seen");
+                    version.said_on_disk |= *durability == Durability::Disk;
+                }
             }
             _ => {}
         }
     }
 
     fn saw(&mut self, entry: &'a Entry, number: u64, stamp: Option<Stamp>) {
-        let new =
-            Version { first_seen: entry, claims: BTreeSet::new(), stamps: Vec::new(), began: Time::MIN };
+        let new = Version {
+            first_seen: entry,
+            claims: BTreeSet::new(),
+            stamps: Vec::new(),
+            began: Time::MIN,
+            said_on_disk: false,
+        };
         self.versions.entry(number).or_insert(new).claims.extend(stamp);
         if let Some(stamp) = stamp {
             self.publishes.entry(stamp).or_default().numbers.insert(number);
         }
+    }
+
+    /// Whether this version, or any if there is no number, has to be on disk.
+    pub fn is_on_disk(&self, number: Option<u64>) -> bool {
+        self.model.spec().durability == Durability::Disk
+            || number.and_then(|number| self.versions.get(&number)).is_some_and(|it| it.said_on_disk)
     }
 
     /// Whether the first time is before the second on any clock.

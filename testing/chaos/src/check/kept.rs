@@ -6,7 +6,7 @@ use std::{
 };
 
 use reshard_base::{Error, ErrorKind};
-use reshard_client::{Durability, Selector};
+use reshard_client::Selector;
 
 use super::{History, Judge, forced::Lapse, order::latest_in};
 use crate::{
@@ -120,8 +120,16 @@ impl<'a> Keeping<'a> {
         }
     }
 
-    fn denies(&self, error: &Error) -> bool {
-        let may_be_lost = self.history.model.spec().durability == Durability::Memory;
+    fn named_by(&self, selector: &Selector) -> Option<u64> {
+        match selector {
+            Selector::Number(number) => Some(*number),
+            Selector::Pin(name) => self.pins.get(name.as_str()).map(|(version, _)| *version),
+            Selector::Latest | Selector::After(_) => None,
+        }
+    }
+
+    fn denies(&self, error: &Error, version: Option<u64>) -> bool {
+        let may_be_lost = !self.history.is_on_disk(version);
         error.kind == ErrorKind::NotFound && !(may_be_lost && error.message.contains("is lost"))
     }
 }
@@ -179,9 +187,13 @@ pub fn check(judge: &mut Judge, keeping: &Keeping) {
                 .map(|Claim { version, why, .. }| {
                     format!("version {version} is {why}, but the list is {listed:?}")
                 }),
-            Call::Resolve { selector, result: Err(error) } if keeping.denies(error) => keeping
-                .why_it_exists(entry, selector)
-                .map(|why| format!("{selector:?} is {why}, but: {:?}", error.message)),
+            Call::Resolve { selector, result: Err(error) }
+                if keeping.denies(error, keeping.named_by(selector)) =>
+            {
+                keeping
+                    .why_it_exists(entry, selector)
+                    .map(|why| format!("{selector:?} is {why}, but: {:?}", error.message))
+            }
             Call::Resolve { selector: Selector::Pin(name), result: Ok(found) } => {
                 keeping.pins.get(name.as_str()).filter(|(version, _)| *version != found.version).map(
                     |(version, _)| {
@@ -189,10 +201,12 @@ pub fn check(judge: &mut Judge, keeping: &Keeping) {
                     },
                 )
             }
-            Call::Read { version, result: Err(error), .. } if keeping.denies(error) => keeping
-                .throughout(entry.from, entry.to)
-                .find(|claim| claim.version == *version)
-                .map(|claim| format!("version {version} is {}, but: {:?}", claim.why, error.message)),
+            Call::Read { version, result: Err(error), .. } if keeping.denies(error, Some(*version)) => {
+                keeping
+                    .throughout(entry.from, entry.to)
+                    .find(|claim| claim.version == *version)
+                    .map(|claim| format!("version {version} is {}, but: {:?}", claim.why, error.message))
+            }
             Call::ReadLapsed { version, result } => match result {
                 Err(error) if error.kind == ErrorKind::NotFound => None,
                 result => Some(format!("version {version} has long been gone, but its hold gave {result:?}")),

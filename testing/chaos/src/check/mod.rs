@@ -8,6 +8,7 @@ mod forced;
 mod history;
 mod kept;
 mod order;
+mod reached;
 #[cfg(test)]
 mod tests;
 
@@ -57,10 +58,18 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
             Event::Leak(what) => judge.violation(Rule::Freed, entry.from, what.clone()),
             Event::Loss(what) => judge.violation(Rule::Copies, entry.from, what.clone()),
             Event::Misadvice(what) => judge.violation(Rule::Errors, entry.from, what.clone()),
-            Event::Call(..) | Event::Harm | Event::Repaired | Event::Forced | Event::Listing { .. } => {}
+            Event::Call(..)
+            | Event::Harm
+            | Event::Rot
+            | Event::Compacting
+            | Event::Repaired
+            | Event::Forced
+            | Event::Listing { .. } => {}
         }
     }
     judge.report.fault_count = judge.report.faults.values().sum();
+    judge.report.reached = reached::count(entries);
+    judge.report.unreached = judge.report.reached.missed();
     let surveys = contents::surveys(entries);
     for model in Model::ALL {
         let mut history = History::new(model, entries, skew);

@@ -3,21 +3,23 @@
 use std::collections::BTreeSet;
 
 use reshard_base::{Error, checksum};
-use reshard_client::Selector;
+use reshard_client::{Durability, Selector};
 
 use super::{
     judge,
     order::{Operation, Place, inversions},
 };
 use crate::{
-    extents::Extent,
+    extents::{Chains, Extent},
     models::{Model, Stamp, tally},
-    record::{Call, Entry, Event, Found, Origin, Time},
+    record::{Call, Entry, Event, Found, Origin, Time, Way},
     report::Rule,
 };
 
 /// It retains one version.
 const MODEL: Model = Model::Value;
+/// The extents of a publish.
+const ALL: &[usize] = &[0, 1, 2, 3, 4];
 
 fn stamp(launch: u64, step: u32) -> Stamp {
     Stamp { launch, step }
@@ -71,7 +73,8 @@ impl Record {
     }
 
     fn found(self, at: Time, selector: Selector, version: u64, stamp: Stamp) -> Self {
-        let origin = Some(Origin { run: "run".into(), stamp: Some(stamp) });
+        let (publish, durability) = ((stamp.launch, stamp.step.into()), Durability::Disk);
+        let origin = Some(Origin { run: "run".into(), stamp: Some(stamp), publish, durability });
         self.call(at, Call::Resolve { selector, result: Ok(Found { version, origin }) })
     }
 
@@ -87,14 +90,39 @@ impl Record {
     /// Each node has these extents of `stamp`, which has one for each tensor.
     fn survey(self, at: Time, stamp: Stamp, nodes: &[&[usize]]) -> Self {
         let extent = |index: &usize| Extent {
-            publish: (7, 7),
+            publish: (stamp.launch, stamp.step.into()),
             index: *index as u64,
             tally: tally(&MODEL.bytes(stamp, &MODEL.whole()[*index])),
         };
         nodes.iter().enumerate().fold(self, |record, (node, indices)| {
             let extents = indices.iter().map(extent).collect();
-            record.event(at, Event::Listing { survey: at.to_string(), node: node.to_string(), extents })
+            record.event(
+                at,
+                Event::Listing {
+                    survey: at.to_string(),
+                    node: node.to_string(),
+                    extents,
+                    chains: Chains::default(),
+                },
+            )
         })
+    }
+
+    /// A further node has the deltas of `stamp`, but not what they rest on.
+    fn stranded(self, at: Time, stamp: Stamp) -> Self {
+        let stranded = ALL.iter().map(|index| ((stamp.launch, stamp.step.into()), *index as u64)).collect();
+        let (node, chains) = ("stranded".into(), Chains { stranded, ..Default::default() });
+        self.event(at, Event::Listing { survey: at.to_string(), node, extents: Vec::new(), chains })
+    }
+
+    /// Makes every call one on another model.
+    fn of(mut self, model: Model) -> Self {
+        for entry in &mut self.0 {
+            if let Event::Call(of, _) = &mut entry.event {
+                *of = model;
+            }
+        }
+        self
     }
 
     /// A majority is forced, and may lose what happened between these times.
@@ -228,15 +256,54 @@ fn numbers_are_listed_in_order_and_skipped_only_on_request() {
 
 #[test]
 fn every_extent_must_be_on_two_nodes_unless_one_was_just_harmed() {
-    let (newest, all) = (stamp(1, 1), &[0, 1, 2, 3][..]);
-    assert_eq!(Record::good().survey(300, newest, &[all, &[0, 1], &[2, 3]]).broken(), []);
-    assert_eq!(Record::good().survey(300, newest, &[all, &[0, 1, 2]]).broken(), [Rule::Copies]);
+    let (newest, all) = (stamp(1, 1), ALL);
+    assert_eq!(Record::good().survey(300, newest, &[all, &[0, 1], &[2, 3, 4]]).broken(), []);
+    assert_eq!(Record::good().survey(300, newest, &[all, &[0, 1, 2, 3]]).broken(), [Rule::Copies]);
     assert_eq!(Record::good().survey(300, stamp(1, 0), &[all, all]).broken(), [Rule::Copies]);
     let harmed = |at| Record::good().event(at, Event::Harm);
     assert_eq!(harmed(250).survey(300, newest, &[all]).broken(), []);
-    assert_eq!(harmed(250).survey(300, newest, &[&[0, 1, 2]]).broken(), [Rule::Copies]);
+    assert_eq!(harmed(250).survey(300, newest, &[&[0, 1, 2, 3]]).broken(), [Rule::Copies]);
     assert_eq!(harmed(150).survey(300, newest, &[all]).broken(), [Rule::Copies]);
     assert_eq!(harmed(250).event(270, Event::Repaired).survey(300, newest, &[all]).broken(), [Rule::Copies]);
+}
+
+#[test]
+fn a_delta_without_its_chain_is_a_copy_only_until_rot_is_repaired() {
+    let newest = stamp(1, 1);
+    let after = |event| Record::good().event(150, event).survey(300, newest, &[ALL]);
+    assert_eq!(after(Event::Rot).stranded(300, newest).broken(), []);
+    assert_eq!(after(Event::Rot).broken(), [Rule::Copies]);
+    assert_eq!(after(Event::Rot).event(170, Event::Repaired).stranded(300, newest).broken(), [Rule::Copies]);
+    assert_eq!(after(Event::Harm).stranded(300, newest).broken(), [Rule::Copies]);
+}
+
+#[test]
+fn an_idle_step_is_not_found_in_the_files_of_the_step_before() {
+    let (busy, idle) = (stamp(1, 8), stamp(1, 9));
+    assert!(MODEL.whole().iter().all(|region| MODEL.bytes(busy, region) == MODEL.bytes(idle, region)));
+    let record = || {
+        let first = Record::default().open(10, 1).commit(100, busy, 1).found(110, Selector::Latest, 1, busy);
+        first.commit(200, idle, 2).read(220, 2, idle)
+    };
+    assert_eq!(record().survey(300, idle, &[ALL, ALL]).broken(), []);
+    assert_eq!(record().survey(300, busy, &[ALL, ALL]).broken(), [Rule::Copies]);
+}
+
+#[test]
+fn a_version_that_is_said_to_be_on_disk_must_be_there_whatever_its_model_began_with() {
+    let record =
+        || Record::default().open(10, 1).commit(100, stamp(1, 0), 1).survey(300, stamp(2, 0), &[ALL]);
+    assert!(!record().of(Model::Scratch).broken().contains(&Rule::Copies));
+    let said = record().found(110, Selector::Latest, 1, stamp(1, 0));
+    assert!(said.of(Model::Scratch).broken().contains(&Rule::Copies));
+}
+
+#[test]
+fn the_report_names_what_was_never_reached() {
+    let report = judge(&Record::good().call(300, Call::Came(Way::Patched)).0, 0);
+    assert_eq!(report.reached.patches, 1);
+    assert!(report.unreached.contains(&"spills") && !report.unreached.contains(&"patches in place"));
+    assert!(report.to_string().contains("UNREACHED"));
 }
 
 #[test]

@@ -8,6 +8,8 @@ pub const STORES: usize = 6;
 /// The hosts between the stores and this one only stage. This one has no node.
 pub const BARE_HOST: usize = 9;
 pub const HOSTS: usize = BARE_HOST + 1;
+/// This stager has too little memory for its readers' views.
+pub const SPILLING_HOST: usize = BARE_HOST - 1;
 /// The hosts of the keepers: one with a node and one without.
 pub const KEEPER_HOSTS: [usize; 2] = [BARE_HOST - 1, BARE_HOST];
 
@@ -15,7 +17,7 @@ pub const KEEPER_HOSTS: [usize; 2] = [BARE_HOST - 1, BARE_HOST];
 pub fn cast() -> Vec<(usize, Part)> {
     use Habit::*;
     use Model::*;
-    let columns = |piece, pieces| Cut { by_columns: 0b1111, piece, pieces };
+    let columns = |piece, pieces| Cut { by_columns: 0b11111, piece, pieces };
     let rows = |piece, pieces| Cut { by_columns: 0, piece, pieces };
     let [first, second, third] = [STORES, STORES + 1, STORES + 2];
     let mut cast = Vec::new();
@@ -43,6 +45,12 @@ pub fn cast() -> Vec<(usize, Part)> {
         (first, Part::Reader(Adapter, rows(0, 1), Prompt)),
         (third, Part::Reader(Policy, columns(0, 3), Impatient)),
         (BARE_HOST, Part::Reader(Value, rows(0, 2), Impatient)),
+        (first, Part::Reader(Policy, columns(0, 3), Casting)),
+        (second, Part::Reader(Policy, columns(0, 3), Nicking)),
+        (third, Part::Reader(Policy, columns(2, 3), Overwriting)),
+        (first, Part::Reader(Value, columns(0, 1), Juggling)),
+        (BARE_HOST, Part::Reader(Policy, rows(1, 4), Juggling)),
+        (third, Part::Curator(Scratch)),
         (first, Part::Curator(Policy)),
         (second, Part::Curator(Large)),
         (BARE_HOST, Part::Curator(Value)),

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use reshard_base::{Result, checksum};
-use reshard_client::{Destinations, Selector};
+use reshard_base::Result;
+use reshard_client::Selector;
 
-use super::{Client, TIMEOUT};
+use super::{Client, TIMEOUT, arrays::Arrays};
 use crate::{
     models::{Cut, Model},
     record::{Call, Found},
@@ -23,30 +23,29 @@ impl Client {
                 reader => break reader?,
             }
         };
-        let sums_of = |buffers: &[Vec<u8>]| Vec::from_iter(buffers.iter().map(|buffer| checksum(buffer)));
-        let (mut buffers, mut read) = (model.buffers(&regions), None);
-        let mut sums = sums_of(&buffers);
+        let (mut arrays, mut read) = (Arrays::new(model, regions.clone(), false), None);
         loop {
             self.pause(model.spec().pause_ms / 2).await;
             let selector =
                 if self.random.bool() { Selector::Latest } else { Selector::After(read.unwrap_or(0)) };
+            // A fetch has to pull what changed arrays lack, so it can be cancelled between its check and its write.
+            if self.one_in(4) {
+                arrays.nick(&mut self.random);
+            }
+            let before = arrays.sums();
             let (from, patience) = (self.now(), self.patience());
-            let mut into = Destinations::contiguous(buffers.iter_mut().map(Vec::as_mut_slice));
+            let mut into = arrays.destinations();
             let outcome =
                 tokio::time::timeout(patience, reader.fetch(selector.clone(), &mut into, TIMEOUT)).await;
             drop(into);
-            let before = std::mem::replace(&mut sums, sums_of(&buffers));
+            let sums = arrays.sums();
             if let Ok(result) = outcome.as_ref().cloned() {
                 let result = result.map(|version| Found { version, origin: None });
                 self.record(model, from, Call::Resolve { selector, result })?;
             }
             if let Ok(Ok(version)) = outcome {
                 read = Some(version);
-                self.record(
-                    model,
-                    from,
-                    Call::Read { version, regions: regions.clone(), result: Ok(sums.clone()) },
-                )?;
+                self.record(model, from, Call::Read { version, regions: regions.clone(), result: Ok(sums) })?;
                 self.note_progress()?;
             } else if sums != before {
                 self.record(model, from, Call::Scribbled)?;

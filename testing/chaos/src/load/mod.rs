@@ -1,6 +1,7 @@
 //! The recorded clients. Each is a process of its own, so that it can be killed and paused.
 
 mod alone;
+mod arrays;
 mod cast;
 mod crew;
 mod impatient;
@@ -17,11 +18,12 @@ use std::{
 };
 
 pub use alone::alone;
-pub use cast::{BARE_HOST, HOSTS, KEEPER_HOSTS, STORES};
+use arrays::Arrays;
+pub use cast::{BARE_HOST, HOSTS, KEEPER_HOSTS, SPILLING_HOST, STORES};
 pub use crew::{Crew, TEND_EVERY, Troupe};
 pub use keeper::RETAKEN_WITHIN;
 pub use recovering::Manner;
-use reshard_base::{Result, checksum};
+use reshard_base::Result;
 use reshard_client::{ConnectOptions, Selector, Store, VersionInfo};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
@@ -37,7 +39,6 @@ const TIMEOUT: Duration = Duration::from_secs(8);
 pub const MAX_SILENCE: Time = 10 * SECOND;
 /// How long every client gets to succeed once faults are undone. It outlasts all of the product's timers.
 pub const RECOVER_WITHIN: Duration = Duration::from_secs(90);
-const POISON: u8 = 0xa5;
 
 /// The kind of client that a process plays.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,7 +133,9 @@ impl Client {
         let (from, outcome) = (self.now(), call(selector.clone()).await);
         let result = outcome.as_ref().map(version).map_err(Clone::clone).map(|info| {
             let stamp = info.meta.as_deref().and_then(|meta| serde_json::from_str(meta).ok());
-            Found { version: info.number, origin: Some(Origin { run: info.run.clone(), stamp }) }
+            let publish = (info.publish.group, info.publish.sequence);
+            let origin = Origin { run: info.run.clone(), stamp, publish, durability: info.durability };
+            Found { version: info.number, origin: Some(origin) }
         });
         self.record(model, from, Call::Resolve { selector, result }).map(|()| outcome.ok())
     }
@@ -145,16 +148,24 @@ impl Client {
         regions: &[Region],
         call: impl AsyncFnOnce(&mut reshard_client::Destinations<'_>) -> Result<()>,
     ) -> Result<Result<()>> {
-        let mut buffers = model.buffers(regions);
-        buffers.iter_mut().for_each(|buffer| buffer.fill(POISON));
-        let from = self.now();
-        let slices = buffers.iter_mut().map(Vec::as_mut_slice);
-        let outcome = call(&mut reshard_client::Destinations::contiguous(slices)).await;
-        if outcome.is_err() && buffers.iter().flatten().any(|byte| *byte != POISON) {
+        self.read_into(&mut Arrays::new(model, regions.to_vec(), false), version, call).await
+    }
+
+    /// The same for arrays that hold anything.
+    async fn read_into(
+        &self,
+        arrays: &mut Arrays,
+        version: u64,
+        call: impl AsyncFnOnce(&mut reshard_client::Destinations<'_>) -> Result<()>,
+    ) -> Result<Result<()>> {
+        let (model, before, from) = (arrays.model, arrays.sums(), self.now());
+        let outcome = call(&mut arrays.destinations()).await;
+        let sums = arrays.sums();
+        if outcome.is_err() && sums != before {
             self.record(model, from, Call::Scribbled)?;
         }
-        let result = outcome.clone().map(|()| buffers.iter().map(|buffer| checksum(buffer)).collect());
-        self.record(model, from, Call::Read { version, regions: regions.to_vec(), result }).map(|()| outcome)
+        let (regions, result) = (arrays.regions.clone(), outcome.clone().map(|()| sums));
+        self.record(model, from, Call::Read { version, regions, result }).map(|()| outcome)
     }
 
     async fn play(mut self, part: Part) -> Result<()> {

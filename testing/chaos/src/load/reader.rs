@@ -1,4 +1,4 @@
-//! An inference worker: it stages and applies one view, version after version.
+//! An inference worker: it stages and applies one view, version after version, into arrays that it keeps.
 
 use std::time::Duration;
 
@@ -6,13 +6,15 @@ use reshard_base::Result;
 use reshard_client::{Reader, Selector, Staged};
 use serde::{Deserialize, Serialize};
 
-use super::{Client, MAX_SILENCE, TIMEOUT};
+use super::{Client, MAX_SILENCE, TIMEOUT, arrays::Arrays};
 use crate::{
-    models::{Cut, Model, Region},
-    record::Call,
+    models::{Cut, Model},
+    record::{Call, Time, Way},
 };
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// How many versions a juggling reader has staged at once.
+const JUGGLED: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Habit {
@@ -20,66 +22,132 @@ pub enum Habit {
     Prompt,
     /// Asks for the latest now and then, so its base for deltas is several versions old.
     Skipping,
-    /// Asks by number for a version behind the latest.
+    /// Asks by number for a version behind the latest, and so often goes backwards.
     Lagging,
     /// Applies long after staging, while newer versions go by.
     Slow,
     /// Fetches into the same arrays each time, and cancels most calls part of the way.
     Impatient,
+    /// Reads bf16 tensors as f32.
+    Casting,
+    /// Changes one or two elements of its arrays before most reads.
+    Nicking,
+    /// Overwrites all of its arrays before most reads.
+    Overwriting,
+    /// Stages several versions, applies them in any order, and copies parts of them elsewhere.
+    Juggling,
+}
+
+/// A staged version, with the times at which its call began and ended.
+struct Ready {
+    staged: Staged,
+    asked: Time,
+    since: Time,
 }
 
 impl Client {
     pub(super) async fn follow(&mut self, model: Model, cut: Cut, habit: Habit) -> Result<()> {
-        let (regions, mut last) = (model.regions(cut), 0);
+        let (mut arrays, mut last) = (Arrays::new(model, model.regions(cut), habit == Habit::Casting), 0);
         loop {
             // Opening again changes the host's demand, and forgets what this reader had mapped.
-            let reader = match self.store.reader(model.name(), model.shards(&regions), TIMEOUT).await {
+            let reader = match self.store.reader(model.name(), arrays.shards.clone(), TIMEOUT).await {
                 Err(error) if error.is_transient() => continue,
                 reader => reader?,
             };
+            arrays.version = None;
             while !self.one_in(100) {
-                match self.take_one(&reader, model, &regions, habit, last).await? {
-                    Some(version) => last = version,
-                    None => tokio::time::sleep(PAUSE_AFTER_FAILURE).await,
+                let mut batch = Vec::new();
+                while batch.len() < if habit == Habit::Juggling { JUGGLED } else { 1 } {
+                    let Some(ready) = self.stage_next(&reader, model, habit, last).await? else {
+                        tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                        break;
+                    };
+                    last = ready.staged.version().number;
+                    batch.push(ready);
+                }
+                self.random.shuffle(&mut batch);
+                for ready in &batch {
+                    self.take(&reader, ready, &mut arrays, habit).await?;
                 }
             }
         }
     }
 
-    async fn take_one(
+    async fn stage_next(
         &mut self,
         reader: &Reader,
         model: Model,
-        regions: &[Region],
         habit: Habit,
         last: u64,
-    ) -> Result<Option<u64>> {
+    ) -> Result<Option<Ready>> {
         let spec = model.spec();
         if matches!(habit, Habit::Skipping | Habit::Lagging) {
             self.pause((2 * spec.pause_ms).min(1000)).await;
         }
         let selector = match habit {
-            Habit::Prompt => Selector::After(last),
             Habit::Skipping | Habit::Slow | Habit::Impatient => Selector::Latest,
             Habit::Lagging => {
                 let Some(latest) = self.latest(model).await? else { return Ok(None) };
                 Selector::Number(latest.saturating_sub(self.random.u64(..=u64::from(spec.retain))).max(1))
             }
+            _ => Selector::After(last),
         };
         let (asked, stage) = (self.now(), async |selector| reader.stage(selector, TIMEOUT).await);
-        let Some(staged) = self.resolve(model, selector, stage, Staged::version).await? else {
-            return Ok(None);
-        };
-        let (version, since) = (staged.version().number, self.now());
+        let staged = self.resolve(model, selector, stage, Staged::version).await?;
+        Ok(staged.map(|staged| Ready { staged, asked, since: self.now() }))
+    }
+
+    async fn take(
+        &mut self,
+        reader: &Reader,
+        ready: &Ready,
+        arrays: &mut Arrays,
+        habit: Habit,
+    ) -> Result<()> {
+        let (model, staged, version) = (arrays.model, &ready.staged, ready.staged.version().number);
         if habit == Habit::Slow {
             self.pause(700).await;
-            if self.now() - asked < MAX_SILENCE {
-                self.record(model, since, Call::Held(version))?;
-            }
         }
-        if self.read(model, version, regions, async |into| staged.apply(into)).await?.is_ok() {
+        if matches!(habit, Habit::Slow | Habit::Juggling) && self.now() - ready.asked < MAX_SILENCE {
+            self.record(model, ready.since, Call::Held(version))?;
+        }
+        if habit == Habit::Juggling && self.one_in(60) {
+            let part = [self.random.choice(&arrays.regions).expect("a view has regions").clone()];
+            let shards = model.shards(&part);
+            _ = self.read(model, version, &part, async |into| staged.copy(&shards, into)).await?;
+        }
+        let was_changed = self.meddle(arrays, habit);
+        let from = self.now();
+        if self.read_into(arrays, version, async |into| staged.apply(into)).await?.is_ok() {
+            self.record(model, from, Call::Came(way(reader, staged, was_changed)))?;
+            arrays.version = Some(version);
             self.note_progress()?;
         }
-        Ok(Some(version))
+        self.record(model, from, Call::Claimed { said: reader.version(), read: arrays.version })
+    }
+
+    /// Does to the arrays what a caller may do between reads, and gives whether that changed them.
+    fn meddle(&mut self, arrays: &mut Arrays, habit: Habit) -> bool {
+        if self.one_in(20) {
+            arrays.relocate();
+        }
+        let is_nicked = if habit == Habit::Nicking { !self.one_in(3) } else { self.one_in(30) };
+        let is_poisoned = if habit == Habit::Overwriting { !self.one_in(3) } else { self.one_in(60) };
+        if is_poisoned {
+            arrays.poison();
+        } else if is_nicked {
+            arrays.nick(&mut self.random);
+        }
+        is_nicked || is_poisoned
+    }
+}
+
+fn way(reader: &Reader, staged: &Staged, was_changed: bool) -> Way {
+    match (staged.is_patches(), reader.has_mirror()) {
+        (false, _) if staged.is_spilled() => Way::Spilled,
+        (false, _) => Way::Whole,
+        (true, true) => Way::Mirrored,
+        (true, false) if was_changed => Way::Mended,
+        (true, false) => Way::Patched,
     }
 }

@@ -1,7 +1,7 @@
 //! The clients that neither train nor serve: they hold, pin, remove and ask.
 
 use reshard_base::{Result, checksum};
-use reshard_client::{Held, Selector};
+use reshard_client::{Durability, Held, Selector};
 
 use super::{Client, MAX_SILENCE, TIMEOUT};
 use crate::{
@@ -89,6 +89,7 @@ impl Client {
     }
 
     /// Pins versions, reads them by their pins long after, unpins them, and removes a version now and then.
+    /// One model's curator also changes its durability.
     /// A pin's name is used once, so a request that arrives late can't touch another pin.
     pub(super) async fn curate(&mut self, model: Model) -> Result<()> {
         loop {
@@ -106,7 +107,12 @@ impl Client {
                 _ = self.read_held(model, &held).await?;
             }
             let Some((newest, older)) = versions.split_last() else { continue };
-            if self.one_in(6) {
+            if model == Model::Scratch && self.one_in(5) {
+                let durability = self.random.choice([Durability::Disk, Durability::Memory]);
+                _ = self.store.configure(model.name(), None, durability, TIMEOUT).await;
+            }
+            // A version that is in memory only may be lost, and a pin would keep it listed for ever.
+            if self.one_in(6) && newest.durability == Durability::Disk {
                 self.pin(model, newest.number).await?;
             } else if let Some(victim) = self.random.choice(older).filter(|_| self.one_in(6)) {
                 self.remove(model, victim.number).await?;

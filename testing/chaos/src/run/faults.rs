@@ -28,10 +28,13 @@ use crate::{
 const ANSWER_WITHIN: Duration = Duration::from_millis(300);
 const STOP_WITHIN: Duration = Duration::from_secs(60);
 /// How long a signal gets to stop every thread of a node.
-const FREEZE: Duration = Duration::from_millis(100);
+pub(super) const FREEZE: Duration = Duration::from_millis(100);
 /// For each file. With many, even a small read meets one.
 const EXTENT_BITS_FLIPPED: [usize; 4] = [0, 1, 500, 500];
+const EXTENTS_FLIPPED_ONE_IN: [u32; 3] = [1, 1, 8];
 const LOG_BITS_FLIPPED: usize = 8;
+/// How long a fault waits for a compaction to hit.
+const COMPACTS_WITHIN: Duration = Duration::from_millis(1500);
 
 /// A fault that is in place.
 pub struct Active {
@@ -46,6 +49,12 @@ impl Run<'_> {
     pub(super) fn inflict(&mut self, fault: &Fault) -> Result<Active> {
         let (kind, mut random) = (fault.kind, Rng::with_seed(fault.seed));
         let (host, on_leader) = self.pick_host(kind, &mut random);
+        let host = match kind {
+            Kill | FillDisk | PowerCut | PowerCutAll if !on_leader && random.bool() => {
+                self.await_compaction()?.unwrap_or(host)
+            }
+            _ => host,
+        };
         let (cluster, since, mut on) = (&self.bed.cluster, self.recorder.now(), host_name(host));
         match kind {
             Kill => cluster.kill(host),
@@ -109,6 +118,18 @@ impl Run<'_> {
         (leader.unwrap_or(host), leader.is_some())
     }
 
+    /// Gives the first store that is seen to write a new base.
+    fn await_compaction(&self) -> Result<Option<usize>> {
+        let (began, from, disks) = (Instant::now(), self.recorder.now(), &self.bed.disks);
+        let old = disks.iter().map(|disk| extents::doubled(&disk.dir)).collect::<Result<Vec<_>>>()?;
+        for host in (0..STORES).cycle().take_while(|_| began.elapsed() < COMPACTS_WITHIN) {
+            if !extents::doubled(&disks[host].dir)?.is_subset(&old[host]) {
+                return self.recorder.write(from, Event::Compacting).map(|()| Some(host));
+            }
+        }
+        Ok(None)
+    }
+
     pub(super) fn any_voter(&self, random: &mut Rng) -> usize {
         random.choice(self.bed.cluster.voters()).expect("a cluster has a voter")
     }
@@ -152,14 +173,20 @@ impl Run<'_> {
             self.back_up(host, &disk.backup)?;
             (0..random.u32(10..50)).try_for_each(|_| self.tend())?;
         }
-        self.harm(|_| {
-            if kind == FlipExtents {
-                for path in extents::files(&disk.dir)? {
+        if kind == FlipExtents {
+            let from = self.recorder.now();
+            // With few files damaged, most chains are sound up to one base or one delta.
+            let one_in = random.choice(EXTENTS_FLIPPED_ONE_IN).expect("not empty");
+            for path in extents::files(&disk.dir)? {
+                if random.u32(..one_in) == 0 {
                     flip_bits(&path, random.choice(EXTENT_BITS_FLIPPED).expect("not empty"), random);
                 }
-                // At once, the damaged versions are still the ones that readers want.
-                return if random.bool() { cluster.restart(host) } else { Ok(()) };
             }
+            self.recorder.write(from, Event::Rot)?;
+            // At once, the damaged versions are still the ones that readers want.
+            return if random.bool() { cluster.restart(host) } else { Ok(()) };
+        }
+        self.harm(|_| {
             cluster.kill(host);
             match kind {
                 Wipe => disk.wipe(),

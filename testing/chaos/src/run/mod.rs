@@ -202,17 +202,14 @@ impl Run<'_> {
     }
 
     /// Records what is on each store's disk.
-    fn survey(&mut self) -> Result<Vec<Vec<extents::Extent>>> {
+    fn survey(&mut self) -> Result<Vec<extents::Holdings>> {
         self.surveys += 1;
         let from = self.recorder.now();
-        let list = |(host, found): (usize, BTreeMap<_, _>)| {
-            let extents = Vec::from_iter(found.into_keys());
-            let (survey, node) = (self.surveys.to_string(), host_name(host));
-            self.recorder
-                .write(from, Event::Listing { survey, node, extents: extents.clone() })
-                .map(|()| extents)
-        };
-        self.bed.find_extents()?.into_iter().enumerate().map(list).collect()
+        let disks = self.bed.find_extents()?;
+        for (host, holdings) in disks.iter().enumerate() {
+            self.recorder.write(from, holdings.listing(self.surveys.to_string(), host_name(host)))?;
+        }
+        Ok(disks)
     }
 }
 

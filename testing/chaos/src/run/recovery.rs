@@ -10,7 +10,7 @@ use reshard_client::{Durability, Info, Selector, Store, Usage};
 
 use super::{Run, testbed::host_name};
 use crate::{
-    extents,
+    extents::{self, Holdings},
     load::{BARE_HOST, RECOVER_WITHIN},
     record::Event,
 };
@@ -93,8 +93,13 @@ impl Run<'_> {
 
     /// Both holders of each extent really have it. The catalog can't know of damage that no scrub has found yet.
     pub(super) fn check_copies(&mut self) -> Result<()> {
+        self.check_holders(Self::survey)
+    }
+
+    /// The same, where `look` tells what is on the disks.
+    pub(super) fn check_holders(&mut self, look: fn(&mut Self) -> Result<Vec<Holdings>>) -> Result<()> {
         let before = self.bed.admin(describe_versions)?;
-        let disks = self.survey()?;
+        let disks = look(self)?;
         let after = self.bed.admin(describe_versions)?;
         let stayed = |info: &&Info| after.iter().any(|other| other.version.publish == info.version.publish);
         for Info { version, manifest, .. } in before.iter().filter(stayed) {
@@ -103,7 +108,7 @@ impl Run<'_> {
                 let is_it =
                     |found: &extents::Extent| found.is_of(version) && found.index == u64::from(extent.index);
                 let has = |holder: &String| {
-                    self.bed.host_at(holder).is_some_and(|host| disks[host].iter().any(is_it))
+                    self.bed.host_at(holder).is_some_and(|host| disks[host].intact.keys().any(is_it))
                 };
                 if let Some(holder) = extent.holders.iter().find(|holder| !has(holder)) {
                     let index = extent.index;
@@ -125,7 +130,7 @@ impl Run<'_> {
                     |found: &extents::Extent| found.is_of(version) && found.index == u64::from(extent.index);
                 let is_stray = |host: &usize| {
                     !extent.holders.iter().any(|holder| holder == self.bed.cluster.address(*host))
-                        && disks[*host].keys().any(is_it)
+                        && disks[*host].intact.keys().any(is_it)
                 };
                 if let Some(host) = (0..disks.len()).find(is_stray) {
                     return Err(Error::full(format!(

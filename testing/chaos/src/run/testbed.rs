@@ -1,11 +1,7 @@
 //! A cluster on this machine, with all the means of breaking it that the machine offers.
 
 use std::{
-    collections::BTreeMap,
-    ffi::OsString,
-    path::{Path, PathBuf},
-    process::Command,
-    time::Duration,
+    cell::RefCell, collections::BTreeMap, ffi::OsString, path::Path, process::Command, time::Duration,
 };
 
 use futures::{FutureExt, future::select_all};
@@ -22,8 +18,8 @@ use super::{
     tool,
 };
 use crate::{
-    extents::{self, Extent},
-    load::{self, BARE_HOST, HOSTS, STORES, TEND_EVERY},
+    extents::{self, Holdings, Tallies},
+    load::{self, BARE_HOST, HOSTS, SPILLING_HOST, STORES, TEND_EVERY},
     record::FaultKind::{self, *},
 };
 
@@ -36,6 +32,10 @@ add rule ip noise out numgen random mod 100 < 3 drop
 add rule ip noise out meta length > 1000 numgen random mod 100 < 2 @th,4000,8 set 0x55
 add rule ip noise out oifname eth0 numgen random mod 100 < 5 dup to ip daddr";
 
+/// Goes in front of a node's command, and gives the node on the host `$0` little memory for staging.
+const CRAMP: &str =
+    r#"case " $* " in *" --host-id $0 "*) export RESHARD_STAGE_MEMORY=4MiB;; esac; exec "$@""#;
+
 pub struct Testbed {
     pub cluster: Cluster,
     pub runtime: Runtime,
@@ -44,6 +44,7 @@ pub struct Testbed {
     /// How many nodes vote, except during a drill.
     pub voters: usize,
     pub skipped: BTreeMap<FaultKind, String>,
+    tallies: RefCell<Tallies>,
 }
 
 pub fn host_name(host: usize) -> String {
@@ -74,8 +75,9 @@ impl Testbed {
             let roles = Roles { voter: host < voters, store: host < STORES };
             HostSpec { name: host_name(host), node: (host != BARE_HOST).then_some(roles) }
         };
+        let cramp = ["sh", "-c", CRAMP, &host_name(SPILLING_HOST)].map(OsString::from);
         let cluster = Cluster::new(ClusterSpec {
-            program: [&wrapper.unwrap_or_default(), program].concat(),
+            program: [&cramp[..], &wrapper.unwrap_or_default(), program].concat(),
             hosts: (0..HOSTS).map(host).collect(),
             network: if namespaces { Network::Namespaces { link_mbit: None } } else { Network::Loopback },
             parent: Some(folder.to_owned()),
@@ -94,7 +96,7 @@ impl Testbed {
             cluster.wait_ready(READY_WITHIN).await?;
             cluster.admin(|store| load::configure(store, load::Troupe::Whole)).await
         })?;
-        Ok(Self { cluster, runtime, disks, voters, skipped })
+        Ok(Self { cluster, runtime, disks, voters, skipped, tallies: RefCell::default() })
     }
 
     /// Runs `call` with an administrator's client.
@@ -119,9 +121,10 @@ impl Testbed {
         self.runtime.block_on(async { timeout(FIND_LEADER_WITHIN, first).await.ok().map(|(host, ..)| host) })
     }
 
-    /// The intact extents on each store's disk, with their files.
-    pub fn find_extents(&self) -> Result<Vec<BTreeMap<Extent, PathBuf>>> {
-        extents::find(&Vec::from_iter(self.disks.iter().map(|disk| disk.dir.as_path())))
+    /// What is on each store's disk.
+    pub fn find_extents(&self) -> Result<Vec<Holdings>> {
+        let folders = Vec::from_iter(self.disks.iter().map(|disk| disk.dir.as_path()));
+        extents::find(&folders, &mut self.tallies.borrow_mut())
     }
 
     /// Drops all packets between the two sets of hosts, until the fabric is healed.

@@ -1,6 +1,7 @@
 //! Drills: faults and operators' recipes that take several steps. Each starts on a healthy cluster, under the load.
 
 mod backups;
+mod both;
 mod links;
 mod members;
 mod stores;

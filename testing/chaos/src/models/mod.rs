@@ -1,26 +1,23 @@
 //! The models that the load publishes, and their bytes.
-//!
-//! Every 16-bit word is a function of its place, its launch and the step at which it last changed. So the
-//! checker can make any publish's bytes again, and bytes from another launch or step don't match.
+
+mod steps;
 
 use std::ops::Range;
 
 use reshard_client::{DType, Durability, Shard};
 use serde::{Deserialize, Serialize};
-
-/// Between dense steps, one word in this many changes per step: few enough for deltas.
-const SPARSE_PERIOD: u32 = 64;
+use steps::{Weights, mix};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Model {
     /// Steady, and mostly sparse.
     Policy,
-    /// Small, fast and dense. Only holds and pins keep more than its newest version.
+    /// Small and fast. Only holds and pins keep more than its newest version.
     Value,
     /// Slow, with extents of several chunks.
     Large,
-    /// Kept in memory only, so overlapping faults may lose a version.
+    /// Its durability keeps changing. Overlapping faults may lose a version that is in memory only.
     Scratch,
     /// Its ranks outlive their writer groups: they recover from a failed publish by opening again.
     Adapter,
@@ -29,10 +26,11 @@ pub enum Model {
 pub struct Spec {
     pub name: &'static str,
     pub retain: u32,
+    /// What it starts with.
     pub durability: Durability,
     /// The mean pause between publishes.
     pub pause_ms: u64,
-    /// Every word changes at the steps that are a multiple of this.
+    /// In the launches that have dense steps, one step in this many is.
     dense_every: u32,
     rows: u64,
 }
@@ -47,6 +45,7 @@ struct Tensor {
 /// Indices into [`Model::tensors`].
 const FROZEN: usize = 2;
 const REPLICATED: usize = 3;
+const HOT: usize = 4;
 
 /// One publish: the `step`-th of a launch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,13 +89,14 @@ impl Model {
         self.spec().name
     }
 
-    fn tensors(self) -> [Tensor; 4] {
+    fn tensors(self) -> [Tensor; 5] {
         let rows = self.spec().rows;
         [
             ("up", DType::BF16, rows, 602),
             ("down", DType::F32, 211, rows),
             ("frozen", DType::BF16, rows, 67),
             ("norm", DType::F32, 5, 97),
+            ("gate", DType::F8E4M3, rows, 131),
         ]
         .map(|(name, dtype, rows, columns)| Tensor { name, dtype, rows, columns })
     }
@@ -160,57 +160,37 @@ impl Model {
 
     pub fn fill(self, stamp: Stamp, region: &Region, bytes: &mut [u8]) {
         let tensor = &self.tensors()[region.tensor];
-        let words = tensor.dtype.size() as u64 / 2;
         let step = if region.tensor == FROZEN { 0 } else { stamp.step };
-        let since_dense = step % self.spec().dense_every;
-        let key = mix(stamp.launch as u32 ^ mix((stamp.launch >> 32) as u32 ^ region.tensor as u32));
-        let row_bytes = ((region.columns.end - region.columns.start) * words * 2) as usize;
+        let weights = Weights::new(self, region.tensor, Stamp { step, ..stamp });
+        let row_bytes = (region.columns.end - region.columns.start) as usize * tensor.dtype.size();
         for (row, bytes) in region.rows.clone().zip(bytes.chunks_exact_mut(row_bytes)) {
-            let first = ((row * tensor.columns + region.columns.start) * words) as u32;
-            for (at, word) in bytes.as_chunks_mut::<2>().0.iter_mut().enumerate() {
-                let place = first.wrapping_add(at as u32).wrapping_mul(0x9e37_79b1);
-                let age = (step.wrapping_add(place >> 20) % SPARSE_PERIOD).min(since_dense);
-                let changed_at = step.wrapping_sub(age);
-                *word = (mix(place ^ key.wrapping_add(changed_at << 11)) as u16).to_le_bytes();
+            let first = (row * tensor.columns + region.columns.start) as u32;
+            match tensor.dtype.size() {
+                1 => fill_row::<1>(&weights, first, bytes),
+                2 => fill_row::<2>(&weights, first, bytes),
+                _ => fill_row::<4>(&weights, first, bytes),
             }
         }
     }
 }
 
-fn mix(value: u32) -> u32 {
-    let value = (value ^ value >> 16).wrapping_mul(0x85eb_ca6b);
-    let value = (value ^ value >> 13).wrapping_mul(0xc2b2_ae35);
-    value ^ value >> 16
+/// `first` is the index of the row's first element.
+fn fill_row<const SIZE: usize>(weights: &Weights, first: u32, bytes: &mut [u8]) {
+    for (at, element) in bytes.as_chunks_mut::<SIZE>().0.iter_mut().enumerate() {
+        element.copy_from_slice(&weights.element(first.wrapping_add(at as u32)).to_le_bytes()[..SIZE]);
+    }
 }
 
-/// A sum over 16-bit words that ignores their order, and zeros. The tallies of a version's extents add up to
-/// that of its tensors, however they were cut and packed, so a version can be found on the disks by content.
+/// A sum over bytes that ignores their order, and zeros. The tallies of a version's extents add up to that of its
+/// tensors, however they were cut and packed, so a version can be found on the disks by content.
 pub fn tally(bytes: &[u8]) -> u64 {
-    let term = |word: &[u8; 2]| {
-        let word = u64::from(u16::from_le_bytes(*word));
-        word.wrapping_mul(word).wrapping_mul(word ^ 0x5bd1)
-    };
-    bytes.as_chunks::<2>().0.iter().map(term).fold(0, u64::wrapping_add)
+    let terms: [u64; 256] = std::array::from_fn(|byte| u64::from(mix(byte as u32)).pow(2));
+    bytes.iter().map(|byte| terms[usize::from(*byte)]).fold(0, u64::wrapping_add)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    fn changed_share(first: Stamp, second: Stamp) -> f64 {
-        let [first, second] =
-            [first, second].map(|stamp| Model::Policy.bytes(stamp, &Model::Policy.whole()[0]));
-        let changed = first.chunks(2).zip(second.chunks(2)).filter(|(a, b)| a != b).count();
-        changed as f64 / (first.len() / 2) as f64
-    }
-
-    #[test]
-    fn steps_are_sparse_or_dense_and_launches_differ() {
-        let stamp = |launch, step| Stamp { launch, step };
-        assert!((0.01..0.02).contains(&changed_share(stamp(1, 3), stamp(1, 4))));
-        assert!(changed_share(stamp(1, 10), stamp(1, 11)) > 0.99);
-        assert!(changed_share(stamp(1, 3), stamp(2, 3)) > 0.99);
-    }
 
     #[test]
     fn the_pieces_of_any_cut_tally_to_the_whole() {
@@ -219,7 +199,7 @@ mod tests {
             let split = regions.iter().filter(|region| region.tensor != REPLICATED);
             split.map(|region| tally(&model.bytes(stamp, region))).fold(0, u64::wrapping_add)
         };
-        let pieces = (0..3).flat_map(|piece| model.regions(Cut { by_columns: 0b011, piece, pieces: 3 }));
+        let pieces = (0..3).flat_map(|piece| model.regions(Cut { by_columns: 0b10011, piece, pieces: 3 }));
         assert_eq!(sum(pieces.collect()), sum(model.whole()));
     }
 }

@@ -1,0 +1,31 @@
+//! Which of the product's ways a record shows to have been taken. A clean verdict says nothing about the others.
+
+use std::collections::BTreeSet;
+
+use crate::{
+    record::{Call, Entry, Event, Way},
+    report::Reached,
+};
+
+pub fn count(entries: &[Entry]) -> Reached {
+    let (mut reached, mut compacted) = (Reached::default(), BTreeSet::new());
+    for entry in entries {
+        match &entry.event {
+            Event::Listing { node, chains, .. } => {
+                reached.longest_chain = reached.longest_chain.max(chains.longest);
+                reached.chains_across_launches += u64::from(chains.spans_launches);
+                compacted.extend(chains.compacted.iter().map(|base| (node, base)));
+            }
+            Event::Compacting => reached.faults_in_compaction += 1,
+            Event::Call(_, Call::Came(way)) => match way {
+                Way::Whole => {}
+                Way::Spilled => reached.spills += 1,
+                Way::Patched => reached.patches += 1,
+                Way::Mended => reached.patches_of_changed_arrays += 1,
+                Way::Mirrored => reached.patches_of_mirrors += 1,
+            },
+            _ => {}
+        }
+    }
+    Reached { compactions: compacted.len() as u64, ..reached }
+}

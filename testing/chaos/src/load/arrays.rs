@@ -1,0 +1,68 @@
+//! A reader's own arrays, which it keeps from one read to the next.
+
+use fastrand::Rng;
+use reshard_base::checksum;
+use reshard_client::{DType, Destinations, Shard};
+
+use crate::models::{Model, Region};
+
+const POISON: u8 = 0xa5;
+
+pub struct Arrays {
+    pub model: Model,
+    pub regions: Vec<Region>,
+    pub shards: Vec<Shard>,
+    buffers: Vec<Vec<u8>>,
+    /// The version that its present reader applied last.
+    pub version: Option<u64>,
+}
+
+impl Arrays {
+    /// Poisoned arrays. If they are `widened`, those of bf16 tensors are f32.
+    pub fn new(model: Model, regions: Vec<Region>, widened: bool) -> Self {
+        let mut shards = model.shards(&regions);
+        for shard in shards.iter_mut().filter(|shard| widened && shard.dtype == DType::BF16) {
+            (shard.dtype, shard.cast) = (DType::F32, true);
+        }
+        let buffers = shards.iter().map(|shard| vec![POISON; shard.bytes() as usize]).collect();
+        Self { model, regions, shards, buffers, version: None }
+    }
+
+    pub fn destinations(&mut self) -> Destinations<'_> {
+        Destinations::contiguous(self.buffers.iter_mut().map(Vec::as_mut_slice))
+    }
+
+    /// The checksum of each array, as it would be in the tensor's own dtype.
+    pub fn sums(&self) -> Vec<u64> {
+        let sum = |(shard, buffer): (&Shard, &Vec<u8>)| {
+            let elements = buffer.as_chunks::<4>().0;
+            // An f32 that no bf16 gives is left as it is, so that the checksum is wrong.
+            match shard.cast && elements.iter().all(|element| element[..2] == [0, 0]) {
+                true => checksum(&Vec::from_iter(elements.iter().flat_map(|it| [it[2], it[3]]))),
+                false => checksum(buffer),
+            }
+        };
+        self.shards.iter().zip(&self.buffers).map(sum).collect()
+    }
+
+    /// Overwrites all of them.
+    pub fn poison(&mut self) {
+        self.buffers.iter_mut().for_each(|buffer| buffer.fill(POISON));
+    }
+
+    /// Flips a bit of one element, or swaps two neighbours, which a plain sum would miss.
+    pub fn nick(&mut self, random: &mut Rng) {
+        let at = random.usize(..self.buffers.len());
+        let (buffer, size) = (&mut self.buffers[at], self.shards[at].dtype.size());
+        let start = random.usize(..buffer.len() / size) * size;
+        match buffer.get_mut(start..start + 2 * size).filter(|_| random.bool()) {
+            Some(pair) => pair.rotate_left(size),
+            None => buffer[start + random.usize(..size)] ^= 1 << random.u8(..8),
+        }
+    }
+
+    /// Gives them other addresses, with the same contents.
+    pub fn relocate(&mut self) {
+        self.buffers = self.buffers.clone();
+    }
+}
