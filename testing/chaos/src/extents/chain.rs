@@ -42,6 +42,21 @@ pub struct Holdings {
     /// Each intact extent, with its base and then its deltas.
     pub intact: BTreeMap<Extent, Vec<Part>>,
     pub chains: Chains,
+    /// By publish and index, the publish that each sound delta rests on.
+    parents: BTreeMap<(Publish, u64), Publish>,
+}
+
+impl Holdings {
+    /// Whether `head` needs this intact extent: as its base or as one of its deltas. A delta from before its base
+    /// counts too, since a store keeps some for readers that skip versions.
+    pub fn rests_on(&self, head: &Extent, extent: &Extent) -> bool {
+        let parent = |publish: &Publish| self.parents.get(&(*publish, head.index)).copied();
+        let mut ancestors = std::iter::successors(Some(head.publish), parent).take(self.parents.len() + 1);
+        let is_part = |parts: &Vec<Part>| parts.iter().any(|part| part.publish == extent.publish);
+        head.index == extent.index
+            && (self.intact.get(head).is_some_and(is_part)
+                || (self.intact[extent].len() > 1 && ancestors.any(|publish| publish == extent.publish)))
+    }
 }
 
 struct Sound {
@@ -75,9 +90,11 @@ impl Files {
     pub fn rebuild(self, tallies: &mut Tallies) -> Holdings {
         let (mut holdings, mut children) = (Holdings::default(), BTreeMap::<State, Vec<&Sound>>::new());
         for (state, delta) in &self.deltas {
+            let Some(link) = &delta.header.link else { continue };
+            holdings.parents.insert((state.publish, state.index), link.parent.publish);
             if self.wholes.contains_key(state) {
                 holdings.chains.compacted.insert((state.publish, state.index));
-            } else if let Some(link) = &delta.header.link {
+            } else {
                 children.entry(link.parent).or_default().push(delta);
             }
         }

@@ -53,14 +53,18 @@ fn flipped(mut file: Vec<u8>, at: usize) -> Vec<u8> {
     file
 }
 
-/// Gives the states that are intact on a node with these files.
-fn survey(files: &[Vec<u8>]) -> (Vec<u64>, Chains) {
+fn holdings(files: &[Vec<u8>]) -> Holdings {
     let node = tempfile::tempdir().unwrap();
     fs::create_dir(node.path().join("extents")).unwrap();
     for (at, bytes) in files.iter().enumerate() {
         fs::write(node.path().join(format!("extents/{at}.extent")), bytes).unwrap();
     }
-    let Holdings { intact, chains } = find(&[node.path()], &mut Tallies::new()).unwrap().remove(0);
+    find(&[node.path()], &mut Tallies::new()).unwrap().remove(0)
+}
+
+/// Gives the states that are intact on a node with these files.
+fn survey(files: &[Vec<u8>]) -> (Vec<u64>, Chains) {
+    let Holdings { intact, chains, .. } = holdings(files);
     let sequence = |extent: Extent| {
         let sequence = extent.publish.1;
         assert_eq!(extent, Extent { publish: (GROUP, sequence), index: 5, tally: tally(&state(sequence)) });
@@ -91,6 +95,14 @@ fn a_chain_is_rebuilt_as_far_as_it_is_sound() {
         assert_eq!((intact, chains.stranded), (vec![0, 1], vec![((GROUP, 3), 5)]));
     }
     assert_eq!(survey(&[flipped(whole(0), LEN), delta(1)]).0, [0; 0]);
+}
+
+#[test]
+fn a_head_needs_its_own_base_and_no_older_one() {
+    let found = holdings(&[whole(0), delta(1), delta(2), whole(2), delta(3), delta(4)]);
+    let states = Vec::from_iter(found.intact.keys());
+    let needed = Vec::from_iter(states.iter().map(|state| found.rests_on(states[3], state)));
+    assert_eq!(needed, [false, true, true, true, false]);
 }
 
 #[test]

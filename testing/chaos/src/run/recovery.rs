@@ -10,7 +10,7 @@ use reshard_client::{Durability, Info, Selector, Store, Usage};
 
 use super::{Run, testbed::host_name};
 use crate::{
-    extents::{self, Holdings},
+    extents::{self, Extent, Holdings},
     load::{BARE_HOST, RECOVER_WITHIN},
     record::Event,
 };
@@ -105,8 +105,7 @@ impl Run<'_> {
         for Info { version, manifest, .. } in before.iter().filter(stayed) {
             let publish = (version.publish.group, version.publish.sequence);
             for extent in manifest.located() {
-                let is_it =
-                    |found: &extents::Extent| found.is_of(version) && found.index == u64::from(extent.index);
+                let is_it = |found: &Extent| found.is_of(version) && found.index == u64::from(extent.index);
                 let has = |holder: &String| {
                     self.bed.host_at(holder).is_some_and(|host| disks[host].intact.keys().any(is_it))
                 };
@@ -121,24 +120,35 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// No store has a copy that repair or a drain has moved away. With no writer left, no file is a spare.
+    /// No store has a copy that repair or a drain has moved away, unless a later version that it holds rests on it.
+    /// With no writer left, no file is a spare.
     fn check_moved_copies(&self) -> Result<()> {
-        let (infos, disks) = (self.bed.admin(describe_versions)?, self.bed.find_extents()?);
-        for Info { version, manifest, .. } in &infos {
-            for extent in manifest.located() {
-                let is_it =
-                    |found: &extents::Extent| found.is_of(version) && found.index == u64::from(extent.index);
-                let is_stray = |host: &usize| {
-                    !extent.holders.iter().any(|holder| holder == self.bed.cluster.address(*host))
-                        && disks[*host].intact.keys().any(is_it)
+        let (infos, disks) = (self.bed.admin(describe_all_versions)?, self.bed.find_extents()?);
+        for (host, disk) in disks.iter().enumerate() {
+            let address = self.bed.cluster.address(host);
+            let holds = |info: &Info, index: u64| {
+                let mut located = info.manifest.located();
+                located.any(|it| u64::from(it.index) == index && it.holders.iter().any(|it| it == address))
+            };
+            let version_of = |extent: &Extent| infos.iter().find(|info| extent.is_of(&info.version));
+            let is_held = |extent: &&Extent| version_of(extent).is_some_and(|info| holds(info, extent.index));
+            for extent in disk.intact.keys().filter(|extent| !is_held(extent)) {
+                let Some(Info { version, .. }) = version_of(extent) else { continue };
+                // The disk can't show what a delta in memory rests on.
+                let may_rest_on_it = |later: &Info| {
+                    (later.version.durability, later.version.layout) == (Durability::Memory, version.layout)
+                        && later.version.number > version.number
+                        && holds(later, extent.index)
                 };
-                if let Some(host) = (0..disks.len()).find(is_stray) {
+                if !disk.intact.keys().filter(is_held).any(|head| disk.rests_on(head, extent))
+                    && !infos.iter().any(may_rest_on_it)
+                {
                     return Err(Error::full(format!(
-                        "{} keeps a third copy of extent {} of version {}, whose holders are {:?}",
+                        "{} keeps a third copy of extent {} of version {} (publish {:?}), which nothing rests on",
                         host_name(host),
                         extent.index,
                         version.number,
-                        extent.holders
+                        extent.publish
                     )));
                 }
             }
@@ -190,9 +200,15 @@ impl Run<'_> {
 
 /// The versions that should be on the disks.
 pub(super) async fn describe_versions(store: Store) -> Result<Vec<Info>> {
+    let mut infos = describe_all_versions(store).await?;
+    infos.retain(|info| info.version.durability == Durability::Disk);
+    Ok(infos)
+}
+
+async fn describe_all_versions(store: Store) -> Result<Vec<Info>> {
     let mut infos = Vec::new();
     for model in store.models(ASK_WITHIN).await? {
-        for version in model.versions.iter().filter(|version| version.durability == Durability::Disk) {
+        for version in &model.versions {
             match store.info(&model.name, Selector::Number(version.number), ASK_WITHIN).await {
                 Err(error) if error.kind == ErrorKind::NotFound => {}
                 info => infos.push(info?),

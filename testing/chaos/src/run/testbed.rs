@@ -34,7 +34,7 @@ add rule ip noise out oifname eth0 numgen random mod 100 < 5 dup to ip daddr";
 
 /// Goes in front of a node's command, and gives the node on the host `$0` little memory for staging.
 const CRAMP: &str =
-    r#"case " $* " in *" --host-id $0 "*) export RESHARD_STAGE_MEMORY=4MiB;; esac; exec "$@""#;
+    r#"case " $* " in *" --host-id $0 "*) export RESHARD_STAGE_MEMORY=2MiB;; esac; exec "$@""#;
 
 pub struct Testbed {
     pub cluster: Cluster,
