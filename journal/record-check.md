@@ -42,6 +42,28 @@ a release in which 30 minutes of random faults had found none. "Gap" marks what 
 | Space comes back | `freed` | The end of each run |
 | Also that of copies that repair or `drain` moved | `freed` | Gap: `drain`. Removing every model had hidden them. |
 
+Storing and sending changes added no call, but each of its rules guards one of those promises:
+
+| Promise | Rule | Reached by |
+|---|---|---|
+| A copy is a whole chain on one store, with every ancestor synced | `copies` | Sparse steps, under `power-cut` and `power-cut-all` |
+| Also when durability changes in mid-chain | `copies`, `kept` | The curator that switches it |
+| A stored delta gives the bytes that were published | `copies`, `bytes` | Every survey rebuilds every state |
+| An unchanged extent is a copy of its own | `copies` | Idle steps |
+| `rm`, retention and aborted publishes free nothing that a listed version rests on | `copies`, `kept` | Curators, and the recovering trainer |
+| A pin or a hold in mid-chain outlasts compaction | `kept`, `copies` | Curators and holders |
+| Compaction loses nothing, wherever it is cut short | `copies` | Kills, power cuts and full disks that wait for a new base |
+| Chains are compacted, and their space comes back | `freed`; the report shows the longest | Launches with no dense step |
+| The survivor hands a chain to a new holder | `copies`, `progress` | `kill`, `wipe` and `roll-back`, under a steady load |
+| A damaged base or delta is never served, and is repaired | `bytes`, `progress` | `flip-extents` |
+| So are two chains that are damaged in different places | `copies` | `flip-both` |
+| Stores turn a relaunched trainer's extents into exact deltas | `copies`, `bytes` | Launches that share a layout and most elements |
+| Readers that skip, go backwards, restart, cast or meet a new layout get exact bytes | `bytes` | The readers' habits, and relaunches |
+| So do those whose arrays were moved or overwritten, wholly or in one element | `bytes` | The nicking and the overwriting reader, and now and then all others |
+| Staged versions can be applied in any order, and copied from | `bytes` | The juggling readers |
+| A patch that fails or is cancelled has written nothing | `bytes` | Every read; the impatient readers nick their arrays first |
+| A view that doesn't fit in memory is read, and so are its neighbours' | `bytes`, `progress` | The stager with 2 MiB |
+
 These are still outside chaos:
 
 | Promise | Why | Checked instead by |
@@ -55,6 +77,10 @@ These are still outside chaos:
 | No number is used twice by a model that was first made in the lapse of a forced majority | All of the load's models are older than any drill | Scenarios |
 | Pins that move | The rule for pins relies on each name being used once | Tests of the catalog |
 | No call *fails* during a change of members | Chaos allows timeouts and refusals at any time | `scripts/recipes`, the test of rolling restarts |
+| A spill file that fails in mid-write sets `version` to `None` | Stagers' disks get no faults | Scenarios |
+| A new durability applies from the next version on | The checker believes what `info` says of each version | The simulation |
+| Live bases are scrubbed every 15 minutes | `flip-extents` ends with a restart, which scrubs at once | Nothing here |
+| Ranks vote between the check and the write | Votes are in Python | The Python tests |
 | Credentials, TLS, budgets and speed | They are no promises about faults | Their own tests, and the benchmark |
 
 ## Choices
@@ -75,13 +101,25 @@ is deleted as soon as its hold lapses, and "taken again" would never be tested. 
 removed 15 s after the catalog is back in reach, and from then on only the hold can keep that version.
 
 **Clients record checksums, and the checker makes the bytes again.** The alternative was for readers to compare in
-place and record a verdict. That trusts the version's `meta`, and `get` returns none. Every word is a function of its
-place, launch and last change, so sparse steps need no state.
+place and record a verdict. That trusts the version's `meta`, and `get` returns none. Every element is a function of its
+place, launch and step, so sparse steps need no state.
 
 **Versions are found on the disks by content.** Mapping extents to tensors would need the planner, and mapping a
-version to its publish would need the catalog. A sum over words that ignores their order needs neither: the sums of
+version to its publish would need the catalog. A sum over bytes that ignores their order needs neither: the sums of
 a version's extents add up to that of its tensors. Order is checked by reads. The disks are surveyed between faults,
 not only at the end, because repair would hide a version that was acknowledged with one copy.
+
+**Chains are rebuilt, state by state.** The survey parses the files itself, and shares only the decoding of a delta with
+the product. It checks every state against its own header, and the version's sum against bytes made afresh, so a wrong
+decoder would show too. An idle step has the contents of the step before, so contents alone would let one version's files
+stand in for another's. A version must therefore also have the publish's name, wherever some client was told it.
+
+**Rot has an excuse of its own.** A store can't know that a base has rotted, and goes on taking deltas on it. So until
+the repair, a newer version needs one sound chain and its delta on a second store. That is less than whole extents gave,
+where each new version had two fresh copies, and it is the design's price. After a wipe or a roll-back there is no such excuse.
+
+**The report says what it reached.** The first run of this load was on stores without chains. It had no violation, and
+only its `UNREACHED` line showed that it had checked no chain, compaction or mirror.
 
 **Linearizability needs no search.** Numbers are unique and only grow, so only one order is possible, and one sort
 checks it. A run of 10 minutes has about 100,000 calls to order. We did not measure a general checker on that.
@@ -165,4 +203,5 @@ fork, or a change of protocol version. [The changelog](../CHANGELOG.md) lists th
 | A step had to have a lower number than the next, even after a forced majority | One violation in 6,861 versions: the survivor's last commit had taken a second number, as is documented | Its first number counts. Only a commit in the lapse may have two. |
 | A version that was seen only by its number had to be a publish that nobody had heard of | One violation at the first number after a forced majority. Its record was not kept; a unit test gives the same message for a renumbered commit. | A commit of the lapse may be it too, until a newer publish has committed |
 | The recovering trainer also ran in `--load` | The test of rolling restarts, which allows no failed call, met that trainer's own failures | It runs only in whole runs, and that test is as it was |
+| A store that had a version without being its holder had leaked it | Both first runs on chains. In the one that we traced, the store held later versions that rest on it. | Such a copy may stay while a held chain needs it |
 | `--load` gave up if no voter was listening yet | All five parts exited when started together with the nodes | It waits 90 s |
