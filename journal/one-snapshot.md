@@ -24,10 +24,10 @@ Two copies of 8 MiB of bytes, as the scenarios in `sending.rs` count them, with 
 
 | Step | Bytes sent |
 |---|---|
-| The first version, or any with `delta=False` | 16,780,410 |
-| 1% of the bytes raised by one | 434,250 |
-| The same, with one of four extents dense | 4,519,229 |
-| Nothing changed | 1,636 |
+| The first version, or any with `delta=False` | 16,780,357 |
+| 1% of the bytes raised by one | 217,668 |
+| The same, with one of four extents dense | 4,357,330 |
+| Nothing changed | 1,404 |
 
 No state says that a model is dense. Each extent is sampled in each publish, so the first sparse step after dense ones
 is a delta, and a hot tensor goes whole beside frozen ones.

@@ -17,6 +17,7 @@ mod patching;
 mod readers;
 mod relayed_patches;
 mod rig;
+mod sending;
 mod spills;
 mod stored;
 mod stores;

@@ -41,7 +41,9 @@ fn lose_store_1(rig: &mut Rig) {
 }
 
 /// The publish, and each extent's index and holders.
-fn summary(lineage: Option<Lineage>) -> Option<(PublishId, Vec<(u32, [u64; 2])>)> {
+type Summary = (PublishId, Vec<(u32, [u64; 2])>);
+
+fn summary(lineage: Option<Lineage>) -> Option<Summary> {
     let Lineage { publish, manifest } = lineage?;
     let id = |at: u32| manifest.stores[at as usize].id.0;
     Some((publish, manifest.extents.iter().map(|entry| (entry.index, entry.holders.map(id))).collect()))
