@@ -56,8 +56,7 @@ class Reader(Closing):
 
         It takes the arguments of `fetch`. With `wait=False` it returns at once and stages in the background.
         """
-        native = self._native.stage(selector(version, after), read_timeout(timeout, after))
-        staged = Staged(self, native, seconds(timeout, TRANSFER_TIMEOUT))
+        staged = Staged(self, self._native.stage(selector(version, after), read_timeout(timeout, after)))
         if wait:
             try:
                 staged.wait()
@@ -81,9 +80,8 @@ class Reader(Closing):
 class Staged(Closing):
     """A version that is on this host, or on its way there. It is held until this is closed."""
 
-    def __init__(self, reader: Reader, native: _native.Staged, timeout: float) -> None:
+    def __init__(self, reader: Reader, native: _native.Staged) -> None:
         self._reader = reader
-        self._timeout = timeout
         self._native = native
         self._info: Info | None = None
 
@@ -98,8 +96,8 @@ class Staged(Closing):
     def apply(self, timeout: float | None = None) -> int:
         """Bring the reader's arrays to this version, and return its number. It waits like `wait` first.
 
-        If the arrays aren't as the reader left them, it pulls what they lack, within the same timeout.
-        If it fails, they are as they were.
+        If the arrays aren't as the reader left them, it pulls what they lack, within `timeout` or else
+        600 seconds. If it fails, they are as they were.
         """
         left = self._wait_and_leave(timeout)
         self._native.copy(self._reader._arrays, None, left)
@@ -139,7 +137,7 @@ class Staged(Closing):
         """Wait until the version is staged, and return the seconds that are left for pulling more."""
         deadline = Deadline(timeout, math.inf)
         self.wait(timeout)
-        return self._timeout if timeout is None else deadline.left()
+        return TRANSFER_TIMEOUT if timeout is None else deadline.left()
 
     def _wait(self, timeout: float | None) -> Info:
         limit = seconds(timeout, math.inf)

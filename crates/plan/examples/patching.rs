@@ -168,6 +168,29 @@ fn measure_reader(case: &Case, layout: &Layout) {
         plan.bytes() / 1_000_000,
         cuts.len()
     );
+    drop(writers);
+    measure_mirror(layout, &plan, &view, &cuts, &mut destinations);
+}
+
+/// The other way to apply: patch a private copy of the view, and copy all of that out.
+fn measure_mirror(
+    layout: &Layout,
+    plan: &Plan,
+    view: &View,
+    cuts: &[Vec<u8>],
+    arrays: &mut Destinations<'_>,
+) {
+    let (patching, apply) = (PatchPlan::in_mirror(layout, plan), ApplyPlan::new(layout, plan, view).unwrap());
+    let mut mirror = Vec::new();
+    let touch = milliseconds(|| mirror = vec![0x40u8; plan.bytes() as usize]);
+    let copy = least(|| apply.run_on(1, &mirror, arrays).unwrap());
+    let mut destination = Destinations::contiguous([&mut mirror[..]]);
+    let mut writers = patching.writers(&mut destination).unwrap();
+    let sum = least(|| writers.iter().for_each(|writer| _ = black_box(writer.sum())));
+    let patch = least(|| writers.iter_mut().zip(cuts).for_each(|(writer, cut)| writer.patch(cut)));
+    println!(
+        "  mirror: ms: first touch {touch:.0}, first sum {sum:.0}, patch {patch:.0}, copy out {copy:.0}"
+    );
 }
 
 fn main() {

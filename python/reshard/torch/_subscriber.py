@@ -203,8 +203,8 @@ class StagedWeights(Closing):
     def apply(self, timeout: float | None = None) -> int:
         """Copy the version into the target as it is now, and return its number.
 
-        `timeout` is the seconds to wait for the other ranks of the group, and to pull what the target lacks if
-        it isn't as the subscriber left it.
+        `timeout` is the seconds to wait for the other ranks of the group, and to pull what the target lacks
+        if it isn't as the subscriber left it.
         """
         return self._subscriber._apply_later(self._staged, timeout)
 

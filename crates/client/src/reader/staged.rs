@@ -14,6 +14,9 @@ use super::{
     source::{Hold, Source, Supply},
 };
 
+/// The least time that a blocking call gets for pulling. A `stage` that polls for a version has a far shorter one.
+const MIN_PULL_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// A version that is held, and whose view, or the changes to it, are on this host and verified. Dropping it releases
 /// both.
 pub struct Staged {
@@ -21,7 +24,7 @@ pub struct Staged {
     standing: Arc<Standing>,
     hold: Arc<Hold>,
     supply: Supply,
-    /// The timeout of `stage`, which blocking calls use again.
+    /// How long a blocking call may pull.
     timeout: Duration,
 }
 
@@ -33,7 +36,13 @@ impl Staged {
         supply: Supply,
         timeout: Duration,
     ) -> Self {
-        Self { source: source.clone(), standing, hold, supply, timeout }
+        Self { source: source.clone(), standing, hold, supply, timeout: timeout.max(MIN_PULL_TIMEOUT) }
+    }
+
+    /// Sets how long [`Self::apply`] and [`Self::copy`] may pull what the destinations lack. The default is the
+    /// timeout that `stage` was given, and at least a minute.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = timeout;
     }
 
     /// The version.
@@ -56,8 +65,8 @@ impl Staged {
         matches!(&self.supply, Supply::Whole(whole) if whole.is_spilled())
     }
 
-    /// Brings the caller's arrays to this version, and blocks meanwhile. It is [`Self::check`], with the timeout that
-    /// `stage` was given, and then [`Checked::write`]. It works on any runtime, and outside of one.
+    /// Brings the caller's arrays to this version, and blocks meanwhile. It is [`Self::check`] and then
+    /// [`Checked::write`]. It works on any runtime, and outside of one.
     pub fn apply(&self, destinations: &mut Destinations<'_>) -> Result<()> {
         self.fill(None, destinations)
     }

@@ -29,15 +29,9 @@ async fn an_apply_that_cannot_pull_leaves_the_arrays_as_they_were() {
         let version = job.step().await;
         let mut staged = Vec::new();
         for worker in &mut workers {
-            // The blocking call has the timeout of its `stage`, which a busy machine may need several tries at.
-            let stage = async || worker.reader.stage(Selector::Number(version), BRIEFLY).await.ok();
-            let mut impatient = None;
-            until("the version is staged", async || {
-                impatient = stage().await;
-                impatient.is_some()
-            })
-            .await;
-            staged.push((impatient.unwrap(), worker.stage(version).await));
+            let mut impatient = worker.stage(version).await;
+            impatient.set_timeout(BRIEFLY);
+            staged.push((impatient, worker.stage(version).await));
             spoil(worker, wholly);
         }
         (0..2).for_each(|store| job.pause(store));
