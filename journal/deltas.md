@@ -1,6 +1,7 @@
 # Where deltas are made
 
-The encoding is in [delta-encoding.md](delta-encoding.md). This is about the path.
+This is the path of releases 0.1.0 and 0.2.0. Release 0.3.0 replaced it: see [one-snapshot.md](one-snapshot.md),
+[chains.md](chains.md) and [cutting-deltas.md](cutting-deltas.md).
 
 ## The problem
 

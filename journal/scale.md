@@ -1,7 +1,7 @@
 # Scale
 
-The current figures are in [docs/performance.md](../docs/performance.md#separate-machines). This is how they came about. No
-run had a wrong byte or a failed read.
+The resulting figures are in [earlier-measurements.md](earlier-measurements.md#separate-machines). This is how they came about.
+No run had a wrong byte or a failed read.
 
 ## The problem
 
