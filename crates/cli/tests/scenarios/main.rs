@@ -4,6 +4,9 @@
 mod common;
 
 mod budgets;
+mod chain_damage;
+mod chain_files;
+mod chains;
 mod couriers;
 mod damage;
 mod deltas;

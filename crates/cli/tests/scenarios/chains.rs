@@ -1,0 +1,150 @@
+//! Chains of deltas on the stores: their length, what they keep, and where they go.
+
+use reshard_client::Durability;
+
+use crate::{
+    chain_files::*,
+    common::{WAIT, tensors::Model},
+    damage::extent_files,
+    rig::*,
+};
+
+async fn two_stores(node_args: &[&str]) -> (Rig, Trainer) {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], node_args).await;
+    let trainer = Trainer::launch(&rig, 0).await;
+    (rig, trainer)
+}
+
+async fn until_stored(rig: &Rig, what: &str, is_so: impl Fn(&[u64], &[u64]) -> bool) {
+    let holds = |host| {
+        let (wholes, deltas) = versions_on(rig, host);
+        is_so(&wholes, &deltas)
+    };
+    until(what, async || STORES.into_iter().all(holds)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_run_keeps_one_base_and_a_short_chain() {
+    let (rig, mut trainer) = two_stores(&[]).await;
+    for last in [45, 90] {
+        trainer.run_to(last).await;
+        let is_folded = |wholes: &[u64], deltas: &[u64]| {
+            wholes.len() == 1 && wholes[0] + 40 >= last && deltas.len() <= 40 && deltas.contains(&(last - 7))
+        };
+        until_stored(&rig, "one base and a short chain are left", is_folded).await;
+        check(&rig, last - 3..=last).await;
+    }
+    for host in STORES {
+        until("no spare is left", async || extent_files(&rig, host).len() == files(&rig, host).len()).await;
+        assert!(rig.counters(host).await.stored_bytes < 2 * BYTES);
+    }
+    crash(&rig, &STORES);
+    trainer.run_to(92).await;
+    assert!(STORES.iter().all(|host| versions_on(&rig, *host).1.contains(&92)));
+    check_each_store(&rig, STORES, &[89, 92]).await;
+
+    trainer.close().await;
+    rig.store.remove(MODEL, None, WAIT).await.unwrap();
+    until("every file goes", async || STORES.iter().all(|host| extent_files(&rig, *host).is_empty())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn removing_a_version_frees_nothing_that_others_rest_on_and_a_pin_keeps_only_its_ancestors() {
+    let (rig, mut trainer) = two_stores(&[]).await;
+    trainer.run_to(6).await;
+    rig.store.pin(MODEL, 4, "old", WAIT).await.unwrap();
+    for version in [3, 5, 6] {
+        rig.store.remove(MODEL, Some(version), WAIT).await.unwrap();
+    }
+    trainer.run_to(7).await;
+    check(&rig, [4, 7]).await;
+    trainer.run_to(60).await;
+    let is_pruned = |wholes: &[u64], deltas: &[u64]| {
+        wholes.len() == 2 && deltas.starts_with(&[2, 3, 4]) && deltas[3] > 20
+    };
+    until_stored(&rig, "what lies between the pin and the new base goes", is_pruned).await;
+    check_each_store(&rig, STORES, &[4, 57, 60]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_version_on_disk_takes_its_ancestors_there() {
+    let (rig, mut trainer) = two_stores(&[]).await;
+    rig.configure(4, Durability::Memory).await;
+    trainer.run_to(70).await;
+    assert!(STORES.iter().all(|host| files(&rig, *host).is_empty()));
+    for (last, durability) in [(71, Durability::Disk), (73, Durability::Memory), (74, Durability::Disk)] {
+        rig.configure(4, durability).await;
+        trainer.run_to(last).await;
+    }
+    for host in STORES {
+        assert!(rig.counters(host).await.stored_bytes < 2 * BYTES, "only the first version came whole");
+    }
+    crash(&rig, &STORES);
+    check_each_store(&rig, STORES, &[71, 74]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_in_memory_survives_a_clean_stop() {
+    let (rig, mut trainer) = two_stores(&[]).await;
+    rig.configure(2, Durability::Memory).await;
+    trainer.run_to(5).await;
+    for host in STORES {
+        rig.stop(host, WAIT).await.unwrap();
+    }
+    STORES.into_iter().for_each(|host| rig.start(host).unwrap());
+    check(&rig, [4, 5]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_without_room_for_two_bases_still_compacts() {
+    let (rig, mut trainer) = two_stores(&["--disk", "5MiB"]).await;
+    // Versions come faster than heartbeats here, so the trainer waits for each base before the disk can fill.
+    for last in [44, 76, 108] {
+        trainer.run_to(last).await;
+        until_stored(&rig, "the base is new", |wholes, _| wholes.len() == 1 && wholes[0] + 20 > last).await;
+    }
+    check_each_store(&rig, STORES, &[105, 108]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_survivor_hands_a_chain_over_and_repair_copies_only_what_is_missing() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE, STORE], &[]).await;
+    let mut trainer = Trainer::launch(&rig, 0).await;
+    trainer.run_to(6).await;
+    let (holders, idle): (Vec<_>, Vec<_>) = (1..=3).partition(|host| !files(&rig, *host).is_empty());
+    let (survivor, heir) = (holders[1], idle[0]);
+    rig.kill(holders[0]);
+    let before = rig.store.traffic().sent;
+    trainer.run_to(7).await;
+    assert!(rig.store.traffic().sent - before < BYTES / 10, "the writer sent no base");
+    assert_eq!(versions_on(&rig, heir), (vec![1], vec![2, 3, 4, 5, 6, 7]));
+
+    rig.wipe(holders[0]).unwrap();
+    rig.start(holders[0]).unwrap();
+    until("the cluster is healthy", async || rig.status().await.problems().is_empty()).await;
+    for host in [heir, holders[0]] {
+        assert!(rig.counters(host).await.repaired_bytes < BYTES + BYTES / 10, "a base is copied once");
+    }
+    rig.kill(survivor);
+    check(&rig, 4..=7).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_aborted_publish_leaves_the_chain_to_the_next_launch() {
+    let (rig, mut model): (_, Model) = (Rig::launch(&[VOTER, STORE, STORE], &[]).await, sized(0, BYTES));
+    let mut ranks = Rank::open_two([&rig.store; 2], &model).await;
+    commit(&mut ranks, &model).await;
+    let mut aborted = model.clone();
+    train(&mut aborted, 100);
+    let _never_committed = ranks[0].publish(&aborted, None).await;
+    until_stored(&rig, "one rank's delta is stored", |_, deltas| deltas.len() == 1).await;
+    drop(ranks);
+
+    train(&mut model, 2);
+    let mut ranks = Rank::open_two([&rig.store; 2], &model).await;
+    let version = commit(&mut ranks, &model).await;
+    let is_on_the_old_bases = |wholes: &[u64], deltas: &[u64]| wholes.len() == 2 && deltas == [1, 1];
+    until_stored(&rig, "only the new launch's deltas are left", is_on_the_old_bases).await;
+    crash(&rig, &STORES);
+    rig.check(version, &model).await;
+}
