@@ -41,6 +41,8 @@ pub(super) struct Compaction {
     /// The heads of the chains that have a mark.
     due: Mutex<BTreeSet<State>>,
     wake: Notify,
+    /// Those that couldn't be folded. They wait for their next delta, or for something to be freed.
+    stuck: Mutex<BTreeSet<State>>,
     /// One chain is folded at a time, which bounds the memory and the reserve of disk that folding takes.
     turn: tokio::sync::Mutex<()>,
 }
@@ -49,6 +51,14 @@ impl Compaction {
     pub fn note_growth(&self, chain: &Chain) {
         if has_mark(&chain.deltas) {
             self.due.lock().insert(chain.head().state());
+            self.wake.notify_one();
+        }
+    }
+
+    pub fn note_frees(&self) {
+        let mut stuck = std::mem::take(&mut *self.stuck.lock());
+        if !stuck.is_empty() {
+            self.due.lock().append(&mut stuck);
             self.wake.notify_one();
         }
     }
@@ -97,18 +107,25 @@ impl Store {
             let due = std::mem::take(&mut *self.compaction.due.lock());
             let mut failed: Option<(ExtentId, Error)> = None;
             for head in due.into_iter().rev() {
-                let is_due = Fold::plan(&self.index.lock(), head).is_some();
+                let is_due = self.is_due(head);
                 // Damage is counted and logged where it is found.
                 if is_due
                     && let Err(Fault::Failed(error)) = share.run(&self.traffic, self.compact(head)).await
                 {
+                    self.compaction.stuck.lock().insert(head);
                     failed = Some((head.id, error));
                 }
             }
             if let Some((id, error)) = failed {
-                tracing::warn!(%error, "can't compact the chain of {id}; the next version tries again");
+                tracing::warn!(%error, "can't compact the chain of {id}, and will try again");
             }
         }
+    }
+
+    /// Once a later delta has come and this one's version is freed, the later one speaks for the chain.
+    fn is_due(&self, head: State) -> bool {
+        let index = self.index.lock();
+        index.is_listed(head.id) && Fold::plan(&index, head).is_some()
     }
 
     /// Folds the chain that ends in `head`, if it is due.

@@ -80,6 +80,8 @@ pub struct Store {
     index: Mutex<Index>,
     files: Arc<Files>,
     memory: Arc<Budget>,
+    /// Whether the cache gives way when the machine runs short of memory.
+    watches_the_machine: AtomicBool,
     pool: Arc<Pool>,
     delta_pool: Arc<Pool>,
     scratch: Arc<Pool>,
@@ -104,10 +106,12 @@ impl Store {
     /// Lists the extents on the disk, and starts the background work.
     pub fn open(id: NodeId, dir: &Path, memory: Arc<Budget>, disk: Arc<Budget>) -> Result<Arc<Self>> {
         let open = |folder| Self::open_on(Environment::real(), Box::new(folder), id, memory, disk);
-        Folder::open(dir).and_then(open).context(|| format!("the store's folder {dir:?}"))
+        let store = Folder::open(dir).and_then(open).context(|| format!("the store's folder {dir:?}"))?;
+        store.watches_the_machine.store(true, Relaxed);
+        Ok(store)
     }
 
-    /// [`Store::open`] in any environment and on any disk.
+    /// [`Store::open`] in any environment and on any disk. It doesn't look at the machine's free memory.
     pub fn open_on(
         environment: Environment,
         disk: Box<dyn Disk>,
@@ -125,6 +129,7 @@ impl Store {
             pool: Pool::new(memory.clone(), false),
             delta_pool: Pool::new(memory.clone(), false),
             memory,
+            watches_the_machine: false.into(),
             scratch: cut::scratch_pool(),
             admission: Default::default(),
             arrivals: Arc::default(),
@@ -174,7 +179,9 @@ impl Store {
     pub fn follow(&self, dead: Vec<PublishId>, surplus: Discard, open_groups: BTreeSet<u64>) {
         self.trim_scratch();
         self.patch_cuts.trim(&open_groups);
+        let frees = !dead.is_empty() || !surplus.extents.is_empty();
         self.index.lock().free(dead, surplus);
+        frees.then(|| self.compaction.note_frees());
         self.open_groups.send_replace(open_groups);
     }
 

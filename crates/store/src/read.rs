@@ -186,8 +186,9 @@ impl Store {
             return Ok(Some(memory));
         }
         *reads = Reads { chunks: reads.chunks + chunks, last: Some(Instant::now()) };
-        let worthwhile =
-            reads.chunks * LOAD_AT_ONE_IN >= copy.seal.sums.len() && !copy.quarantined.load(Relaxed);
+        let worthwhile = reads.chunks * LOAD_AT_ONE_IN >= copy.seal.sums.len()
+            && !copy.quarantined.load(Relaxed)
+            && !self.is_memory_short_for(&copy.seal);
         let Some(Ok(buffer)) = worthwhile.then(|| self.pool.take(copy.seal.len as usize)) else {
             return Ok(None);
         };

@@ -131,6 +131,9 @@ impl Store {
     pub(super) async fn buffer_for(&self, seal: &Seal) -> Result<Arrival> {
         check_seal(seal)?;
         self.uncache_before(seal.id);
+        if self.is_memory_short_for(seal) {
+            self.index.lock().evict_whole();
+        }
         self.wait_for_memory(&self.pool, seal.len as usize).await
     }
 

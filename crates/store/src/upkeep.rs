@@ -2,11 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use reshard_base::Result;
+use reshard_memory::{memory_available, memory_limit};
+use reshard_proto::Seal;
 
 use super::{Store, receive::PUBLISHES_CACHED};
 
@@ -18,6 +20,11 @@ const SURPLUS_LASTS: Duration = Duration::from_secs(2);
 const SPECULATIVE_BYTES: usize = 256 << 20;
 /// How many buffers for compaction and repair are kept while a group may publish.
 const READ_BUFFERS_KEPT: usize = 2;
+
+/// The cache leaves one part in this many of the machine's memory free, whatever its budget.
+const KEPT_FREE_ONE_IN: u64 = 8;
+/// Asking what is free takes system calls, so shorter extents are cached without asking.
+const MIN_WATCHED_BYTES: u32 = 4 << 20;
 
 /// How many spares of each length are wanted.
 #[derive(Default)]
@@ -49,9 +56,36 @@ impl Store {
         }
     }
 
+    /// Whether caching one more extent would take memory that the machine's other processes need.
+    pub(super) fn is_memory_short_for(&self, seal: &Seal) -> bool {
+        seal.len >= MIN_WATCHED_BYTES && self.memory_lacking() > 0
+    }
+
+    /// How many bytes the machine has too few.
+    fn memory_lacking(&self) -> u64 {
+        match self.watches_the_machine.load(Relaxed) {
+            true => (memory_limit() / KEPT_FREE_ONE_IN).saturating_sub(memory_available()),
+            false => 0,
+        }
+    }
+
+    /// Gives back this many bytes of spare buffers and cached extents, or all that it can.
+    fn shrink_cache(&self, bytes: u64) {
+        let goal = self.memory.used().saturating_sub(bytes);
+        self.pool.keep_spares(|_| false);
+        while self.memory.used() > goal && self.index.lock().evict_whole() {
+            self.pool.keep_spares(|_| false);
+        }
+    }
+
     fn match_spares(&self, groups: &BTreeSet<u64>) -> Result<()> {
         self.unload_idle();
         let (mut buffers, mut files) = self.wanted_spares(groups);
+        let lacking = self.memory_lacking();
+        if lacking > 0 {
+            self.shrink_cache(lacking);
+            buffers = Wanted::default();
+        }
         self.pool.keep_spares(|len| buffers.take(len));
         let mut deltas = self.wanted_for_deltas(groups);
         self.reading.keep_spares(if deltas.0.is_empty() && self.traffic.is_idle() {
@@ -64,7 +98,7 @@ impl Store {
             .keep_spares(|len, age| files.take(len) || (age < SURPLUS_LASTS && files.0.contains_key(&len)));
         buffers
             .lens()
-            .take_while(|_| self.traffic.is_idle())
+            .take_while(|_| self.traffic.is_idle() && self.memory_lacking() == 0)
             .try_for_each(|len| self.pool.prepare(len).map(|touch| touch()))?;
         files.lens().take_while(|_| self.traffic.is_idle()).try_for_each(|len| self.files.prepare(len))
     }

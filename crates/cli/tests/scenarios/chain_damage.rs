@@ -50,7 +50,7 @@ async fn bases_and_deltas_that_are_damaged_in_different_places_mend_each_other()
 async fn one_delta_that_is_damaged_twice_in_different_chunks_is_mended() {
     survives(|first, second| {
         first[2].harm_chunk(0);
-        second[2].harm_chunk(2);
+        second[2].harm_chunk(1);
     })
     .await;
 }
@@ -70,7 +70,7 @@ async fn a_chain_survives_the_loss_of_headers_and_files() {
 #[tokio::test(flavor = "multi_thread")]
 async fn stores_that_compacted_at_different_points_mend_each_other() {
     survives(|first, second| {
-        second[3].compacted().harm_chunk(2);
+        second[3].compacted().harm_chunk(1);
         second[..4].iter().for_each(|file| fs::remove_file(&file.path).unwrap());
         first[0].harm_chunk(0);
     })

@@ -11,8 +11,8 @@ use crate::{
     rig::*,
 };
 
-/// Three chunks, in one extent.
-pub const BYTES: u64 = 3 * MIB;
+/// Two chunks, in one extent.
+pub const BYTES: u64 = 2 * MIB;
 pub const STORES: [usize; 2] = [1, 2];
 
 /// Changes about one byte in three hundred.
@@ -90,10 +90,10 @@ impl File {
         self.seal.id.publish.sequence + 1
     }
 
-    /// Flips a bit in the middle of what belongs to one of the three chunks.
+    /// Flips a bit in the middle of what belongs to one of the two chunks.
     pub fn harm_chunk(&self, chunk: usize) {
         let len = self.link.as_ref().map_or(self.seal.len, |link| link.len) as usize;
-        self.rewrite(|bytes| bytes[HEADER_BYTES + len * (2 * chunk + 1) / 6] ^= 4);
+        self.rewrite(|bytes| bytes[HEADER_BYTES + len * (2 * chunk + 1) / 4] ^= 4);
     }
 
     pub fn zero_header(&self) {

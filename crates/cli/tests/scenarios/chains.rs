@@ -97,7 +97,7 @@ async fn a_chain_in_memory_survives_a_clean_stop() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_disk_without_room_for_two_bases_still_compacts() {
-    let (rig, mut trainer) = two_stores(&["--disk", "5MiB"]).await;
+    let (rig, mut trainer) = two_stores(&["--disk", "3MiB"]).await;
     // Versions come faster than heartbeats here, so the trainer waits for each base before the disk can fill.
     for last in [44, 76, 108] {
         trainer.run_to(last).await;
