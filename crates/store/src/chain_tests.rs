@@ -1,0 +1,222 @@
+//! The rules that keep a chain safe, each on one store and at a moment that real nodes can't be made to hit.
+
+use std::{fs, io, path::PathBuf, time::Duration};
+
+use reshard_base::checksum;
+use reshard_plan::{Lanes, changes};
+use reshard_proto::{Seal, chain::Link};
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+use super::{
+    header::{DeltaFrame, HEADER_BYTES, Header},
+    settle::Check,
+    *,
+};
+
+const LEN: usize = 8192;
+
+/// A folder that flips a bit in what is written while it `lies`.
+struct LyingDisk {
+    folder: Folder,
+    lies: Arc<AtomicBool>,
+}
+
+impl Disk for LyingDisk {
+    fn dir(&self) -> &Path {
+        self.folder.dir()
+    }
+
+    fn list(&self) -> io::Result<Vec<io::Result<PathBuf>>> {
+        self.folder.list()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        self.folder.space()
+    }
+
+    fn write(&self, path: &Path, new: bool, [head, body]: [&[u8]; 2]) -> io::Result<()> {
+        let mut body = body.to_vec();
+        body[0] ^= u8::from(self.lies.load(Relaxed));
+        self.folder.write(path, new, [head, &body])
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.folder.sync_names()
+    }
+
+    fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
+        self.folder.read(path)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.folder.remove(path)
+    }
+}
+
+fn bytes(sequence: u64) -> Vec<u8> {
+    (0..LEN).map(|place| u8::from((place as u64) < sequence)).collect()
+}
+
+fn seal(sequence: u64) -> Seal {
+    Seal::of(ExtentId { publish: PublishId { group: 1, sequence }, index: 0 }, &bytes(sequence))
+}
+
+fn state(sequence: u64) -> State {
+    State::of(&seal(sequence))
+}
+
+struct Rig {
+    dir: TempDir,
+    store: Arc<Store>,
+    lies: Arc<AtomicBool>,
+}
+
+impl Rig {
+    fn open(dir: TempDir) -> Self {
+        let lies = Arc::<AtomicBool>::default();
+        let disk = Box::new(LyingDisk { folder: Folder::open(dir.path()).unwrap(), lies: lies.clone() });
+        let [memory, disk_budget] = ["its memory", "its disk"].map(|name| Budget::new(name, u64::MAX));
+        let store = Store::open_on(Environment::real(), disk, NodeId(1), memory, disk_budget).unwrap();
+        Self { dir, store, lies }
+    }
+
+    /// A base, and deltas up to `last`. Nothing is compacted unless the test asks.
+    async fn with_chain(last: u64) -> Self {
+        let rig = Self::open(tempfile::tempdir().unwrap());
+        let mut arrival = rig.store.buffer_for(&seal(0)).await.unwrap();
+        arrival.buffer.copy_from_slice(&bytes(0));
+        rig.store.save(seal(0), arrival, Durability::Disk).await.unwrap();
+        for sequence in 1..=last {
+            rig.add(sequence, &bytes(sequence)).await;
+        }
+        rig
+    }
+
+    /// Adds a delta that claims to lead to the state `sequence`, and really leads to `new`.
+    async fn add(&self, sequence: u64, new: &[u8]) {
+        let delta = changes::encode(&Lanes::uniform(1, LEN), &bytes(sequence - 1), new).unwrap();
+        let (count, len, sum) = (sequence as u32, delta.len() as u32, checksum(&delta));
+        let link = Link { seal: seal(sequence), parent: state(sequence - 1), count, len, sum };
+        let mut arrival = self.store.buffer_for_delta(&link).await.unwrap();
+        arrival.buffer[DeltaFrame::of(&link).delta()].copy_from_slice(&delta);
+        let copy = ExtentCopy::of_delta(link, arrival.buffer);
+        self.store.keep_listed(copy, arrival.counted, Durability::Disk).await.unwrap();
+    }
+
+    fn restart(self) -> Self {
+        Self::open(self.dir)
+    }
+
+    fn free(&self, sequences: std::ops::Range<u64>) {
+        self.store.index.lock().free(sequences.map(|dead| state(dead).id.publish).collect(), Discard::default());
+    }
+
+    async fn read(&self, sequence: u64) -> Option<Vec<u8>> {
+        let copy = self.store.find_readable(state(sequence).id, state(sequence).digest).ok()?;
+        Some(self.store.read_once(&copy).await.ok()?.to_vec())
+    }
+
+    fn confirms(&self, sequence: u64) -> bool {
+        let State { id, digest } = state(sequence);
+        self.store.confirm(id.publish, &[(0, digest)], Durability::Disk).is_ok()
+    }
+
+    fn base_of(&self, sequence: u64) -> Arc<ExtentCopy> {
+        self.store.index.lock().chain(state(sequence)).unwrap().base
+    }
+
+    fn harm_base(&self) {
+        let path = self.base_of(0).file.get().unwrap().path().to_owned();
+        let mut file = fs::read(&path).unwrap();
+        file[HEADER_BYTES + LEN / 2] ^= 1;
+        fs::write(path, file).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_chain_is_found_only_for_exactly_the_state_that_is_named() {
+    let rig = Rig::with_chain(2).await;
+    for sequence in 0..=2 {
+        let other = State { digest: Hash::of(b"other bytes"), ..state(sequence) };
+        assert!(rig.store.settle(other, Durability::Disk, Check::Unchecked).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_delta_is_confirmed_only_once_its_ancestors_are_checked_and_sound() {
+    let rig = Rig::with_chain(1).await.restart();
+    rig.add(2, &bytes(2)).await;
+    assert!(!rig.confirms(2));
+    rig.store.settle(state(2), Durability::Disk, Check::Unchecked).await.unwrap();
+    assert!(rig.confirms(2));
+
+    let rig = rig.restart();
+    rig.harm_base();
+    assert!(rig.store.settle(state(2), Durability::Disk, Check::Unchecked).await.is_err());
+    let inventory = rig.store.inventory_since(None).unwrap();
+    assert_eq!((inventory.sound.iter().count(), inventory.damaged.iter().count()), (0, 3));
+}
+
+#[tokio::test]
+async fn a_wrong_delta_with_a_right_checksum_is_never_served() {
+    let rig = Rig::with_chain(1).await;
+    rig.add(2, &bytes(5)).await;
+    rig.add(3, &bytes(3)).await;
+    assert_eq!([rig.read(3).await, rig.read(2).await, rig.read(1).await], [None, None, Some(bytes(1))]);
+    assert_eq!([1, 2, 3].map(|sequence| rig.confirms(sequence)), [true, false, false]);
+}
+
+#[tokio::test]
+async fn compaction_folds_up_to_the_oldest_live_version_and_never_the_newest() {
+    for (oldest_live, base) in [(37, 37), (40, 39), (0, 32)] {
+        let rig = Rig::with_chain(40).await;
+        rig.free(0..oldest_live);
+        rig.store.compact(state(40)).await.unwrap();
+        assert_eq!(rig.base_of(40).state(), state(base));
+        assert_eq!([rig.read(oldest_live).await, rig.read(40).await], [Some(bytes(oldest_live)), Some(bytes(40))]);
+        let recent = rig.store.deltas_since(state(40).id, state(40).digest, state(32).id.publish).await;
+        assert_eq!(recent.unwrap().map(|deltas| deltas.len()), Some(8));
+    }
+}
+
+#[tokio::test]
+async fn old_files_stay_if_the_new_base_does_not_read_back() {
+    let rig = Rig::with_chain(40).await;
+    rig.free(0..37);
+    rig.lies.store(true, Relaxed);
+    assert!(rig.store.compact(state(40)).await.is_err());
+    assert_eq!(rig.read(40).await, Some(bytes(40)));
+}
+
+#[tokio::test]
+async fn old_files_outlast_a_new_base_that_a_crash_may_have_torn() {
+    let rig = Rig::with_chain(4).await;
+    let torn = [&Header::of_extent(&seal(3)).0[..], &[7; LEN]].concat();
+    fs::write(rig.dir.path().join("torn.extent"), torn).unwrap();
+    let rig = rig.restart();
+    rig.free(0..3);
+    assert_eq!(rig.read(4).await, Some(bytes(4)));
+}
+
+#[tokio::test]
+async fn a_chain_that_a_delta_is_on_its_way_to_outlasts_its_versions() {
+    let rig = Rig::with_chain(2).await;
+    let anchor = rig.store.index.lock().anchor(state(2).id);
+    rig.free(0..3);
+    rig.add(3, &bytes(3)).await;
+    drop(anchor);
+    assert_eq!(rig.read(3).await, Some(bytes(3)));
+    rig.free(3..4);
+    assert!(rig.store.copies().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_base_that_nothing_reads_is_scrubbed_within_a_quarter_of_an_hour() {
+    let rig = Rig::with_chain(1).await;
+    // By then the gaps of an extent that is in no chain are over an hour.
+    sleep(Duration::from_secs(4000)).await;
+    rig.harm_base();
+    sleep(Duration::from_secs(15 * 60 + 5)).await;
+    assert!(!rig.confirms(1));
+}
