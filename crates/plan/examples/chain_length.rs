@@ -59,6 +59,10 @@ fn main() {
         let cpu_per_gb = seconds / length as f64 / (MAX_EXTENT_BYTES as f64 / 1e9);
         let kept = (0..length).map(|age| (age + RETAINED_DELTAS).max(RECENT_DELTAS)).sum::<usize>();
         let (written, used) = (share + 1.0 / length as f64, 1.0 + share * kept as f64 / length as f64);
-        println!("{length:6}  {:10.1}  {cpu_per_gb:27.3}  {:6.1}%  {used:4.2}", seconds * 1e3, written * 100.0);
+        println!(
+            "{length:6}  {:10.1}  {cpu_per_gb:27.3}  {:6.1}%  {used:4.2}",
+            seconds * 1e3,
+            written * 100.0
+        );
     }
 }

@@ -109,7 +109,10 @@ impl Rig {
     }
 
     fn free(&self, sequences: std::ops::Range<u64>) {
-        self.store.index.lock().free(sequences.map(|dead| state(dead).id.publish).collect(), Discard::default());
+        self.store
+            .index
+            .lock()
+            .free(sequences.map(|dead| state(dead).id.publish).collect(), Discard::default());
     }
 
     async fn read(&self, sequence: u64) -> Option<Vec<u8>> {
@@ -174,7 +177,10 @@ async fn compaction_folds_up_to_the_oldest_live_version_and_never_the_newest() {
         rig.free(0..oldest_live);
         rig.store.compact(state(40)).await.unwrap();
         assert_eq!(rig.base_of(40).state(), state(base));
-        assert_eq!([rig.read(oldest_live).await, rig.read(40).await], [Some(bytes(oldest_live)), Some(bytes(40))]);
+        assert_eq!(
+            [rig.read(oldest_live).await, rig.read(40).await],
+            [Some(bytes(oldest_live)), Some(bytes(40))]
+        );
         let recent = rig.store.deltas_since(state(40).id, state(40).digest, state(32).id.publish).await;
         assert_eq!(recent.unwrap().map(|deltas| deltas.len()), Some(8));
     }

@@ -8,6 +8,8 @@
 mod admission;
 mod audit;
 mod chain;
+#[cfg(test)]
+mod chain_tests;
 mod compact;
 mod copy;
 mod cut;

@@ -9,8 +9,9 @@ use crate::{
     rig::*,
 };
 
-async fn two_stores(node_args: &[&str]) -> (Rig, Trainer) {
+async fn two_stores(durability: Durability, node_args: &[&str]) -> (Rig, Trainer) {
     let rig = Rig::launch(&[VOTER, STORE, STORE], node_args).await;
+    rig.configure(4, durability).await;
     let trainer = Trainer::launch(&rig, 0).await;
     (rig, trainer)
 }
@@ -25,7 +26,7 @@ async fn until_stored(rig: &Rig, what: &str, is_so: impl Fn(&[u64], &[u64]) -> b
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_long_run_keeps_one_base_and_a_short_chain() {
-    let (rig, mut trainer) = two_stores(&[]).await;
+    let (rig, mut trainer) = two_stores(Durability::Disk, &[]).await;
     for last in [45, 90] {
         trainer.run_to(last).await;
         let is_folded = |wholes: &[u64], deltas: &[u64]| {
@@ -50,7 +51,7 @@ async fn a_long_run_keeps_one_base_and_a_short_chain() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn removing_a_version_frees_nothing_that_others_rest_on_and_a_pin_keeps_only_its_ancestors() {
-    let (rig, mut trainer) = two_stores(&[]).await;
+    let (rig, mut trainer) = two_stores(Durability::Disk, &[]).await;
     trainer.run_to(6).await;
     rig.store.pin(MODEL, 4, "old", WAIT).await.unwrap();
     for version in [3, 5, 6] {
@@ -68,8 +69,7 @@ async fn removing_a_version_frees_nothing_that_others_rest_on_and_a_pin_keeps_on
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_version_on_disk_takes_its_ancestors_there() {
-    let (rig, mut trainer) = two_stores(&[]).await;
-    rig.configure(4, Durability::Memory).await;
+    let (rig, mut trainer) = two_stores(Durability::Memory, &[]).await;
     trainer.run_to(70).await;
     assert!(STORES.iter().all(|host| files(&rig, *host).is_empty()));
     for (last, durability) in [(71, Durability::Disk), (73, Durability::Memory), (74, Durability::Disk)] {
@@ -85,8 +85,7 @@ async fn a_version_on_disk_takes_its_ancestors_there() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_chain_in_memory_survives_a_clean_stop() {
-    let (rig, mut trainer) = two_stores(&[]).await;
-    rig.configure(2, Durability::Memory).await;
+    let (rig, mut trainer) = two_stores(Durability::Memory, &[]).await;
     trainer.run_to(5).await;
     for host in STORES {
         rig.stop(host, WAIT).await.unwrap();
@@ -97,7 +96,7 @@ async fn a_chain_in_memory_survives_a_clean_stop() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_disk_without_room_for_two_bases_still_compacts() {
-    let (rig, mut trainer) = two_stores(&["--disk", "3MiB"]).await;
+    let (rig, mut trainer) = two_stores(Durability::Disk, &["--disk", "3MiB"]).await;
     // Versions come faster than heartbeats here, so the trainer waits for each base before the disk can fill.
     for last in [44, 76, 108] {
         trainer.run_to(last).await;

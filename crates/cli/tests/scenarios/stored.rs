@@ -1,6 +1,7 @@
 //! A whole cluster's folders, as an earlier build left them, must keep opening: see `docs/formats.md`.
 
 use std::{
+    fmt::Display,
     fs,
     path::{Path, PathBuf},
     process::Command,
@@ -10,6 +11,7 @@ use reshard_client::{Durability, PublishOptions, Selector, Url};
 use reshard_kit::Cluster;
 
 use crate::{
+    chain_files::versions_on,
     common::{
         WAIT, assert_mentions,
         tensors::{Model, cut, publish_ranks},
@@ -20,6 +22,8 @@ use crate::{
 const HOSTS: usize = 2;
 /// The format that this release writes.
 const FORMAT: u32 = 2;
+/// The fixture of format 2 that has files of deltas.
+const CHAINS: &str = "2-chains";
 
 /// Its bytes don't depend on a random number generator's version.
 fn model(version: u64) -> Model {
@@ -29,11 +33,19 @@ fn model(version: u64) -> Model {
     model
 }
 
-fn fixture(format: u32) -> PathBuf {
+/// Version 3 with a few bytes changed in each rank's half.
+fn stepped(steps: usize) -> Model {
+    let mut model = model(3);
+    let bytes = &mut model.get_mut("w").unwrap().bytes;
+    (0..steps).flat_map(|step| [step, 1500 + step]).for_each(|place| bytes[place] ^= 1);
+    model
+}
+
+fn fixture(format: impl Display) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/scenarios/format-{format}.tar.gz"))
 }
 
-fn tar(cluster: &Cluster, mode: &str, format: u32) {
+fn tar(cluster: &Cluster, mode: &str, format: impl Display) {
     let mut tar = Command::new("tar");
     tar.args([mode.as_ref(), fixture(format).as_os_str()]).args(["--no-same-owner", "data"]);
     assert!(tar.current_dir(cluster.folder()).status().unwrap().success());
@@ -43,7 +55,7 @@ fn empty() -> Cluster {
     Cluster::new(spec(&[BOTH, STORE], &[])).unwrap()
 }
 
-fn unpacked(format: u32) -> Cluster {
+fn unpacked(format: impl Display) -> Cluster {
     let cluster = empty();
     tar(&cluster, "-xzf", format);
     cluster
@@ -80,6 +92,36 @@ async fn open_and_carry_on(format: u32, step: Option<i64>) {
     assert_eq!(rig.publish(&model(4)).await, Ok(4));
     until("version 3 goes", async || rig.versions().await == [1, 4]).await;
     rig.check(1, &model(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stored_bases_and_chains_take_more_deltas() {
+    let carry_on = async |cluster: Cluster, last: u64| {
+        let rig = running(cluster).await;
+        let steps = last as usize - 3;
+        rig.check(last, &stepped(steps)).await;
+        assert_eq!(rig.publish(&stepped(steps + 1)).await, Ok(last + 1));
+        for host in 0..HOSTS {
+            assert_eq!(versions_on(&rig, host).1.len(), 2 * (steps + 1), "each rank's extent is a delta");
+            rig.restart(host).unwrap();
+        }
+        rig.check(last + 1, &stepped(steps + 1)).await;
+    };
+    tokio::join!(carry_on(unpacked(1), 3), carry_on(unpacked(CHAINS), 5));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "writes the fixture of a new format"]
+async fn write_fixture_of_chains() {
+    assert!(!fixture(CHAINS).exists(), "a format's fixture is never rewritten");
+    let rig = running(unpacked(FORMAT)).await;
+    for steps in [1, 2] {
+        rig.publish(&stepped(steps)).await.unwrap();
+    }
+    for host in 0..HOSTS {
+        rig.stop(host, WAIT).await.unwrap();
+    }
+    tar(&rig, "-czf", CHAINS);
 }
 
 #[tokio::test(flavor = "multi_thread")]
