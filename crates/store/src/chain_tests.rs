@@ -109,10 +109,11 @@ impl Rig {
     }
 
     fn free(&self, sequences: std::ops::Range<u64>) {
-        self.store
-            .index
-            .lock()
-            .free(sequences.map(|dead| state(dead).id.publish).collect(), Discard::default());
+        self.store.index.lock().free(
+            sequences.map(|dead| state(dead).id.publish).collect(),
+            Discard::default(),
+            [1].into(),
+        );
     }
 
     async fn read(&self, sequence: u64) -> Option<Vec<u8>> {

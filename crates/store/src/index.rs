@@ -33,6 +33,8 @@ pub(super) struct Index {
     listed: BTreeSet<ExtentId>,
     /// The extents that work in progress rests on.
     anchors: Vec<std::sync::Weak<ExtentId>>,
+    /// The writer groups that may publish again.
+    open_groups: BTreeSet<u64>,
     /// Whether any copy may have become needless since the last collection.
     may_have_garbage: bool,
     ledger: Ledger,
@@ -51,6 +53,7 @@ impl Index {
             nameless,
             listed,
             anchors,
+            open_groups: BTreeSet::new(),
             may_have_garbage: true,
             ledger,
             damage_found: 0,
@@ -232,7 +235,9 @@ impl Index {
     }
 
     /// Frees dead publishes, and carries out the part of the leader's order that no repair has overtaken.
-    pub fn free(&mut self, dead: Vec<PublishId>, order: Discard) {
+    pub fn free(&mut self, dead: Vec<PublishId>, order: Discard, open_groups: BTreeSet<u64>) {
+        self.may_have_garbage |= open_groups != self.open_groups;
+        self.open_groups = open_groups;
         let order = self.ledger.admit(order);
         let of_publish = |publish| ExtentId { publish, index: 0 }..=ExtentId { publish, index: u32::MAX };
         for extents in dead.into_iter().map(of_publish).chain(order.extents.iter().map(|id| *id..=*id)) {

@@ -182,7 +182,7 @@ impl Store {
         self.trim_scratch();
         self.patch_cuts.trim(&open_groups);
         let frees = !dead.is_empty() || !surplus.extents.is_empty();
-        self.index.lock().free(dead, surplus);
+        self.index.lock().free(dead, surplus, open_groups.clone());
         frees.then(|| self.compaction.note_frees());
         self.open_groups.send_replace(open_groups);
     }

@@ -17,7 +17,7 @@ use reshard_proto::{
 use super::Index;
 use crate::{chain::Chain, compact::MAX_CHAIN_LENGTH, copy::ExtentCopy};
 
-/// How many deltas stay behind a chain's newest state, even if a base has replaced them, for readers that skip.
+/// How many deltas stay behind an open group's newest state, even if a base has replaced them, for readers that skip.
 pub(crate) const RECENT_DELTAS: usize = 8;
 /// The most states that are searched for damaged files, described to a peer, or sent to a reader as deltas.
 const MAX_ANCESTORS: usize = 2 * MAX_CHAIN_LENGTH;
@@ -157,7 +157,7 @@ impl Index {
 
     fn recent_deltas(&self) -> BTreeSet<ExtentId> {
         let mut recent = BTreeSet::new();
-        for newest in self.listed().rev() {
+        for newest in self.listed().rev().filter(|id| self.open_groups.contains(&id.publish.group)) {
             if !recent.contains(&newest) {
                 let deltas = successors(self.deltas.get(&newest), |delta| self.delta(delta.parent()?));
                 recent.extend(deltas.take(RECENT_DELTAS).map(|delta| delta.seal.id));
