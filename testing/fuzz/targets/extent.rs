@@ -1,58 +1,68 @@
-//! An extent file, as a store finds it on its disk.
+//! A file of an extent or of a delta, as a store finds it on its disk beside a good base.
 
 #![no_main]
 
-use std::sync::LazyLock;
+use std::{fs, sync::LazyLock};
 
 use reshard_base::{checksum, encode};
 use reshard_fuzz::seed;
-use reshard_memory::Budget;
-use reshard_proto::{ExtentId, Seal};
-
-// The store's own code, which its crate doesn't export.
-#[allow(dead_code, reason = "only `file` uses it")]
-#[path = "../../../crates/store/src/direct.rs"]
-mod direct;
-#[allow(dead_code, reason = "nothing is written here")]
-#[path = "../../../crates/store/src/disk.rs"]
-mod disk;
-#[allow(dead_code, reason = "nothing is written here")]
-#[path = "../../../crates/store/src/fault.rs"]
-mod fault;
-#[allow(dead_code, reason = "nothing is written here")]
-#[path = "../../../crates/store/src/file.rs"]
-mod file;
-#[allow(dead_code, reason = "nothing is written here")]
-#[path = "../../../crates/store/src/header.rs"]
-mod header;
+use reshard_plan::{Lanes, changes};
+use reshard_proto::{
+    ExtentId, PublishId, Seal,
+    chain::{Link, State},
+};
+use reshard_session::Environment;
+use reshard_store::{Audit, Folder};
 
 const HEADER_BYTES: usize = 4096;
-const BODY: &[u8] = b"the extent's bytes";
+const OLD: &[u8] = b"the extent's bytes, as they were";
+const NEW: &[u8] = b"the extent's bytes, as they werE";
 
 static FOLDER: LazyLock<tempfile::TempDir> = LazyLock::new(|| tempfile::tempdir_in("/dev/shm").unwrap());
 
-fn header() -> Vec<u8> {
-    [&b"RSHDEXT\x01"[..], &encode(&Seal::of(ExtentId { publish: Default::default(), index: 3 }, BODY))]
-        .concat()
+fn seal(sequence: u64, bytes: &[u8]) -> Seal {
+    Seal::of(ExtentId { publish: PublishId { group: 1, sequence }, index: 3 }, bytes)
 }
 
-libfuzzer_sys::fuzz_target!(init: seed([header()]), |data: &[u8]| {
-    // With the right checksum, or nothing else would be looked at.
-    let mut header = data.to_vec();
+/// With the right checksum, or nothing else would be looked at.
+fn file(fields: &[u8], body: &[u8]) -> Vec<u8> {
+    let mut header = fields.to_vec();
     header.resize(HEADER_BYTES - 8, 0);
-    std::fs::write(FOLDER.path().join("0.extent"), [&checksum(&header).to_le_bytes(), &header[..], BODY].concat()).unwrap();
-    let Ok((_files, found)) = file::Files::open(FOLDER.path(), Budget::new("the disk", 1 << 30)) else { return };
-    for found in found {
-        let (file::Found::Extent { seal, file: extent }
-        | file::Found::Truncated { seal, file: extent }
-        | file::Found::Nameless { claim: Some(seal), file: extent, .. }) = found
-        else {
-            continue;
-        };
-        if let Some(bytes) = vec![0; BODY.len() + 1].get_mut(..seal.len as usize)
-            && extent.read(&seal, 0, bytes).is_ok()
-        {
-            assert!(BODY.starts_with(bytes));
+    [&checksum(&header).to_le_bytes(), &header[..], body].concat()
+}
+
+fn whole_fields(sequence: u64, bytes: &[u8]) -> Vec<u8> {
+    [&b"RSHDEXT\x01"[..], &encode(&seal(sequence, bytes))].concat()
+}
+
+/// The header's fields and the body of a file that has any bytes as its delta.
+fn delta_file(delta: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    let (len, sum) = (delta.len() as u32, checksum(delta));
+    let link = encode(&Link { seal: seal(1, NEW), parent: State::of(&seal(0, OLD)), count: 1, len, sum });
+    let mut body = [&link, delta].concat();
+    body.resize(body.len().next_multiple_of(HEADER_BYTES), 0);
+    ([&b"RSHDDLT\x01"[..], &link].concat(), body)
+}
+
+fn good_delta() -> Vec<u8> {
+    changes::encode(&Lanes::uniform(1, OLD.len()), OLD, NEW).unwrap()
+}
+
+fn seeds() -> [Vec<u8>; 4] {
+    let (fields, body) = delta_file(&good_delta());
+    [whole_fields(1, NEW), fields, body, good_delta()]
+}
+
+libfuzzer_sys::fuzz_target!(init: seed(seeds()), |data: &[u8]| {
+    let (good_body, (fields, body)) = (delta_file(&good_delta()).1, delta_file(data));
+    let lost_header = [&[0; HEADER_BYTES][..], data].concat();
+    for suspect in [file(data, NEW), file(data, &good_body), file(&fields, &body), lost_header] {
+        fs::write(FOLDER.path().join("0.extent"), file(&whole_fields(0, OLD), OLD)).unwrap();
+        fs::write(FOLDER.path().join("1.extent"), suspect).unwrap();
+        let folder = Box::new(Folder::open(FOLDER.path()).unwrap());
+        // A later format is refused. Nothing else may cost the good base.
+        if let Ok(audit) = Audit::of(Environment::real(), folder) {
+            assert!(audit.intact.contains(&(seal(0, OLD).id, seal(0, OLD).digest())));
         }
     }
 });

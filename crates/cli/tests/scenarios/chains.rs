@@ -1,6 +1,6 @@
 //! Chains of deltas on the stores: their length, what they keep, and where they go.
 
-use reshard_client::Durability;
+use reshard_client::{Durability, ErrorKind};
 
 use crate::{
     chain_files::*,
@@ -103,6 +103,23 @@ async fn a_disk_without_room_for_two_bases_still_compacts() {
         until_stored(&rig, "the base is new", |wholes, _| wholes.len() == 1 && wholes[0] + 20 > last).await;
     }
     check_each_store(&rig, STORES, &[105, 108]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_is_full_refuses_a_delta_and_loses_nothing() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "2150KiB"]).await;
+    rig.configure(100, Durability::Disk).await;
+    let mut last = 0;
+    let refusal = loop {
+        match rig.publish(&model(last + 1)).await {
+            Ok(version) => last = version,
+            Err(error) => break error,
+        }
+        assert!(last < 20, "the disk never filled");
+    };
+    assert_eq!((refusal.kind, last > 2), (ErrorKind::Full, true), "{refusal}");
+    crash(&rig, &STORES);
+    check_each_store(&rig, STORES, &[1, last]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
