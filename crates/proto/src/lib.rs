@@ -1,27 +1,32 @@
 //! reshard's messages and state machines. Nothing here touches a socket, a disk or a clock: time is an
 //! argument, so the same code runs in a node and in a simulation.
+//!
+//! | Types | Module | A change needs |
+//! |---|---|---|
+//! | Public | `public` | A line in the changelog, and a new protocol version |
+//! | Wire | [`message`], with the parts that it takes from the state machines | A new protocol version |
+//! | Stored | `catalog::stored` | A new format, and code that reads the old one |
+//! | Names | `ids` | They never change. |
 
 mod attempt;
 pub mod catalog;
 pub mod chain;
-mod health;
+mod ids;
 mod inventory;
 pub mod leader;
 pub mod limits;
 pub mod message;
 pub mod placement;
+mod public;
 pub mod pull;
 pub mod rejoin;
-mod report;
 pub mod salvage;
-mod timeline;
-mod version;
 
 pub use attempt::Attempt;
+pub use ids::*;
 pub use inventory::*;
-pub use report::*;
-pub use timeline::*;
-pub use version::*;
+pub use message::manifest::*;
+pub use public::*;
 
 /// Time since some fixed moment on a monotonic clock.
 pub type Time = std::time::Duration;

@@ -39,7 +39,7 @@ mod upkeep;
 mod voter;
 
 pub use inquiry::OwnSighting;
-pub use machine::Machine;
+pub use machine::{Machine, Saved};
 pub use salvage::{LogState, LogSummary, inspect, log_file, set_aside};
 pub use tcp::serve_as_witness;
 pub use voter::{Leadership, Voter, VoterConfig, VoterInfo, force_majority, found};

@@ -20,10 +20,30 @@ use crate::{
 /// How many former voters are remembered, and kept from rejoining unless their address still has a seat.
 const MAX_RETIRED: usize = 4096;
 
-/// The replicated state. Its encoding, and its commands', are stored in snapshots and in the log.
-pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+/// What a voter keeps on its disk: a command in the log, or the state in a snapshot.
+pub trait Saved: Sized {
+    /// Its bytes.
+    fn save(&self) -> Vec<u8>;
+
+    /// Reads bytes that this release or an earlier one has saved.
+    fn load(saved: &[u8]) -> Result<Self>;
+}
+
+/// A type with only one format is saved as its encoding.
+impl<T: Serialize + DeserializeOwned> Saved for T {
+    fn save(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    fn load(saved: &[u8]) -> Result<Self> {
+        decode(saved, "a command or a state in the Raft log")
+    }
+}
+
+/// The replicated state.
+pub trait Machine: Default + Saved + Send + Sync + 'static {
     /// A change to the state.
-    type Command: Serialize + DeserializeOwned + Clone + Debug + Send + Sync + 'static;
+    type Command: Saved + Clone + Debug + Send + Sync + 'static;
     /// What the proposer of a command is told.
     type Outcome: Serialize + DeserializeOwned + Debug + Send + Sync + 'static;
 
@@ -43,26 +63,6 @@ pub trait Machine: Default + Serialize + DeserializeOwned + Send + Sync + 'stati
     fn witnesses(&self) -> Vec<String> {
         Vec::new()
     }
-
-    /// A command's bytes in the log.
-    fn save_command(command: &Self::Command) -> Vec<u8> {
-        encode(command)
-    }
-
-    /// Reads a command from the log, where an earlier release may have put it.
-    fn load_command(saved: &[u8]) -> Result<Self::Command> {
-        decode(saved, "a command in the Raft log")
-    }
-
-    /// The state's bytes in a snapshot.
-    fn save_state(&self) -> Vec<u8> {
-        encode(self)
-    }
-
-    /// Reads the state from a snapshot, which an earlier release may have taken.
-    fn load_state(saved: &[u8]) -> Result<Self> {
-        decode(saved, "the state in a Raft snapshot")
-    }
 }
 
 /// A [`Machine`] seen as bytes, which keeps its type out of the rest of this crate.
@@ -79,17 +79,17 @@ pub(crate) trait State: Send + Sync {
 
 impl<M: Machine> State for RwLock<M> {
     fn apply(&self, command: &[u8]) -> Result<Bytes> {
-        let command = M::load_command(command)?;
+        let command = M::Command::load(command)?;
         let outcome = self.write().apply(command);
         Ok(encode(&outcome).into())
     }
 
     fn save(&self) -> Vec<u8> {
-        self.read().save_state()
+        M::save(&self.read())
     }
 
     fn load(&self, saved: &[u8]) -> Result<()> {
-        *self.write() = M::load_state(saved)?;
+        *self.write() = M::load(saved)?;
         Ok(())
     }
 

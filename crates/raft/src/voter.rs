@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio_util::sync::DropGuard;
 
 use crate::{
+    Saved,
     file::{DATABASE, FileDisk, Files},
     inquiry::OwnSighting,
     machine::{Applier, Machine},
@@ -160,7 +161,7 @@ impl<M: Machine> Voter<M> {
 
     /// Commits and applies `command`, on the leader. After an error it may yet be committed.
     pub async fn propose(&self, command: M::Command) -> Result<M::Outcome> {
-        decode(&self.member.propose(M::save_command(&command).into()).await?, "a command's outcome")
+        decode(&self.member.propose(command.save().into()).await?, "a command's outcome")
     }
 
     /// Returns, on the leader, once [`Self::read`] shows every command committed before this call.

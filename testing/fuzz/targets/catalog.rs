@@ -100,7 +100,7 @@ fn carry_out(action: Action, catalog: &mut Catalog) -> Option<Event> {
 
 libfuzzer_sys::fuzz_target!(init: seed([conversation(0), conversation(1)]), |data: &[u8]| {
     _ = decode::<CatalogResponse>(data, "an answer");
-    _ = decode::<Command>(data, "a log entry");
+    _ = Command::from_stored(data);
     let (mut catalog, mut leader) = (Catalog::default(), Leader::new(1, Duration::ZERO));
     let (mut clock, mut rest) = (Clock { now: Duration::ZERO, unix_ms: 0 }, data);
     while let Ok(((pause, request), after)) = postcard::take_from_bytes::<(u8, Request)>(rest) {

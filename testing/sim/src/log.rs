@@ -37,8 +37,12 @@ pub struct Replica {
 
 impl Replica {
     pub fn restore(snapshot: Option<&[u8]>) -> Self {
-        let decoded = snapshot.map(|bytes| decode(bytes, "a snapshot").expect("it was encoded here"));
-        let (catalog, applied) = decoded.unwrap_or_default();
+        let load = |snapshot: &[u8]| {
+            let (stored, applied): (Vec<u8>, _) =
+                decode(snapshot, "a snapshot").expect("it was encoded here");
+            (Catalog::from_stored(&stored).expect("it was stored here"), applied)
+        };
+        let (catalog, applied) = snapshot.map(load).unwrap_or_default();
         Self { catalog, applied }
     }
 }
@@ -46,7 +50,7 @@ impl Replica {
 impl Log {
     fn commit_next(&mut self) {
         let Some((command, reply)) = self.proposed.pop_front() else { return };
-        self.committed.push(encode(&command));
+        self.committed.push(command.to_stored());
         let before = self.catalog.clone();
         let outcome = self.catalog.apply(command.clone());
         judge::applied(&before, &command, &outcome, &self.catalog);
@@ -62,11 +66,11 @@ impl Log {
             return;
         }
         for entry in &self.committed[replica.applied..] {
-            _ = replica.catalog.apply(decode(entry, "an entry").expect("it was encoded here"));
+            _ = replica.catalog.apply(Command::from_stored(entry).expect("it was encoded here"));
         }
         replica.applied = self.committed.len();
         if chance(0.05) {
-            let snapshot = encode(&(&replica.catalog, replica.applied));
+            let snapshot = encode(&(replica.catalog.to_stored(), replica.applied));
             world().machines[voter.process.machine].disk.borrow_mut().snapshot = Some(snapshot);
         }
     }

@@ -9,7 +9,7 @@ use reshard_proto::{
 use reshard_raft::{Leadership, Voter, VoterInfo};
 use tokio::sync::watch;
 
-use super::Replicated;
+use super::{Logged, Replicated};
 
 /// One voter's log and applied catalog. The methods without a description are [`Voter`]'s.
 #[allow(missing_docs, reason = "they are described there")]
@@ -61,7 +61,7 @@ impl Consensus for Voter<Replicated> {
     }
 
     fn propose(&self, command: Command) -> BoxFuture<'_, Result<Result<Outcome>>> {
-        Voter::propose(self, command).boxed()
+        Voter::propose(self, Logged(command)).boxed()
     }
 
     fn read_barrier(&self) -> BoxFuture<'_, Result<()>> {

@@ -33,22 +33,21 @@ use reshard_proto::{
     leader::Call,
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
 };
-use reshard_raft::{Leadership, Machine, VoterInfo};
+use reshard_raft::{Leadership, Machine, Saved, VoterInfo};
 use reshard_session::{CatalogCall, CatalogReply, Errand, Session};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::server::require;
 
 /// The catalog, as Raft's state machine.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Replicated(Catalog);
 
 impl Machine for Replicated {
-    type Command = Command;
+    type Command = Logged;
     type Outcome = Result<Outcome>;
 
-    fn apply(&mut self, command: Command) -> Result<Outcome> {
+    fn apply(&mut self, Logged(command): Logged) -> Result<Outcome> {
         self.0.apply(command)
     }
 
@@ -63,21 +62,29 @@ impl Machine for Replicated {
     fn witnesses(&self) -> Vec<String> {
         self.0.stores.values().map(|store| store.address.clone()).collect()
     }
+}
 
-    fn save_command(command: &Command) -> Vec<u8> {
-        command.to_stored()
-    }
-
-    fn load_command(saved: &[u8]) -> Result<Command> {
-        Command::from_stored(saved)
-    }
-
-    fn save_state(&self) -> Vec<u8> {
+impl Saved for Replicated {
+    fn save(&self) -> Vec<u8> {
         self.0.to_stored()
     }
 
-    fn load_state(saved: &[u8]) -> Result<Self> {
+    fn load(saved: &[u8]) -> Result<Self> {
         Catalog::from_stored(saved).map(Self)
+    }
+}
+
+/// A command, as Raft's log keeps it.
+#[derive(Clone, Debug)]
+pub(crate) struct Logged(Command);
+
+impl Saved for Logged {
+    fn save(&self) -> Vec<u8> {
+        self.0.to_stored()
+    }
+
+    fn load(saved: &[u8]) -> Result<Self> {
+        Command::from_stored(saved).map(Self)
     }
 }
 

@@ -11,8 +11,8 @@ use crate::{
     rejoin::Footing,
 };
 
-/// A change to the catalog. Add variants at the end: the encoding is positional.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A change to the catalog.
+#[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the fields are described with their variant")]
 pub enum Command {
     /// Adds a store, or updates its address and host.
@@ -58,7 +58,7 @@ pub enum Change {
 }
 
 /// What is fixed when a group is sealed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NewGroup {
     /// The model.
     pub model: String,
@@ -86,7 +86,7 @@ impl NewGroup {
 }
 
 /// The one entry that makes a version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Commit {
     /// The publish.
     pub publish: PublishId,

@@ -1,11 +1,10 @@
 //! The replicated state: writer groups, layouts, versions, holds and stores. [`Catalog::apply`]
 //! changes it, in the same order on every voter.
 //!
-//! These types are a stored format: Raft keeps commands in its log and the catalog in its snapshots.
-//! See `stored` for their bytes, and `format_1` for those of earlier releases.
+//! Raft keeps commands in its log and the catalog in its snapshots. The types here are their form in memory, and
+//! `stored` has the types that fix their bytes.
 
 mod command;
-mod format_1;
 mod model;
 mod numbering;
 mod stored;
@@ -18,7 +17,6 @@ pub use model::{Model, Version};
 use numbering::Numbering;
 pub use numbering::{BAND, Fork};
 use reshard_base::{Error, Hash, NodeId, Result, Stamp};
-use serde::{Deserialize, Serialize};
 
 use crate::{
     ExtentId, HoldId, Manifest, ManifestEntry, Peer, Placed, PublishId, Selector,
@@ -34,7 +32,7 @@ const CHANGES_KEPT: usize = 1024;
 pub const GROUPS_PER_ERA: u64 = 1 << 32;
 
 /// A registered store.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Store {
     /// Its advertised address.
     pub address: String,
@@ -45,7 +43,7 @@ pub struct Store {
 }
 
 /// A sealed writer group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Group {
     /// What was fixed when it was sealed.
     pub sealed: NewGroup,
@@ -58,7 +56,7 @@ pub struct Group {
 }
 
 /// A hold.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hold {
     /// The model.
     pub model: String,
@@ -69,7 +67,7 @@ pub struct Hold {
 }
 
 /// The replicated state.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Catalog {
     /// Models by name. A removed model stays, empty, so that its numbers aren't reused.
     pub models: BTreeMap<String, Model>,

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 
 use reshard_base::{Error, Result};
-use serde::{Deserialize, Serialize};
 
 use super::{Commit, NewGroup};
 use crate::{Durability, ModelSummary, Placed, Selector, Settings, VersionInfo, limits::MAX_VERSION};
 
 /// A committed version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Version {
     /// Its description. The pins are kept in the model.
     pub info: VersionInfo,
@@ -21,7 +20,7 @@ pub struct Version {
 }
 
 /// A named series of versions.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Model {
     pub(super) name: String,
     /// Its settings.

@@ -6,17 +6,16 @@
 use std::collections::BTreeMap;
 
 use reshard_base::Stamp;
-use serde::{Deserialize, Serialize};
 
 use super::Model;
 
 /// How many numbers an era has. Those of the Nth era start at N times this, plus one.
 pub const BAND: u64 = 1_000_000_000_000;
 /// A model whose numbers are this high leaps by itself. The others then stay under 2^53, where JSON is exact.
-const OUTLIER: u64 = 1 << 52;
+pub(super) const OUTLIER: u64 = 1 << 52;
 
 /// Where the survivor's log ended when a majority was forced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fork {
     pub(super) end: Stamp,
     /// The number of the era that the force opened.
@@ -39,8 +38,8 @@ impl Fork {
 }
 
 /// The number up to which no model may commit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Floor {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Floor {
     /// No majority has been forced.
     #[default]
     None,
@@ -49,24 +48,17 @@ enum Floor {
     Watching(u64, Fork),
 }
 
-/// The numbers that may have been used and lost. This is a stored type.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The numbers that may have been used and lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Numbering {
-    floor: Floor,
+    pub(super) floor: Floor,
     /// The floors of the models that existed at a force.
-    own_floors: BTreeMap<String, u64>,
+    pub(super) own_floors: BTreeMap<String, u64>,
     /// The highest number of any model, outliers aside.
-    highest: u64,
+    pub(super) highest: u64,
 }
 
 impl Numbering {
-    /// The numbering of a catalog that has these models, and no era before.
-    pub fn of(models: &BTreeMap<String, Model>) -> Self {
-        let mut numbering = Self::default();
-        models.values().for_each(|model| numbering.note(model.latest));
-        numbering
-    }
-
     pub fn note(&mut self, number: u64) {
         if number < OUTLIER {
             self.highest = self.highest.max(number);

@@ -3,6 +3,7 @@
 
 mod catalog;
 mod data;
+pub(crate) mod manifest;
 mod patches;
 mod put;
 

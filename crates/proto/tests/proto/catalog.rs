@@ -277,7 +277,7 @@ fn the_state_stays_bounded() {
             subject.publish(PublishOptions::default()).unwrap();
             subject.retain(4).unwrap();
         }
-        (reshard_base::encode(&subject.catalog).len(), subject.catalog.layouts.len())
+        (subject.catalog.to_stored().len(), subject.catalog.layouts.len())
     };
     assert_eq!(size_after(2000..4000), size_after(4000..8000));
     assert_refused(subject.catalog.outcome(FIRST), Conflict, "too long ago");

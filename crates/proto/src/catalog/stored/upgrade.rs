@@ -1,14 +1,15 @@
-//! What data of format 1 means in the current types.
+//! What data of format 1 means in format 2.
 
 use std::collections::BTreeMap;
 
-use super as old;
-use crate::catalog::numbering::Numbering;
-use crate::{
-    Placed, PublishOptions, Selector, Settings, VersionInfo,
-    catalog::{Catalog, Change, Command, Commit, Group, Hold, Model, NewGroup, Outcome, Store, Version},
-    rejoin::Footing,
+use super::{
+    format_1 as old,
+    format_2::{
+        Catalog, Change, Command, Commit, Floor, Footing, Group, Model, NewGroup, Numbering, Placed,
+        PublishOptions, Selector, Version, VersionInfo,
+    },
 };
+use crate::catalog::numbering::OUTLIER;
 
 impl From<old::Command> for Command {
     fn from(command: old::Command) -> Self {
@@ -82,34 +83,27 @@ impl From<old::PublishOptions> for PublishOptions {
 
 impl From<old::Catalog> for Catalog {
     fn from(catalog: old::Catalog) -> Self {
-        let changes = catalog.changes.into_iter();
-        let models = upgrade_values(catalog.models);
+        let numbers = catalog.models.values().map(|model| model.latest);
+        let highest = numbers.filter(|latest| *latest < OUTLIER).max().unwrap_or(0);
         Self {
-            numbering: Numbering::of(&models),
-            models,
+            numbering: Numbering { floor: Floor::None, own_floors: BTreeMap::new(), highest },
+            models: upgrade_values(catalog.models),
             groups: upgrade_values(catalog.groups),
             layouts: catalog.layouts,
-            holds: upgrade_values(catalog.holds),
-            stores: upgrade_values(catalog.stores),
+            holds: catalog.holds,
+            stores: catalog.stores,
             revoked: catalog.revoked,
             published: catalog.published,
             last_group: catalog.last_group,
             ended_groups: catalog.ended_groups,
-            changes: changes.map(|(request, outcome)| (request, outcome.map(Into::into))).collect(),
+            changes: catalog.changes,
         }
     }
 }
 
 impl From<old::Model> for Model {
     fn from(old::Model { name, settings, latest, versions, pins, group, removed }: old::Model) -> Self {
-        let (settings, versions) = (settings.into(), upgrade_values(versions));
-        Self { name, settings, latest, versions, pins, group, removed }
-    }
-}
-
-impl From<old::Settings> for Settings {
-    fn from(old::Settings { retain, durability }: old::Settings) -> Self {
-        Self { retain, durability }
+        Self { name, settings, latest, versions: upgrade_values(versions), pins, group, removed }
     }
 }
 
@@ -129,29 +123,6 @@ impl From<old::VersionInfo> for VersionInfo {
 impl From<old::Group> for Group {
     fn from(old::Group { sealed, committed, last_version, ended }: old::Group) -> Self {
         Self { sealed: sealed.into(), committed, last_version, ended }
-    }
-}
-
-impl From<old::Hold> for Hold {
-    fn from(old::Hold { model, version, by_node }: old::Hold) -> Self {
-        Self { model, version, by_node }
-    }
-}
-
-impl From<old::Store> for Store {
-    fn from(old::Store { address, host, draining }: old::Store) -> Self {
-        Self { address, host, draining }
-    }
-}
-
-impl From<old::Outcome> for Outcome {
-    fn from(outcome: old::Outcome) -> Self {
-        match outcome {
-            old::Outcome::Done => Self::Done,
-            old::Outcome::Group(id) => Self::Group(id),
-            old::Outcome::Version(number) => Self::Version(number),
-            old::Outcome::Settings(settings) => Self::Settings(settings.into()),
-        }
     }
 }
 

@@ -1,10 +1,16 @@
 //! The bytes of commands and snapshots on a voter's disk. Each one says which format it has, since a log
 //! that an earlier release began holds both.
 
+mod convert;
+mod format_1;
+mod format_2;
+mod upgrade;
+
 use reshard_base::{Error, Result, decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{Catalog, Command, format_1};
+use self::convert::Stores;
+use super::{Catalog, Command};
 
 /// The format that this release writes.
 const FORMAT: u8 = 2;
@@ -15,24 +21,25 @@ const MARK: [u8; 2] = [0x80, 0x00];
 impl Command {
     /// The command's bytes in the log.
     pub fn to_stored(&self) -> Vec<u8> {
-        write(self)
+        write(&format_2::Command::store(self))
     }
 
     /// Reads a command of any released format.
     pub fn from_stored(bytes: &[u8]) -> Result<Self> {
-        read::<_, format_1::Command>(bytes, "a command in the catalog's log")
+        read::<format_2::Command, format_1::Command>(bytes, "a command in the catalog's log")
+            .map(Stores::load)
     }
 }
 
 impl Catalog {
     /// The catalog's bytes in a snapshot.
     pub fn to_stored(&self) -> Vec<u8> {
-        write(self)
+        write(&format_2::Catalog::store(self))
     }
 
     /// Reads a snapshot of any released format.
     pub fn from_stored(bytes: &[u8]) -> Result<Self> {
-        read::<_, format_1::Catalog>(bytes, "the catalog's snapshot")
+        read::<format_2::Catalog, format_1::Catalog>(bytes, "the catalog's snapshot").map(Stores::load)
     }
 }
 

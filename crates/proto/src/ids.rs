@@ -1,0 +1,68 @@
+//! The names of publishes, extents and holds, and the seal from which an extent's digest is made.
+//!
+//! These are frozen. Messages and files share them on purpose, since a name must be the same wherever it stands,
+//! and every committed digest is the hash of a [`Seal`]'s encoding.
+
+use std::fmt;
+
+use reshard_base::{Hash, checksum, encode};
+use reshard_plan::CHUNK_BYTES;
+use serde::{Deserialize, Serialize};
+
+/// The k-th publish of one writer group. Never reused, and known before the version's number is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PublishId {
+    /// The group, numbered by the catalog.
+    pub group: u64,
+    /// k, from 0.
+    pub sequence: u64,
+}
+
+/// One extent of one publish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ExtentId {
+    /// The publish.
+    pub publish: PublishId,
+    /// The extent's index in the layout.
+    pub index: u32,
+}
+
+impl fmt::Display for ExtentId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "extent {} of publish {}.{}", self.index, self.publish.group, self.publish.sequence)
+    }
+}
+
+/// A reader's lease on a version. The reader picks it at random, so asking twice takes one hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HoldId(pub u64);
+
+/// What an extent's bytes must be. The writer makes it, and it is kept with every copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// Whose bytes.
+    pub id: ExtentId,
+    /// How many.
+    pub len: u32,
+    /// One checksum for each chunk.
+    pub sums: Vec<u64>,
+}
+
+impl Seal {
+    /// Checksums an extent.
+    pub fn of(id: ExtentId, bytes: &[u8]) -> Self {
+        Self { id, len: bytes.len() as u32, sums: bytes.chunks(CHUNK_BYTES).map(checksum).collect() }
+    }
+
+    /// The name under which the catalog commits these bytes.
+    pub fn digest(&self) -> Hash {
+        Hash::of(&encode(self))
+    }
+
+    /// Whether `bytes` are the extent's chunks from `first_chunk` on.
+    pub fn matches(&self, first_chunk: usize, bytes: &[u8]) -> bool {
+        (first_chunk..)
+            .zip(bytes.chunks(CHUNK_BYTES))
+            .all(|(k, chunk)| self.sums.get(k) == Some(&checksum(chunk)))
+    }
+}

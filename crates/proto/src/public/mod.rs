@@ -1,0 +1,12 @@
+//! The types that users give and get. `reshard_client` exports them, and commands print them as JSON.
+//!
+//! None of them is stored. Messages carry them, so a change here also needs a new protocol version.
+
+mod health;
+mod report;
+mod timeline;
+mod version;
+
+pub use report::*;
+pub use timeline::*;
+pub use version::*;

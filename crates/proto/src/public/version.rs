@@ -1,0 +1,121 @@
+//! How users name, describe and keep versions.
+
+use std::{fmt, str::FromStr};
+
+use reshard_base::{Error, Hash, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    PublishId,
+    limits::{MAX_META_BYTES, MAX_VERSION, check_pin},
+};
+
+/// Which version a call means.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Selector {
+    /// The newest.
+    Latest,
+    /// The one with this number.
+    Number(u64),
+    /// The one with this pin.
+    Pin(String),
+    /// The newest that exists above this number, once there is one.
+    After(u64),
+}
+
+/// What a model's versions survive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Durability {
+    /// Two copies in memory: the loss of one node.
+    Memory,
+    /// Two copies synced to disk: that, and every node losing power at once.
+    #[default]
+    Disk,
+}
+
+impl FromStr for Durability {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text {
+            "disk" => Ok(Self::Disk),
+            "memory" => Ok(Self::Memory),
+            _ => Err(Error::invalid(format!("durability is \"disk\" or \"memory\", not {text:?}"))),
+        }
+    }
+}
+
+impl fmt::Display for Durability {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(if *self == Self::Disk { "disk" } else { "memory" })
+    }
+}
+
+/// A model's settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// How many of the newest versions are kept.
+    pub retain: u32,
+    /// What new versions survive.
+    pub durability: Durability,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { retain: 4, durability: Durability::Disk }
+    }
+}
+
+/// What a rank may say about the version that it publishes. Ranks that give a field must agree on it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishOptions {
+    /// A number higher than any before. The default is the next one.
+    pub version: Option<u64>,
+    /// JSON to keep with the version.
+    pub meta: Option<String>,
+    /// A pin to set in the same commit.
+    pub pin: Option<String>,
+    /// The training step. If one rank gives it, all must give the same. It need not grow.
+    pub step: Option<i64>,
+    /// Whether `pin` may be taken from another version. It is enough that one rank says so.
+    pub move_pin: bool,
+}
+
+impl PublishOptions {
+    /// Checks the fields against their limits.
+    pub fn check(&self) -> Result<()> {
+        if let Some(number) = self.version.filter(|number| !(1..=MAX_VERSION).contains(number)) {
+            return Err(Error::invalid(format!("a version number is 1 to {MAX_VERSION}, not {number}")));
+        }
+        if let Some(len) = self.meta.as_ref().map(String::len).filter(|len| *len > MAX_META_BYTES) {
+            return Err(Error::invalid(format!("meta has {len} bytes, and the limit is {MAX_META_BYTES}")));
+        }
+        self.pin.as_deref().map_or(Ok(()), check_pin)
+    }
+}
+
+/// A committed version, without its manifest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionInfo {
+    /// Its number.
+    pub number: u64,
+    /// The JSON that the writers gave.
+    pub meta: Option<String>,
+    /// The launch that published it.
+    pub run: String,
+    /// When it was committed, in Unix milliseconds on the leader's clock.
+    pub time_ms: u64,
+    /// Its pins.
+    pub pins: Vec<String>,
+    /// The size of one copy.
+    pub bytes: u64,
+    /// What it survives.
+    pub durability: Durability,
+    /// The hash of its layout.
+    pub layout: Hash,
+    /// The publish that made it.
+    pub publish: PublishId,
+    /// The training step that the writers gave.
+    pub step: Option<i64>,
+}
