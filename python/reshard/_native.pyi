@@ -9,6 +9,7 @@ __all__ = [
     "VERSION",
     "Arrays",
     "Canceller",
+    "Checked",
     "Commit",
     "Held",
     "Reader",

@@ -34,6 +34,7 @@ async fn stage_in_another_order(mut connection: Connection, version: VersionInfo
                     live: vec![1],
                     digests: Vec::new(),
                     spilled: None,
+                    is_dense: true,
                 }
             }
             _ => DataResponse::Done,

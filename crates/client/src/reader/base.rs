@@ -8,12 +8,15 @@ use std::sync::{
 use parking_lot::Mutex;
 use reshard_base::Hash;
 use reshard_plan::Sum;
-use reshard_proto::{VersionInfo, message::Basis};
+use reshard_proto::{PublishId, VersionInfo, message::Basis};
 
 use super::mirror::Mirror;
 
 /// A reader whose arrays are overwritten again within this many versions gets a mirror.
 const OVERWRITES_REMEMBERED_FOR: u32 = 8;
+/// After this many dense versions in a row, a reader stops paying for a base that nothing is patched from. The next
+/// sparse version then comes whole too.
+const DENSE_VERSIONS_TO_GIVE_UP: u32 = 4;
 
 /// Names a version by what it holds, and never by its number.
 #[derive(Clone, PartialEq, Eq)]
@@ -57,8 +60,9 @@ impl Base {
 
 /// What a reader and its staged versions share.
 pub(super) struct Standing {
-    /// Whether it keeps a base at all.
-    pub patches: bool,
+    has_deltas: bool,
+    /// How many of the last versions were dense, with no other between them, and the last of them.
+    dense_in_a_row: Mutex<(u32, Option<PublishId>)>,
     /// The number of the version that was applied last, or 0.
     pub version: AtomicU64,
     /// Whether the caller has said that it gives other arrays each time.
@@ -70,14 +74,26 @@ pub(super) struct Standing {
 }
 
 impl Standing {
-    pub fn new(patches: bool) -> Self {
+    pub fn new(has_deltas: bool) -> Self {
         Self {
-            patches,
+            has_deltas,
+            dense_in_a_row: Mutex::default(),
             version: AtomicU64::new(0),
             wants_mirror: AtomicBool::new(false),
             base: Mutex::default(),
             overwrite_counts_for: Mutex::default(),
         }
+    }
+
+    /// Whether a whole version becomes the base.
+    pub fn keeps_base(&self) -> bool {
+        self.has_deltas && self.dense_in_a_row.lock().0 < DENSE_VERSIONS_TO_GIVE_UP
+    }
+
+    pub fn note_staged(&self, publish: PublishId, is_dense: bool) {
+        let (count, last) = &mut *self.dense_in_a_row.lock();
+        let is_another = last.replace(publish) != Some(publish);
+        *count = if is_dense { count.saturating_add(is_another.into()) } else { 0 };
     }
 
     pub fn base(&self) -> Option<Arc<State>> {

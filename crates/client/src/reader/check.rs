@@ -95,7 +95,9 @@ impl<'a> Check<'a> {
 
     fn assess_whole(&self, whole: Arc<Whole>) -> Result<Work> {
         let apply = self.way_from(&whole.planned.plan, || whole.planned.apply.clone())?;
-        if self.standing.patches && self.needs_mirror() {
+        if !self.standing.keeps_base() {
+            *self.standing.base.lock() = Base::Nowhere;
+        } else if self.needs_mirror() {
             self.fill_mirror(&whole);
         }
         let view = match &self.goal {

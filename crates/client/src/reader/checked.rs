@@ -79,7 +79,7 @@ impl Checked {
 
     /// Sums the arrays that a whole version has just filled, if the next one can be patched into them.
     fn take_as_base(&self, whole: &Whole, destinations: &Destinations<'_>) {
-        let is_base = self.applies.is_some() && self.standing.patches && !self.standing.has_mirror();
+        let is_base = self.applies.is_some() && self.standing.keeps_base() && !self.standing.has_mirror();
         if is_base && let Some(plan) = self.bound.in_arrays() {
             let state = State { contents: whole.contents.clone(), sums: self.bound.sums(plan, destinations) };
             self.standing.note_written(Arc::new(state), self.was_overwritten);

@@ -26,7 +26,12 @@ use reshard_base::Result;
 use reshard_plan::{Destinations, Shard};
 use reshard_proto::{Selector, limits::check_name};
 
-use self::{base::Standing, plans::Wanted, registration::Registration, source::Source};
+use self::{
+    base::Standing,
+    plans::Wanted,
+    registration::Registration,
+    source::{Source, Supply},
+};
 pub use self::{checked::Checked, staged::Staged};
 use crate::{Store, local::NodeError};
 
@@ -91,6 +96,8 @@ impl Reader {
     async fn stage_untimed(&self, selector: &Selector, timeout: Duration) -> Result<Staged> {
         let (hold, supply) =
             self.source.stage(&self.registration, selector, &|| self.standing.base()).await?;
+        let is_dense = matches!(&supply, Supply::Whole(whole) if whole.is_dense);
+        self.standing.note_staged(hold.version.publish, is_dense);
         Ok(Staged::new(&self.source, self.standing.clone(), hold, supply, timeout))
     }
 

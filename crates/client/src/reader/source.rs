@@ -54,7 +54,7 @@ pub(super) enum Supply {
 
 /// A version as it has arrived.
 enum Arrival {
-    Whole(Contents, Arc<Planned>, Buffer),
+    Whole { contents: Contents, planned: Arc<Planned>, buffer: Buffer, is_dense: bool },
     Patches(Contents, Arc<State>, Vec<Patch>),
 }
 
@@ -95,7 +95,7 @@ impl Source {
         base: BaseNow<'_>,
     ) -> Result<(Arc<Hold>, Supply)> {
         let (hold, arrival) = self.arrive(registration, selector, base).await?;
-        self.note_arrival(matches!(arrival, Arrival::Whole(..)));
+        self.note_arrival(matches!(arrival, Arrival::Whole { .. }));
         let supply = self.verify(&hold, arrival).await?;
         Ok((hold, supply))
     }
@@ -158,8 +158,8 @@ impl Source {
     async fn verify(&self, hold: &Arc<Hold>, arrival: Arrival) -> Result<Supply> {
         let (bound, environment) = (hold.bound.clone(), &self.session().environment);
         match arrival {
-            Arrival::Whole(contents, planned, buffer) => {
-                Ok(Supply::Whole(Arc::new(Whole { contents, planned, buffer, hold: hold.clone() })))
+            Arrival::Whole { contents, planned, buffer, is_dense } => {
+                Ok(Supply::Whole(Arc::new(Whole { contents, planned, buffer, is_dense, hold: hold.clone() })))
             }
             Arrival::Patches(contents, base, pieces) => {
                 let draft =
@@ -239,7 +239,7 @@ impl Source {
                 let pieces = receive_patches(&mut held.connection, count).await?;
                 Arrival::Patches(Contents::new(&held.version, digests), base, pieces)
             }
-            (DataResponse::Staged { demand, order, buffer, live, digests, spilled }, _) => {
+            (DataResponse::Staged { demand, order, buffer, live, digests, spilled, is_dense }, _) => {
                 let descriptor = held.connection.recv_fd().await?;
                 let demand = demand
                     .or(known)
@@ -257,7 +257,7 @@ impl Source {
                     )),
                     None => Buffer::Shared(self.mappings.open(buffer, descriptor, &live)?),
                 };
-                Arrival::Whole(contents, planned, buffer)
+                Arrival::Whole { contents, planned, buffer, is_dense }
             }
             _ => return Err(unexpected_answer()),
         };
@@ -304,6 +304,7 @@ impl Source {
         let staging = stages.open(version.publish, &bound.layout, view, Need::Reader)?;
         let planned = bound.plan_for(view, || staging.plan().clone())?;
         staging.fill(hold, resolved).await?;
-        Ok(Arrival::Whole(contents, planned, Buffer::Own(staging)))
+        let is_dense = !resolved.manifest.extents.iter().any(|entry| entry.is_delta);
+        Ok(Arrival::Whole { contents, planned, buffer: Buffer::Own(staging), is_dense })
     }
 }

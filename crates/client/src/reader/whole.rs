@@ -25,6 +25,8 @@ pub(super) struct Whole {
     pub contents: Contents,
     pub planned: Arc<Planned>,
     pub buffer: Buffer,
+    /// Whether its writers sent all of it, so that no reader could have patched it.
+    pub is_dense: bool,
     /// The node lends its buffer for as long as this lasts.
     pub hold: Arc<Hold>,
 }

@@ -109,6 +109,8 @@ pub enum DataResponse {
         digests: Vec<Hash>,
         /// Each parcel's checksum, if the descriptor is of a spill file and not of memory.
         spilled: Option<Vec<u64>>,
+        /// Whether no extent of the version is stored as a delta.
+        is_dense: bool,
     },
     /// The buffers that the node may hand out again. A reader unmaps any other.
     Buffers(Vec<u64>),

@@ -139,9 +139,10 @@ impl Stager {
                     let buffer = staging.slots.space.buffer().map_or(0, |buffer| buffer.id());
                     let (live, spilled) = (model.stages.buffer_ids(), staging.spilled_sums());
                     let order = staging.plan().order();
+                    let is_dense = !step.lease.resolved.manifest.extents.iter().any(|entry| entry.is_delta);
                     reply(
                         connection,
-                        DataResponse::Staged { demand, order, buffer, live, digests, spilled },
+                        DataResponse::Staged { demand, order, buffer, live, digests, spilled, is_dense },
                         &[],
                     )
                     .await?;

@@ -175,6 +175,25 @@ async fn staged_versions_apply_in_any_order() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_reader_keeps_no_base_while_every_version_is_dense() {
+    let mut job = Job::launch(11, &[]).await;
+    let mut workers = Worker::pair(&job, cast).await;
+    let rounds = [
+        (true, Whole, true),
+        (true, Whole, true),
+        (true, Whole, false),
+        (false, Whole, true),
+        (false, Little, true),
+    ];
+    for (is_dense, cost, has_mirror) in rounds {
+        let version = if is_dense { job.dense_step().await } else { job.step().await };
+        for worker in &mut workers {
+            assert_eq!((worker.fetch(&job, version).await, worker.reader.has_mirror()), (cost, has_mirror));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_reader_without_deltas_never_patches() {
     let mut job = Job::launch(9, &[]).await;
     for _ in 2..=3 {
