@@ -1,4 +1,4 @@
-"""The runs behind docs/performance.md: `sudo python3 bench/scripts/capped.py RESHARD [CASE ...]`.
+"""Runs on capped links: `sudo python3 bench/scripts/capped.py RESHARD [CASE ...]`.
 
 Each case runs once and prints one line, with a figure for each version. Besides those in CASES, there are:
 

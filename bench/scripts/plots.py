@@ -1,4 +1,4 @@
-"""Redraws the plots of docs/performance.md from its tables. It needs matplotlib."""
+"""Redraws the plots of journal/earlier-measurements.md from its tables. It needs matplotlib."""
 
 import re
 from pathlib import Path
@@ -11,7 +11,7 @@ HOSTS_BOUND_S = 2000 * 256 * 64 * 2 * 8 / 100e6
 
 def table(heading: str) -> list[tuple[str, list[float]]]:
     """Each row of the page's table that starts with this heading: its label, and its other cells' numbers."""
-    page = (ROOT / "docs/performance.md").read_text()
+    page = (ROOT / "journal/earlier-measurements.md").read_text()
     lines = page[page.index(f"| {heading} |") :].split("\n\n")[0].splitlines()[2:]
     rows = [line.strip("| ").replace("`", "").split(" | ", 1) for line in lines]
     return [(label, [float(n) for n in re.findall(r"\d+\.\d+", rest)]) for label, rest in rows]
@@ -33,7 +33,7 @@ def plot() -> None:
     axes.set_yticks(range(len(cases)), [label for label, _ in cases])
     axes.set_xlabel("Sync time over the link bound, at 375 Mbit/s")
     figure.legend(marks, ["median", "worst", "target"], loc="outside upper right", ncols=3, frameon=False)
-    figure.savefig(ROOT / "docs/performance-bounds.png")
+    figure.savefig(ROOT / "journal/performance-bounds.png")
 
     shares, syncs = zip(*((float(share.rstrip("%")), row[0]) for share, row in table("Changed")), strict=True)
     figure, axes = plt.subplots(figsize=(8, 3.6), layout="constrained")
@@ -43,7 +43,7 @@ def plot() -> None:
     axes.set_xticks(shares, [f"{share:g}%" for share in shares])
     axes.minorticks_off()
     axes.legend(loc="center left", frameon=False)
-    figure.savefig(ROOT / "docs/performance-deltas.png")
+    figure.savefig(ROOT / "journal/performance-deltas.png")
 
     hosts, syncs = zip(*((int(n), sync) for n, row in table("Reader hosts") for sync in row), strict=True)
     figure, axes = plt.subplots(figsize=(8, 3.6), layout="constrained")
@@ -53,7 +53,7 @@ def plot() -> None:
     axes.set_xticks(sorted(set(hosts)), [str(n) for n in sorted(set(hosts))])
     axes.minorticks_off()
     axes.legend(loc="lower left", frameon=False)
-    figure.savefig(ROOT / "docs/performance-hosts.png")
+    figure.savefig(ROOT / "journal/performance-hosts.png")
 
 
 if __name__ == "__main__":
