@@ -1,12 +1,16 @@
 //! How a store cuts a delta for many stencils. See `journal/cutting-deltas.md`.
 
+mod table;
 mod window;
 
 use std::ops::Range;
 
 use reshard_base::{Error, Hash, Result};
 
-use self::window::{Runs, Taken, Window};
+use self::{
+    table::Table,
+    window::{Runs, Taken, Window},
+};
 use crate::{
     Delta, Stencil, Sum,
     changes::{
@@ -35,6 +39,7 @@ pub struct Cutter {
     lanes: Vec<(Range<usize>, usize)>,
     /// What each cut's value holds beside the change of the sum.
     hop: Sum,
+    table: Table,
     window: Window,
     taken: Taken,
     cut: Changes,
@@ -43,11 +48,14 @@ pub struct Cutter {
 /// How far the sweep has come in one piece of a stencil.
 struct Cursor<'a> {
     piece: &'a Piece,
+    /// The bytes in a lane.
+    width: u32,
     /// The piece's length, and how much of it is done.
     len: u32,
     done: u32,
-    /// The change of the sum of what is done.
+    /// The change of the sum of what windows have done, and of what a table has.
     sum: Steps,
+    column_sum: Sum,
     /// What it has taken from each window, as ranges of [`Taken::changes`].
     found: Vec<Range<usize>>,
 }
@@ -77,13 +85,13 @@ impl Cutter {
     /// Appends the loaded delta's cut for each stencil, and returns where each lies in `out`. It distrusts the
     /// stencils, and appends nothing on an error.
     ///
-    /// A call takes one pass over the delta. Its other work and memory follow the stencils' packed lengths.
+    /// A call takes a few passes over the delta. Its other work and memory follow the stencils' packed lengths.
     pub fn cut_all(&mut self, stencils: &[&Stencil], out: &mut Vec<u8>) -> Result<Vec<Range<usize>>> {
         stencils.iter().try_for_each(|stencil| self.check(stencil))?;
         let mut cursors: Vec<_> = stencils
             .iter()
             .flat_map(|stencil| stencil.pieces())
-            .map(|(_, piece)| Cursor::new(piece))
+            .map(|(width, piece)| Cursor::new(width, piece))
             .collect();
         if !self.loaded.is_empty() && self.sweep(&mut cursors).is_none() {
             return Err(Error::invalid("the index of a delta disagrees with its changes"));
@@ -92,8 +100,8 @@ impl Cutter {
         for stencil in stencils {
             let start = out.len();
             let own = cursors.split_off(..stencil.pieces().count()).expect("each piece has a cursor");
-            with_vectors!(self.window.level, |_vectors| self.collect(stencil, own));
-            let value = self.hop + own.iter().map(|cursor| cursor.sum.sum()).sum();
+            with_vectors!(self.window.level, |_vectors| self.collect(own));
+            let value = self.hop + own.iter().map(|cursor| cursor.sum.sum() + cursor.column_sum).sum();
             cut::write(&mut self.codec, &self.cut, value, out);
             places.push(start..out.len());
         }
@@ -115,13 +123,14 @@ impl Cutter {
         Ok(())
     }
 
-    /// Takes every cursor to its end, window by window. It gives `None` if one of its own checks fails.
+    /// Takes every cursor to its end, by a table or else window by window. It gives `None` if one of its own checks fails.
     fn sweep(&mut self, cursors: &mut [Cursor<'_>]) -> Option<()> {
         let shift = self.lanes.iter().map(|(_, width)| width.ilog2()).min()?;
-        let mut waiting: Vec<_> = cursors.iter_mut().collect();
+        self.taken.count = 0;
+        self.table.take(self.window.level, &self.loaded, cursors, &mut self.taken)?;
+        let mut waiting: Vec<_> = cursors.iter_mut().filter(|cursor| cursor.done < cursor.len).collect();
         waiting.sort_by_key(|cursor| cursor.piece.offset);
         let (mut waiting, mut active) = (waiting.into_iter().peekable(), Vec::new());
-        self.taken.count = 0;
         for start in (0..self.extent_len).step_by(WINDOW_BYTES as usize) {
             let end = self.extent_len.min(start + WINDOW_BYTES);
             active.extend(std::iter::from_fn(|| waiting.next_if(|cursor| cursor.piece.offset < end)));
@@ -144,13 +153,13 @@ impl Cutter {
 
     /// Joins what a stencil's cursors have found in `cut`.
     #[inline(always)]
-    fn collect(&mut self, stencil: &Stencil, cursors: &[Cursor<'_>]) {
+    fn collect(&mut self, cursors: &[Cursor<'_>]) {
         let count = cursors.iter().flat_map(|cursor| &cursor.found).map(Range::len).sum();
         self.cut.indices.resize(count, 0);
         self.cut.steps.resize(count, 0);
         let (mut at, mut first_lane) = (0, 0);
-        for ((width, _), cursor) in stencil.pieces().zip(cursors) {
-            let shift = width.ilog2();
+        for cursor in cursors {
+            let shift = cursor.width.ilog2();
             for (number, found) in cursor.found.iter().enumerate() {
                 if let Some(soon) = cursor.found.get(number + PREFETCH_WINDOWS) {
                     let soon = self.taken.changes[soon.clone()].as_ptr().cast::<u8>();
@@ -171,8 +180,9 @@ impl Cutter {
 }
 
 impl<'a> Cursor<'a> {
-    fn new(piece: &'a Piece) -> Self {
-        Self { piece, len: piece.len() as u32, done: 0, sum: Steps::default(), found: Vec::new() }
+    fn new(width: u32, piece: &'a Piece) -> Self {
+        let (sum, column_sum) = Default::default();
+        Self { piece, width, len: piece.len() as u32, done: 0, sum, column_sum, found: Vec::new() }
     }
 
     /// Advances over as many evenly spaced runs as lie before `end`, or else over a part of one run.
@@ -225,5 +235,52 @@ mod tests {
             })
             .collect();
         assert!(cuts.iter().all(|cut| cut.len() > 1000 && *cut == cuts[0]));
+    }
+
+    /// Columns that tile rows, leave gaps or overlap, between lanes of other widths.
+    fn random_columns(random: &mut fastrand::Rng, width: u32, bytes: Range<u32>) -> Vec<Stencil> {
+        let (columns, mut stencils) = (random.u32(60..200), Vec::new());
+        let rows = bytes.len() as u32 / (columns * width);
+        for most in [3, 40] {
+            let mut first = random.u32(..2);
+            while first < columns {
+                let (count, mut stencil) = (random.u32(1..=most).min(columns - first), Stencil::default());
+                for rows in [0..7, 7..rows] {
+                    let offset = bytes.start + (rows.start * columns + first) * width;
+                    let size = [rows.len() as u64, (count * width).into()];
+                    let piece = Piece::new(offset.into(), &size, &[(columns * width).into(), 1]);
+                    stencil.gathers[2 - width.ilog2() as usize].push(piece);
+                }
+                stencils.push(stencil);
+                first += count + random.u32(..8) / 7;
+            }
+        }
+        stencils
+    }
+
+    /// A stencil that is cut alone has too few runs for a table.
+    #[test]
+    fn tables_give_the_same_cuts_as_windows() {
+        const BYTES: u32 = 40_000;
+        let lanes = Lanes::from_runs([4, 2, 1].map(|width| (width, BYTES as usize)));
+        for (seed, level) in (0..20).flat_map(|seed| Level::all().map(move |level| (seed, level))) {
+            let (mut random, mut old) = (fastrand::Rng::with_seed(seed), vec![0; 3 * BYTES as usize]);
+            random.fill(&mut old);
+            let mut new = old.clone();
+            (0..old.len() / 25).for_each(|_| new[random.usize(..old.len())] = random.u8(..));
+            let mut cutter = Cutter::default();
+            cutter.window.level = level;
+            cutter.load(&Delta::parse(&changes::encode(&lanes, &old, &new).unwrap()).unwrap()).unwrap();
+            for (width, start) in [(4, 0), (2, BYTES), (1, 2 * BYTES)] {
+                let (stencils, mut all) = (random_columns(&mut random, width, start..start + BYTES), vec![]);
+                let places = cutter.cut_all(&Vec::from_iter(&stencils), &mut all).unwrap();
+                assert!(cutter.table.take_use(), "seed {seed} made no table");
+                for (stencil, place) in stencils.iter().zip(places) {
+                    let mut alone = Vec::new();
+                    cutter.cut(stencil, &mut alone).unwrap();
+                    assert!(!cutter.table.take_use() && alone == all[place], "seed {seed}, {stencil:?}");
+                }
+            }
+        }
     }
 }

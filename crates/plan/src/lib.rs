@@ -21,6 +21,7 @@ mod cut;
 mod cutter;
 mod declaration;
 mod demand;
+mod divisor;
 mod dtype;
 mod gather;
 mod kernel;

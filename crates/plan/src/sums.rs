@@ -134,7 +134,13 @@ impl Steps {
     /// What a step changes at a byte offset.
     #[inline(always)]
     pub fn of(step: i64, offset: u32) -> Self {
-        Self(i128::from(step) * i128::from(Key::at(offset).0 as i64))
+        Self::keyed(step, Key::at(offset))
+    }
+
+    /// What a step changes at the offset of this key.
+    #[inline(always)]
+    pub fn keyed(step: i64, key: Key) -> Self {
+        Self(i128::from(step) * i128::from(key.0 as i64))
     }
 
     pub fn sum(self) -> Sum {

@@ -76,11 +76,21 @@ fn digest(state: u8) -> Hash {
 
 #[test]
 fn stencils_that_are_cut_together_each_get_their_changes() {
+    cut_and_patch(&[(0, 700), (0, 1), (699, 1), (5, 33), (20, 34), (100, 534), (5, 33)]);
+}
+
+#[test]
+fn stencils_that_tile_rows_each_get_their_changes() {
+    let tiles = |count| (0..700).step_by(count as usize).map(move |at| (at, count));
+    cut_and_patch(&Vec::from_iter(tiles(7).chain(tiles(175)).chain([(5, 33), (0, 700)])));
+}
+
+/// Each view has a first column and a number of columns.
+fn cut_and_patch(views: &[(u64, u64)]) {
     let rig = Rig::new();
-    let plans = [(0, 700), (0, 1), (699, 1), (5, 33), (20, 34), (100, 534), (5, 33)]
-        .map(|(at, count)| rig.plan(at, count));
+    let plans = Vec::from_iter(views.iter().map(|&(at, count)| rig.plan(at, count)));
     let (mut cutter, mut out) = (rig.cutter(0, Hash::default(), Hash::default()), vec![7]);
-    let places = cutter.cut_all(&plans.each_ref().map(|plan| plan.stencil(0)), &mut out).unwrap();
+    let places = cutter.cut_all(&Vec::from_iter(plans.iter().map(|plan| plan.stencil(0))), &mut out).unwrap();
     assert_eq!(places.len(), plans.len());
     for (plan, place) in plans.iter().zip(places) {
         let (mut mirror, new, cut) = (rig.packed(plan, 0), rig.packed(plan, 1), &out[place]);

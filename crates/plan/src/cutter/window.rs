@@ -23,6 +23,11 @@ pub(super) struct Change(i64);
 
 impl Change {
     #[inline(always)]
+    pub fn new(offset: u32, step: i64) -> Self {
+        Self(step << OFFSET_BITS | i64::from(offset))
+    }
+
+    #[inline(always)]
     pub fn offset(self) -> u32 {
         self.0 as u32 % (1 << OFFSET_BITS)
     }
@@ -107,7 +112,7 @@ impl Window {
             let (offset, step) = (offsets[index], steps[index]);
             let lane = (offset - bytes.start) >> shift;
             bitmap[(lane / WORD_LANES) as usize].bits |= 1 << (lane % WORD_LANES);
-            changes[index] = Change(step << OFFSET_BITS | i64::from(offset));
+            changes[index] = Change::new(offset, step);
             gaps[index] = Gap { first, width: offset - first, before };
             first = offset + 1;
             before += Steps::of(step, offset);
