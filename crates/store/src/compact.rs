@@ -25,7 +25,8 @@ use super::{
 
 /// How many deltas lie between two marks, if they are short.
 const CHAIN_LENGTH: u32 = 32;
-/// And the fewest. Long deltas have marks closer together, so that they never add up to much more than their base.
+/// The fewest deltas between two marks. Long deltas have marks closer together, so that they never add up to much
+/// more than their base.
 const MIN_CHAIN_LENGTH: u32 = 4;
 /// A chain with this many deltas takes no more until it is folded.
 pub(super) const MAX_CHAIN_LENGTH: usize = 2 * CHAIN_LENGTH as usize;

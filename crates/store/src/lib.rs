@@ -59,6 +59,7 @@ use reshard_proto::{
 use reshard_session::serve::Failure;
 use reshard_session::{Environment, outlet::Outlet};
 use tokio::sync::{Semaphore, watch};
+use tokio_util::task::TaskTracker;
 
 /// How many parcels are packed or read from the disk at a time, which bounds their scratch memory.
 const CUTS_AT_ONCE: usize = 32;
@@ -88,8 +89,8 @@ pub struct Store {
     delta_pool: Arc<Pool>,
     scratch: Arc<Pool>,
     admission: admission::Admission,
-    /// Has a clone for each extent that has memory and isn't saved yet.
-    arrivals: Arc<()>,
+    /// Has a token out for each extent that has memory and isn't saved yet.
+    arrivals: TaskTracker,
     cuts: Semaphore,
     patch_cuts: patches::Cuts,
     reading: read::Permits,
@@ -134,7 +135,7 @@ impl Store {
             watches_the_machine: false.into(),
             scratch: cut::scratch_pool(),
             admission: Default::default(),
-            arrivals: Arc::default(),
+            arrivals: TaskTracker::new(),
             cuts: Semaphore::new(CUTS_AT_ONCE),
             reading: Default::default(),
             delta_writes: Semaphore::new(deltas::DELTAS_WRITTEN_AT_ONCE),

@@ -11,6 +11,7 @@ use reshard_proto::{
     salvage::{Remains, recover_seal},
 };
 use reshard_session::expect;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::{
     ExtentCopy, Store,
@@ -99,7 +100,7 @@ impl Store {
     pub(super) async fn keep_mended(
         self: &Arc<Self>,
         copy: Arc<ExtentCopy>,
-        counted: Arc<()>,
+        counted: TaskTrackerToken,
         durability: Durability,
         is_pieced: bool,
     ) -> Result<()> {

@@ -19,6 +19,7 @@ use reshard_session::{
     serve::{Failure, Served, reply, working},
 };
 use tokio::time::{Instant, sleep};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::{ExtentCopy, Store, header::DeltaFrame, settle::Check};
 
@@ -32,8 +33,8 @@ pub(super) const PUBLISHES_CACHED: u64 = 2;
 /// The memory of an extent that isn't saved yet.
 pub(super) struct Arrival {
     pub buffer: Buffer,
-    /// A clone of [`Store::arrivals`].
-    pub counted: Arc<()>,
+    /// Counts it among [`Store::arrivals`].
+    pub counted: TaskTrackerToken,
 }
 
 /// An extent that a writer offers.
@@ -160,7 +161,7 @@ impl Store {
         let began = Instant::now();
         let mut give_up = began + WAIT_FOR_MEMORY;
         loop {
-            if Arc::strong_count(&self.arrivals) > 1 {
+            if !self.arrivals.is_empty() {
                 give_up = (Instant::now() + WAIT_FOR_MEMORY).min(began + STORE_MEMORY_WAIT);
             }
             match self.take_memory(pool, len) {
@@ -172,9 +173,13 @@ impl Store {
 
     fn take_memory(&self, pool: &Arc<Pool>, len: usize) -> Result<Arrival> {
         loop {
-            match pool.take(len) {
-                Err(_) if self.index.lock().evict_one() => {}
-                buffer => return Ok(Arrival { buffer: buffer?, counted: self.arrivals.clone() }),
+            let full = match pool.take(len) {
+                Ok(buffer) => return Ok(Arrival { buffer, counted: self.arrivals.token() }),
+                Err(full) => full,
+            };
+            let has_evicted = self.index.lock().evict_one();
+            if !has_evicted {
+                return Err(full);
             }
         }
     }
@@ -195,7 +200,7 @@ impl Store {
     pub(super) async fn keep_listed(
         self: &Arc<Self>,
         copy: Arc<ExtentCopy>,
-        counted: Arc<()>,
+        counted: TaskTrackerToken,
         durability: Durability,
     ) -> Result<()> {
         let list = |store: &Self, copy: Arc<ExtentCopy>| {

@@ -37,7 +37,9 @@ impl Wanted {
 
     /// Crosses one off, if any of this length is wanted.
     fn take(&mut self, len: usize) -> bool {
-        self.0.get_mut(&len).filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+        let Some(count @ 1..) = self.0.get_mut(&len) else { return false };
+        *count -= 1;
+        true
     }
 
     fn lens(&self) -> impl Iterator<Item = usize> {
