@@ -39,6 +39,9 @@ impl Run<'_> {
         self.slowest_recovery = self.slowest_recovery.max(began.elapsed());
         if recovered {
             self.recorder.write(since, Event::Repaired)?;
+        } else {
+            // The run ends here, so this is the last chance to see whether bytes are lost.
+            self.survey()?;
         }
         Ok(recovered)
     }
