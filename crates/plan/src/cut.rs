@@ -7,7 +7,10 @@ use reshard_base::Result;
 
 use crate::{
     Stencil, Sum,
-    changes::{Changes, ListCodec},
+    changes::{
+        Changes, ListCodec,
+        vectors::{Level, Vectors, with_vectors},
+    },
     codec,
     stencil::WIDTHS,
 };
@@ -23,6 +26,7 @@ pub(crate) fn write(codec: &mut ListCodec, changes: &Changes, value: Sum, out: &
 
 /// Reads a cut, distrusting it, and returns its value. The changes' indices become packed byte offsets.
 pub(crate) fn read(
+    level: Level,
     codec: &mut ListCodec,
     mut cut: &[u8],
     stencil: &Stencil,
@@ -32,11 +36,9 @@ pub(crate) fn read(
     let (mut indices, mut steps) = (&mut changes.indices[..], &changes.steps[..]);
     for section in stencil.sections() {
         let count = indices.partition_point(|&lane| lane < section.first_lane + section.lanes);
-        for index in indices.split_off_mut(..count).expect("they were counted") {
-            *index = section.first_byte + (*index - section.first_lane) * section.width;
-        }
+        let indices = indices.split_off_mut(..count).expect("they were counted");
         let steps = steps.split_off(..count).expect("each index has a step");
-        let bits = steps.iter().fold(0, |bits, step| bits | step.unsigned_abs());
+        let bits = with_vectors!(level, |_vectors| section.locate(indices, steps));
         codec::ensure(bits >> (8 * section.width) == 0, WHAT, "a step is too large for its element")?;
     }
     if cut.is_empty() {
@@ -53,6 +55,21 @@ pub(crate) struct Section {
     pub first_lane: u32,
     pub first_byte: u32,
     pub lanes: u32,
+}
+
+impl Section {
+    /// Turns its lanes' indices into packed byte offsets, and returns all the bits of the steps' magnitudes.
+    #[inline(always)]
+    fn locate(self, indices: &mut [u32], steps: &[i64]) -> u64 {
+        for index in indices {
+            *index = self.first_byte + (*index - self.first_lane) * self.width;
+        }
+        let mut bits = 0;
+        for step in steps {
+            bits |= step.unsigned_abs();
+        }
+        bits
+    }
 }
 
 impl Stencil {

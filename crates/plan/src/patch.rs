@@ -1,5 +1,6 @@
 //! The reader's side of deltas: checking its arrays, and patching them in place.
 
+mod keys;
 mod memory;
 mod parts;
 mod placing;
@@ -9,16 +10,16 @@ use std::{cell::RefCell, ops::Range, sync::Arc};
 use reshard_base::{Error, Hash, Result};
 
 use self::{
+    keys::BoxKeys,
     memory::{Boxes, Home},
     parts::{Holder, Holders, Part},
-    placing::Placer,
 };
 use crate::{
     Destinations, Layout, Plan, Stencil, Sum, View,
     arrays::Arrays,
     changes::{Changes, ListCodec, vectors::Level},
     cut,
-    sums::{Corner, Steps, Summer},
+    sums::{Corner, Summer},
     transfer::Forms,
 };
 
@@ -49,6 +50,7 @@ struct Scratch {
     level: Level,
     codec: ListCodec,
     changes: Changes,
+    keys: BoxKeys,
     summer: Summer,
     corners: Vec<Corner>,
 }
@@ -152,9 +154,11 @@ impl PatchPlan {
     ) -> Result<Sum> {
         let (mut promised, mut placed) = (Sum::of_digest(from) - Sum::of_digest(to), Sum::default());
         for cut in cuts {
-            SCRATCH.with_borrow_mut(|Scratch { level, codec, changes, .. }| {
-                promised += cut::read(codec, cut.as_ref(), self.stencil(piece), changes)?;
-                placed += self.sum_of_changes(*level, &self.pieces[piece], changes);
+            SCRATCH.with_borrow_mut(|Scratch { level, codec, changes, keys, .. }| {
+                promised += cut::read(*level, codec, cut.as_ref(), self.stencil(piece), changes)?;
+                for part in self.pieces[piece].parts.iter().filter(|_| !changes.is_empty()) {
+                    placed += keys.sum(*level, part, &self.holders[part.holders.clone()], changes);
+                }
                 Ok::<_, Error>(())
             })?;
         }
@@ -165,19 +169,6 @@ impl PatchPlan {
             )));
         }
         Ok(placed)
-    }
-
-    fn sum_of_changes(&self, level: Level, piece: &Piece, changes: &Changes) -> Sum {
-        let mut steps = Steps::default();
-        for part in piece.parts.iter().filter(|_| !changes.is_empty()) {
-            let holders = &self.holders[part.holders.clone()];
-            let placer =
-                Placer::new(level, part, 0..holders.len(), part.axes.iter().map(|axis| axis.extent as isize));
-            placer.place(changes, |number, within, step| {
-                steps += Steps::of(step, part.extent_of(holders[number]) + within as u32);
-            });
-        }
-        steps.sum()
     }
 
     /// Divides the destinations into one writer for each piece, in order. Threads may share them out.
@@ -223,7 +214,7 @@ impl PieceWriter<'_> {
 
     fn add(&mut self, cut: &[u8], is_undoing: bool) {
         SCRATCH.with_borrow_mut(|Scratch { codec, changes, corners, level, .. }| {
-            cut::read(codec, cut, &self.piece.stencil, changes).expect("the cut was verified");
+            cut::read(*level, codec, cut, &self.piece.stencil, changes).expect("the cut was verified");
             if is_undoing {
                 changes.steps.iter_mut().for_each(|step| *step = -*step);
             }

@@ -52,7 +52,8 @@ pub(crate) struct Products {
 #[repr(C, packed(8))]
 pub(crate) struct Steps(i128);
 
-const _: () = assert!(u32::BITS + PRIME.ilog2() + 1 + MAX_EXTENT_BYTES.ilog2() < i128::BITS);
+// The magnitude of its upper half stays below the prime.
+const _: () = assert!(u32::BITS + MAX_EXTENT_BYTES.ilog2() < u64::BITS);
 
 /// Divides by 2^64 modulo the prime. The upper half of `value` must be below the prime.
 #[inline(always)]
@@ -76,6 +77,8 @@ static HIGH_KEYS: [Key; MAX_EXTENT_BYTES >> LOW_BITS] =
     LOW_KEYS[(1 << LOW_BITS) - 1].times(BYTE_KEY).powers();
 
 impl Key {
+    /// Stands for a place that adds nothing to a sum.
+    pub const NONE: Self = Self(0);
     /// The key of offset zero.
     const ONE: Self = Self(((1u128 << 64) % PRIME as u128) as u64);
     /// The key of offset 8, which is 2^64.
@@ -143,9 +146,11 @@ impl Steps {
         Self(i128::from(step) * i128::from(key.0 as i64))
     }
 
+    #[inline(always)]
     pub fn sum(self) -> Sum {
-        let magnitude = Products { low: { self.0 }.unsigned_abs(), high: 0 }.sum();
-        if self.0 < 0 { -magnitude } else { magnitude }
+        // A multiple of the prime makes the upper half positive, with no branch on its sign.
+        let upper = ((self.0 >> 64) as i64 + (PRIME as i64 & (self.0 >> 127) as i64)) as u64;
+        Sum(reduce(u128::from(upper) << 64 | u128::from(self.0 as u64)))
     }
 }
 

@@ -130,6 +130,53 @@ fn a_miscut_is_refused() {
     plan.verify(0, &[&cut[..], &[0]].concat()).unwrap_err();
 }
 
+/// Many small tensors make a reader keep the keys within a box. Its arrays each hold only a part of a box.
+#[test]
+fn cuts_of_many_alike_boxes_are_verified_exactly() {
+    let (mut random, mut codec, mut changes) = (Rng::with_seed(1), ListCodec::default(), Changes::default());
+    for dtype in [DType::U8, DType::BF16, DType::F32, DType::F64] {
+        // The boxes differ only in their rows' distance in the extent.
+        for width in [30, 31] {
+            let shards = |start, count| {
+                (0..40).map(move |name| {
+                    Shard::part(format!("t.{name}"), dtype, &[12, width], &[0, start], &[12, count])
+                })
+            };
+            let layout = common::seal(&[shards(0, width).collect()], &[], MAX_EXTENT_BYTES).unwrap();
+            let own = Vec::from_iter(shards(3, 9).chain(shards(12, 11)));
+            let (plan, view) =
+                (Plan::new(&layout, &Demand::of(&own).unwrap()), View::bind(&layout, &own).unwrap());
+            let mut old = vec![0; layout.extent(0).len as usize];
+            random.fill(&mut old);
+            let mut new = old.clone();
+            (0..old.len() / dtype.size() / 7).for_each(|_| new[random.usize(..old.len())] = random.u8(..));
+            let (delta, mut cutter) =
+                (changes::encode(&layout.lanes(0), &old, &new).unwrap(), Cutter::default());
+            cutter.load(&Delta::parse(&delta).unwrap()).unwrap();
+            for plan in
+                [PatchPlan::in_arrays(&layout, &plan, &view).unwrap(), PatchPlan::in_mirror(&layout, &plan)]
+            {
+                let (stencil, mut cut) = (plan.stencil(0), Vec::new());
+                let [before, after] = [&old, &new].map(|state| {
+                    let mut packed = vec![0; stencil.bytes() as usize];
+                    stencil.pack_window(state, 0, &mut packed);
+                    stencil.sum(&packed)
+                });
+                cutter.cut(stencil, &mut cut).unwrap();
+                assert_eq!(plan.verify(0, &cut), Ok(after - before));
+                let mut value = &cut[..];
+                codec.decode(&mut value, u32::MAX, &mut changes).unwrap();
+                for at in 0..changes.len() {
+                    let (mut steps, mut miscut) = (changes.steps.clone(), Vec::new());
+                    steps[at] *= -1;
+                    codec.encode(&changes.indices, &steps, &mut miscut);
+                    plan.verify(0, &[&miscut, value].concat()).unwrap_err();
+                }
+            }
+        }
+    }
+}
+
 #[test]
 fn only_an_unbroken_path_of_cuts_is_accepted() {
     let rig = Rig::new();
