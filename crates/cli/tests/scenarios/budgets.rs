@@ -169,6 +169,30 @@ async fn a_store_with_little_memory_serves_from_its_disk() {
 }
 
 /// The most that any node has.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_gives_back_the_memory_of_a_crowd_of_holds() {
+    const HOLDS: usize = 1500;
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &[]).await;
+    rig.publish(&weights(1)).await.unwrap();
+    let (store, resident) = (rig.client_on(2).await, || rig.usage(2).resident_bytes);
+    let hold = async || store.hold(MODEL, Selector::Latest, WAIT).await.unwrap();
+    drop(hold().await);
+    let before = resident();
+
+    let mut crowd = Vec::new();
+    for _ in 0..HOLDS {
+        crowd.push(hold().await);
+    }
+    // A few stay, among the others' freed memory, so that the heap can't simply shrink from its top.
+    let staying: Vec<_> = (0..10).map(|tenth| crowd.remove(HOLDS - 1 - tenth * HOLDS / 10)).collect();
+    let growth = resident() - before;
+    assert!(growth > 8 * MIB, "the holds took only {growth} bytes, too few to judge by");
+    drop(crowd);
+    until("most of the holds' memory is back", async || resident() < before + growth / 4).await;
+    println!("{before} bytes before, {growth} more with the holds, and {} after", resident());
+    drop(staying);
+}
+
 #[derive(Debug, Default)]
 struct Footprint {
     buffer_bytes: u64,
