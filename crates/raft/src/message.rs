@@ -103,3 +103,25 @@ impl Status {
         self.last_log_id.filter(|end| !self.suspect && leader.node_id == self.id && end.leader_id == leader)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::raft::{SnapshotResponse, TransferLeaderResponse};
+    use reshard_golden::Golden;
+
+    use super::*;
+
+    /// Most of these types are openraft's, so a new release of it can change the wire too.
+    #[test]
+    fn the_wire_is_that_of_its_protocol_version() {
+        Golden::default()
+            .message::<Envelope>("Envelope")
+            .message::<Result<Account>>("Account")
+            .message::<Result<Appended>>("Appended")
+            .message::<Result<SnapshotResponse<Types>>>("SnapshotResponse")
+            .message::<Result<Ballot>>("Ballot")
+            .message::<Result<TransferLeaderResponse<Types>>>("TransferLeaderResponse")
+            .message::<Result<()>>("Joined")
+            .check_wire(reshard_net::PROTOCOL_VERSION);
+    }
+}

@@ -127,3 +127,13 @@ async fn a_proxy_that_ends_tls_cannot_pass_the_proof_on() {
     assert_not_genuine(served);
     assert_not_genuine(opened);
 }
+
+#[test]
+fn the_wire_is_that_of_its_protocol_version() {
+    reshard_golden::Golden::default()
+        .message::<Hello>("Hello")
+        .message::<Welcome>("Welcome")
+        .message::<Proof>("Proof")
+        .message::<Result<Proof, Refusal>>("Verdict")
+        .check_wire(PROTOCOL_VERSION);
+}

@@ -60,3 +60,20 @@ where
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use reshard_golden::Golden;
+
+    use super::*;
+
+    /// The fixtures pin what stored bytes mean. This also pins the variants that no fixture has.
+    #[test]
+    fn format_2_keeps_every_variant_and_field() {
+        let advice = "A stored type has changed. Add a format 3 instead, unless format 2 is unreleased";
+        Golden::default()
+            .message::<format_2::Command>("Command")
+            .message::<format_2::Catalog>("Catalog")
+            .check("format-2.txt", advice);
+    }
+}

@@ -1,0 +1,25 @@
+//! The bytes of every message on the catalog's and the data's lanes.
+
+use reshard_base::Result;
+use reshard_golden::Golden;
+use reshard_net::PROTOCOL_VERSION;
+use reshard_plan::{DType, Demand, Shard};
+use reshard_proto::message::{Body, CatalogRequest, CatalogResponse, DataRequest, DataResponse, Patch};
+use reshard_session::{CatalogCall, CatalogReply};
+
+#[test]
+fn the_wire_is_that_of_its_protocol_version() {
+    let demand = Demand::of(&[Shard::part("w", DType::U8, &[4, 6], &[1, 2], &[2, 3])]).unwrap();
+    Golden::default()
+        .with("view", &demand)
+        .with("demand", &demand)
+        .message::<CatalogRequest>("CatalogRequest")
+        .message::<Result<CatalogResponse>>("CatalogResponse")
+        .message::<DataRequest>("DataRequest")
+        .message::<Result<DataResponse>>("DataResponse")
+        .message::<Body>("Body")
+        .message::<Vec<Patch>>("Patches")
+        .message::<CatalogCall>("CatalogCall")
+        .message::<CatalogReply>("CatalogReply")
+        .check_wire(PROTOCOL_VERSION);
+}
