@@ -17,7 +17,13 @@ use crate::{
 };
 
 /// How many changes ahead of the one that is written an element is asked for.
-const PREFETCH_CHANGES: usize = 64;
+const PREFETCH_CHANGES: usize = 128;
+/// Before that, each page of a box is touched, so that its address is translated in time. That happens about so
+/// many bytes ahead, but at most so many boxes, and only for boxes that span no more than this.
+const TOUCH_AHEAD_BYTES: usize = 16 << 10;
+const MAX_TOUCH_AHEAD_BOXES: usize = 8;
+const MAX_TOUCHED_BYTES: usize = 64 << 10;
+const PAGE_BYTES: usize = 4096;
 
 /// Those of a part's boxes that follow one another, in arrays with the same strides.
 pub(super) struct Boxes<'a> {
@@ -118,7 +124,15 @@ impl Boxes<'_> {
         let (mut ring, mut count) = ([(std::ptr::null_mut(), 0); PREFETCH_CHANGES], 0);
         // SAFETY: the placer gives only offsets within the boxes, and a lane that starts in one ends in it.
         let add = |(lane, step)| unsafe { add_step::<WIDTH>(lane, step) };
+        let (span, mut entered) = (self.span().filter(|&span| span <= MAX_TOUCHED_BYTES), usize::MAX);
+        let ahead = span.map(|span| (span, (TOUCH_AHEAD_BYTES / span).clamp(1, MAX_TOUCH_AHEAD_BOXES)));
         placer.place(changes, |number, within, step| {
+            if let Some((span, boxes)) = ahead
+                && number != entered
+            {
+                entered = number;
+                self.touch(number + boxes, span);
+            }
             let lane = self.corners[number].memory.wrapping_offset(within);
             kernel::prefetch(lane);
             let oldest =
@@ -129,6 +143,27 @@ impl Boxes<'_> {
             count += 1;
         });
         (count.saturating_sub(PREFETCH_CHANGES)..count).for_each(|index| add(ring[index % PREFETCH_CHANGES]));
+    }
+
+    /// The bytes from a box's corner to its end, unless it runs backwards.
+    fn span(&self) -> Option<usize> {
+        self.part.axes.iter().zip(&self.strides).try_fold(
+            self.part.element_bytes as usize,
+            |span, (axis, &stride)| {
+                span.checked_add(usize::try_from(stride.checked_mul(axis.count as isize - 1)?).ok()?)
+            },
+        )
+    }
+
+    /// Asks for a line in each page of a box, if there is one with this number.
+    #[inline(always)]
+    fn touch(&self, number: usize, span: usize) {
+        if let Some(corner) = self.corners.get(number) {
+            for offset in (0..span).step_by(PAGE_BYTES) {
+                kernel::prefetch(corner.memory.wrapping_add(offset));
+            }
+            kernel::prefetch(corner.memory.wrapping_add(span - 1));
+        }
     }
 
     /// Copies the boxes from the piece's packed bytes.
