@@ -3,8 +3,10 @@
 use std::{fs, io, path::PathBuf, time::Duration};
 
 use reshard_base::checksum;
+use reshard_net::{Endpoint, Url};
 use reshard_plan::{Lanes, changes};
 use reshard_proto::{Seal, chain::Link};
+use reshard_session::Session;
 use tempfile::TempDir;
 use tokio::time::sleep;
 
@@ -185,6 +187,18 @@ async fn compaction_folds_up_to_the_oldest_live_version_and_never_the_newest() {
         let recent = rig.store.deltas_since(state(40).id, state(40).digest, state(32).id.publish).await;
         assert_eq!(recent.unwrap().map(|deltas| deltas.len()), Some(8));
     }
+}
+
+#[tokio::test]
+async fn a_chain_at_the_hard_limit_is_folded_before_it_takes_a_delta() {
+    let last = compact::MAX_CHAIN_LENGTH as u64;
+    let rig = Rig::with_chain(last).await;
+    // No holder is named, so nothing connects.
+    let url = Url::from_secret(vec!["127.0.0.1:1".into()], true, b"a secret for this test");
+    let session = Session::new(Endpoint::new(&url).unwrap(), true, None);
+    let link = Link { seal: seal(last + 1), parent: state(last), count: 0, len: 0, sum: 0 };
+    let footing = rig.store.footing(&session, &link, &[], Durability::Disk).await.unwrap().unwrap();
+    assert_eq!(footing.deltas.len(), index::RECENT_DELTAS);
 }
 
 #[tokio::test]
