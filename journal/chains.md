@@ -36,7 +36,7 @@ The catalog knows nothing of this. `rm`, pins and holds only change what is list
 | A put anchors its parent while it works. | The parent's version may be freed, or was never listed here, while its chain is being handed over. |
 | A file never counts on top of a copy that is only in memory. | Repairing a version of memory durability would make a later one on the disk look safe. |
 | The link is in the file twice. | A seal follows from an extent's bytes, but not from a delta's. Two lost headers would lose every later version. |
-| Recent deltas stay only while their group is open. | The first version kept eight behind any listed extent for ever. The simulation reported them as files that are never deleted. |
+| Recent deltas stay only while their group is open. | A finished run, or an old pin, would keep eight deltas for ever that nothing rests on. |
 
 ## Mending
 

@@ -58,6 +58,12 @@ impl Audit {
 }
 
 impl Store {
+    /// [`Audit::parents`] for the deltas that are only in memory.
+    pub fn parents_in_memory(&self) -> Vec<(ExtentId, ExtentId)> {
+        let unsaved = self.copies().into_iter().filter(|copy| !copy.is_on_disk());
+        unsaved.filter_map(|copy| Some((copy.seal.id, copy.parent()?.id))).collect()
+    }
+
     /// The sound copies that a crash would take, with their digests.
     pub fn only_in_memory(&self) -> Vec<(ExtentId, Hash)> {
         let index = self.index.lock();

@@ -20,6 +20,10 @@ const NEW: &[u8] = b"the extent's bytes, as they werE";
 
 static FOLDER: LazyLock<tempfile::TempDir> = LazyLock::new(|| tempfile::tempdir_in("/dev/shm").unwrap());
 
+/// The audit starts no task, but its environment must belong to a runtime.
+static RUNTIME: LazyLock<tokio::runtime::Runtime> =
+    LazyLock::new(|| tokio::runtime::Builder::new_current_thread().build().unwrap());
+
 fn seal(sequence: u64, bytes: &[u8]) -> Seal {
     Seal::of(ExtentId { publish: PublishId { group: 1, sequence }, index: 3 }, bytes)
 }
@@ -55,6 +59,7 @@ fn seeds() -> [Vec<u8>; 4] {
 
 libfuzzer_sys::fuzz_target!(init: seed(seeds()), |data: &[u8]| {
     let (good_body, (fields, body)) = (delta_file(&good_delta()).1, delta_file(data));
+    let _runtime = RUNTIME.enter();
     let lost_header = [&[0; HEADER_BYTES][..], data].concat();
     for suspect in [file(data, NEW), file(data, &good_body), file(&fields, &body), lost_header] {
         fs::write(FOLDER.path().join("0.extent"), file(&whole_fields(0, OLD), OLD)).unwrap();

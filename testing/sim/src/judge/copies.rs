@@ -116,8 +116,9 @@ fn audit_of(disk: Disk) -> Audit {
 pub(super) fn unlisted_file(machine: usize) -> Option<String> {
     let (has, audit) = (inventory(machine)?, audit(machine));
     let mut needed: BTreeSet<_> = has.sound.iter().chain(has.damaged.iter()).collect();
+    let in_memory = world().node(machine)?.store.as_ref()?.parents_in_memory();
     // A parent is of a lower publish than its child, so one pass downwards finds all ancestors.
-    for (child, parent) in audit.parents.iter().collect::<BTreeSet<_>>().into_iter().rev() {
+    for (child, parent) in audit.parents.iter().chain(&in_memory).collect::<BTreeSet<_>>().into_iter().rev() {
         if needed.contains(child) {
             needed.insert(*parent);
         }
