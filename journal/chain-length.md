@@ -37,6 +37,9 @@ A host that joins late would be served faster by 16.
 No one length suits both tables. So a chain's period is the largest power of two, from 4 to 32, whose deltas add up to no more
 than the extent. That gives the bold rows.
 
+A benchmark of a 280 MB model with 2% changed bore the row out. Versions 2 to 42 wrote 4.2% of two copies on average and
+11.4% at worst, and used at most 1.26 times two copies. Version 1 used 1.95 times, since stores this small still prepare spares.
+
 ## When, and at which version
 
 | Option | Result |
