@@ -171,7 +171,7 @@ const _: () = {
 /// unannounced at the end delays the sync.
 pub const ANNOUNCE_DELTAS_WITHIN: Duration = Duration::from_millis(80);
 /// How long a relay that has some of the patches that it is asked for waits for the rest.
-pub const PATCHES_GATHER_FOR: Duration = Duration::from_millis(20);
+pub const PATCHES_GATHER_FOR: Duration = Duration::from_millis(8);
 /// A source of patches that has requests and answers none for this long loses its extents to the next.
 pub const PATCH_SOURCE_SLOW_AFTER: Duration = Duration::from_secs(1);
 /// How long a store's cuts, and its cutters' memory, outlast the last request for them.

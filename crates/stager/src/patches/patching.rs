@@ -25,6 +25,9 @@ use crate::{
     repairs::{Progress, await_completion},
 };
 
+/// An answer to another host takes no more bundles once it has this many bytes.
+const RELAYED_BYTES: u64 = 1 << 20;
+
 /// One view's patches.
 pub struct ViewPatches {
     /// The byte order of the view's plan.
@@ -133,8 +136,15 @@ impl Patching {
         if let Some(reason) = shelf.given_up {
             return Err(Error::unavailable(format!("this host takes the version whole: {reason}")));
         }
+        let mut bytes = 0;
+        let has_room = |bundle: &&Bundle| {
+            let before = bytes;
+            bytes += bundle.bytes();
+            before < RELAYED_BYTES
+        };
+        let here = asked.iter().filter_map(|extent| Some(&shelf.bundles.get(extent)?.1));
         Ok(Bundles {
-            found: asked.iter().filter_map(|extent| Some(shelf.bundles.get(extent)?.1.clone())).collect(),
+            found: here.take_while(has_room).cloned().collect(),
             lacking: asked.iter().copied().filter(|extent| shelf.stuck.contains(extent)).collect(),
         })
     }

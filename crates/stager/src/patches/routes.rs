@@ -13,7 +13,8 @@ use reshard_proto::{Located, Time, pull::Kind};
 const REQUESTS_PER_SOURCE: usize = 3;
 /// The most extents in one request.
 const BATCH_EXTENTS: usize = 256;
-/// The most packed bytes of the views that one request covers. At 2% changed, its answer has about 400 kB.
+/// The most packed bytes of the views that one request to a store covers. At 2% changed, its answer has about 400 kB.
+/// A relay gets its extents in an order that the asker can't know, so it is asked for many, and limits its answer.
 const BATCH_BYTES: u64 = 32 << 20;
 
 /// A store or a relay.
@@ -144,7 +145,9 @@ impl Routes {
                 job.lacked_by.push(source.address.clone());
                 self.advance_or_stick(extent);
             } else {
-                self.lines.get_mut(source).expect("it was asked").queue.push_front(extent);
+                let queue = &mut self.lines.get_mut(source).expect("it was asked").queue;
+                // A store left it out for lack of room. A relay may still be waiting for it.
+                if source.is_relay { queue.push_back(extent) } else { queue.push_front(extent) }
             }
         }
     }
@@ -208,7 +211,7 @@ impl Routes {
 /// Takes one request's extents from the front of a source's queue, passing over those that have come or moved on.
 fn take_batch(queue: &mut VecDeque<u32>, source: &Source, jobs: &BTreeMap<u32, Job>) -> Vec<Located> {
     let (mut batch, mut bytes) = (Vec::new(), 0);
-    while batch.len() < BATCH_EXTENTS && bytes < BATCH_BYTES {
+    while batch.len() < BATCH_EXTENTS && (source.is_relay || bytes < BATCH_BYTES) {
         let Some(extent) = queue.pop_front() else { break };
         if let Some(job) = jobs.get(&extent).filter(|job| job.source.as_ref() == Some(source)) {
             bytes += job.bytes;
@@ -275,6 +278,14 @@ mod tests {
         routes.arrived(0);
         routes.answered(Time::ZERO, &source("a"), &[0, 2], &[]);
         assert_eq!(polled(&mut routes, 0), [("a".into(), vec![2])]);
+    }
+
+    #[test]
+    fn a_relay_is_asked_for_extents_of_any_size_at_once() {
+        let mut routes = routes(0);
+        (0..6).for_each(|index| routes.locate(located(index), BATCH_BYTES, false));
+        let asked: Vec<_> = polled(&mut routes, 0).into_iter().map(|(_, extents)| extents).collect();
+        assert_eq!(asked, [vec![0], vec![2], vec![4], vec![1, 3, 5]]);
     }
 
     #[test]
