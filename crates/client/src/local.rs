@@ -55,6 +55,11 @@ impl LocalNode {
         self.watched(connection.call(request)).await?
     }
 
+    /// Receives a further answer to the last request.
+    pub async fn next_answer(&self, connection: &mut Connection) -> Result<DataResponse> {
+        self.watched(connection.recv()).await?
+    }
+
     /// Notes a node that fails slowly. One that fails at once costs nothing to try again.
     async fn watched<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let began = Instant::now();

@@ -84,6 +84,10 @@ impl Staged {
         let (locked, _owners) = arrays.lock(py)?;
         self.0.call(py, async |staging| {
             let (staged, mut destinations) = (staging.staged().await?, locked.destinations().await?);
+            if part.is_none() && staged.try_patch(&mut destinations)? {
+                own.note_filled(staged.version().number);
+                return Ok(());
+            }
             let checked = match part {
                 Some(part) => staged.check_part(&part.shards, seconds(timeout)).await?,
                 None => staged.check(&destinations, seconds(timeout)).await?,

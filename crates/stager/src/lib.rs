@@ -18,7 +18,7 @@ mod staging;
 mod tally;
 
 pub use host::Stager;
-pub use patches::{Audience, ViewPatches, pull_pieces, receive_patches};
+pub use patches::{Audience, ViewPatches, pull_pieces};
 pub use spill::{SpillFailure, SpillFolder, Spilled};
 pub use stages::{Need, Stagings};
 pub use staging::{Loan, Staging, Want, check_order};

@@ -89,7 +89,9 @@ impl Reader {
     ) -> Result<u64> {
         let began = tokio::time::Instant::now();
         let staged = self.stage(selector, timeout).await?;
-        staged.check(destinations, timeout.saturating_sub(began.elapsed())).await?.write(destinations)?;
+        if !staged.try_patch(destinations)? {
+            staged.check(destinations, timeout.saturating_sub(began.elapsed())).await?.write(destinations)?;
+        }
         Ok(staged.version().number)
     }
 

@@ -1,6 +1,9 @@
 //! The changes that lead from one state of the view to another.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use reshard_base::{Error, Result};
@@ -28,22 +31,30 @@ pub(super) struct Draft {
 }
 
 impl Draft {
-    pub fn verify(bound: &Bound, base: Arc<State>, contents: Contents, pieces: Vec<Patch>) -> Result<Self> {
+    /// A draft in which every piece counts as refused.
+    pub fn new(base: Arc<State>, contents: Contents) -> Self {
+        let count = base.sums.len();
+        Self { base, contents, pieces: vec![Patch::Cuts(Vec::new()); count], sums: vec![None; count] }
+    }
+
+    /// Verifies and takes the patches of some extents.
+    pub fn add(&mut self, bound: &Bound, patches: Vec<(u32, Patch)>) -> Result<()> {
         let plan = bound.pieces();
-        if pieces.len() != plan.extents().len() {
-            return Err(Error::unavailable(
-                "the patches that arrived are not one for each piece of the view",
-            ));
-        }
-        let sums = bound.threads.map(pieces.len(), |piece| match &pieces[piece] {
-            Patch::Whole(bytes) => sum_of(plan, piece, bytes),
-            Patch::Cuts(cuts) => {
-                let digest = |of: &Contents| of.digests.get(plan.extents()[piece] as usize).copied();
-                let change = plan.verify_between(piece, cuts, digest(&base.contents)?, digest(&contents)?);
-                Some(base.sums[piece] + change.ok()?)
+        let pieces: Result<Vec<_>, _> =
+            patches.iter().map(|(extent, _)| plan.extents().binary_search(extent)).collect();
+        let pieces = pieces.map_err(|_| Error::unavailable("a patch arrived for no piece of the view"))?;
+        let sums = bound.threads.map(patches.len(), |at| match (pieces[at], &patches[at]) {
+            (piece, (_, Patch::Whole(bytes))) => sum_of(plan, piece, bytes),
+            (piece, (extent, Patch::Cuts(cuts))) => {
+                let digest = |of: &Contents| of.digests.get(*extent as usize).copied();
+                let (old, new) = (digest(&self.base.contents)?, digest(&self.contents)?);
+                Some(self.base.sums[piece] + plan.verify_between(piece, cuts, old, new).ok()?)
             }
         });
-        Ok(Self { base, contents, pieces, sums })
+        for ((piece, (_, patch)), sum) in pieces.into_iter().zip(patches).zip(sums) {
+            (self.pieces[piece], self.sums[piece]) = (patch, sum);
+        }
+        Ok(())
     }
 
     /// The pieces whose patches were refused.
@@ -90,6 +101,45 @@ impl Patches {
             pieces: self.pieces.clone(),
             sums: self.target.sums.iter().copied().map(Some).collect(),
         }
+    }
+
+    /// Brings memory to the target in one pass, which patches each piece while its sum has it in cache. If a piece
+    /// is lacking, it undoes what it has done and gives `false`. It fails only before it writes.
+    pub fn try_write(
+        &self,
+        bound: &Bound,
+        plan: &PatchPlan,
+        destinations: &mut Destinations<'_>,
+    ) -> Result<bool> {
+        let mut writers: Vec<_> =
+            plan.writers(destinations)?.into_iter().map(|writer| (writer, false)).collect();
+        let is_lacking = AtomicBool::new(false);
+        bound.threads.for_each(writers.iter_mut().enumerate(), |(piece, (writer, is_patched))| {
+            let Patch::Cuts(cuts) = &self.pieces[piece] else { return };
+            if is_lacking.load(Relaxed) {
+                return;
+            }
+            match writer.sum() {
+                sum if sum == self.target.sums[piece] => {}
+                sum if sum == self.base.sums[piece] => {
+                    cuts.iter().for_each(|cut| writer.patch(cut));
+                    *is_patched = true;
+                }
+                _ => is_lacking.store(true, Relaxed),
+            }
+        });
+        // Whole pieces can't be undone, so they have waited.
+        let is_lacking = is_lacking.into_inner();
+        bound.threads.for_each(writers.into_iter().zip(&self.pieces), |((mut writer, is_patched), patch)| {
+            match patch {
+                Patch::Cuts(cuts) if is_lacking && is_patched => {
+                    cuts.iter().rev().for_each(|cut| writer.unpatch(cut))
+                }
+                Patch::Whole(bytes) if !is_lacking => writer.write(bytes),
+                _ => {}
+            }
+        });
+        Ok(!is_lacking)
     }
 
     /// Brings memory that has the sums `found`, and lacks no piece, to the target. It fails only before it writes.

@@ -16,7 +16,7 @@ use reshard_proto::{
     message::{DataRequest, DataResponse, Patch, Resolved},
 };
 use reshard_session::{Session, unexpected_answer};
-use reshard_stager::{Audience, Need, Spilled, Stagings, check_order, pull_pieces, receive_patches};
+use reshard_stager::{Audience, Need, Spilled, Stagings, check_order, pull_pieces};
 
 use super::{
     base::{Contents, State},
@@ -55,7 +55,7 @@ pub(super) enum Supply {
 /// A version as it has arrived.
 enum Arrival {
     Whole { contents: Contents, planned: Arc<Planned>, buffer: Buffer, is_dense: bool },
-    Patches(Contents, Arc<State>, Vec<Patch>),
+    Patches(Draft),
 }
 
 /// Gives the reader's base at that moment. It may move while a version is waited for.
@@ -96,7 +96,7 @@ impl Source {
     ) -> Result<(Arc<Hold>, Supply)> {
         let (hold, arrival) = self.arrive(registration, selector, base).await?;
         self.note_arrival(matches!(arrival, Arrival::Whole { .. }));
-        let supply = self.verify(&hold, arrival).await?;
+        let supply = self.complete(&hold, arrival).await?;
         Ok((hold, supply))
     }
 
@@ -107,7 +107,7 @@ impl Source {
         if let Some(node) = self.store.node() {
             match once.arrive_by_node(node, &Selector::Number(hold.version.number), &|| base.clone()).await {
                 Ok((again, arrival)) if again.version.publish == hold.version.publish => {
-                    return Box::pin(self.verify(&again, arrival)).await;
+                    return Box::pin(self.complete(&again, arrival)).await;
                 }
                 // A version that a user has removed takes no new hold, and can still be read under the old one.
                 Err(error) if !error.is_transient() && error.kind != ErrorKind::NotFound => {
@@ -118,7 +118,7 @@ impl Source {
         }
         let resolved = self.resolve_again(hold).await?;
         let arrival = once.pull_alone(&once.stages(), hold.id, &resolved, &hold.bound, base).await?;
-        Box::pin(self.verify(hold, arrival)).await
+        Box::pin(self.complete(hold, arrival)).await
     }
 
     /// Replaces some of the patches by whole pieces, or all of them by the whole view if that is too much.
@@ -155,15 +155,13 @@ impl Source {
         Ok(resolved)
     }
 
-    async fn verify(&self, hold: &Arc<Hold>, arrival: Arrival) -> Result<Supply> {
-        let (bound, environment) = (hold.bound.clone(), &self.session().environment);
+    /// Pulls the pieces whose patches were refused.
+    async fn complete(&self, hold: &Arc<Hold>, arrival: Arrival) -> Result<Supply> {
         match arrival {
             Arrival::Whole { contents, planned, buffer, is_dense } => {
                 Ok(Supply::Whole(Arc::new(Whole { contents, planned, buffer, is_dense, hold: hold.clone() })))
             }
-            Arrival::Patches(contents, base, pieces) => {
-                let draft =
-                    environment.blocking(move || Draft::verify(&bound, base, contents, pieces)).await?;
+            Arrival::Patches(draft) => {
                 let refused = draft.refused();
                 if refused.is_empty() {
                     return Ok(Supply::Patches(Arc::new(draft.finish().expect("none is refused"))));
@@ -176,6 +174,11 @@ impl Source {
                 self.mend(hold, draft, &refused).await
             }
         }
+    }
+
+    async fn add(&self, bound: &Arc<Bound>, mut draft: Draft, patches: Vec<(u32, Patch)>) -> Result<Draft> {
+        let bound = bound.clone();
+        self.session().environment.blocking(move || draft.add(&bound, patches).map(|()| draft)).await
     }
 
     /// Buffers are kept for the next version only while versions keep coming whole.
@@ -231,14 +234,22 @@ impl Source {
             known: known.as_ref().map(Demand::hash),
             basis: base.as_ref().map(|base| base.contents.basis),
         };
-        let arrival = match (node.exchange(&mut held.connection, &request).await?, base) {
-            (DataResponse::Patched { order, count, digests }, Some(base))
-                if base.contents.basis.layout == held.version.layout =>
-            {
-                check_order(bound.own_plan(), order)?;
-                let pieces = receive_patches(&mut held.connection, count).await?;
-                Arrival::Patches(Contents::new(&held.version, digests), base, pieces)
-            }
+        let (mut response, mut draft) = (node.exchange(&mut held.connection, &request).await?, None);
+        if let DataResponse::Patching { order, digests } = response {
+            let base = base.filter(|base| base.contents.basis.layout == held.version.layout);
+            let mut growing =
+                Draft::new(base.ok_or_else(unexpected_answer)?, Contents::new(&held.version, digests));
+            check_order(bound.own_plan(), order)?;
+            response = loop {
+                match node.next_answer(&mut held.connection).await? {
+                    DataResponse::Patches(patches) => growing = self.add(&bound, growing, patches).await?,
+                    last => break last,
+                }
+            };
+            draft = Some(growing);
+        }
+        let arrival = match (response, draft) {
+            (DataResponse::Done, Some(draft)) => Arrival::Patches(draft),
             (DataResponse::Staged { demand, order, buffer, live, digests, spilled, is_dense }, _) => {
                 let descriptor = held.connection.recv_fd().await?;
                 let demand = demand
@@ -287,14 +298,19 @@ impl Source {
         stages: &Stagings,
         hold: HoldId,
         resolved: &Resolved,
-        bound: &Bound,
+        bound: &Arc<Bound>,
         base: Option<Arc<State>>,
     ) -> Result<Arrival> {
         let (view, version) = (&self.wanted.demand, &resolved.version);
         let contents = Contents::new(version, resolved.manifest.extents.iter().map(|it| it.digest).collect());
         if let Some(base) = base {
             match stages.patches(view, Some(base.contents.basis), hold, resolved, &bound.layout).await? {
-                Ok(patches) => return Ok(Arrival::Patches(contents, base, patches.patches)),
+                Ok(cut) => {
+                    return self
+                        .add(bound, Draft::new(base, contents), cut.patches)
+                        .await
+                        .map(Arrival::Patches);
+                }
                 Err(reason) => {
                     let (number, model) = (version.number, &self.wanted.model);
                     tracing::info!("this reader takes version {number} of model {model:?} whole: {reason}");

@@ -1,6 +1,9 @@
 //! A staged version, and the ways to apply it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use reshard_base::Result;
 use reshard_plan::{Destinations, Layout, Shard};
@@ -65,10 +68,23 @@ impl Staged {
         matches!(&self.supply, Supply::Whole(whole) if whole.is_spilled())
     }
 
-    /// Brings the caller's arrays to this version, and blocks meanwhile. It is [`Self::check`] and then
-    /// [`Checked::write`]. It works on any runtime, and outside of one.
+    /// Brings the caller's arrays to this version, and blocks meanwhile. It has the effect of [`Self::check`] and
+    /// then [`Checked::write`]. It works on any runtime, and outside of one.
     pub fn apply(&self, destinations: &mut Destinations<'_>) -> Result<()> {
-        self.fill(None, destinations)
+        if self.try_patch(destinations)? { Ok(()) } else { self.fill(None, destinations) }
+    }
+
+    /// Applies this version if that takes only its patches, and tells whether it has. Otherwise the arrays are as they
+    /// were when it returns. It needs no network, and passes over the arrays once where a check and a write do twice.
+    pub fn try_patch(&self, destinations: &mut Destinations<'_>) -> Result<bool> {
+        let (Supply::Patches(patches), bound) = (&self.supply, &self.hold.bound) else { return Ok(false) };
+        let Some(plan) = bound.in_arrays().filter(|_| !self.standing.has_mirror()) else { return Ok(false) };
+        let is_applied = patches.try_write(bound, plan, destinations)?;
+        if is_applied {
+            self.standing.note_written(patches.target.clone(), false);
+            self.standing.version.store(self.version().number, Relaxed);
+        }
+        Ok(is_applied)
     }
 
     /// Copies any part of the view. It blocks like [`Self::apply`].

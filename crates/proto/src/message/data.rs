@@ -5,7 +5,7 @@ use reshard_base::{Checksum, Hash, NodeId, encode};
 use reshard_plan::{Demand, Gather};
 use serde::{Deserialize, Serialize};
 
-use super::{Basis, Bundles, Descent, PatchRelay, PatchRequest};
+use super::{Basis, Bundles, Descent, Patch, PatchRelay, PatchRequest};
 use crate::{
     Durability, ExtentId, HoldId, Located, NodeStats, PublishId, Seal, Selector, VersionInfo,
     chain::{Ancestor, Link, State},
@@ -63,7 +63,8 @@ pub enum DataRequest {
     Hold { model: String, selector: Selector, basis: Option<Basis> },
     /// Stages the held version for a registered view. Answered with `Staged`, then the buffer's
     /// descriptor. `known` is a demand that the reader has, and needn't be sent. With a `basis` it may be
-    /// answered with `Patched` instead, and then the view's patches.
+    /// answered with `Patching` and any number of `Patches` first. `Done` in the place of `Staged` then says that
+    /// they are all.
     Stage { view: Hash, known: Option<Hash>, basis: Option<Basis> },
     /// Answered with `Done` while the node's renewals of the hold reach the catalog.
     Ping,
@@ -114,13 +115,14 @@ pub enum DataResponse {
     },
     /// The buffers that the node may hand out again. A reader unmaps any other.
     Buffers(Vec<u64>),
-    /// `count` patches follow, for a view whose plan has this `order`. Here and in `Staged`, `digests` are those
-    /// of all the version's extents, as the catalog has them.
-    Patched {
+    /// Patches follow, for a view whose plan has this `order`. Here and in `Staged`, `digests` are those of all the
+    /// version's extents, as the catalog has them.
+    Patching {
         order: Hash,
-        count: usize,
         digests: Vec<Hash>,
     },
+    /// Some of a view's patches, each with its extent, in any order.
+    Patches(Vec<(u32, Patch)>),
     Bundles(Bundles),
 }
 

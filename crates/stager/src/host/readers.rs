@@ -15,7 +15,7 @@ use reshard_session::serve::{Failure, Served, reply, working};
 use tokio::time::Instant;
 
 use super::{Model, Stager, steps::Step};
-use crate::{Audience, Loan, Need, Staging, ViewPatches, patches::send_patches};
+use crate::{Audience, Loan, Need, Staging, patches::send_patches};
 
 /// How many times staging waits for more readers to open.
 const MAX_SETTLES: usize = 20;
@@ -39,12 +39,6 @@ impl Drop for Lent {
             buffer.retire();
         }
     }
-}
-
-/// How a version has come to a reader's host.
-enum Brought {
-    Whole(Loan),
-    Patches(ViewPatches),
 }
 
 /// Has a reader unmap the buffers that the node has freed, or they would stay in memory beyond any budget. It returns
@@ -123,17 +117,13 @@ impl Stager {
                     return reply(connection, DataResponse::Done, &[]).await;
                 }
                 DataRequest::Stage { view, known, basis } if lent.0.is_none() => {
+                    let Some(staging) = self.stage(connection, &model, &step, view, basis).await? else {
+                        reply(connection, DataResponse::Done, &[]).await?;
+                        continue;
+                    };
+                    let staging = lent.0.insert(staging);
                     let digests =
                         step.lease.resolved.manifest.extents.iter().map(|entry| entry.digest).collect();
-                    let staging = match working(connection, self.stage(&model, &step, view, basis)).await? {
-                        Brought::Whole(staging) => lent.0.insert(staging),
-                        Brought::Patches(ViewPatches { order, patches }) => {
-                            let count = patches.len();
-                            reply(connection, DataResponse::Patched { order, count, digests }, &[]).await?;
-                            send_patches(connection, &patches).await.map_err(Failure::Broken)?;
-                            continue;
-                        }
-                    };
                     let demand =
                         Some(staging.demand()).filter(|demand| Some(demand.hash()) != known).cloned();
                     let buffer = staging.slots.space.buffer().map_or(0, |buffer| buffer.id());
@@ -158,22 +148,31 @@ impl Stager {
         Ok(())
     }
 
-    async fn stage(&self, model: &Model, step: &Step, view: Hash, basis: Option<Basis>) -> Result<Brought> {
+    /// Sends the view's patches, or else gives a staging that has the view whole.
+    async fn stage(
+        &self,
+        connection: &mut Connection,
+        model: &Model,
+        step: &Step,
+        view: Hash,
+        basis: Option<Basis>,
+    ) -> Result<Option<Loan>, Failure> {
         let resolved = &step.lease.resolved;
         if model.lag.lock().note(resolved.version.number, resolved.newest) {
             self.views_changed.notify_one();
         }
-        let layout = self.session.layout(resolved.version.layout, None).await?;
-        for _ in 0..MAX_SETTLES {
-            let Some(wait) = model.views.lock().unsettled_for() else { break };
-            tokio::time::sleep(wait).await;
-        }
-        let reason = match self.patch(model, step, view, basis, &layout).await? {
-            Ok(patches) => {
-                model.note_patched(resolved.version.number);
-                return Ok(Brought::Patches(patches));
+        let settled = async {
+            let layout = self.session.layout(resolved.version.layout, None).await?;
+            for _ in 0..MAX_SETTLES {
+                let Some(wait) = model.views.lock().unsettled_for() else { break };
+                tokio::time::sleep(wait).await;
             }
-            Err(reason) => reason,
+            Ok(layout)
+        };
+        let layout = working(connection, settled).await?;
+        let Err(reason) = self.patch(connection, model, step, view, basis, &layout).await? else {
+            model.note_patched(resolved.version.number);
+            return Ok(None);
         };
         let has_deltas = resolved.manifest.extents.iter().any(|entry| entry.is_delta);
         if basis.is_some() || has_deltas {
@@ -182,18 +181,19 @@ impl Stager {
         // A reader that has just started mustn't make the host pull what its neighbours get as patches.
         let others_patch =
             basis.is_none() && has_deltas || model.stages.is_patching(resolved.version.publish);
-        self.stage_whole(model, step, view, &layout, others_patch).await.map(Brought::Whole)
+        working(connection, self.stage_whole(model, step, view, &layout, others_patch)).await.map(Some)
     }
 
-    /// The view's patches, or else why it must be staged whole.
+    /// Sends the view's patches, or says why it must be staged whole.
     async fn patch(
         &self,
+        connection: &mut Connection,
         model: &Model,
         step: &Step,
         view: Hash,
         basis: Option<Basis>,
         layout: &Arc<Layout>,
-    ) -> Result<Result<ViewPatches, &'static str>> {
+    ) -> Result<Result<(), &'static str>, Failure> {
         let (resolved, publish) = (&step.lease.resolved, step.lease.resolved.version.publish);
         let audience = {
             let mut views = model.views.lock();
@@ -201,15 +201,14 @@ impl Stager {
             views.note_staging(view, basis.is_some());
             Audience { basis, ..audience }
         };
-        let patching =
-            match model.stages.patching_for(Some(view), &audience, publish, layout, &resolved.manifest).await
-            {
-                Ok(patching) => patching,
-                Err(reason) => return Ok(Err(reason)),
-            };
+        let patching = model.stages.patching_for(Some(view), &audience, publish, layout, &resolved.manifest);
+        let patching = match working(connection, async { Ok(patching.await) }).await? {
+            Ok(patching) => patching,
+            Err(reason) => return Ok(Err(reason)),
+        };
         let fill = patching.fill(step.lease.id(), resolved);
-        self.waits.time(publish, patching.view_bytes(), patching.tally(), fill).await?;
-        Ok(patching.patches_of(view))
+        let fill = self.waits.time(publish, patching.view_bytes(), patching.tally(), fill);
+        send_patches(connection, &patching, view, &resolved.manifest, fill).await
     }
 
     async fn stage_whole(

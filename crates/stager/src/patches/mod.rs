@@ -9,7 +9,6 @@ mod routes;
 
 use std::sync::Arc;
 
-pub use handover::receive_patches;
 pub(crate) use handover::send_patches;
 use orders::Orders;
 use parking_lot::Mutex;

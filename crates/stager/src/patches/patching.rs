@@ -32,15 +32,15 @@ const RELAYED_BYTES: u64 = 1 << 20;
 pub struct ViewPatches {
     /// The byte order of the view's plan.
     pub order: Hash,
-    /// One for each extent that the view takes anything of, in order.
-    pub patches: Vec<Patch>,
+    /// One with each extent that the view takes anything of, in order.
+    pub patches: Vec<(u32, Patch)>,
 }
 
 /// The patches of one publish for one set of views. Dropping it stops its pulls.
 pub(crate) struct Patching {
     pub(super) goal: Arc<Goal>,
     inputs: mpsc::UnboundedSender<Locate>,
-    shelf: watch::Receiver<Shelf>,
+    pub(super) shelf: watch::Receiver<Shelf>,
     progress: watch::Receiver<Progress>,
 }
 
@@ -102,20 +102,29 @@ impl Patching {
 
     /// A view's patches, after [`Self::fill`], or else why the view must be staged whole.
     pub fn patches_of(&self, view: Hash) -> Result<ViewPatches, &'static str> {
-        let place = self.goal.orders.place_of(view).expect("it was opened for this view");
-        Ok(ViewPatches { order: self.goal.orders.views[place].order, patches: self.patches_at(place)? })
+        let (place, order) = self.place_and_order(view);
+        Ok(ViewPatches { order, patches: self.patches_at(place)? })
     }
 
-    fn patches_at(&self, place: usize) -> Result<Vec<Patch>, &'static str> {
+    /// A view's place among the views, and the byte order of its plan.
+    pub(super) fn place_and_order(&self, view: Hash) -> (usize, Hash) {
+        let place = self.goal.orders.place_of(view).expect("it was opened for this view");
+        (place, self.goal.orders.views[place].order)
+    }
+
+    fn patches_at(&self, place: usize) -> Result<Vec<(u32, Patch)>, &'static str> {
         let shelf = self.shelf.borrow();
         if let Some(reason) = shelf.given_up {
             return Err(reason);
         }
-        let pairs = self.goal.orders.extents.values().zip(shelf.bundles.values());
-        let patch = |(wanted, (_, bundle)): (&Wanted, &(Hash, Bundle))| {
-            Some(bundle.patches[wanted.views.binary_search(&place).ok()?].clone())
-        };
-        Ok(pairs.filter_map(patch).collect())
+        let patch =
+            |(_, bundle): &(Hash, Bundle)| Some((bundle.extent, self.patch_at(place, bundle)?.clone()));
+        Ok(shelf.bundles.values().filter_map(patch).collect())
+    }
+
+    /// A view's patch in a bundle, if it takes anything of that extent.
+    pub(super) fn patch_at<'a>(&self, place: usize, bundle: &'a Bundle) -> Option<&'a Patch> {
+        Some(&bundle.patches[self.goal.orders.extents[&bundle.extent].views.binary_search(&place).ok()?])
     }
 
     /// Patches for another host, read through from the stores if they aren't here yet.
@@ -171,7 +180,7 @@ pub async fn pull_pieces(
     let patching = Patching::start(goal, None);
     patching.fill(hold, resolved).await?;
     let patches = patching.patches_at(0).expect("without a basis it never gives up");
-    let whole = |(patch, wanted): (Patch, &Wanted)| match patch {
+    let whole = |((_, patch), wanted): ((u32, Patch), &Wanted)| match patch {
         Patch::Whole(bytes) if bytes.len() as u64 == wanted.bytes => Ok(bytes),
         _ => Err(Error::unavailable("a store didn't send the piece that it was asked for")),
     };

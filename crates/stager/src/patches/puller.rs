@@ -53,6 +53,8 @@ impl Goal {
 pub(super) struct Shelf {
     /// Each extent's bundle, with the digest that it leads to.
     pub bundles: BTreeMap<u32, (Hash, Bundle)>,
+    /// Their extents, in the order in which they came.
+    pub arrivals: Vec<u32>,
     /// The extents that no source would give when they were last located.
     pub stuck: BTreeSet<u32>,
     /// Why a whole transfer is better after all. The bundles have been dropped.
@@ -187,7 +189,10 @@ impl Puller {
         self.goal.session.counters.staged_bytes.fetch_add(covered, Relaxed);
         let given_up = self.reason_to_give_up(new.len());
         self.shelf.send_modify(|shelf| match given_up {
-            None => shelf.bundles.extend(new),
+            None => {
+                shelf.arrivals.extend(new.iter().map(|(extent, _)| extent));
+                shelf.bundles.extend(new);
+            }
             Some(_) => *shelf = Shelf { given_up, ..Shelf::default() },
         });
     }

@@ -52,7 +52,6 @@ async fn serve(
 ) -> Result<()> {
     let mut lease = None;
     while let Some(request) = connection.next_request().await? {
-        let mut patches = None;
         let response = match request {
             DataRequest::Hold { selector, .. } => {
                 let lease = lease.insert(Lease::take(&session, MODEL, selector).await?);
@@ -64,19 +63,19 @@ async fn serve(
                 let layout = session.layout(lease.resolved.version.layout, None).await?;
                 let stages =
                     Stagings::new(session.clone(), MODEL, Pool::new(Budget::new("nothing", 0), false), None);
-                let mut cut =
-                    stages.patches(&view, basis, lease.id(), &lease.resolved, &layout).await?.unwrap();
-                mistake(&mut cut.patches);
+                let cut = stages.patches(&view, basis, lease.id(), &lease.resolved, &layout).await?.unwrap();
+                let (extents, mut patches): (Vec<_>, Vec<_>) = cut.patches.into_iter().unzip();
+                mistake(&mut patches);
                 let digests = lease.resolved.manifest.extents.iter().map(|entry| entry.digest).collect();
-                let count = patches.insert(cut.patches).len();
-                Ok(DataResponse::Patched { order: cut.order, count, digests })
+                let patches = DataResponse::Patches(extents.into_iter().zip(patches).rev().collect());
+                for response in [DataResponse::Patching { order: cut.order, digests }, patches] {
+                    connection.send(&Ok::<_, Error>(response)).await?;
+                }
+                Ok(DataResponse::Done)
             }
             _ => Ok(DataResponse::Done),
         };
         connection.send(&response).await?;
-        if let Some(patches) = patches {
-            connection.send(&patches).await?;
-        }
     }
     Ok(())
 }
