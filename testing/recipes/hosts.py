@@ -46,11 +46,11 @@ class Site:
             PATH=f"{REPOSITORY}/testing/recipes/bin:{self.root}/bin:{os.environ['PATH']}",
             RESHARD_THREADS="2",
         )
-        self.addresses = {host: f"10.77.0.{index + 1}" for index, host in enumerate(HOSTS)}
+        self.addresses = {host: f"192.0.2.{index + 1}" for index, host in enumerate(HOSTS)}
         (self.root / "hosts").write_text("".join(f"{ip} {host}\n" for host, ip in self.addresses.items()))
         (self.root / "shell").touch()
         run(f"""ip link set lo up; ip link add site type bridge; ip link set site up
-                ip address add 10.77.0.254/24 dev site; mount --bind {self.root}/hosts /etc/hosts""")
+                ip address add 192.0.2.254/24 dev site; mount --bind {self.root}/hosts /etc/hosts""")
         for host in HOSTS:
             self._boot(host)
 

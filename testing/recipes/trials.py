@@ -116,8 +116,8 @@ def replace_every_voter_then_the_leader(site, load):
 @trial()
 def move_to_a_new_ip_address_then_a_disk(site, load):
     host, names = site.leader(), site.root / "hosts"
-    run(f"ssh {host} 'ip address flush dev eth0; ip address add 10.77.0.100/24 dev eth0'")
-    names.write_text(names.read_text().replace(f"{site.addresses[host]} ", "10.77.0.100 "))
+    run(f"ssh {host} 'ip address flush dev eth0; ip address add 192.0.2.100/24 dev eth0'")
+    names.write_text(names.read_text().replace(f"{site.addresses[host]} ", "192.0.2.100 "))
     site.wait_for_check()
     replace_disk(site, "trainer-4" if host != "trainer-4" else "trainer-3")
 

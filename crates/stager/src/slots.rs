@@ -28,6 +28,14 @@ pub(crate) enum Space {
 }
 
 impl Space {
+    /// The name by which readers know it.
+    pub fn id(&self) -> u64 {
+        match self {
+            Self::Memory(buffer) => buffer.id(),
+            Self::File(file) => file.id,
+        }
+    }
+
     /// The descriptor that a reader is given.
     pub fn fd(&self) -> BorrowedFd<'_> {
         match self {

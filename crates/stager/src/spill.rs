@@ -49,7 +49,7 @@ impl SpillFolder {
         let created = self.create_files(len, unique).inspect_err(|_| self.budget.give_back(len));
         let (writable, readable) =
             created.context(|| format!("cannot stage {len} bytes in {:?}", self.dir))?;
-        Ok(SpillFile { writable, readable, len, budget: self.budget.clone() })
+        Ok(SpillFile { id: unique, writable, readable, len, budget: self.budget.clone() })
     }
 
     fn create_files(&self, len: u64, unique: u64) -> Result<(File, File)> {
@@ -74,6 +74,7 @@ impl SpillFolder {
 
 /// The node's side of one spill file.
 pub(crate) struct SpillFile {
+    pub id: u64,
     writable: File,
     readable: File,
     len: u64,

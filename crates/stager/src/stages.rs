@@ -82,6 +82,13 @@ impl Stagings {
         evict(&mut self.stagings.lock(), unwanted);
     }
 
+    /// Forgets a spill file that a reader couldn't read, so that its version is pulled afresh.
+    pub(crate) fn condemn(&self, file: u64) {
+        self.stagings
+            .lock()
+            .retain(|staging| !matches!(&staging.slots.space, Space::File(it) if it.id == file));
+    }
+
     /// Frees room for a read of `publish` that doesn't fit, by evicting whatever else no reader or relay uses:
     /// versions that have been applied, and what is being pulled ahead.
     pub fn give_way(&self, publish: PublishId) {

@@ -96,8 +96,9 @@ impl Reader {
     }
 
     async fn stage_untimed(&self, selector: &Selector, timeout: Duration) -> Result<Staged> {
-        let (hold, supply) =
-            self.source.stage(&self.registration, selector, &|| self.standing.base()).await?;
+        let base = || self.standing.base();
+        // Boxed, or every caller's future would take its many kilobytes on the stack.
+        let (hold, supply) = Box::pin(self.source.stage(&self.registration, selector, &base)).await?;
         let is_dense = matches!(&supply, Supply::Whole(whole) if whole.is_dense);
         self.standing.note_staged(hold.version.publish, is_dense);
         Ok(Staged::new(&self.source, self.standing.clone(), hold, supply, timeout))

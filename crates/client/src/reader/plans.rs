@@ -40,6 +40,7 @@ impl Wanted {
             threads: self.threads,
             planned: Mutex::default(),
             own_plan: OnceLock::new(),
+            damaged_spill: Mutex::default(),
             in_arrays: OnceLock::new(),
             in_mirror: OnceLock::new(),
             from_mirror: OnceLock::new(),
@@ -53,6 +54,8 @@ pub(super) struct Bound {
     pub layout: Arc<Layout>,
     pub threads: Threads,
     pub view: Arc<View>,
+    /// The last spill file that couldn't be read. The node is told, or it would hand out the same one again.
+    pub damaged_spill: Mutex<Option<u64>>,
     demand: Demand,
     planned: Mutex<Option<Arc<Planned>>>,
     own_plan: OnceLock<Plan>,

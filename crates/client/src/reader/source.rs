@@ -233,6 +233,7 @@ impl Source {
             view: self.wanted.demand.hash(),
             known: known.as_ref().map(Demand::hash),
             basis: base.as_ref().map(|base| base.contents.basis),
+            damaged: *bound.damaged_spill.lock(),
         };
         let (mut response, mut draft) = (node.exchange(&mut held.connection, &request).await?, None);
         if let DataResponse::Patching { order, digests } = response {
@@ -259,13 +260,10 @@ impl Source {
                 check_order(&planned.plan, order)?;
                 let contents = Contents::new(&held.version, digests.clone());
                 let buffer = match spilled {
-                    Some(sums) => Buffer::Spilled(Spilled::new(
-                        descriptor,
-                        sums,
-                        demand.hash(),
-                        digests,
-                        planned.plan.clone(),
-                    )),
+                    Some(sums) => Buffer::Spilled(
+                        Spilled::new(descriptor, sums, demand.hash(), digests, planned.plan.clone()),
+                        buffer,
+                    ),
                     None => Buffer::Shared(self.mappings.open(buffer, descriptor, &live)?),
                 };
                 Arrival::Whole { contents, planned, buffer, is_dense }

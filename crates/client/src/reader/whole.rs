@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reshard_base::Result;
+use reshard_base::{Error, ErrorKind, Result};
 use reshard_memory::Mapping;
 use reshard_plan::{ApplyPlan, Destinations, View};
 use reshard_stager::{Loan, SpillFailure, Spilled};
@@ -17,7 +17,8 @@ use super::{
 pub(super) enum Buffer {
     Shared(Arc<Mapping>),
     Own(Loan),
-    Spilled(Spilled),
+    /// With the node's name for it.
+    Spilled(Spilled, u64),
 }
 
 /// A buffer that has all of the view, among other bytes.
@@ -33,7 +34,7 @@ pub(super) struct Whole {
 
 impl Whole {
     pub fn is_spilled(&self) -> bool {
-        matches!(self.buffer, Buffer::Spilled(_))
+        matches!(self.buffer, Buffer::Spilled(..))
     }
 
     /// Fills the destinations of `view`, for which `apply` was planned.
@@ -46,7 +47,10 @@ impl Whole {
         let bytes: &[u8] = match &self.buffer {
             Buffer::Shared(mapping) => mapping,
             Buffer::Own(staging) => staging.buffer(),
-            Buffer::Spilled(file) => return file.copy(&self.hold.bound.layout, view, destinations),
+            Buffer::Spilled(file, id) => {
+                let copied = file.copy(&self.hold.bound.layout, view, destinations);
+                return copied.inspect_err(|failure| self.note_failure(*id, &failure.error));
+            }
         };
         apply.run(bytes, destinations).map_err(|error| SpillFailure { error, wrote: false })
     }
@@ -56,8 +60,18 @@ impl Whole {
         let bytes: &[u8] = match &self.buffer {
             Buffer::Shared(mapping) => mapping,
             Buffer::Own(staging) => staging.buffer(),
-            Buffer::Spilled(file) => return file.repack(&bound.layout, bound.own_plan(), mirror),
+            Buffer::Spilled(file, id) => {
+                let copied = file.repack(&bound.layout, bound.own_plan(), mirror);
+                return copied.inspect_err(|error| self.note_failure(*id, error));
+            }
         };
         bound.own_plan().repack(&bound.layout, &self.planned.plan, bytes, mirror)
+    }
+
+    fn note_failure(&self, file: u64, error: &Error) {
+        // Destinations that don't fit are no fault of the file.
+        if error.kind != ErrorKind::InvalidArgument {
+            *self.hold.bound.damaged_spill.lock() = Some(file);
+        }
     }
 }

@@ -64,8 +64,8 @@ pub enum DataRequest {
     /// Stages the held version for a registered view. Answered with `Staged`, then the buffer's
     /// descriptor. `known` is a demand that the reader has, and needn't be sent. With a `basis` it may be
     /// answered with `Patching` and any number of `Patches` first. `Done` in the place of `Staged` then says that
-    /// they are all.
-    Stage { view: Hash, known: Option<Hash>, basis: Option<Basis> },
+    /// they are all. `damaged` is the `buffer` of a spill file that the reader has failed to read.
+    Stage { view: Hash, known: Option<Hash>, basis: Option<Basis>, damaged: Option<u64> },
     /// Answered with `Done` while the node's renewals of the hold reach the catalog.
     Ping,
     /// The reader has finished with the hold and the buffer. Answered with `Done`.

@@ -116,7 +116,10 @@ impl Stager {
                     drop(step);
                     return reply(connection, DataResponse::Done, &[]).await;
                 }
-                DataRequest::Stage { view, known, basis } if lent.0.is_none() => {
+                DataRequest::Stage { view, known, basis, damaged } if lent.0.is_none() => {
+                    if let Some(file) = damaged {
+                        model.stages.condemn(file);
+                    }
                     let Some(staging) = self.stage(connection, &model, &step, view, basis).await? else {
                         reply(connection, DataResponse::Done, &[]).await?;
                         continue;
@@ -126,7 +129,7 @@ impl Stager {
                         step.lease.resolved.manifest.extents.iter().map(|entry| entry.digest).collect();
                     let demand =
                         Some(staging.demand()).filter(|demand| Some(demand.hash()) != known).cloned();
-                    let buffer = staging.slots.space.buffer().map_or(0, |buffer| buffer.id());
+                    let buffer = staging.slots.space.id();
                     let (live, spilled) = (model.stages.buffer_ids(), staging.spilled_sums());
                     let order = staging.plan().order();
                     let is_dense = !step.lease.resolved.manifest.extents.iter().any(|entry| entry.is_delta);
