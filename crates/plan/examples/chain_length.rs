@@ -2,7 +2,6 @@
 //!
 //! It measures the deltas' sizes and the time to rebuild an extent. The disk's figures follow from those sizes.
 
-#[allow(dead_code, reason = "each example uses a part")]
 mod common;
 
 use reshard_base::checksum;
