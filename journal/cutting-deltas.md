@@ -24,16 +24,16 @@ Times are from `cargo run --release -p reshard-plan --example patching`, measure
 The wrong guess was that one index would serve any number of cuts cheaply. It has 9 MB, and a column view touches a few lines of it in every row, so
 each run waited 70 ns for memory. Hence `Cutter::cut_all`, and stores that remember which stencils an extent is asked for. `Cutter::cut` pays for a whole pass.
 
-**The aim is missed: 7.1 ms, or 0.24 s of four cores.** Decoding and encoding alone take 1.3 ms. The profile:
+**Windows alone miss the aim: 7.1 ms, or 0.24 s of four cores.** Decoding and encoding alone take 1.3 ms. The profile:
 
 | Looking up runs | Indexing windows | Joining cuts | Encoding | Decoding | Cursors |
 |---|---|---|---|---|---|
 | 44% | 19% | 13% | 11% | 7% | 6% |
 
-A run takes about 80 instructions and 6 ns: two ranks, their checks, a difference of prefix sums, and a copy of four changes with no branch. The next
-step would be to look up eight runs at once with vector gathers, or to share a rank between the views on both sides of it. Neither was tried.
+A run takes about 80 instructions and 6 ns: two ranks, their checks, a difference of prefix sums, and a copy of four changes with no branch.
+Looking up eight runs at once with vector gathers, or sharing a rank between the views on both sides of it, was not tried.
 
-| Other extents | Changes | Cuts | ms |
+| Other extents, by windows | Changes | Cuts | ms |
 |---|---|---|---|
 | 0.1% changed | 16,000 | 136 | 3.5 |
 | 20% changed | 2,480,000 | 136 | 32 |
@@ -45,7 +45,44 @@ step would be to look up eight runs at once with vector gathers, or to share a r
 | Tiny tensors, runs of 16 bytes | 317,000 | 8 | 12 |
 | Four axes, runs of 16 bytes | 324,000 | 16 | 15 |
 
-The time follows the runs, even where few have a change. Walking the changes instead would suit the first row and the narrowest views.
+The time follows the runs, even where few have a change.
+
+## The table
+
+On 96 machines, cutting was 1.5 of a store's 2.6 CPU-seconds for each version, while its host had no core to spare. So the cutter now walks the changes
+where that is cheaper. Pieces with one loop, and the same stride and count, lie side by side in the same rows. One division gives a change's row and
+column, and a table gives the column's piece. Pieces that overlap, as columns and blocks do, go in separate layers of the table.
+
+The sum must not come from the changes as they are dealt out, or a wrong entry in the table would drop a change from both. So a first pass adds up each
+*column*, knowing nothing of pieces, and a piece's sum is that of its columns. The same pass counts, and the second must fill each piece's room exactly. The two passes share
+only the range of changes and the division, which is tested for exactness. A key is a row's times a column's, so the first pass has one product for each change.
+
+These pairs ran side by side, at a load of about 100 on 32 cores. Such runs differ by up to a factor of two, so only large differences count.
+
+| ms an extent | Windows | With tables |
+|---|---|---|
+| **The real extent, best of 8 runs** | 7.4 | **3.7** |
+| The same, median run | 10.5 | 5.0 |
+| 0.1% changed | 4.8 | 0.43 |
+| fp32 | 4.5 | 1.7 |
+| fp8 | 20 | 8.4 |
+| Views of four columns, best of 5 | 29 | 3.1 |
+| Tiny tensors | 16 | 3.6 |
+| 20% changed, which stays with windows; best of 5 | 34 | 34 |
+| Four axes, which stays with windows; best of 5 | 14 | 15 |
+
+The cuts' bytes are the same either way. The roofline is the codec's 1.3 ms. Of the 3.7, dealing out takes about a third, the codec a third, and adding up
+and joining most of the rest. Dealing writes 5 MB in 136 streams, so it seemed to wait for memory. That guess was wrong, as these variants showed. They
+alternated in one process, and none was kept.
+
+| Dealing out, median ms an extent | |
+|---|---|
+| **Prefetching 16 changes ahead, into the second cache** | 5.18 |
+| No prefetch | 5.43 |
+| Into the first cache, 8 or 16 ahead | 5.01, 5.00 |
+| Packing steps and columns with vectors first, with either kind of prefetch | 5.01, 5.10 |
+
+Keeping tables from one version to the next was not built: making them has 4,272 columns to fill for 318,000 changes, and doesn't show in the profile.
 
 ## For each view, or for each host
 

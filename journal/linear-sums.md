@@ -94,4 +94,39 @@ The plan takes 6 ms and 2.4 MB for the columns, and 12 ms and 3.0 MB for the tin
 **Summing and patching a piece while it is in the cache** takes 129 ms against 167, and 104 against 134 for blocks: 23% less.
 `PieceWriter` allows it, and `unpatch` undoes it. But the arrays would then be written before the vote, and that is a high price for 0.08 s of the pause.
 
+## Tuning for the real job
+
+On 96 machines a reader host spent 0.65 CPU-seconds in `verify` and 0.8 in `patch` for each version. The tables above are from before these two changes.
+
+**Keys within a box.** Over half of `verify` was the key of each change: two lookups in 144 KiB, and four products. A view's boxes have few shapes, so each thread
+keeps the keys of a box's lanes, for up to 8 shapes. The code that places a patch's changes fills that table, so the check still covers it. A change is then one lookup and one product,
+and each box's sum is moved to its place once. The same step took the branch out of reducing a signed sum, and compiled the scaling of a cut's indices for vectors. They were not timed apart.
+The roofline is decoding, about 12 ms.
+
+| Verify, ms | Before | After |
+|---|---|---|
+| **Columns, best of 40** | 48 | **24** |
+| Blocks | 46 | 21 |
+| 20% changed | 104 | 42 |
+| Four axes | 57 | 21 |
+| 0.1% changed, or four columns, which have too few changes for a table | 6, 7 | 7, 7 |
+
+**Touching pages.** Decoding and placing are only 27 ms of `patch`. The guess was that its prefetches came too late or went to the wrong cache, but as with `sum`, it seems
+to wait for page walks. The variants of each column alternated in one process.
+
+| Patch, median ms of 7 | Columns | Columns, again | Blocks | 0.1% changed |
+|---|---|---|---|---|
+| A ring of 64 changes | 108 | 94 | 90 | 21 |
+| A ring of 256 | 104 | | | |
+| Prefetching into the first cache, with rings of 64 and 128 | 108, 103 | | | |
+| A ring of 64, and touching both ends of the box 8 ahead | 87 | | | |
+| The same with a ring of 128, into the first cache or the second | 68 | 68, 64 | 89, 93 | 23, 23 |
+| A ring of 256, and 16 boxes ahead | 75 | | | |
+| **A ring of 128, and touching each page of the box about 16 KiB ahead** | | **64** | **79** | 23 |
+| The same, 8 KiB ahead | | 63 | 78 | 24 |
+
+A plain read takes 47 ms. Sparse changes lose a tenth, and tiny tensors perhaps as much (104 against 93, in single runs).
+
+## What is left
+
 **The worst gap** is transposed arrays, at 1.6 GB/s. A box there is 34 separate cache lines in 34 pages, with a key for each element.
