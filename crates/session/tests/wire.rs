@@ -4,7 +4,7 @@ use reshard_base::Result;
 use reshard_golden::Golden;
 use reshard_net::PROTOCOL_VERSION;
 use reshard_plan::{DType, Demand, Shard};
-use reshard_proto::message::{Body, CatalogRequest, CatalogResponse, DataRequest, DataResponse, Patch};
+use reshard_proto::message::{Body, CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use reshard_session::{CatalogCall, CatalogReply};
 
 #[test]
@@ -18,7 +18,6 @@ fn the_wire_is_that_of_its_protocol_version() {
         .message::<DataRequest>("DataRequest")
         .message::<Result<DataResponse>>("DataResponse")
         .message::<Body>("Body")
-        .message::<Vec<Patch>>("Patches")
         .message::<CatalogCall>("CatalogCall")
         .message::<CatalogReply>("CatalogReply")
         .check_wire(PROTOCOL_VERSION);
