@@ -46,9 +46,14 @@ No store rebuilds an extent before the commit, so only the writer can stop a wro
   or waiting for a store that may never answer.
 - **The replicas' checksums come last**, and no rank closes without them. So a `publish` that fails halfway commits nothing.
 
+## The old bytes are checksummed too
+
+At first they weren't, to save a pass in cache. A bit that flipped in the snapshot between two publishes then gave a delta
+that didn't fit its base. I took that for a read that fails its checksum, but it is worse. A patch's sum comes from the
+same delta, so patched readers would have taken the wrong element in silence. Writing the manual showed it; no test did.
+The compare now checksums each section before it changes it, and an extent whose old sums differ is sent whole.
+
 ## Not done
 
 - `publish` doesn't yield between extents, so that it can't be cancelled halfway. On a runtime with one thread the
   uploads begin only once it returns, and so they may if it is called from a spawned task. Python's calls run outside the runtime's threads.
-- The old bytes aren't checksummed again as they are compared. A bit that flips in the snapshot between two publishes gives a
-  delta that doesn't fit its base. A whole read then fails its checksum, but the commit has been acknowledged.

@@ -184,7 +184,8 @@ impl Session {
             }
             Layout::decode(&bytes).map(Arc::new)
         };
-        self.layouts.get_or_fetch(hash, fetch).await
+        // Boxed, or each layer above would hold further copies of this large future on the stack.
+        self.layouts.get_or_fetch(hash, Box::pin(fetch)).await
     }
 
     /// Remembers a failure that is being retried, to explain a timeout that may follow.

@@ -57,9 +57,11 @@ struct Habits {
     asked: Instant,
 }
 
+type SharedHabits = Arc<tokio::sync::Mutex<Habits>>;
+
 pub(super) struct Cuts {
     /// By group and extent. A chain is locked while it is cut, so that hosts which ask together wait for one decoding.
-    chains: Mutex<BTreeMap<(u64, u32), Arc<tokio::sync::Mutex<Habits>>>>,
+    chains: Mutex<BTreeMap<(u64, u32), SharedHabits>>,
     turns: Arc<Semaphore>,
     cutters: Mutex<Vec<Cutter>>,
 }
@@ -90,7 +92,7 @@ impl Cuts {
         }
     }
 
-    fn habits(&self, id: ExtentId) -> Arc<tokio::sync::Mutex<Habits>> {
+    fn habits(&self, id: ExtentId) -> SharedHabits {
         let new = || Arc::new(Habits { stencils: HashMap::new(), delta: None, asked: Instant::now() }.into());
         self.chains.lock().entry((id.publish.group, id.index)).or_insert_with(new).clone()
     }

@@ -41,9 +41,7 @@ impl Fleet {
         step(&mut self.model, self.version);
         let fetches =
             self.workers.iter_mut().map(|worker| worker.fetch(Selector::After(self.version), &self.model));
-        // Boxed, or a test that syncs several times outgrows its stack.
-        let (fetched, version) =
-            tokio::join!(join_all(fetches), Box::pin(commit(&mut self.ranks, &self.model)));
+        let (fetched, version) = tokio::join!(join_all(fetches), commit(&mut self.ranks, &self.model));
         assert!(fetched.iter().all(|fetched| *fetched == Ok(version)), "{fetched:?}");
         self.version = version;
     }
@@ -89,7 +87,7 @@ async fn patches_come_round_a_paused_relay_and_a_dead_store() {
     fleet.sync().await;
 
     step(&mut fleet.model, 99);
-    Box::pin(commit(&mut fleet.ranks, &fleet.model)).await;
+    commit(&mut fleet.ranks, &fleet.model).await;
     fleet.rig.kill(1);
     for worker in &mut fleet.workers {
         worker.fetch(Selector::Latest, &fleet.model).await.unwrap();

@@ -60,7 +60,7 @@ impl Pages {
 /// How an extent's bytes differ from those that the snapshot had before.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Difference {
-    /// The snapshot had none.
+    /// The snapshot had none, or they were damaged.
     Unknown,
     /// Too much has changed for a delta, or deltas are off.
     Whole,
@@ -92,10 +92,19 @@ impl Slot {
         write: impl FnOnce(&mut [u8], bool) -> Result<Updated>,
     ) -> Result<Packed> {
         let before = self.sums.take();
-        let Updated { sums, delta } = write(Pages::make_mut(&mut self.pages)?, deltas && before.is_some())?;
+        let Updated { sums, delta, old_sums } =
+            write(Pages::make_mut(&mut self.pages)?, deltas && before.is_some())?;
         self.sums = Some(sums.clone());
         let difference = match (before, delta) {
-            (Some(from), Some(delta)) => Difference::Delta { from, delta },
+            (Some(from), Some(delta)) if from == old_sums => Difference::Delta { from, delta },
+            // That delta would lead every reader that has the true old bytes to wrong new ones.
+            (Some(_), Some(_)) => {
+                tracing::warn!(
+                    "the snapshot of extent {} was damaged in memory, so it is sent whole",
+                    self.index
+                );
+                Difference::Unknown
+            }
             (None, _) if deltas => Difference::Unknown,
             _ => Difference::Whole,
         };
@@ -190,7 +199,11 @@ mod tests {
     fn write(slot: &mut Slot, deltas: bool, value: u8) -> Packed {
         let write = |bytes: &mut [u8], compare: bool| {
             let old = std::mem::replace(&mut bytes[0], value);
-            Ok(Updated { sums: vec![value.into()], delta: compare.then(|| vec![old, value]) })
+            Ok(Updated {
+                sums: vec![value.into()],
+                delta: compare.then(|| vec![old, value]),
+                old_sums: vec![old.into()],
+            })
         };
         slot.update(deltas, write).unwrap()
     }
@@ -227,6 +240,15 @@ mod tests {
         let lent = slot.pages.memory.as_ptr();
         assert_eq!(write(&mut slot, true, 2).difference, delta(1, 2));
         assert_ne!(slot.pages.memory.as_ptr(), lent);
+    }
+
+    #[test]
+    fn bytes_that_were_damaged_between_publishes_give_no_delta() {
+        let mut slot = slot();
+        write(&mut slot, true, 1);
+        Pages::make_mut(&mut slot.pages).unwrap()[0] ^= 4;
+        assert_eq!(write(&mut slot, true, 2).difference, Difference::Unknown);
+        assert_eq!(write(&mut slot, true, 3).difference, delta(2, 3));
     }
 
     #[test]

@@ -22,6 +22,8 @@ pub struct Updated {
     pub sums: Vec<u64>,
     /// The [`Delta`](crate::Delta) from its old bytes, unless it was copied whole.
     pub delta: Option<Vec<u8>>,
+    /// With a delta, the checksum of each chunk of the old bytes as they were compared.
+    pub old_sums: Vec<u64>,
 }
 
 /// Where one array is in the snapshot.
@@ -74,13 +76,14 @@ impl SnapshotPlan {
         let lanes = layout.lanes(extent);
         let is_sparse = compare && !packer.sample(&lanes, snapshot_of_extent).is_dense();
         let mut encoder = is_sparse.then(|| Encoder::new(&lanes));
-        let mut sums = Vec::new();
+        let (mut sums, mut old_sums) = (Vec::new(), Vec::new());
         for start in (0..snapshot_of_extent.len()).step_by(CHUNK_BYTES) {
             let (mut sum, end) = (Checksum::default(), snapshot_of_extent.len().min(start + CHUNK_BYTES));
-            let mut proved = start;
+            let (mut proved, mut old_sum) = (start, Checksum::default());
             for (section, width) in lanes.sections(start..end) {
                 let Some(sparse) = &mut encoder else { break };
                 let (old, new) = (&mut snapshot_of_extent[section.clone()], packer.bytes(section.clone()));
+                old_sum.update(old);
                 if sparse.add_and_prove(section.start, width, old, new) {
                     sum.update(old);
                     proved = section.end;
@@ -94,8 +97,9 @@ impl SnapshotPlan {
                 sum.update(bytes);
             }
             sums.push(sum.finish());
+            old_sums.push(old_sum.finish());
         }
-        Ok(Updated { sums, delta: encoder.map(Encoder::finish) })
+        Ok(Updated { sums, delta: encoder.map(Encoder::finish), old_sums })
     }
 
     /// Checks the arguments of [`Self::update`], and the arrays that it will read.

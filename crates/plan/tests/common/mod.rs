@@ -39,13 +39,14 @@ fn check_update(layout: &Layout, plan: &SnapshotPlan, extent: u32, sources: &Sou
     let sums: Vec<_> = expected.chunks(CHUNK_BYTES).map(reshard_base::checksum).collect();
     let mut bytes = vec![0xee; expected.len()];
     let copied = plan.update(layout, extent, sources, &mut bytes, false).unwrap();
-    assert_eq!(copied, Updated { sums: sums.clone(), delta: None });
+    assert_eq!((&copied.sums, copied.delta), (&sums, None));
     assert!(bytes == expected);
 
     let changes = bytes.iter_mut().skip(19).step_by(37).map(|byte| *byte ^= 0x81).count();
     let mut old = bytes.clone();
     let updated = plan.update(layout, extent, sources, &mut bytes, true).unwrap();
     assert!(updated.sums == sums && bytes == expected);
+    assert_eq!(updated.old_sums, Vec::from_iter(old.chunks(CHUNK_BYTES).map(reshard_base::checksum)));
     let delta = updated.delta.expect("under a quarter changed");
     let delta = Delta::parse(&delta).unwrap();
     assert_eq!((delta.changes(), delta.lanes()), (changes as u64, &layout.lanes(extent)));
