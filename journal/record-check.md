@@ -169,6 +169,9 @@ Lapsed holds, sound logs and old backups were first reached as mutants.
 Once the faults were mended, the drills found nothing new. Two runs of 900 s, with five voters and with three, each had
 every kind at least twice, and no violation in 39,755 versions and 183,840 reads.
 
+On chains and patches, seven runs of 46 to 257 s had every kind between them: 122 faults, 18,274 versions, 115,221 reads
+and no violation. The longest chain had 47 deltas. Only seven faults met a compaction, and spills came about six times a minute.
+
 ## On separate machines
 
 The same 47 faults ran twice on 12 VMs, before and after the last fixes, and neither record had a violation. They found
@@ -204,4 +207,6 @@ fork, or a change of protocol version. [The changelog](../CHANGELOG.md) lists th
 | A version that was seen only by its number had to be a publish that nobody had heard of | One violation at the first number after a forced majority. Its record was not kept; a unit test gives the same message for a renumbered commit. | A commit of the lapse may be it too, until a newer publish has committed |
 | The recovering trainer also ran in `--load` | The test of rolling restarts, which allows no failed call, met that trainer's own failures | It runs only in whole runs, and that test is as it was |
 | A store that had a version without being its holder had leaked it | Both first runs on chains. In the one that we traced, the store held later versions that rest on it. | Such a copy may stay while a held chain needs it |
+| A run that stalled at its start never surveyed the disks | The mutant that deletes a freed parent broke `kept` and `progress`, but not `copies` | A stall ends with a survey |
+| Two mutants still applied, with fuzz, but inside other functions | The dry run passed, and neither compiled | They were made afresh |
 | `--load` gave up if no voter was listening yet | All five parts exited when started together with the nodes | It waits 90 s |
