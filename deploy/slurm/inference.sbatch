@@ -13,7 +13,7 @@
 set -euo pipefail
 
 urls=${RESHARD_URLS:-$HOME/reshard-urls}
-folder=/tmp/reshard-$SLURM_JOB_ID
+folder=/var/tmp/reshard-$SLURM_JOB_ID
 export RESHARD_SOCKET=$folder/node.sock
 
 # shellcheck disable=SC2016 # Each host fills in its own name.
