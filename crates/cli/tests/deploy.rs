@@ -152,5 +152,6 @@ async fn a_lost_majority_is_forced_back() {
     cluster.wait_until_healthy();
     let store = cluster.store().await;
     assert_eq!(check_fetch(&store, "m", Selector::Latest, &cut(&small_model(1), &[])).await, 1);
-    assert_eq!(publish(&store, "m", &small_model(2)).await.unwrap(), 2);
+    // The lost voters may have given out 2.
+    assert_eq!(publish(&store, "m", &small_model(2)).await.unwrap(), 1_000_000_000_001);
 }
