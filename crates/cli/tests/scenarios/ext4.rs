@@ -132,6 +132,8 @@ async fn two_damaged_copies_on_full_disks_are_read_and_then_mended_once_there_is
     [1, 2].into_iter().for_each(|host| rig.start(host).unwrap());
     let was_pieced = |log| fs::read_to_string(rig.log(log)).unwrap().contains("pieced together");
     until("repair has tried", async || ["host1", "host2"].into_iter().any(was_pieced)).await;
+    // Each store finds its damage in its own time, and tells the leader in its next heartbeat.
+    until("neither copy counts", async || rig.status().await.extents_with_no_copy == 1).await;
     rig.check(1, &model).await;
     assert_eq!(rig.status().await.extents_with_no_copy, 1);
     for host in [1, 2] {
