@@ -76,6 +76,13 @@ impl Disk {
         was_damaged.then_some(disk)
     }
 
+    /// Only the synced files whose header was damaged, as they were before that.
+    pub fn headerless_part(&self) -> Self {
+        let mut disk = self.synced_part();
+        disk.files.retain(|_, file| file.sound_header.is_some());
+        disk.with_sound_headers().unwrap_or(disk)
+    }
+
     /// Whatever wasn't synced may have reached the disk, wholly, partly or not at all.
     pub fn lose_power(&mut self) {
         self.changes += 1;

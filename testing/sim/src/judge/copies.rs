@@ -96,7 +96,15 @@ pub fn replicas(machine: usize) -> Rc<Replicas> {
 pub fn has_without_header(machine: usize, id: ExtentId, digest: Hash) -> bool {
     let (world, extent) = (world(), (id, digest));
     let Some(disk) = world.machines[machine].disk.borrow().with_sound_headers() else { return false };
-    !audit(machine).intact.contains(&extent) && audit_of(disk).intact.contains(&extent)
+    // Repair may have mended the extent as the base of a later one. That twin isn't listed yet, so the file still counts.
+    let needs_a_header = !audit(machine).intact.contains(&extent) || has_headerless_file(machine, extent);
+    needs_a_header && audit_of(disk).intact.contains(&extent)
+}
+
+/// Whether one of the files that have lost their header is the extent's own, whole or as a delta.
+fn has_headerless_file(machine: usize, extent: (ExtentId, Hash)) -> bool {
+    let files = audit_of(world().machines[machine].disk.borrow().headerless_part());
+    files.intact.contains(&extent) || files.parents.iter().any(|(child, _)| *child == extent.0)
 }
 
 /// The extents on which the machine's synced delta files for this one rest.
