@@ -62,6 +62,11 @@ fn audit(machine: usize) -> Rc<Audit> {
     })
 }
 
+/// The extents that the machine's synced files give, whether or not its store lists them.
+pub fn intact(machine: usize) -> BTreeSet<ExtentId> {
+    audit(machine).intact.iter().map(|(id, _)| *id).collect()
+}
+
 /// What the machine's store says that it has, if it is up.
 pub fn inventory(machine: usize) -> Option<Rc<Inventory>> {
     known(machine, |known| known.inventory.clone())
@@ -107,11 +112,17 @@ fn has_headerless_file(machine: usize, extent: (ExtentId, Hash)) -> bool {
     files.intact.contains(&extent) || files.parents.iter().any(|(child, _)| *child == extent.0)
 }
 
-/// The extents on which the machine's synced delta files for this one rest.
+/// Each extent of which the machine has a delta, synced or only in memory, and the extent on which that rests.
+fn parents(machine: usize) -> BTreeSet<(ExtentId, ExtentId)> {
+    let store = world().node(machine).and_then(|node| node.store.clone());
+    let in_memory = store.iter().flat_map(|store| store.parents_in_memory());
+    audit(machine).parents.iter().copied().chain(in_memory).collect()
+}
+
+/// The extents on which the machine's deltas for this one rest.
 pub fn ancestors(machine: usize, id: ExtentId) -> Vec<ExtentId> {
-    let audit = audit(machine);
-    let parent =
-        |id: &ExtentId| audit.parents.iter().find(|(child, _)| child == id).map(|(_, parent)| *parent);
+    let parents = parents(machine);
+    let parent = |id: &ExtentId| parents.iter().find(|(child, _)| child == id).map(|(_, parent)| *parent);
     std::iter::successors(parent(&id), parent).collect()
 }
 
@@ -124,11 +135,10 @@ fn audit_of(disk: Disk) -> Audit {
 pub(super) fn unlisted_file(machine: usize) -> Option<String> {
     let (has, audit) = (inventory(machine)?, audit(machine));
     let mut needed: BTreeSet<_> = has.sound.iter().chain(has.damaged.iter()).collect();
-    let in_memory = world().node(machine)?.store.as_ref()?.parents_in_memory();
     // A parent is of a lower publish than its child, so one pass downwards finds all ancestors.
-    for (child, parent) in audit.parents.iter().chain(&in_memory).collect::<BTreeSet<_>>().into_iter().rev() {
-        if needed.contains(child) {
-            needed.insert(*parent);
+    for (child, parent) in parents(machine).into_iter().rev() {
+        if needed.contains(&child) {
+            needed.insert(parent);
         }
     }
     let (id, _) = audit.intact.iter().find(|(id, _)| !needed.contains(id))?;
@@ -160,8 +170,11 @@ pub fn notice_frees(machine: usize) {
         note("publish freed", (machine, publish));
         deletion::freed(publish);
     }
-    for id in after.sound.iter().filter(|id| !before.sound.contains(*id) && is_version(id)) {
-        note("copy repaired", (machine, id));
-        saving::repaired(machine, id);
+    for id in after.sound.iter().filter(|id| !before.sound.contains(*id)) {
+        saving::became_sound(machine, id);
+        if is_version(&id) {
+            note("copy repaired", (machine, id));
+            saving::repaired(machine, id);
+        }
     }
 }

@@ -28,10 +28,12 @@ struct Loss {
 #[derive(Default)]
 pub(super) struct Record {
     losses: BTreeMap<(ExtentId, NodeId), Loss>,
+    /// The states that a fault has made unreadable on a disk, those that are only ancestors included.
+    spoiled: BTreeSet<(ExtentId, NodeId)>,
     /// When the last rank first said that it was done.
     closed: BTreeMap<PublishId, Time>,
-    /// The copies that their stores listed as sound at that moment.
-    listed_at_close: BTreeSet<(ExtentId, NodeId)>,
+    /// The copies that their stores listed as sound at that moment, or have taken or mended since.
+    listed_since_close: BTreeSet<(ExtentId, NodeId)>,
     closers: BTreeSet<(PublishId, u32)>,
     /// Publishes that have met more failures than they are promised to survive.
     excused: BTreeSet<PublishId>,
@@ -45,7 +47,11 @@ pub fn count_losses(machine: usize, fault: impl FnOnce()) {
     let world = world();
     let (disk, host) = (&world.machines[machine].disk, &world.machines[machine].host);
     let (store, before) = (disk.borrow().id, copies::replicas(machine));
+    let intact_before = copies::intact(machine);
     fault();
+    let intact_after = copies::intact(machine);
+    let spoiled = intact_before.difference(&intact_after).map(|id| (*id, store));
+    world.judge.saving.borrow_mut().spoiled.extend(spoiled);
     let after = copies::replicas(machine);
     let lost = before.iter().filter(|(id, replica)| after.get(id) != Some(replica));
     for (&id, &replica) in lost {
@@ -61,17 +67,26 @@ pub fn rank_closes(publish: PublishId, rank: u32) {
         return;
     }
     record.closed.insert(publish, now());
-    record.listed_at_close.retain(|(id, _)| id.publish != publish);
+    record.listed_since_close.retain(|(id, _)| id.publish != publish);
     for (index, machine) in world.machines.iter().enumerate() {
         let Some(has) = copies::inventory(index) else { continue };
         let listed = has.sound.iter().filter(|id| id.publish == publish);
-        record.listed_at_close.extend(listed.map(|id| (id, machine.disk.borrow().id)));
+        record.listed_since_close.extend(listed.map(|id| (id, machine.disk.borrow().id)));
     }
     for ((id, store), loss) in record.losses.iter_mut().filter(|((id, _), _)| id.publish == publish) {
         let is_listed = |machine| copies::inventory(machine).is_some_and(|has| has.sound.contains(*id));
         if machine_of(*store).is_some_and(is_listed) {
             loss.unnoticed_at = now();
         }
+    }
+}
+
+/// A running store has begun to list an extent as sound. A redo or a repair can bring that about after all ranks were done.
+pub(super) fn became_sound(machine: usize, id: ExtentId) {
+    let world = world();
+    let record = &mut *world.judge.saving.borrow_mut();
+    if record.closed.contains_key(&id.publish) {
+        record.listed_since_close.insert((id, world.machines[machine].disk.borrow().id));
     }
 }
 
@@ -165,10 +180,14 @@ pub(super) fn discarded(machine: usize, id: ExtentId) {
     }
 }
 
-/// The fault that has damaged what a delta rests on, if the store still took the delta for sound when all ranks were done.
-fn inherited_loss(record: &Record, store: NodeId, id: ExtentId) -> Option<&Loss> {
-    let machine = machine_of(store).filter(|_| record.listed_at_close.contains(&(id, store)))?;
-    copies::ancestors(machine, id).into_iter().find_map(|ancestor| record.losses.get(&(ancestor, store)))
+/// The store's host, if a fault has damaged what a delta rests on, and the store took the delta for sound once all ranks
+/// were done.
+fn host_with_inherited_loss(record: &Record, store: NodeId, id: ExtentId) -> Option<String> {
+    let machine = machine_of(store).filter(|_| record.listed_since_close.contains(&(id, store)))?;
+    let intact = copies::intact(machine);
+    let is_spoiled = |ancestor| record.spoiled.contains(&(ancestor, store)) && !intact.contains(&ancestor);
+    let is_hit = |ancestor| record.losses.contains_key(&(ancestor, store)) || is_spoiled(ancestor);
+    copies::ancestors(machine, id).into_iter().any(is_hit).then(|| world().machines[machine].host.clone())
 }
 
 /// A copy may be missing only if it went after all ranks were done: that is the one crash to survive.
@@ -184,8 +203,9 @@ pub(super) fn committed(version: &Version, asked: Durability) {
             let loss = record.losses.get(&(id, *holder));
             let late =
                 loss.filter(|loss| loss.unnoticed_at >= record.closed[&publish] && is_right(&loss.replica));
-            let lost = late.or_else(|| inherited_loss(&record, *holder, id));
-            host_with(*holder, id, is_right).or(lost.map(|loss| loss.host.clone()))
+            host_with(*holder, id, is_right)
+                .or_else(|| late.map(|loss| loss.host.clone()))
+                .or_else(|| host_with_inherited_loss(&record, *holder, id))
         };
         let hosts: BTreeSet<_> = placed.holders.iter().filter_map(host).collect();
         require!(Saving, hosts.len() == 2, "{id} was committed with copies on {hosts:?} only");
