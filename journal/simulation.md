@@ -63,6 +63,18 @@ Chains of deltas outdated three rules. A freed file may stay while a listed exte
 header if an audit with the headers put back finds them. And damage that no store has noticed was always excused at a
 commit, which now covers a delta whose base a fault has damaged.
 
+Five more alarms were the judge's own. Two of the first 100 seeds said that an extent had no good copy left, which looked
+like lost data. Printing each disk's audit at the alarm showed the extent intact on both holders. The others came from a
+sweep of 600 seeds, and each was a commit on a base whose damage no store had met. Each seed kept its trace after its fix.
+
+| The judge missed | It now |
+|---|---|
+| A base that repair has mended for a later version, and not listed yet. That twin cancelled the file without a header. | Counts the file without a header for as long as it is there. |
+| Damage below deltas that are only in memory | Follows their parents too. |
+| Damage in a base whose own version is gone | Records every file that a fault hits, listed or not. |
+| Damage in a compacted base, while the freed base before it lingered as a spare and still gave the bytes | Records files, not states. |
+| A delta that a redo or a repair made sound after the ranks were done | Excuses it like one that was sound then. |
+
 ## Results
 
 `cargo test` runs 100 seeds, and fails too if they miss any kind of fault. They catch each bug in
@@ -116,6 +128,8 @@ The test bounds all but the last column.
 
 - TLS, the handshake, the node's folder, the spill file and the system calls behind `Disk` don't run here. A sync that is missing
   from those calls is for `reshard chaos` to find.
+- The judge counts a delta as good while a lingering spare still gives its bytes. It also counts one in memory until its
+  store meets the damage below it.
 - Links take every write whole, so nothing waits for bandwidth. Memory budgets are never reached.
 - For voters, promise 6 is checked only as far as rebuilding the catalog from an old or missing snapshot.
 - Extents have 1,024 bytes, so each has one chunk and one parcel.

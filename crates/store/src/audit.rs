@@ -19,6 +19,8 @@ pub struct Audit {
     pub intact: Vec<(ExtentId, Hash)>,
     /// Each extent that has a delta file, and the extent on which that rests.
     pub parents: Vec<(ExtentId, ExtentId)>,
+    /// The extent of each file that is right in itself, whatever it rests on. One with two such files comes twice.
+    pub sound_files: Vec<ExtentId>,
 }
 
 impl Audit {
@@ -33,11 +35,13 @@ impl Audit {
             }
             match &found {
                 Found::Named { seal, link: None, file, flaw: None } if file.verify(seal).is_ok() => {
+                    audit.sound_files.push(seal.id);
                     intact.push(found);
                 }
-                Found::Named { link: Some(link), file, flaw: None, .. }
+                Found::Named { seal, link: Some(link), file, flaw: None }
                     if file.verify_delta(link).is_ok() =>
                 {
+                    audit.sound_files.push(seal.id);
                     intact.push(found);
                 }
                 _ => {}

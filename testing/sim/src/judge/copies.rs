@@ -67,6 +67,13 @@ pub fn intact(machine: usize) -> BTreeSet<ExtentId> {
     audit(machine).intact.iter().map(|(id, _)| *id).collect()
 }
 
+/// How many synced files of each extent are right in themselves.
+pub fn sound_files(machine: usize) -> BTreeMap<ExtentId, usize> {
+    let mut counts = BTreeMap::new();
+    audit(machine).sound_files.iter().for_each(|id| *counts.entry(*id).or_default() += 1);
+    counts
+}
+
 /// What the machine's store says that it has, if it is up.
 pub fn inventory(machine: usize) -> Option<Rc<Inventory>> {
     known(machine, |known| known.inventory.clone())

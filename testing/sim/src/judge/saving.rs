@@ -28,7 +28,7 @@ struct Loss {
 #[derive(Default)]
 pub(super) struct Record {
     losses: BTreeMap<(ExtentId, NodeId), Loss>,
-    /// The states that a fault has made unreadable on a disk, those that are only ancestors included.
+    /// The extents of which a fault has damaged or taken a file, those that are only ancestors included.
     spoiled: BTreeSet<(ExtentId, NodeId)>,
     /// When the last rank first said that it was done.
     closed: BTreeMap<PublishId, Time>,
@@ -47,11 +47,11 @@ pub fn count_losses(machine: usize, fault: impl FnOnce()) {
     let world = world();
     let (disk, host) = (&world.machines[machine].disk, &world.machines[machine].host);
     let (store, before) = (disk.borrow().id, copies::replicas(machine));
-    let intact_before = copies::intact(machine);
+    let files_before = copies::sound_files(machine);
     fault();
-    let intact_after = copies::intact(machine);
-    let spoiled = intact_before.difference(&intact_after).map(|id| (*id, store));
-    world.judge.saving.borrow_mut().spoiled.extend(spoiled);
+    let files_after = copies::sound_files(machine);
+    let spoiled = files_before.iter().filter(|(id, count)| files_after.get(id) < Some(count));
+    world.judge.saving.borrow_mut().spoiled.extend(spoiled.map(|(id, _)| (*id, store)));
     let after = copies::replicas(machine);
     let lost = before.iter().filter(|(id, replica)| after.get(id) != Some(replica));
     for (&id, &replica) in lost {
