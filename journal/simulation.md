@@ -64,8 +64,8 @@ header if an audit with the headers put back finds them. And damage that no stor
 commit, which now covers a delta whose base a fault has damaged.
 
 Five more alarms were the judge's own. Two of the first 100 seeds said that an extent had no good copy left, which looked
-like lost data. Printing each disk's audit at the alarm showed the extent intact on both holders. The others came from a
-sweep of 600 seeds, and each was a commit on a base whose damage no store had met. Each seed kept its trace after its fix.
+like lost data. In the one that was traced, each disk's audit showed the extent intact on both holders. The others came
+from a sweep of about 600 seeds, and each was a commit on damage that its store hadn't met in time.
 
 | The judge missed | It now |
 |---|---|
