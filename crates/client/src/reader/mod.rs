@@ -1,8 +1,8 @@
 //! Reading a view of one version after another.
 //!
 //! The first version comes whole. From then on the reader has a *base*: its own arrays, or a private mirror where
-//! those can't be patched. Staging brings the patches from that base and verifies them. Applying first checks the
-//! arrays and pulls what they lack, and only then writes. See `journal/patching-in-place.md`.
+//! those can't be patched. Staging brings the patches from that base and verifies them. Applying checks the arrays
+//! and pulls what they lack, and leaves them as they were if it can't. See `journal/patching-in-place.md`.
 
 mod aside;
 mod base;

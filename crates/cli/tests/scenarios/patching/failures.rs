@@ -25,14 +25,20 @@ fn spoil(worker: &mut Worker, wholly: bool) {
 async fn an_apply_that_cannot_pull_leaves_the_arrays_as_they_were() {
     let mut job = Job::launch(1, &[]).await;
     let mut workers = Worker::pair(&job, columns).await;
-    for wholly in [false, true] {
+    // By the last element, the one pass has patched the other pieces, and must undo that.
+    let spoilers: [fn(&mut Worker); 3] = [
+        |worker| spoil(worker, false),
+        |worker| *worker.arrays.iter_mut().flatten().last().unwrap() ^= 1,
+        |worker| spoil(worker, true),
+    ];
+    for spoil in spoilers {
         let version = job.step().await;
         let mut staged = Vec::new();
         for worker in &mut workers {
             let mut impatient = worker.stage(version).await;
             impatient.set_timeout(BRIEFLY);
             staged.push((impatient, worker.stage(version).await));
-            spoil(worker, wholly);
+            spoil(worker);
         }
         (0..2).for_each(|store| job.pause(store));
         for (worker, (impatient, patient)) in workers.iter_mut().zip(&staged) {
