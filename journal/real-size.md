@@ -63,7 +63,7 @@ Runs on the same 96 VMs, in this order. The VMs' neighbours changed meanwhile, s
 - **The nodes use 0.88 CPU-s for each GB**, against 0.4. That target is for three nodes and one replica, where it is 0.46 to 0.50.
 - **The first version takes 60 to 85 s.** A reader host receives 8.75 GB, which is 44 s at the probe's median rate, and
   the slowest then reads its spill file for 10 s. A store sends 17 GB, so links must send faster than the probe, which counts what a machine receives.
-- **A store's death costs 9 s**, against 8. The commit takes 5 to 7 s while survivors hand 8.75 GB of chains to new holders. I didn't profile it.
+- **A store's death costs 6 to 9 s**, against 8. Killed 39 ms into a publish, it made that sync take 5.9 s. The commit takes 4.5 to 7 s while survivors hand 8.75 GB of chains to new holders. I didn't profile it.
   The benchmark's kills at a share of 0.1 and later all struck at the commit, so its measure of a sparse publish's progress is wrong. Those versions
   lost no time, and the next ones took 9.1 and 9.4 s.
 
