@@ -25,3 +25,36 @@ one integer, which makes every change atomic and leaves one key for each group.
 
 A poll such as `fetch(after=v, timeout=0.01)` would fail whenever ranks in step arrive 10 ms apart, so a meeting lasts
 2 s at least.
+
+## A store that outlives the job
+
+torchrun keeps its store when it restarts a job. A rank that was killed while it waited stayed in the count, so after the
+restart the count was complete one rank early, and the last rank waited alone for the next meeting until its timeout.
+
+| Option | Why not |
+|---|---|
+| Put `TORCHELASTIC_RESTART_COUNT` in the key | Each node's agent counts only its own failures, so nodes disagree. It also misses other launchers. |
+| Each rank counts its own starts in the store | A rank that died before it counted is one behind for good. |
+| Agree on a fresh key in a collective | That collective is the one that must not be entered until all have come. |
+| A rank that finds its own old arrival starts a new count | Ranks with no old arrival may complete the old count first. |
+| **Every rank starts a new count when it first comes** | Chosen. Those that wait move to the new count. |
+
+A count that a live rank started holds only live ranks. A rank without a timeout is inside the collective and can't move,
+so a thread does that for it, during the group's first collective only. It needs its own connection, since NCCL's set-up
+blocks in the store. Later meetings cost what they did.
+
+Under a real torchrun the old code timed out after the restart. The test uses a real store and threads instead, since gloo
+itself sometimes reads a dead rank's address from that store, and fails before reshard is reached.
+
+## The device of a vote
+
+`all_gather_object` on an NCCL group uses the calling thread's current device, and a new thread starts on device 0. A team
+now takes the group's bound device, or else the one that was current when it was made, and votes there from any thread.
+`reshard.to_thread` also hands its caller's stream to the new thread, which covers constructors and the order of copies.
+One GPU can't show the fault, so the test gives each thread a stand-in for its current device.
+
+## torch's private names
+
+The checkpoint back end finds a save's process group in torch's stack frame, and knows a saving thread by its name. No
+public hook gives either. Rather than pin torch's version, each is checked by its effect: a save or load that reaches
+set-up without the ranks having met is refused, and the first writer asks one of torch's own executors whether it is known.

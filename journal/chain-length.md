@@ -34,7 +34,7 @@ outweighs the copy of the base. The length only trades the disk's writes against
 8 misses the target for writes, and 64 is near the one for space. 16 and 32 both meet them. 32 writes 40% less.
 A host that joins late would be served faster by 16.
 
-No one length suits both tables. So a chain's period is the largest power of two, from 4 to 32, whose deltas add up to no more
+No one length suits both tables. So a chain's period is the largest power of two, from 8 to 32 ([once from 4](room.md#long-deltas)), whose deltas add up to no more
 than the extent. That gives the bold rows.
 
 A benchmark of a 280 MB model with 2% changed bore the row out. Versions 2 to 42 wrote 4.2% of two copies on average and

@@ -79,3 +79,24 @@ parser, to be refused by the writer after the fence. The argument is therefore a
 The import asks the catalog about the number, the pin and the stores before it opens its writers. Two gaps remain. The
 trainer can take the number between the check and the opening; closing that needs conditions in the log entry that opens
 a group. And stores don't report their budgets, so the import can't know that they are full.
+
+## The config and the tokenizer
+
+An export had only weights, so nothing could load it.
+
+| Where to keep small files | Why not |
+|---|---|
+| The version's meta | It is in the catalog, once for each version, and a tokenizer is tens of megabytes. |
+| A setting of the model | Also in the catalog, and an old version would get a newer version's config. |
+| A second model beside the first | Two commits, which retention and pins would have to keep together. |
+| **A tensor of bytes for each file** | Chosen. |
+
+Such a tensor is committed with the weights, has two copies, and needs no new format or message. A `Publisher`'s later versions
+store only changes, so four versions with an 8 MiB file took less than 24 MiB for both copies. Each `import` stores its files again,
+as it does its weights. The price is that every listing must set them apart: a subscriber would call them unexpected keys.
+
+An import takes all small files rather than a list of known names, since tokenizers, processors and custom code have many.
+It leaves out other weights, which a loader could take for a later version's, and hidden files.
+
+A config is part of what "loads as one version" means. If an export changes any small file, the old weights go first, even where one
+rename could have replaced them. A test kills the export at each rename and each unlink.

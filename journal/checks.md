@@ -21,7 +21,22 @@ Rust has `reshard_bench::skip`. Python has a pytest plugin that looks at reports
 
 Its tests never needed a GPU, only the package. vLLM 0.36.0 pins torch 2.14, while the other tests get 2.16, and
 `test_random_meshes.py` tries more on 2.16. One environment for both would have weakened that test, so vLLM has its own.
-Installing it took 200 s and about 8 GB, which overlaps with the build and the other tests.
+
+## Disk
+
+A cold run left 27 GB, and failed once when pip found the disk full. Peaks were measured with `df` every 2 s, on a file system of its own that had the clone, `TMPDIR` and all caches.
+
+| Change | Saves, in GiB |
+|---|---|
+| The two environments take turns, and CI deletes the first | 6, for 2 to 6 minutes that overlap with the Rust tests |
+| uv installs the stacks, and keeps no wheels | Not measured. For the other environment, pip keeps 3 |
+| vLLM's GPU kernels and Triton are left out | 3 |
+| No incremental files | 5.4, in a folder that had been built in several times |
+| No line tables in CI | 4.1 in the tests' folder, and 1 in the two for releases |
+| The wheel's build folder is deleted | 0.9 |
+
+Without the last of these, and with Triton and the tests' line tables, the peak was 20.9. With all it is 15.5, of which about 4 are the tests' own data. The peak depends on which steps happen to overlap.
+One torch for both environments would have saved as much as taking turns, but no test would then have run on the newest.
 
 ## Time
 

@@ -47,7 +47,7 @@ way out and three times on the way in, counting the copy to the caller.
 
 rustls reads 4 KiB at a time, so it is fed from a buffer of ours, and the socket is read and written 256 KiB at a time.
 Its unbuffered interface would save a copy but has no exporter. Our own record layer would save more, and isn't worth
-the risk until a link is limited by CPU. Neither was measured, nor was aws-lc.
+the risk until a link is limited by CPU. Neither was measured then, nor was aws-lc; [both came later](tls-records.md).
 
 A handshake costs both ends together 0.36 ms of CPU without TLS and 0.71 to 0.95 ms with it, on one core. Opening 5,000
 connections at once on four threads took 0.52 s and 1.21 s. With TLS the process that held all 10,000 ends used 165 MiB.

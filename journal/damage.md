@@ -58,5 +58,5 @@ successor's.
 
 ## What is not done
 
-The unit is the chunk of 1 MiB. Two copies that are damaged at different places in the same chunk lose it, although the bytes
-exist. Their files are kept for as long as the version is. Damage to the folder itself, as opposed to a file in it, needs `fsck`.
+[Parity](parity.md) has since been added, with a second header. Beyond what that mends, the unit is the chunk of 1 MiB: two
+whole copies that are damaged at different places in the same chunk lose it, although the bytes exist. Their files are kept for as long as the version is. Damage to the folder itself, as opposed to a file in it, needs `fsck`.

@@ -363,7 +363,7 @@ Release builds, as root, on a 32-core Linux machine that was busy with other wor
 | `--seed 34 --seconds 840 --voters 3` | tmpfs | 154 | 13,293 | 50,779 | 32.8 s |
 | `--seed 32 --seconds 900 --voters 3`, all kinds but `roll-back` | tmpfs | 179 | 13,043 | 50,971 | 30.4 s |
 
-The [modes for separate machines](../docs/guarantees.md#on-separate-machines) ran for 846 s on 12 VMs of one core each, with TLS and release 0.2.0's code:
+The [modes for separate machines](../docs/testing.md#on-separate-machines) ran for 846 s on 12 VMs of one core each, with TLS and release 0.2.0's code:
 five voters that store, three more stores, three stagers and a machine with no node. The record has 13,969 versions, 54,339
 reads and seven surveys, and no violation with `--skew-ms 50`. The clocks were at most 39 ms apart. The checker refused each of
 six copies with one entry spoiled. The longest time with no commit at all was 8.4 s, around faults that left no quorum.

@@ -24,7 +24,22 @@ take the others past 2^53.
 At first they all leapt too, which is the only rule that can never reuse a number. But then every new model starts at
 1000000000001 for ever and refuses `version=5`, even after a force that lost nothing. So they leap only on a sign of loss: a
 doubtful last entry, a caller whose stamp is past the survivor's log, or a store with extents of a group that it lacks. The
-sign is committed before that call is served, and a new model's first writer waits for the stores' inventories, for up to 8 s.
+sign is committed before that call is served.
+
+At first a new model's writer waited at `open` until each store had sent an inventory, for up to 8 s. A test then got number 1
+twice, rarely and under load. A heartbeat is made once and then tries for up to 10 s to find a leader, so the first inventory
+that the survivor got could be older than the lost commit. That cause was
+found by reading: 200 more runs under load passed, and a test that replays such a heartbeat always failed. Reading for more of the kind found two: a model that was
+configured first no longer counted as new, and stores that started after the 8 s could take the commit before they had reported.
+
+| Option | Why not |
+|---|---|
+| Count a heartbeat only if it was made in the new era | It takes two rounds, and the holders of the commit still race it. |
+| Leap whenever two stores are silent | The lost voters are mostly stores too, so nearly every force would leap. |
+| **The leader asks each store, when a new model is about to get a number** | Chosen. An answer is newer than its question. |
+
+A store that is silent is asked until 8 s after the leader began, and once more for each new model. A holder has to answer before it
+confirms, with no limit. A heartbeat can still show a loss, but no longer rules one out.
 
 What is given up: a model that was born on the lost voters, with its extents only on lost stores, and seen by no process
 that calls in time, starts from 1 again. A client that saw it notices by the writer group, since a lower number never comes

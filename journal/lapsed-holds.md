@@ -48,3 +48,36 @@ That is why `reader.version` is written in native code, under the arrays' lock. 
 `After(n)` resolved to `latest`, and waited on if that was removed. It now gives the newest version that exists. The trap was
 the log: an old `Hold` entry that was refused would be granted on replay, and only on voters whose snapshot is older than
 the entry. Format 1's `After` is therefore read as `Latest`, which is what it meant whenever a client sent it.
+
+## Silence is not death
+
+Taking a lapsed hold again was not enough. With a version every half second, one partition of 36 s deleted a version under a live holder,
+at default settings. The table above had dismissed a longer lease because a dead reader would keep disk for longer. That is only so if the leader
+can't tell the dead from the silent.
+
+| How to know that a holder is dead | Verdict |
+|---|---|
+| A long poll's hang-up, as for ranks | Wrong. A holder that hears no keepalive hangs up and tries again, and in a one-way partition only its hang-up arrives. So does that of a voter which passes its calls on. |
+| The leader connects to the holder | Clients in containers listen on nothing, and a firewall's refusal looks like a dead process. |
+| **A lifeline: an idle connection that the holder never closes** | Only its kernel does, at its death. It counts once a renewal has named it, because the holder may give up on it before that. |
+| **The holder renews, and leaves the hold out** | Covers a lost release, and a node that restarts under a new leader. A hold's id starts with its holder's, and a node's follows from its address. |
+
+With neither sign, a silent hold lasts an hour. It ends after 30 s if only holds keep its version and one of its stores is short of room, since
+a stopped trainer costs more than one reader's `NotFound`. A removed version is treated alike: `rm` is no proof that its reader is dead.
+
+A dead holder's hold could end at once. It keeps its 30 s, because the reader of a dead node needs time to take over, and a proxy that
+closes idle connections would otherwise end live holds. A client's first hold waits up to 250 ms for its lifeline, or a reader that is killed right after it
+would leave its hold for the hour. Every process that has ever held a version now renews every 3 s for good, even with nothing to renew.
+Stopping when the leader reported no strays was considered, but a `Resolve` that its own release has overtaken turns up later than that.
+
+## Readers with only the socket
+
+We had thought that a reader loses its hold with its node only if it is paused too, which is two faults. But a container may have the socket and no network, and then can't take over.
+An independent check lost such a reader's version with one clean restart of its node, and found that its `fetch` then waited for ever on a network that it didn't have.
+
+- The reader hands the hold's id to each new process of its node. Holding again by number would not do, since a removed version takes no new hold.
+- A reader that has no route tells its node, which from then on names no lifeline. Its death is then a silence, and its holds last the hour. I first did that for every node, which was three lines. But then a job
+  that is killed in mid-read keeps a version for an hour, and an existing test rightly objected. A reader that has a route and a firewall isn't recognised: it keeps its hold through a restart, and not through 30 s without its node.
+- A client that has never received a byte over TCP goes back to its node as soon as that answers. Others stay with the stores, since going back would throw away what they have pulled.
+
+What is left: a paused reader whose node dies loses its hold after 30 s. That is two faults.

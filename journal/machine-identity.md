@@ -23,6 +23,21 @@ Older kernels give 0, and there the boot id still serves. A store that finds it 
 `--host-id`, since a guess could lose data. Virtual machines resumed from one memory snapshot share both ids, which errs
 on the safe side.
 
+### The memfd's id isn't always random
+
+On Linux 5.15 without KASLR, 96 boots of one image gave 10 ids, so separate machines counted as one. The kernel mounts that tmpfs
+before its generator has a seed of the machine's own. The guess that "random UUID" in the source meant random was wrong.
+
+| Option | Why not |
+|---|---|
+| Mix in the boot id where it is the kernel's own | A container that hides it would differ from its host, which is the unsafe way to be wrong. |
+| Have the leader notice two machines with one id | It can't tell them from two containers. |
+| **Trust the memfd only from Linux 6.1 on** | Chosen. All containers of a kernel see one release, so they agree on the source. |
+
+The boot id is drawn when it is first read, long after boot. The limit of 6.1 comes from the kernel's history as remembered here:
+the generator was rewritten in 5.17 to 6.1, and now takes the processor's seed and the cycle counter before any file system is
+mounted. No kernel between 5.15 and 7.3 was booted to check it.
+
 The systemd unit had the same fault by another road: it passed the host name as `--host-id`, which in a container is the
 container's. `enroll` now sets the name only outside a container.
 

@@ -39,6 +39,8 @@ still not chosen for them, since it doubles the memory; choosing by the arrays' 
 A mirror could be patched during `stage`, which would leave only the copy in the pause. It isn't, because the mirror would
 then run ahead of a version that was staged earlier and is applied later, and that would cost the whole view.
 
+Readers that ask for a mirror have since been given that, where it is safe: see [what a read costs](what-a-read-costs.md).
+
 ## Who gets a mirror
 
 - Views that cast, overlap, or name a tensor and its alias.

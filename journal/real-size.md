@@ -4,7 +4,7 @@
 
 The aim is a median sync of 2 s and a worst of 4 s for `halvard-real`, on 96 VMs of 4 cores and 16 GiB. 32 of them each have a store
 and eight writers, and 64 have eight readers. **It is missed: the median is 2.7 s, and the second version takes 6 to 7 s.**
-[Performance](../docs/performance.md#the-real-job) has the runs. This file has the rooflines, the profiles and what each change gained.
+[The measurements](measurements-of-0.3.md#the-real-job) have the runs. This file has the rooflines, the profiles and what each change gained.
 
 ## Rooflines
 

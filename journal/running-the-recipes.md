@@ -22,4 +22,4 @@ within what the copies and the catalog survive, no call failed and no pin was lo
 The first trial of a double loss wiped five stores and lost nothing, since no pinned version had both copies there. It now
 finds the two disks by their bytes.
 
-Not covered: the installation, real `ssh` and systemd, Prometheus, and the Slurm and Kubernetes examples.
+Not covered: real `ssh`, and Prometheus. The installation and the other examples [were tried apart](installing.md).

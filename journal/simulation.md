@@ -54,7 +54,9 @@ The models could skip a delta or apply it twice. The real code can't be told to,
 earlier one of its length, or blank its end, and readers' arrays are put back to the version before.
 
 A hold lapsed under a reader in none of the first 100 seeds: the real reader renews its hold itself when its node is
-silent. Lagging readers now sometimes have their whole machine paused for 30 to 70 s, which gave 5 lapses.
+silent. Lagging readers now sometimes have their whole machine paused for 30 to 70 s, which gave 5 lapses. Later only
+one seed in 90 had one, so any change that shifted the seeds failed the default run three times in ten. Two runs in five now also pause a holder after the faults, and half of those release its hold: about 20 lapses in 100 seeds.
+For the same reason every second run splits a chain between its holders. The mutant that frees the base below a gap had passed all 100 seeds, and now fails 6 of the first 32.
 
 One alarm was the judge's own. A reader was paused while its node told it, truly, that a version was lost. The version
 was deleted before the reader woke, so the judge found no lost extent. It now remembers which versions died lost.
@@ -74,6 +76,8 @@ from a sweep of about 600 seeds, and each was a commit on damage that its store 
 | Damage in a base whose own version is gone | Records every file that a fault hits, listed or not. |
 | Damage in a compacted base, while the freed base before it lingered as a spare and still gave the bytes | Records files, not states. |
 | A delta that a redo or a repair made sound after the ranks were done | Excuses it like one that was sound then. |
+| Silent damage in a deleted version's file, below deltas that are only in memory. The copy still counted, so the other holder was wiped at once. | Counts a copy in memory only if its files are sound. |
+| Silent damage in an uncommitted delta's own file, which repair made count again by mending the files below it | Excuses it like damage in a delta that counted all along. |
 
 ## Results
 
@@ -92,6 +96,9 @@ from a sweep of about 600 seeds, and each was a commit on damage that its store 
 | A failed confirmation counts, so one copy is acknowledged | 22 | Saving |
 | Uncommitted extents are freed after 10 s | 8 | Deletion in 7, Saving in 1 |
 | A moved copy is freed without checking the holders | 1 | Saving |
+| A revert takes the newest version | 6 of the first 8 | Reading |
+| A revert asks no holder | 15 of the first 24 | Saving |
+| A pin's follower never goes back | 4 of the first 4 | Progress |
 
 ## Bugs
 
@@ -104,6 +111,10 @@ from a sweep of about 600 seeds, and each was a commit on damage that its store 
 | Two copies whose stores came back on one host stayed there. | Reading the code | Repair parts them. |
 | A removed store stayed in the status for two minutes, as a stager that is down. | Wiping real nodes in turn | The leader forgets it with the entry. |
 | A relaunch under the same run name, one step behind after reopening, was told that its step was saved. The version was the earlier launch's. | 2 of the first 750 seeds with the real writer. The model had ignored that answer. | The version counts only if no group of that run has started afresh since. |
+| A copy with durability `memory` that was mended on a full disk left its damaged file for good. The leader saw a sound copy, and never came back. | 1 seed in about 4,000 | The store tries the write again every 5 s. |
+| Stores stayed uneven, because the new one rested for versions that a rank had begun before it heard of the shift. | 2 in about 9,000 | See [levelling](levelling.md). |
+| A surplus copy was freed on a check from before the copy had moved away and back. A holder had lost its own since. | 2 in 5,000 | A move voids the checks. |
+| A compacted base that had lost its headers on both stores was never looked for, since older deltas led past it. | 1 in 5,000 | Repair asks for every state of the chain whole. |
 | Each connection's task took 187,480 bytes, because nested futures are stored more than once. | The simulation's stack overflowed | Long work is boxed, which leaves 7,888. |
 
 A wrong guess: the simulation was expected to find the stale inventory, and 1,200 seeds passed without the fix. The

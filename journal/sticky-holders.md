@@ -37,6 +37,6 @@ split would need the leader, on the sync's path.
 
 ## Costs
 
-- Nothing rebalances. A store that has returned, or is new, gets only extents that go whole, and what repair gives it.
+- A store that has returned, or is new, gets no chain from writers. [Levelling](levelling.md) came later, for that.
 - A trainer that is relaunched on other hosts keeps the old holders, so both of its copies cross its link.
 - One failed put shuns a store for 10 s. If the failure was a hiccup, that rank's chains have still moved.

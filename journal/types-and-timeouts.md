@@ -44,6 +44,11 @@ In a debug build, 1,500 holds took a stager from 16 to 320 MiB. With `malloc_tri
 second after all but ten had closed. Eight rounds of 3,000 holds went from 28 MiB to 126 after the second round, and 140 after
 the last.
 
+On a busy machine the test of this failed in up to half of its runs. I first suspected the tops of the threads' arenas, but a fixed
+`MALLOC_TRIM_THRESHOLD_` changed nothing. In a stuck stager only 1.6 MB of the heap was in use, and a second `malloc_trim`, from gdb, took its
+private memory from 24 MB to 6. So the trim had come too early: each closed hold leaves a task that releases it, and the leader had taken more than half
+a second to answer them. The trim now waits for those tasks.
+
 ## Two folder locks
 
 They stay two. A node's lock file is never removed, and its directory is locked too. An export's lock is in a user's folder, so

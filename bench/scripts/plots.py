@@ -19,8 +19,8 @@ def plot() -> None:
     rows = table("Changed")
     figure, axes = plt.subplots(figsize=(8, 3), layout="constrained")
     bars = axes.bar([row[0] for row in rows], [float(row[1]) for row in rows], 0.55, color="#7aa6d6")
-    axes.bar_label(bars, fmt="%.2f")
-    axes.set(xlabel="Elements changed, of 1.07 GB", ylabel="Sync time, s")
+    axes.bar_label(bars, fmt="%.1f")
+    axes.set(xlabel="Elements changed, of 140 GB", ylabel="Sync time, s")
     figure.savefig(DOCS / "performance-changed.png")
 
 

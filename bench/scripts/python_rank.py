@@ -39,10 +39,11 @@ def uniform(keys: np.ndarray, salt: int) -> np.ndarray:
     return (scramble(keys, salt, 0) >> np.uint64(11)) / 2**53
 
 
-def generations(keys: np.ndarray, version: int, fraction: float) -> np.ndarray:
+def generations(keys: np.ndarray, version: int, shares: list[float]) -> np.ndarray:
     """How often each element has changed by `version`."""
-    restless, phases = fraction * RESTLESS_SHARE, uniform(keys, 1)
-    calm = np.floor((version * (fraction - restless) + phases) / (1 - restless))
+    restless, phases = min(shares) * RESTLESS_SHARE, uniform(keys, 1)
+    moved = sum(shares[min(step, len(shares) - 1)] - restless for step in range(version - 1))
+    calm = np.floor((moved + phases) / (1 - restless))
     return np.where(phases < 1 - restless, calm, version).astype(np.uint64)
 
 
@@ -63,6 +64,8 @@ class Part:
 
     def __init__(self, spec: dict[str, Any], data: dict[str, Any]) -> None:
         self.spec, self.data = spec, data
+        shares = data["entry_fractions"].get(str(spec["entry"]), data["changed_fraction"])
+        self.shares = shares if isinstance(shares, list) else [shares]
         self.indices = spec["first"] + spec["step"] * np.arange(spec["count"], dtype=np.uint64)
         self.arrays = np.zeros((spec["count"], *spec["size"]), numpy_dtype(spec["dtype"]))
         self.bits = self.arrays.reshape(spec["count"], math.prod(spec["size"])).view(
@@ -86,7 +89,7 @@ class Part:
         for at in range(0, len(self.indices), step):
             tensors = scramble(self.indices[at : at + step, None], self.data["seed"], self.spec["entry"])
             keys = tensors + self.positions
-            changes = generations(keys, version, self.data["changed_fraction"])
+            changes = generations(keys, version, self.shares)
             if self.data["changes"] == "steps":
                 values = weights(keys).astype(self.arrays.dtype).view(self.bits.dtype) + changes * steps(keys)
             else:

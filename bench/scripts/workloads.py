@@ -8,6 +8,13 @@ CAPPED = ["--link-mbit", "375"]
 RUNS = [
     ["many-groups", *CAPPED],
     ["overlapping", *CAPPED],
+    ["replicas", *CAPPED],
+    ["experts", *CAPPED],
+    ["pipeline-stages", *CAPPED],
+    ["tp2-and-tp4", *CAPPED],
+    ["frozen-layers", *CAPPED],
+    ["hot-layers", *CAPPED],
+    ["come-and-go", *CAPPED],
     ["late-readers", *CAPPED],
     ["old-version", *CAPPED],
     ["one-writer", *CAPPED],

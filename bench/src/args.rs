@@ -111,6 +111,9 @@ pub struct PlanArgs {
     /// The links' rate in Mbit/s, for the bound
     #[arg(long, value_name = "M", value_parser = mbit, default_value = "200000")]
     pub(crate) link_mbit: f64,
+    /// How many versions are retained, for the size of the disks [default: 4, or more for readers that lag]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) retain: Option<u32>,
 }
 
 /// Runs one rank of a benchmark, which gives it orders on standard input.

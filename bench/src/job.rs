@@ -4,12 +4,11 @@ use std::{ffi::OsString, time::Duration};
 
 use reshard_base::{Error, Hash, Result};
 use reshard_kit::{ClusterSpec, HostSpec, Network, Security};
-use reshard_proto::Settings;
 
 use crate::{
     args::BenchArgs,
     topology::{Host, Topology},
-    workload::{Action, Target, Workload},
+    workload::{Action, Fault, Target, Workload},
 };
 
 /// The model's name in the cluster.
@@ -43,6 +42,16 @@ impl Job {
             let problem = match fault.action {
                 _ if fault.version > self.workload.versions => continue,
                 _ if self.candidates(fault.node).is_empty() => "node: the cluster has no such node",
+                _ if self.has_left(fault) => "node: its host has left by then",
+                action
+                    if (action.stops_node() || action.hits_disk())
+                        && self.hits(fault, |host| host.node.is_none()) =>
+                {
+                    "node: that host has no node"
+                }
+                Action::PauseRanks if self.hits(fault, |host| host.ranks.is_empty()) => {
+                    "node: that host has no ranks"
+                }
                 Action::Slow if self.args.link_mbit.is_none() => "action: \"slow\" needs --link-mbit",
                 Action::Partition if self.args.machine.is_some() => {
                     "action: \"partition\" needs a single machine"
@@ -54,12 +63,23 @@ impl Job {
         Ok(())
     }
 
+    /// Whether the fault may hit a host that is `such`.
+    fn hits(&self, fault: &Fault, such: impl Fn(&Host) -> bool) -> bool {
+        self.candidates(fault.node).into_iter().any(|host| such(&self.topology.hosts[host]))
+    }
+
+    fn has_left(&self, fault: &Fault) -> bool {
+        let has_left = |group: usize| self.workload.groups[group].until_version < fault.version;
+        self.hits(fault, |host| host.group().is_some_and(has_left))
+    }
+
     /// The hosts that `target` may mean: one, or all voters for the leader.
     pub fn candidates(&self, target: Target) -> Vec<usize> {
         let nth = |hosts: Vec<usize>, index: usize| hosts.get(index).copied().into_iter().collect();
         match target {
             Target::Store(index) => nth(self.topology.select(Host::is_store), index),
             Target::Stager(index) => nth(self.topology.select(Host::is_stager), index),
+            Target::Reader(index) => nth(self.topology.select(|host| host.group().is_some()), index),
             Target::Leader => self.topology.select(Host::is_voter),
         }
     }
@@ -76,12 +96,11 @@ impl Job {
 
     /// How long one call of a rank or a node may take. A fault may hold it up for as long as it lasts.
     pub fn timeout(&self) -> Duration {
-        let longest_fault_ms = self.workload.faults.iter().map(|fault| fault.for_ms).max().unwrap_or(0);
+        let longest_fault = self.workload.faults.iter().map(Fault::length).max().unwrap_or_default();
         let arrays = self.topology.hosts.iter().map(|host| host.array_bytes);
         let default_s =
             LEAST_TIMEOUT_S + arrays.fold(self.topology.stored_bytes(), u64::max) / SLOWEST_BYTES_PER_S;
-        Duration::from_secs(self.args.timeout.unwrap_or(default_s))
-            + Duration::from_millis(longest_fault_ms.into())
+        Duration::from_secs(self.args.timeout.unwrap_or(default_s)) + longest_fault
     }
 
     /// How long a rank or a machine may stay silent.
@@ -89,20 +108,13 @@ impl Job {
         self.timeout() + GRACE
     }
 
-    /// How many versions the model must retain for its most lagging readers.
-    pub fn retain(&self) -> u32 {
-        self.workload
-            .groups
-            .iter()
-            .map(|group| group.lag as u32 + 1)
-            .fold(Settings::default().retain, u32::max)
-    }
-
     pub fn cluster_spec(&self) -> ClusterSpec {
         let args = &self.args;
         let switches = [(args.job.no_relay, "--no-relay"), (args.no_delta, "--no-delta")];
         let switches = switches.into_iter().filter(|(on, _)| *on).map(|(_, switch)| switch.into());
+        let on_disks = self.workload.faults.iter().filter(|fault| fault.action.hits_disk());
         ClusterSpec {
+            braked_hosts: on_disks.flat_map(|fault| self.candidates(fault.node)).collect(),
             program: self.program.clone(),
             hosts: self
                 .topology

@@ -12,6 +12,7 @@ mod run;
 mod share;
 mod text;
 mod topology;
+mod traffic;
 mod workload;
 
 use std::ffi::OsString;
@@ -47,10 +48,12 @@ pub fn check_workload(text: &str) -> Result<()> {
 
 /// Runs `reshard bench-worker`: one rank.
 pub fn worker(_: WorkerArgs) -> Result<()> {
-    block_on(rank::run())
+    // As in Python, the client's tasks have a thread beside the caller's. Otherwise no upload would begin until
+    // `publish` has compared everything.
+    tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?.block_on(rank::run())
 }
 
-/// One thread is enough for a rank or a coordinator, and a machine may run thousands of them.
+/// One thread is enough for a coordinator.
 fn block_on<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(task)
 }

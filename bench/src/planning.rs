@@ -1,27 +1,30 @@
 //! `reshard plan`: what a workload asks of the planner and of the links, without moving a byte.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet},
     fmt,
     time::Instant,
 };
 
 use rayon::prelude::*;
-use reshard_base::{Hash, Result};
+use reshard_base::Result;
 use reshard_kit::proc_bytes;
 use reshard_plan::{ApplyPlan, Declaration, Demand, Layout, Plan, Shard, View};
-use reshard_proto::leader::cohort_parts;
+use reshard_proto::sizing;
 use serde::Serialize;
 
 use crate::{
     args::{JobArgs, PlanArgs},
     text::{Bytes, time},
     topology::{COPIES, Host, Team, Topology},
+    traffic::{Demanded, Traffic},
     workload::{Mesh, Workload, shards},
 };
 
 /// One reader is planned this often. The medians are reported, since the first pass pages the code in.
 const READER_PASSES: usize = 5;
+/// The densest step is looked for among this many.
+const MAX_STEPS_SIZED: u64 = 1000;
 
 /// Counts and bytes are for one version that every reader group pulls in full.
 #[derive(Debug, Serialize)]
@@ -36,12 +39,17 @@ pub struct Report {
     extents: u32,
     /// Pairs of a writer's box and a reader's box that overlap.
     intersections: u64,
-    cohorts: usize,
+    demands: usize,
     parcels: u64,
     needed_bytes: u64,
     store_sent_bytes: u64,
     /// What the busiest link of each kind carries, if extents are spread evenly.
     link_bytes: LinkBytes,
+    /// The `--disk` of each store, and what that would be if every step were dense.
+    disk_bytes: u64,
+    dense_disk_bytes: u64,
+    /// The `--stage-memory` of the reader host that needs most.
+    stage_memory_bytes: u64,
     link_mbit: f64,
     bound_s: f64,
     seal_s: f64,
@@ -56,15 +64,6 @@ struct LinkBytes {
     store_out: u64,
     reader_in: u64,
     reader_out: u64,
-}
-
-/// The plan of one demand, and how many pull it.
-#[derive(Clone, Copy)]
-struct Cohort {
-    members: u64,
-    bytes: u64,
-    parcels: u64,
-    intersections: u64,
 }
 
 impl Report {
@@ -83,25 +82,24 @@ impl Report {
         let each_rank =
             reader_hosts().flat_map(|(group, ranks)| ranks.into_iter().map(move |rank| (group, vec![rank])));
         let (by_rank, by_host) =
-            (cohorts(&workload, &layout, each_rank)?, cohorts(&workload, &layout, reader_hosts())?);
+            (demands(&workload, &layout, each_rank)?, demands(&workload, &layout, reader_hosts())?);
         let pullers = if args.job.no_stagers { &by_rank } else { &by_host };
         let relays = !args.job.no_stagers && !args.job.no_relay;
-        let total = |cohorts: &[Cohort], each: fn(&Cohort) -> u64| {
-            cohorts.iter().map(|cohort| cohort.members * each(cohort)).sum()
+        let total = |demands: &[Demanded], each: fn(&Plan) -> u64| {
+            demands.iter().map(|demanded| demanded.members * each(&demanded.plan)).sum()
         };
         let (hosts, stores) = (reader_hosts().count(), topology.select(Host::is_store).len());
-        let parts = |cohort: &Cohort| cohort_parts(cohort.members as usize, hosts, stores) as u64;
-        let store_sent_bytes = if relays {
-            pullers.iter().map(|cohort| cohort.bytes * parts(cohort)).sum()
-        } else {
-            total(pullers, |cohort| cohort.bytes)
+        let traffic = match relays {
+            true => Traffic::of(&layout, &by_host, stores),
+            false => Traffic { stores_send: total(pullers, Plan::bytes), host_sends: 0, host_receives: 0 },
         };
-        let relayed = pullers
-            .iter()
-            .filter(|_| relays)
-            .map(|cohort| cohort.bytes - cohort.bytes * parts(cohort) / cohort.members);
         let (plan_reader_s, plan_reader_bytes) = cost_of_one_reader(&workload, &layout)?;
+        let job = sizing_job(&workload, &layout, args.retain);
+        let demand_bytes = by_host.iter().map(|demanded| demanded.plan.bytes()).max().unwrap_or(0);
         Ok(Self {
+            disk_bytes: job.disk_bytes(stores),
+            dense_disk_bytes: sizing::Job { changed_share: 1.0, ..job }.disk_bytes(stores),
+            stage_memory_bytes: job.stage_memory_bytes(demand_bytes, hosts),
             tensors: workload.tensor_count,
             model_bytes: workload.model_bytes,
             writers: world_size,
@@ -109,18 +107,12 @@ impl Report {
             hosts: topology.hosts.len(),
             layout_bytes: layout.encode().len(),
             extents: layout.extent_count(),
-            intersections: total(&by_rank, |cohort| cohort.intersections),
-            cohorts: by_host.len(),
-            parcels: total(pullers, |cohort| cohort.parcels),
-            needed_bytes: total(&by_host, |cohort| cohort.bytes),
-            store_sent_bytes,
-            link_bytes: LinkBytes::new(
-                &args.job,
-                &topology,
-                &layout,
-                store_sent_bytes,
-                relayed.max().unwrap_or(0),
-            ),
+            intersections: total(&by_rank, Plan::intersections),
+            demands: by_host.len(),
+            parcels: total(pullers, |plan| plan.parcel_count().into()),
+            needed_bytes: total(&by_host, Plan::bytes),
+            store_sent_bytes: traffic.stores_send,
+            link_bytes: LinkBytes::new(&args.job, &topology, &layout, &traffic),
             link_mbit: args.link_mbit,
             bound_s: topology.bound_s(args.link_mbit),
             seal_s,
@@ -131,14 +123,27 @@ impl Report {
     }
 }
 
+fn sizing_job(workload: &Workload, layout: &Layout, retain: Option<u32>) -> sizing::Job {
+    let steps =
+        (2..=workload.versions.clamp(2, MAX_STEPS_SIZED)).map(|version| workload.changed_share(version));
+    sizing::Job {
+        model_bytes: workload.model_bytes,
+        extents: layout.extent_count(),
+        changed_share: steps.fold(0.0, f64::max),
+        retain: retain.unwrap_or_else(|| workload.retain()),
+    }
+}
+
+/// A size as `reshard node` takes it, rounded up.
+fn flag_size(bytes: u64) -> String {
+    match bytes.div_ceil(1 << 20) {
+        mib @ ..10_240 => format!("{mib}MiB"),
+        mib => format!("{}GiB", mib.div_ceil(1 << 10)),
+    }
+}
+
 impl LinkBytes {
-    fn new(
-        job: &JobArgs,
-        topology: &Topology,
-        layout: &Layout,
-        store_sent_bytes: u64,
-        reader_out: u64,
-    ) -> Self {
+    fn new(job: &JobArgs, topology: &Topology, layout: &Layout, traffic: &Traffic) -> Self {
         let extents = |host: &Host| host.ranks.clone().into_iter().flat_map(|rank| layout.extents_of(rank));
         let trainer_out = |host: &Host| {
             extents(host).map(|extent| layout.extent(extent).len).sum::<u64>()
@@ -150,33 +155,33 @@ impl LinkBytes {
         Self {
             trainer_out: trainers.map(trainer_out).max().unwrap_or(0),
             store_in: topology.store_ingress_bytes(),
-            store_out: store_sent_bytes.div_ceil(topology.select(Host::is_store).len() as u64),
-            reader_in: readers.map(reader_in).max().unwrap_or(0),
-            reader_out,
+            store_out: traffic.stores_send.div_ceil(topology.select(Host::is_store).len() as u64),
+            reader_in: readers.map(reader_in).max().unwrap_or(0).max(traffic.host_receives),
+            reader_out: traffic.host_sends,
         }
     }
 }
 
 /// Sorts `members`, each some ranks of a reader group, by their demands. Replicas are planned once.
-fn cohorts(
+fn demands(
     workload: &Workload,
     layout: &Layout,
     members: impl Iterator<Item = (usize, Vec<u32>)>,
-) -> Result<Vec<Cohort>> {
+) -> Result<Vec<Demanded>> {
     let mut replicas = BTreeMap::<_, u64>::new();
     for (group, ranks) in members {
         *replicas.entry((group, workload.groups[group].mesh.originals(ranks))).or_default() += 1;
     }
     let planned = replicas.par_iter().map(|((group, ranks), &members)| {
         let demand = demand(&workload.groups[*group].mesh, ranks)?;
-        let plan = Plan::new(layout, &demand);
-        let (bytes, parcels, intersections) =
-            (plan.bytes(), plan.parcel_count().into(), plan.intersections());
-        Ok((demand.hash(), Cohort { members, bytes, parcels, intersections }))
+        Ok(Demanded { hash: demand.hash(), members, plan: Plan::new(layout, &demand) })
     });
-    let mut by_demand = HashMap::<Hash, Cohort>::new();
-    for (hash, cohort) in planned.collect::<Result<Vec<_>>>()? {
-        by_demand.entry(hash).and_modify(|same| same.members += cohort.members).or_insert(cohort);
+    let mut by_demand = BTreeMap::<_, Demanded>::new();
+    for demanded in planned.collect::<Result<Vec<_>>>()? {
+        by_demand
+            .entry(demanded.hash)
+            .and_modify(|same| same.members += demanded.members)
+            .or_insert(demanded);
     }
     Ok(by_demand.into_values().collect())
 }
@@ -237,18 +242,20 @@ impl fmt::Display for Report {
             hosts,
             extents,
             intersections,
-            cohorts,
+            demands,
             parcels,
             link_mbit,
             ..
         } = self;
         let LinkBytes { trainer_out, store_in, store_out, reader_in, reader_out } = self.link_bytes;
+        let [disk, dense_disk, stage_memory] =
+            [self.disk_bytes, self.dense_disk_bytes, self.stage_memory_bytes].map(flag_size);
         let rows = [
             ("Workload", format!("{workload:?}: {writers} writers and {readers} readers on {hosts} hosts")),
             ("Model", format!("{} in {tensors} tensors and {extents} extents", Bytes(self.model_bytes))),
             ("Layout", format!("{}, sealed in {}", Bytes(self.layout_bytes as u64), time(self.seal_s))),
             ("Intersections", format!("{intersections} between writers' and readers' boxes")),
-            ("Parcels", format!("{parcels} a version; cohorts: {cohorts}")),
+            ("Parcels", format!("{parcels} a version; distinct demands: {demands}")),
             (
                 "Pulled",
                 format!("{} needed; stores send {}", Bytes(self.needed_bytes), Bytes(self.store_sent_bytes)),
@@ -256,6 +263,8 @@ impl fmt::Display for Report {
             ("Trainer link", format!("{} out", Bytes(trainer_out))),
             ("Store link", format!("{} in, {} out", Bytes(store_in), Bytes(store_out))),
             ("Reader link", format!("{} in, {} out", Bytes(reader_in), Bytes(reader_out))),
+            ("Each store", format!("--disk {disk}, or {dense_disk} if every step may be dense")),
+            ("Reader host", format!("--stage-memory {stage_memory}")),
             ("Link bound", format!("{} at {link_mbit} Mbit/s", time(self.bound_s))),
             (
                 "One reader",
@@ -279,16 +288,27 @@ mod tests {
             no_stagers: false,
             no_relay,
         };
-        Report::new(&PlanArgs { job, json: true, link_mbit: 375.0 }).unwrap()
+        Report::new(&PlanArgs { job, json: true, link_mbit: 375.0, retain: None }).unwrap()
     }
 
     #[test]
     fn the_main_job_adds_up() {
         let (model, relayed, direct) = (262_144_000, report("halvard", false), report("halvard", true));
         assert_eq!(relayed.intersections, 2000 * 256 * (256 + 32));
-        assert_eq!((relayed.cohorts, relayed.needed_bytes), (3, 48 * model));
+        assert_eq!((relayed.demands, relayed.needed_bytes), (3, 48 * model));
         assert_eq!((relayed.store_sent_bytes, direct.store_sent_bytes), (2 * model, 48 * model));
         assert_eq!((relayed.link_bytes.reader_in, relayed.link_bytes.reader_out), (model, model / 32 * 31));
+    }
+
+    #[test]
+    fn owners_level_the_links_of_fleets_with_unequal_demands() {
+        for name in ["overlapping", "many-groups", "replicas", "experts", "pipeline-stages"] {
+            let Report { link_bytes, model_bytes, store_sent_bytes, bound_s, .. } = report(name, false);
+            let LinkBytes { store_out, reader_in, reader_out, .. } = link_bytes;
+            let busiest_s = store_out.max(reader_in).max(reader_out) as f64 * 8.0 / 375e6;
+            assert!(busiest_s < 1.1 * bound_s, "{name}: {link_bytes:?} against {bound_s} s");
+            assert!(store_sent_bytes <= 2 * model_bytes, "{name}: {store_sent_bytes} of {model_bytes}");
+        }
     }
 
     #[test]

@@ -1,9 +1,11 @@
 # Five voters that also store, a stager on each inference host, and a worker that uses it.
 #
-# NOT RUN on Kubernetes. It needs an image called `reshard` with the wheel installed. Before applying it:
+# NOT RUN on Kubernetes: its API server (1.34) accepts it, and the tests run its commands and probes. It needs an image
+# called `reshard` with the wheel installed, and http.crt and http.key from docs/operations.md. Before applying it:
 #
 #   reshard init --dir urls --voters "$(seq -s, -f 'reshard-%g.reshard:7400' 0 4)"
 #   kubectl create secret generic reshard-urls --from-file=urls/{node,stager,reader}.url
+#   kubectl create secret tls reshard-http --cert=http.crt --key=http.key
 #
 # Then give the first voter the folder that founds the cluster, once:
 #
@@ -51,16 +53,26 @@ spec:
         - name: node
           image: reshard
           command: [reshard, node, --voter, --store, --dir=/data, --url-file=/urls/node.url, --log-json]
-          args: ["--listen=0.0.0.0:7400", "--advertise=$(POD).reshard:7400", "--http=0.0.0.0:7480"]
+          args:
+            - --listen=0.0.0.0:7400
+            - --advertise=$(POD).reshard:7400
+            - --http=0.0.0.0:7480
+            - --http-cert=/http/tls.crt
+            - --http-key=/http/tls.key
           env:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: RESHARD_HOST_ID, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
-          livenessProbe: { httpGet: { path: /healthz, port: 7480 }, timeoutSeconds: 5, failureThreshold: 12 }
-          readinessProbe: { httpGet: { path: /readyz, port: 7480 }, timeoutSeconds: 5 }
+          # With no request, a store would be the first pod to be evicted. Its cache takes a quarter of the limit.
+          resources: { requests: { cpu: 8, memory: 128G }, limits: { memory: 128G } }
+          livenessProbe:
+            { httpGet: { scheme: HTTPS, path: /healthz, port: 7480 }, timeoutSeconds: 5, failureThreshold: 12 }
+          readinessProbe: { httpGet: { scheme: HTTPS, path: /readyz, port: 7480 }, timeoutSeconds: 5 }
           volumeMounts:
             - { name: data, mountPath: /data }
             - { name: urls, mountPath: /urls, readOnly: true }
+            - { name: http, mountPath: /http, readOnly: true }
       volumes:
+        - { name: http, secret: { secretName: reshard-http, defaultMode: 0400 } }
         - name: urls
           secret: { secretName: reshard-urls, defaultMode: 0400, items: [{ key: node.url, path: node.url }] }
   volumeClaimTemplates:
@@ -83,6 +95,10 @@ spec:
     metadata: { labels: { app: reshard-stager } }
     spec:
       nodeSelector: { pool: inference }
+      # A stager asks for no GPU, so nothing else would let it onto the hosts that have them.
+      tolerations:
+        - { key: nvidia.com/gpu, operator: Exists, effect: NoSchedule }
+        - { key: amd.com/gpu, operator: Exists, effect: NoSchedule }
       enableServiceLinks: false
       containers:
         - name: node
@@ -92,21 +108,30 @@ spec:
             - --listen=0.0.0.0:7400
             - --advertise=$(POD_IP):7400
             - --http=0.0.0.0:7480
+            - --http-cert=/http/tls.crt
+            - --http-key=/http/tls.key
             - --socket=/run/reshard/node.sock
             - --socket-mode=666
             - --stage-memory=290GB
+            - --spill-disk=145GB
           env:
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
             - { name: RESHARD_HOST_ID, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
           # Staging buffers count against this container, not against the workers that map them.
-          resources: { limits: { memory: 300G } }
-          readinessProbe: { httpGet: { path: /readyz, port: 7480 }, timeoutSeconds: 5 }
+          resources: { requests: { cpu: 4, memory: 300G }, limits: { memory: 300G } }
+          readinessProbe: { httpGet: { scheme: HTTPS, path: /readyz, port: 7480 }, timeoutSeconds: 5 }
           volumeMounts:
             - { name: data, mountPath: /data }
             - { name: socket, mountPath: /run/reshard }
             - { name: urls, mountPath: /urls, readOnly: true }
+            - { name: http, mountPath: /http, readOnly: true }
       volumes:
-        - { name: data, emptyDir: {} }
+        - { name: http, secret: { secretName: reshard-http, defaultMode: 0400 } }
+        # Spill files get a volume of their own, best on a local disk. An emptyDir is on the kubelet's disk, which evicts
+        # pods at 10% free, and its `sizeLimit` can't see spill files, which have no names.
+        - name: data
+          ephemeral:
+            volumeClaimTemplate: { spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 160G } } } }
         - { name: socket, hostPath: { path: /run/reshard, type: DirectoryOrCreate } }
         - name: urls
           secret: { secretName: reshard-urls, defaultMode: 0400, items: [{ key: stager.url, path: stager.url }] }
@@ -116,6 +141,7 @@ kind: Pod
 metadata: { name: worker }
 spec:
   nodeSelector: { pool: inference }
+  tolerations: [{ key: nvidia.com/gpu, operator: Exists, effect: NoSchedule }]
   containers:
     - name: worker
       image: your-inference-server

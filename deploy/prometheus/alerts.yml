@@ -15,3 +15,17 @@ groups:
         expr: rate(reshard_stage_wait_seconds_sum[10m]) / rate(reshard_stage_wait_seconds_count[10m]) > 10
       - alert: ReshardDiskIsDamaged
         expr: increase(reshard_damaged_extents_total[1h]) > 0
+      # `reshard show` says why. One whole read now and then is normal, as after a trainer is given a new layout.
+      - alert: ReshardReadsAreWhole
+        expr: increase(reshard_whole_reads_total[30m]) >= 3
+      # The reader lacks the version that was the newest ten minutes ago. Readers on a pinned version are left out.
+      - alert: ReshardReaderIsBehind
+        expr: >-
+          max by (model, reader, host) (max_over_time(reshard_cluster_reader_version{state!="pinned"}[2m]))
+          < on (model) group_left max by (model) (reshard_cluster_newest_version offset 10m)
+        for: 5m
+      # Only for models that readers follow. Set the limit to a few of your trainer's steps.
+      - alert: ReshardModelIsStale
+        expr: >-
+          max by (model) (reshard_cluster_commit_age_seconds) > 900
+          and on (model) max by (model) (reshard_cluster_readers{state!="pinned"}) > 0

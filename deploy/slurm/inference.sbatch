@@ -4,10 +4,11 @@
 #
 #   sbatch inference.sbatch python serve.py
 #
-# NOT RUN under Slurm.
+# RUN under Slurm 22.05, on one host with stand-ins for its GPUs. That release refuses the `--gres=none` below in a
+# job that asks for GPUs with `--gpus-per-node`.
 #SBATCH --nodes=64
 #SBATCH --ntasks-per-node=8
-#SBATCH --gpus-per-node=8
+#SBATCH --gres=gpu:8
 #SBATCH --exclusive
 #SBATCH --mem=0
 set -euo pipefail

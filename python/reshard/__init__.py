@@ -14,8 +14,9 @@ from typing import TYPE_CHECKING
 
 from . import _native
 from ._errors import Conflict, Denied, Error, Full, InvalidArgument, NotFound, Timeout, Unavailable
+from ._fleet import ReaderStatus
 from ._info import Info, TensorInfo
-from ._reader import Held, Reader, Staged
+from ._reader import Held, LastRead, Reader, Staged
 from ._shard import Shard
 from ._store import Settings, Store, Traffic, connect
 from ._threads import to_thread
@@ -32,8 +33,10 @@ __all__ = [
     "Held",
     "Info",
     "InvalidArgument",
+    "LastRead",
     "NotFound",
     "Reader",
+    "ReaderStatus",
     "Settings",
     "Shard",
     "Staged",
@@ -53,7 +56,7 @@ atexit.register(_native.shut_down)
 if not TYPE_CHECKING:
 
     def __getattr__(name: str) -> ModuleType:
-        """Import `reshard.torch`, and torch with it, on first use."""
-        if name == "torch":
-            return importlib.import_module("reshard.torch")
+        """Import an adapter, and its framework with it, on first use."""
+        if name in ("megatron", "torch"):
+            return importlib.import_module(f"reshard.{name}")
         raise AttributeError(f"module 'reshard' has no attribute {name!r}")

@@ -5,7 +5,7 @@ import numbers
 import operator
 import reprlib
 import time
-from typing import Any
+from typing import Any, TypedDict
 
 from ._errors import InvalidArgument
 
@@ -13,12 +13,28 @@ from ._errors import InvalidArgument
 ASK_TIMEOUT = 30.0  # For one answer from the catalog. It outlasts an election.
 TRANSFER_TIMEOUT = 600.0  # For moving a model, or for other ranks to catch up.
 
-# A number, a pin, `(n,)` for the first one newer than n, or None for the latest.
-Selector = int | str | tuple[int] | None
+# A number, a pin, `(n,)` for the first one newer than n, `(pin, n)` for the pin once it names another than n,
+# or None for the latest.
+Selector = int | str | tuple[int] | tuple[str, int] | None
+
+
+def show(value: object) -> str:
+    """A short form of any value. Python refuses to print some, such as very long integers."""
+    try:
+        return reprlib.repr(value)
+    except ValueError:
+        return f"this {type(value).__name__}"
 
 
 def refuse(what: str, expected: str, value: object) -> InvalidArgument:
-    return InvalidArgument(f"{what} must be {expected}, not {reprlib.repr(value)}")
+    return InvalidArgument(f"{what} must be {expected}, not {show(value)}")
+
+
+def flag(what: str, value: object) -> bool:
+    try:
+        return bool(value)
+    except (TypeError, ValueError, RuntimeError):
+        raise refuse(what, "True or False", value) from None
 
 
 def text(what: str, value: object) -> str:
@@ -54,12 +70,19 @@ def integer(what: str, value: Any) -> int:
 def seconds(timeout: object, default: float) -> float:
     if timeout is None:
         return default
-    if not isinstance(timeout, numbers.Real) or not float(timeout) >= 0:
+    if not isinstance(timeout, numbers.Real) or not timeout >= 0:  # type: ignore[operator]
         raise refuse("timeout", "a number of seconds from 0", timeout)
-    return float(timeout)
+    try:
+        return float(timeout)
+    except OverflowError:
+        return math.inf
 
 
-def selector(version: object, after: object = None) -> Selector:
+def selector(version: object, after: object = None, changed_from: object = None) -> Selector:
+    if changed_from is not None:
+        if not isinstance(version, str) or after is not None:
+            raise InvalidArgument("changed_from= follows a pin, so give the pin's name, and no after=")
+        return text("a pin's name", version), natural("changed_from", changed_from)
     if after is not None:
         if version is not None:
             raise InvalidArgument("give a version or after=, not both")
@@ -69,9 +92,17 @@ def selector(version: object, after: object = None) -> Selector:
     return text("a pin's name", version) if isinstance(version, str) else natural("version", version)
 
 
-def read_timeout(timeout: object, after: object) -> float:
-    """Only the wait for a newer version may go on for ever."""
-    return seconds(timeout, TRANSFER_TIMEOUT if after is None else math.inf)
+def read_timeout(timeout: object, which: Selector) -> float:
+    """Only the wait for a newer version, or for a pin to move, may go on for ever."""
+    return seconds(timeout, math.inf if isinstance(which, tuple) else TRANSFER_TIMEOUT)
+
+
+class Choice(TypedDict):
+    """The arguments with which a read names its version."""
+
+    version: int | str | None
+    after: int | None
+    changed_from: int | None
 
 
 class Deadline:

@@ -26,7 +26,7 @@ class Timeout(Error, TimeoutError):
 
 
 class Denied(Error):
-    """The credential is missing, wrong, revoked or too weak for this call."""
+    """The credential is missing, wrong, revoked, too weak for this call or for other models."""
 
 
 class Full(Error):

@@ -3,7 +3,7 @@
 import operator
 from typing import Any, NamedTuple
 
-from ._arguments import refuse
+from ._arguments import refuse, show
 from ._errors import InvalidArgument
 
 
@@ -53,7 +53,8 @@ def _pick(item: Any, length: int, axis: int) -> range:
             at = range(length)[operator.index(item)]
             return range(at, at + 1)
     except IndexError:
-        raise InvalidArgument(f"index {item} is out of range for axis {axis} of length {length}") from None
+        where = f"axis {axis} of length {length}"
+        raise InvalidArgument(f"index {show(operator.index(item))} is out of range for {where}") from None
     except (TypeError, ValueError):
         pass
     raise refuse("each part of an index", "an integer, a slice with a step other than 0, None or ...", item)

@@ -1,11 +1,14 @@
 """Descriptions of versions."""
 
+import functools
 import json
+import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from . import _native
+from ._files import FILE_PREFIX
 
 
 class TensorInfo(NamedTuple):
@@ -24,16 +27,24 @@ class _Tensors(Mapping[str, TensorInfo]):
         self._version = version
 
     def __getitem__(self, name: str) -> TensorInfo:
-        found = self._version.tensor(name) if isinstance(name, str) else None
+        is_text = isinstance(name, str) and name == name.encode(errors="replace").decode()
+        is_tensor = is_text and not name.startswith(FILE_PREFIX)
+        found = self._version.tensor(name) if is_tensor else None
         if found is None:
             raise KeyError(name)
         return TensorInfo(*found)
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._version.names())
+        return (name for name in self._version.names() if not name.startswith(FILE_PREFIX))
 
     def __len__(self) -> int:
-        return self._version.tensor_count()
+        return self._version.tensor_count() - len(self.file_sizes)
+
+    @functools.cached_property
+    def file_sizes(self) -> dict[str, int]:
+        """The bytes in each of the version's files, by the name of the tensor that holds it."""
+        found = (self._version.tensor(name) for name in self._version.names() if name.startswith(FILE_PREFIX))
+        return {it[0]: math.prod(it[1]) for it in found if it is not None}
 
     def __repr__(self) -> str:
         return f"<{len(self)} tensors>"
@@ -57,6 +68,10 @@ class Info:
         layout: A hash that is equal for versions with the same tensors, cut the same way.
         tensors: Its tensors by name, aliases included.
         step: The training step that the writers gave to `publish`, or None.
+        changed_fraction: The share of its elements that differ from the version before. It is None if they
+            weren't compared, as in a writer's first version.
+        stored_bytes: What one copy of it added to the disks. It is None for a version from before 0.4.
+        reverted_to: If `revert` made it, the version that was first published with its contents.
     """
 
     version: int
@@ -69,6 +84,9 @@ class Info:
     layout: str
     tensors: Mapping[str, TensorInfo]
     step: int | None = None
+    changed_fraction: float | None = None
+    stored_bytes: int | None = None
+    reverted_to: int | None = None
 
 
 def describe(version: _native.Version) -> Info:
@@ -83,4 +101,7 @@ def describe(version: _native.Version) -> Info:
         layout=version.layout,
         tensors=_Tensors(version),
         step=version.step,
+        changed_fraction=version.changed_fraction,
+        stored_bytes=version.stored_bytes,
+        reverted_to=version.reverted_to,
     )

@@ -2,15 +2,16 @@
 
 import math
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from . import _native
 from ._arguments import TRANSFER_TIMEOUT, Deadline, read_timeout, seconds, selector, text
 from ._closing import Closing
 from ._dtypes import numpy_dtype
-from ._errors import NotFound
+from ._errors import Full, NotFound
+from ._files import FILE_PREFIX
 from ._index import select
-from ._info import Info, describe
+from ._info import Info, _Tensors, describe
 from ._shard import Shard, examine
 
 if TYPE_CHECKING:
@@ -19,10 +20,33 @@ if TYPE_CHECKING:
     from ._store import Store
 
 
-class Reader(Closing):
-    """One worker's view of a model. It keeps working when the writers' layout changes."""
+class LastRead(NamedTuple):
+    """What one version has cost a reader.
 
-    def __init__(self, store: "Store", native: _native.Reader, arrays: _native.Arrays) -> None:
+    Attributes:
+        version: Its number.
+        received_bytes: The patches and pieces that came for this reader's view, through its node or not.
+        stage_s: The seconds that staging took once the version was there.
+        pause_s: The seconds that checking and writing the arrays took, with pulling what they lacked.
+        reason: Why any of it came whole, or None.
+    """
+
+    version: int
+    received_bytes: int
+    stage_s: float
+    pause_s: float
+    reason: str | None
+
+
+class Reader(Closing):
+    """One worker's view of a model. It keeps working when the writers' layout changes.
+
+    Attributes:
+        name: What `Store.readers` lists it as.
+    """
+
+    def __init__(self, store: "Store", native: _native.Reader, arrays: _native.Arrays, name: str) -> None:
+        self.name = name
         self._store = store  # Dropping the store would close this reader.
         self._native = native
         self._arrays = arrays
@@ -32,16 +56,29 @@ class Reader(Closing):
         """The version that the arrays hold, also after Ctrl-C. It is None until they have been filled."""
         return self._arrays.version
 
+    @property
+    def last_read(self) -> LastRead | None:
+        """What the version that was last applied or copied has cost. It is None before the first."""
+        found = self._native.last_read()
+        return None if found is None else LastRead(*found)
+
     def fetch(
-        self, version: int | str | None = None, *, after: int | None = None, timeout: float | None = None
+        self,
+        version: int | str | None = None,
+        *,
+        after: int | None = None,
+        changed_from: int | None = None,
+        timeout: float | None = None,
     ) -> int:
         """Fill the arrays with one version, and return its number. If it fails, they are as they were.
 
         `version` is a number or a pin's name, and by default the latest. With `after`, it is the newest
-        version that exists above that number, and the call waits for one, by default for ever.
+        version that exists above that number, and the call waits for one, by default for ever. With a pin
+        and `changed_from`, it waits in the same way until the pin names another version than that. A call
+        that times out leaves its work running, and the next one with the same arguments continues it.
         """
-        deadline = Deadline(read_timeout(timeout, after), 0)
-        with self.stage(version, after=after, timeout=timeout) as staged:
+        deadline = Deadline(read_timeout(timeout, selector(version, after, changed_from)), 0)
+        with self.stage(version, after=after, changed_from=changed_from, timeout=timeout) as staged:
             return staged.apply(None if timeout is None else deadline.left())
 
     def stage(
@@ -49,6 +86,7 @@ class Reader(Closing):
         version: int | str | None = None,
         *,
         after: int | None = None,
+        changed_from: int | None = None,
         wait: bool = True,
         timeout: float | None = None,
     ) -> "Staged":
@@ -56,7 +94,8 @@ class Reader(Closing):
 
         It takes the arguments of `fetch`. With `wait=False` it returns at once and stages in the background.
         """
-        staged = Staged(self, self._native.stage(selector(version, after), read_timeout(timeout, after)))
+        which = selector(version, after, changed_from)
+        staged = Staged(self, self._native.stage(which, read_timeout(timeout, which)))
         if wait:
             try:
                 staged.wait()
@@ -70,7 +109,9 @@ class Reader(Closing):
         self._native.check_open()
         arrays = examine(shards, writable=True)
         arrays.check_like(self._arrays)
+        self._arrays.hand_over(arrays)
         self._arrays = arrays
+        self._native.note_rebound(arrays)
 
     def close(self) -> None:
         """Release the reader's staged versions, and end its waits in other threads."""
@@ -125,7 +166,7 @@ class Staged(Closing):
         return self.info.meta
 
     def close(self) -> None:
-        """Release the version, or stop staging it."""
+        """Release the version. Unfinished work is kept for a while, for a call that tries again."""
         self._native.close()
 
     def _check(self, timeout: float | None) -> _native.Checked:
@@ -175,10 +216,24 @@ class Held(Closing):
         if tensor is None:
             raise NotFound(f"version {self.version} of model {self._model!r} has no tensor {name!r}")
         offset, size, rest = select(index, tensor.shape)
-        box = np.empty(size, numpy_dtype(tensor.dtype))
+        try:
+            box = np.empty(size, numpy_dtype(tensor.dtype))
+        except MemoryError as error:
+            raise Full(f"tensor {name!r} doesn't fit in this process's memory: {error}") from None
         self.read([Shard(name, box, offset)], timeout=timeout)
         # Only an index with steps makes this a copy.
         return np.asarray(box[rest], order="C")
+
+    def files(self, *, timeout: float | None = None) -> dict[str, bytes]:
+        """Return the small files that came with the version, such as `config.json`, by name."""
+        import numpy as np
+
+        assert isinstance(self.info.tensors, _Tensors)
+        shards = [
+            Shard(name, np.empty(size, np.uint8)) for name, size in self.info.tensors.file_sizes.items()
+        ]
+        self.read(shards, timeout=timeout)
+        return {shard.name.removeprefix(FILE_PREFIX): shard.array.tobytes() for shard in shards}
 
     def close(self) -> None:
         """Release the hold."""

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from . import _native
-from ._arguments import refuse
+from ._arguments import refuse, show
 from ._dtypes import name_of
 from ._errors import InvalidArgument
 
@@ -49,7 +49,9 @@ def examine(shards: Iterable[Shard], *, writable: bool) -> _native.Arrays:
             store_as = None if shard.store_as is None else name_of(shard.store_as)
             entries.append((shard, name_of(shard.array.dtype), store_as))
         except (ValueError, RuntimeError) as error:  # Ours, or what torch says of a tensor.
-            raise InvalidArgument(f"tensor {shard.name!r}: {error}") from None
+            raise InvalidArgument(
+                f"tensor {shard.name if isinstance(shard.name, str) else show(shard.name)!r}: {error}"
+            ) from None
     return _native.Arrays(entries, writable)
 
 

@@ -11,6 +11,7 @@ from ._arguments import (
     ASK_TIMEOUT,
     TRANSFER_TIMEOUT,
     Deadline,
+    flag,
     natural,
     read_timeout,
     refuse,
@@ -20,6 +21,7 @@ from ._arguments import (
 )
 from ._closing import ClosingAfterCommits
 from ._errors import InvalidArgument
+from ._fleet import ReaderStatus
 from ._info import Info, describe
 from ._reader import Held, Reader
 from ._shard import Shard, examine
@@ -60,13 +62,16 @@ def connect(
         delta: False never sends or asks for deltas.
         timeout: Seconds to wait for a voter.
     """
-    if not isinstance(socket, str | os.PathLike | None):
-        raise refuse("socket", "a path", socket)
+    try:
+        socket = None if socket is None else os.fsdecode(os.fsencode(socket))
+    except (TypeError, ValueError):
+        raise refuse("socket", "a path", socket) from None
+    node, delta = flag("node", node), flag("delta", delta)
     # The message must not show a URL of the wrong type, since it has a secret.
     if url is not None and not (isinstance(url, str) and url.removeprefix("\ufeff").isascii()):
         raise InvalidArgument("url must be a string like reshard://CREDENTIAL@HOST:PORT")
-    native = _native.Store(url, socket, bool(node), bool(delta), seconds(timeout, ASK_TIMEOUT))
-    return Store(native, {"socket": socket, "node": bool(node), "delta": bool(delta)})
+    native = _native.Store(url, socket, node, delta, seconds(timeout, ASK_TIMEOUT))
+    return Store(native, {"socket": socket, "node": node, "delta": delta})
 
 
 class Store(ClosingAfterCommits):
@@ -114,10 +119,58 @@ class Store(ClosingAfterCommits):
         self._writers[writer] = None
         return writer
 
-    def reader(self, model: str, shards: Iterable[Shard], *, timeout: float | None = None) -> Reader:
-        """Open a reader. The model needn't exist yet: the shards are checked against each version."""
-        arrays = examine(shards, writable=True)
-        return Reader(self, self._native.reader(_model(model), arrays, seconds(timeout, ASK_TIMEOUT)), arrays)
+    def reader(
+        self,
+        model: str,
+        shards: Iterable[Shard],
+        *,
+        mirror: bool = False,
+        name: str | None = None,
+        timeout: float | None = None,
+    ) -> Reader:
+        """Open a reader. The model needn't exist yet: the shards are checked against each version.
+
+        With `mirror`, it keeps a private copy of its boxes, and so gets only deltas even if the arrays are
+        freed or overwritten between reads. `name` is what `readers` lists it as, by default "HOSTNAME:PID".
+        """
+        arrays, mirror = examine(shards, writable=True), flag("mirror", mirror)
+        name = self._reader_name(name)
+        native = self._native.reader(_model(model), arrays, name, seconds(timeout, ASK_TIMEOUT))
+        if mirror:
+            native.keep_mirror()
+        return Reader(self, native, arrays, name)
+
+    def readers(self, model: str, *, timeout: float | None = None) -> list[ReaderStatus]:
+        """Return the model's open readers by name, each with the version that it has just confirmed."""
+        return [
+            ReaderStatus(*it) for it in self._native.readers(_model(model), seconds(timeout, ASK_TIMEOUT))
+        ]
+
+    def wait_applied(
+        self,
+        model: str,
+        version: int | str,
+        *,
+        count: int | None = None,
+        match: str | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        """Wait until readers hold exactly this version. A `Timeout` names those that don't.
+
+        Args:
+            model: The model's name.
+            version: A number, which needn't be committed yet, or a pin's name.
+            count: How many readers are enough. The default is all that match, and at least one.
+            match: A pattern for their whole names, with a shell's `*`, `?` and `[...]`.
+            timeout: Seconds to wait. The default is 600.
+        """
+        deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+        among = (
+            None if count is None else natural("count", count),
+            None if match is None else text("match", match),
+        )
+        number = self._number(model, version, deadline)
+        self._native.wait_applied(_model(model), number, among, deadline.left())
 
     def hold(
         self,
@@ -125,12 +178,12 @@ class Store(ClosingAfterCommits):
         version: int | str | None = None,
         *,
         after: int | None = None,
+        changed_from: int | None = None,
         timeout: float | None = None,
     ) -> Held:
         """Keep a version from being deleted. It takes the arguments of `Reader.fetch`."""
-        native, held = self._native.hold(
-            _model(model), selector(version, after), read_timeout(timeout, after)
-        )
+        which = selector(version, after, changed_from)
+        native, held = self._native.hold(_model(model), which, read_timeout(timeout, which))
         return Held(self, model, native, describe(held))
 
     def get(
@@ -172,8 +225,19 @@ class Store(ClosingAfterCommits):
         """
         deadline = Deadline(timeout, ASK_TIMEOUT)
         number = self._number(model, version, deadline)
-        pin = self._native.move_pin if move else self._native.pin
+        pin = self._native.move_pin if flag("move", move) else self._native.pin
         pin(_model(model), number, text("a pin's name", name), deadline.left())
+
+    def revert(self, model: str, version: int | str, *, timeout: float | None = None) -> int:
+        """Commit an earlier version's contents under a new number, and return that number.
+
+        It copies no bytes, and writers stay open. Readers that wait with `after=` take it like any other.
+        Like any commit, it waits until two stores have confirmed each part. After a `Timeout` it may still
+        commit.
+        """
+        if version is None:
+            raise InvalidArgument("give the number or the pin of the version to go back to")
+        return self._native.revert(_model(model), selector(version), seconds(timeout, ASK_TIMEOUT))
 
     def unpin(self, model: str, name: str, *, timeout: float | None = None) -> None:
         """Remove a pin."""
@@ -217,6 +281,20 @@ class Store(ClosingAfterCommits):
                     # All ranks leave before any is waited for, since one's commit may be waiting for another.
                     writer._native.stop("its store was closed")
                     closing.callback(lambda it: it.close(deadline.left()), writer)
+
+    def _reader_name(self, name: str | None = None) -> str:
+        """The name that was given, or else the default."""
+        return self._native.reader_name() if name is None else text("a reader's name", name)
+
+    def _listing(self, model: str, name: str | None = None, rank: int = 0, ranks: int = 1) -> _native.Listing:
+        """List a target that an adapter fills. Ranks that give one name are one reader."""
+        return self._native.listing(_model(model), self._reader_name(name), (rank, ranks), ASK_TIMEOUT)
+
+    def _unlisted_reader(self, model: str, shards: Iterable[Shard], timeout: float | None = None) -> Reader:
+        """Open a reader for an adapter that has a `_listing`, or that serves no version."""
+        arrays = examine(shards, writable=True)
+        native = self._native.reader(_model(model), arrays, None, seconds(timeout, ASK_TIMEOUT))
+        return Reader(self, native, arrays, self._reader_name())
 
     def _connect_arguments(self) -> dict[str, Any]:
         """What another process gives to `connect` for a store like this one. It has the credential."""

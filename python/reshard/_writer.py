@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
 from . import _native
-from ._arguments import TRANSFER_TIMEOUT, Deadline, integer, natural, seconds, text
+from ._arguments import TRANSFER_TIMEOUT, Deadline, flag, integer, natural, seconds, text
 from ._closing import ClosingAfterCommits
 from ._errors import Error, InvalidArgument
 from ._shard import Shard, examine
@@ -78,7 +78,7 @@ class Writer(ClosingAfterCommits):
                 "version": None if version is None else natural("version", version),
                 "meta": _encode(meta),
                 "pin": None if pin is None else text("pin", pin),
-                "move_pin": bool(move_pin),
+                "move_pin": flag("move_pin", move_pin),
             }
             # Waiting here lets the arrays be checked just before they are copied.
             self._native.ready(deadline.left())

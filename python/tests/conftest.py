@@ -23,6 +23,7 @@ class Cluster:
     """A running `reshard up`. `nodes` is the list that it printed."""
 
     def __init__(self, folder: Path, nodes: int = 3) -> None:
+        self.folder = folder
         # Its own runtime folder keeps it from becoming the user's default cluster.
         self.environment = {**os.environ, "RESHARD_RUNTIME_DIR": str(folder / "run")}
         command = [*COMMAND, "up", "--json", "--nodes", str(nodes), "--dir", str(folder / "cluster")]
@@ -83,6 +84,14 @@ def running(nodes: int = 3) -> Iterator[Cluster]:
             yield cluster
         finally:
             cluster.stop()
+
+
+def listed(store: reshard.Store, model: str, expected: dict[str, int | None]) -> None:
+    """Wait until exactly these readers are listed, once each, with these versions."""
+    deadline = time.monotonic() + 90
+    while (found := [(it.name, it.version) for it in store.readers(model)]) != sorted(expected.items()):
+        assert time.monotonic() < deadline, found
+        time.sleep(0.01)
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -226,6 +226,7 @@ def test_an_adapter_is_imported_alone_and_never_hides_behind_a_model(store, mode
     (tmp_path / "adapter_config.json").write_text("{}")
     assert command("import", model, tmp_path).returncode == 0
     assert_same(stored(store, model), adapter)
+    publish(store, model, new_model(random.Random(0)).state_dict())
     ran = command("export", model, tmp_path)
     assert ran.returncode == 2 and "adapter_config.json" in ran.stderr, ran
 

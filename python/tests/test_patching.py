@@ -161,3 +161,103 @@ def test_an_apply_that_is_ended_while_it_pulls_leaves_the_arrays(own_cluster, mo
         workers[0].check(staged.apply(timeout=0))
     for opened in (store, *(worker.store for worker in workers)):
         opened.close()
+
+
+@pytest.mark.parametrize("node", [True, False])
+def test_the_last_read_tells_what_came_and_why(cluster, model, trainer, node):
+    worker = Worker(cluster.url, model, trainer, node=node)
+    first = worker.reader.last_read
+    assert (first.version, first.received_bytes) == (1, VIEW_BYTES) and "no earlier version" in first.reason
+    assert first.stage_s > 0 and first.pause_s > 0
+    for spoilt, least, most in [(0, 0.005, 0.05), (1, 0.1, 0.5), (SHAPE[0], 1, 1.05)]:
+        worker.array[:spoilt] = 7
+        version = trainer.step()
+        with worker.reader.stage() as staged:
+            assert worker.reader.last_read.version == version - 1
+            staged.apply()
+        read, share = worker.reader.last_read, worker.check(version)
+        assert read.version == version and least <= read.received_bytes / VIEW_BYTES <= most
+        assert "overwritten" in read.reason if spoilt else read.reason is None
+        assert node or share == pytest.approx(read.received_bytes / VIEW_BYTES, rel=0.01, abs=0.002)
+    worker.fetch(1)
+    back = worker.reader.last_read
+    assert (back.version, back.reason) == (1, None) and back.received_bytes < VIEW_BYTES / 10
+
+
+def test_a_reader_with_a_mirror_gets_only_deltas_however_long_it_sleeps(store, model, trainer):
+    array = np.zeros_like(trainer.versions[1])
+    reader = store.reader(model, Worker.shards(array), mirror=True)
+    assert reader.last_read is None
+    reader.stage().close()
+    for staged_asleep in (0, 3, 0):
+        array[:] = 0
+        for _ in range(staged_asleep):
+            reader.stage(trainer.step()).close()
+        version = reader.fetch(trainer.step())
+        assert np.array_equal(array, trainer.versions[version])
+        assert reader.last_read.reason is None and reader.last_read.received_bytes < VIEW_BYTES / 20
+
+
+@pytest.mark.parametrize("mirror", [True, False])
+def test_copying_from_staged_versions_in_turn_pulls_each_once(cluster, model, trainer, mirror):
+    with reshard.connect(cluster.url, node=False) as store:
+        reader = store.reader(model, Worker.shards(np.zeros_like(trainer.versions[1])), mirror=mirror)
+        reader.fetch()
+        staged, before = [reader.stage(trainer.step()) for _ in range(2)], store.traffic().received
+        for row in range(8):
+            for version in staged:
+                room = np.zeros((1, SHAPE[1] // 2), np.float16)
+                version.copy([Shard("w", room, (row, SHAPE[1] // 2))])
+                assert np.array_equal(room[0], trainer.versions[version.version][row])
+        assert store.traffic().received - before < VIEW_BYTES * (0.1 if mirror else 1.1)
+
+
+@pytest.mark.parametrize("step", [1, 1e-6], ids=["whole", "dense deltas"])
+def test_f32_masters_are_led_to_store_as(store, model, caplog, step):
+    random = np.random.default_rng(0)
+    masters, narrow = np.full(1 << 18, 0.02, np.float32), np.zeros(1 << 18, np.float16)
+    writer = store.writer(model, [Shard("w", masters)])
+    reader = store.reader(model, [Shard("w", narrow, cast=True)])
+    for warnings in (0, 1, 1):
+        masters += step * random.normal(size=masters.size)
+        reader.fetch(writer.publish().wait())
+        assert sum("store_as" in record.message for record in caplog.records) == warnings
+    with pytest.raises(reshard.InvalidArgument, match="store_as"):
+        store.reader(model, [Shard("w", narrow)]).fetch()
+
+
+def test_a_version_tells_how_much_changed_and_what_it_takes(own_cluster, model):
+    random, store = np.random.default_rng(0), reshard.connect(own_cluster.url)
+    weights, count = random.integers(1 << 16, size=8 << 20, dtype=np.uint16), np.zeros(1, np.int32)
+    shards = [Shard("w", weights), Shard("count", count)]
+
+    def disk_bytes():
+        return sum(path.stat().st_size for path in own_cluster.folder.glob("**/extents/*"))
+
+    def publish(writer):
+        before, info = disk_bytes(), store.info(model, writer.publish().wait())
+        return info.changed_fraction, info.stored_bytes, (disk_bytes() - before) / 2
+
+    with store.writer(model, shards) as writer:
+        changed, stored, _ = publish(writer)
+        assert changed is None and weights.nbytes <= stored <= 1.1 * weights.nbytes
+        for one_in in (1000, 50):
+            weights[::one_in] += 1
+            changed, stored, grown = publish(writer)
+            assert changed == len(weights[::one_in]) / (weights.size + 1)
+            assert stored == grown < weights.nbytes / 10
+        weights[: weights.size // 2] = random.integers(1 << 16, size=weights.size // 2)
+        assert publish(writer)[0] == pytest.approx(0.5, abs=0.01)
+    with store.writer(model, shards) as relaunched:
+        changed, stored, _ = publish(relaunched)
+        assert changed is None and stored < weights.nbytes / 10
+
+
+def test_a_trainer_whose_versions_stay_equal_is_warned_once(store, model, caplog):
+    weights = np.zeros(1000, np.float32)
+    writer = store.writer(model, [Shard("w", weights)])
+    for step, warnings in [(1, 0), (0, 0), (1, 0), (0, 0), (0, 1), (0, 1), (1, 1), (0, 1), (0, 1)]:
+        weights += step
+        version = writer.publish().wait()
+        assert version == 1 or store.info(model, version).changed_fraction == step
+        assert sum("state_dict()" in record.message for record in caplog.records) == warnings

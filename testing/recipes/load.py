@@ -86,6 +86,12 @@ class Load:
         pins, reads = len(self.pinned), self.reads
         until("the load carries on", lambda: len(self.pinned) > pins and self.reads > reads)
 
+    def makes_chains(self):
+        """Whether the last pinned version is stored as a delta."""
+        with self._connect("reader") as store:
+            info = store.info(MODEL, self.pinned[-1], timeout=WAIT_SECONDS)
+        return info.stored_bytes < info.nbytes / 2
+
     def stalls(self, seconds):
         """Whether nothing is committed for this long. One that was under way may still be acknowledged."""
         before = self.acknowledged

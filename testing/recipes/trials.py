@@ -7,7 +7,7 @@ import traceback
 
 import numpy as np
 from hosts import HOSTS, WAIT_SECONDS, Site, guide, run, until
-from load import MODEL, Load, first_bytes
+from load import MODEL, WORDS, Load, first_bytes
 
 import reshard
 
@@ -406,6 +406,25 @@ def the_newest_version_is_removed_while_held_then_the_leader(site, load):
     assert store.writer("other", [reshard.Shard("w", weights)]).publish().wait(WAIT_SECONDS) == 2
 
 
+@trial()
+def roll_back_then_a_disk(site, load):
+    store, weights = reshard.connect(site.url("admin"), node=False), np.arange(WORDS)
+    writer, published = store.writer("other", [reshard.Shard("w", weights)]), {}
+    for step in range(3):
+        weights[step::50] += 1
+        published[writer.publish(pin="prod", move_pin=True).wait(WAIT_SECONDS)] = weights.copy()
+    out = np.zeros_like(weights)
+    reader = store.reader("other", [reshard.Shard("w", out)])
+    assert reader.fetch("prod", changed_from=0, timeout=WAIT_SECONDS) == 3
+
+    site.shell("reshard pin other 1 prod --move; reshard revert other 2; reshard rm other 2")
+    replace_disk(site, site.leader())
+    assert reader.fetch("prod", changed_from=3, timeout=WAIT_SECONDS) == 1 and (out == published[1]).all()
+    assert reader.fetch(after=3, timeout=WAIT_SECONDS) == 4 and (out == published[2]).all()
+    assert writer.publish().wait(WAIT_SECONDS) == 5
+    assert reader.fetch(after=4, timeout=WAIT_SECONDS) == 5 and (out == weights).all()
+
+
 def main(name):
     steps, voters, may_fail, may_lose = TRIALS[name]
     site = Site()
@@ -414,6 +433,7 @@ def main(name):
         load = Load(site, may_lose=may_lose)
         for _ in range(3):
             load.advance()
+        assert load.makes_chains()
         steps(site, load)
         load.advance()
         summary = load.finish()

@@ -2,22 +2,26 @@
 //!
 //! Nothing here comes from the planner, so a mistake in its arithmetic can't cancel out.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::{
     tables::SPAN,
     values::{Buffer, Progress, Values},
 };
-use crate::workload::{Changes, Part, mix};
+use crate::workload::{Changes, Part, Shares, Workload, mix};
 
 /// 2^64 over the golden ratio. Its multiples spread evenly, however few are taken.
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Makes and checks the data of one workload.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Data {
     pub seed: u64,
-    pub changed_fraction: f64,
+    pub changed_fraction: Shares,
+    /// The shares of the entries of the workload's `tensors` that have their own.
+    pub entry_fractions: BTreeMap<u64, Shares>,
     pub changes: Changes,
     pub spoiled_fraction: f64,
 }
@@ -49,6 +53,20 @@ impl std::ops::AddAssign for Found {
 }
 
 impl Data {
+    pub fn of(workload: &Workload) -> Self {
+        Self {
+            seed: workload.seed,
+            changed_fraction: workload.changed_fraction.clone(),
+            entry_fractions: workload.entry_fractions(),
+            changes: workload.changes,
+            spoiled_fraction: workload.spoiled_fraction,
+        }
+    }
+
+    fn progress(&self, version: u64, part: &Part) -> Progress {
+        Progress::new(version, self.entry_fractions.get(&part.entry).unwrap_or(&self.changed_fraction))
+    }
+
     /// Fills `array`, which is `part`'s box of tensor `index`, with `version`.
     pub fn make(&self, version: u64, part: &Part, index: u64, array: &mut [u8]) {
         self.run(Task::Make, version, part, index, array);
@@ -69,7 +87,7 @@ impl Data {
         index: u64,
         array: &mut [u8],
     ) -> Found {
-        let task = Task::Check(Progress::new(earlier.unwrap_or(version), self.changed_fraction));
+        let task = Task::Check(self.progress(earlier.unwrap_or(version), part));
         let found = self.run(task, version, part, index, array);
         let changed_bytes = array.len() as u64;
         let all = Found { changed_bytes, changed_elements: changed_bytes / part.dtype.bytes(), ..found };
@@ -88,7 +106,7 @@ impl Data {
 
     fn run(&self, task: Task, version: u64, part: &Part, index: u64, array: &mut [u8]) -> Found {
         let values = Values::new(mix(mix(self.seed, part.entry), index), part.dtype, self.changes);
-        let progress = Progress::new(version, self.changed_fraction);
+        let progress = self.progress(version, part);
         let pass = Pass { task, values, progress, part };
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
@@ -244,7 +262,8 @@ mod tests {
     use crate::workload::Element;
 
     fn data(changed_fraction: f64) -> Data {
-        Data { seed: 7, changed_fraction, changes: Changes::Random, spoiled_fraction: 0.0 }
+        let (changed_fraction, entry_fractions) = (Shares::constant(changed_fraction), BTreeMap::new());
+        Data { seed: 7, changed_fraction, entry_fractions, changes: Changes::Random, spoiled_fraction: 0.0 }
     }
 
     fn part(dtype: Element, shape: &[u64], offset: &[u64], size: &[u64]) -> Part {
@@ -303,6 +322,23 @@ mod tests {
                     expected.contains(&changed),
                     "{changed} changed at {fraction} after version {version}"
                 );
+            }
+        }
+    }
+
+    #[test]
+    fn an_entry_follows_its_own_list_and_the_last_share_repeats() {
+        let listed = [0.13, 0.0, 1.0, 0.6, 0.0002, 0.04];
+        let entry_fractions = [(3, serde_json::json!(listed).try_into().unwrap())].into();
+        let data = Data { entry_fractions, changes: Changes::Steps, ..data(0.5) };
+        let own = part(Element::Bf16, &[1_000_000], &[0], &[1_000_000]);
+        let other = Part { entry: 2, ..own.clone() };
+        let mut array = vec![0; 2_000_000];
+        for (version, share) in (2..).zip(listed.into_iter().chain([0.04; 3])) {
+            for (part, share) in [(&own, share), (&other, 0.5)] {
+                data.make(version, part, 0, &mut array);
+                let changed = data.check(version, Some(version - 1), part, 0, &mut array).changed_elements;
+                assert_near(changed as f64 / 1e6, share, 0.005 * share.sqrt());
             }
         }
     }
@@ -376,7 +412,7 @@ mod tests {
             let [old, mut new] = [3, 5].map(|version| {
                 let mut array = vec![0; part.box_bytes() as usize];
                 let (values, progress) =
-                    (Values::new(mix(mix(7, 3), 0), dtype, changes), Progress::new(version, 0.1));
+                    (Values::new(mix(mix(7, 3), 0), dtype, changes), data.progress(version, &part));
                 Pass { task: Task::Make, values, progress, part: &part }.run(&mut array);
                 array
             });

@@ -226,7 +226,9 @@ impl Rank {
         staged.apply(&mut destinations)?;
         let applied_ns = now_ns();
         match staged.version().number {
-            number if number == version => Ok(Reply::Read(Read { called_ns, staged_ns, applied_ns })),
+            number if number == version => {
+                Ok(Reply::Read(Read { called_ns, staged_ns, applied_ns, is_first: false }))
+            }
             number => Err(Error::conflict(format!("got version {number} in place of {version}"))),
         }
     }
@@ -256,7 +258,8 @@ impl Rank {
         &mut self,
         work: impl FnOnce(&Data, &mut Arrays) -> T + Send + 'static,
     ) -> T {
-        let (data, mut arrays) = (self.setup.data, self.arrays.take().expect("orders come one at a time"));
+        let (data, mut arrays) =
+            (self.setup.data.clone(), self.arrays.take().expect("orders come one at a time"));
         let task = tokio::task::spawn_blocking(move || (work(&data, &mut arrays), arrays));
         let (result, arrays) = task.await.expect("making and checking data can't fail");
         self.arrays = Some(arrays);
@@ -272,7 +275,7 @@ mod tests {
     #[test]
     fn spoiling_hits_nothing_or_one_element_or_every_byte() {
         let workload = Workload::parse(include_str!("../workload/quick.json")).unwrap();
-        let data = Data { seed: 1, changed_fraction: 0.02, changes: workload.changes, spoiled_fraction: 1.0 };
+        let data = Data::of(&workload);
         let parts = workload.groups[0].mesh.parts(3);
         let (bytes, counted) = (parts.iter().map(Part::bytes).sum::<u64>(), vec![true; parts.len()]);
         let mut arrays = Arrays::new(parts).unwrap();

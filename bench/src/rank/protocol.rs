@@ -72,7 +72,9 @@ impl Reply {
             Self::Published(Published { called_ns, returned_ns, committed_ns, .. }) => {
                 vec![called_ns, returned_ns, committed_ns]
             }
-            Self::Read(Read { called_ns, staged_ns, applied_ns }) => vec![called_ns, staged_ns, applied_ns],
+            Self::Read(Read { called_ns, staged_ns, applied_ns, .. }) => {
+                vec![called_ns, staged_ns, applied_ns]
+            }
             _ => Vec::new(),
         }
     }
@@ -91,6 +93,9 @@ pub struct Read {
     pub called_ns: u64,
     pub staged_ns: u64,
     pub applied_ns: u64,
+    /// Whether this process had read nothing before. The benchmark fills it in.
+    #[serde(default)]
+    pub is_first: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! An element's bits, from its position and the version, at a cost that doesn't grow with the version.
 //!
 //! Each element has a fixed random *phase*, and a *generation* that counts its changes so far. Most elements
-//! change at one even pace, each at the moments that its phase gives it. A few *restless* ones change in
+//! change at the version's pace, each at the moments that its phase gives it. A few *restless* ones change in
 //! every version. With [`Changes::Random`] each generation's value is a fresh draw. With [`Changes::Steps`]
 //! it is a normal weight plus the generation times the element's own random step.
 //!
@@ -10,13 +10,13 @@
 //! from its entries in those windows. That takes no branches, and the compiler turns it into vector code.
 
 use super::tables::{SPAN, STARTS, Tables};
-use crate::workload::{Changes, Element, mix};
+use crate::workload::{Changes, Element, Shares, mix};
 
 /// Elements are made this many at a time.
 const LANES: usize = 16;
 /// The elements of a block, which begin within its first span, and room for what [`Values::fill`] overwrites.
 pub type Buffer<const WIDTH: usize> = [[u8; WIDTH]; 2 * SPAN];
-/// The share of a version's changes that falls on restless elements.
+/// The share of the sparsest version's changes that falls on restless elements.
 const RESTLESS_SHARE: f64 = 1.0 / 16.0;
 const PHASES: f64 = 65_536.0;
 /// An odd number with no pattern in its bits, however few of them are taken.
@@ -33,9 +33,9 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn new(version: u64, changed_fraction: f64) -> Self {
-        let restless = changed_fraction * RESTLESS_SHARE;
-        let changes = version as f64 * ((changed_fraction - restless) / (1.0 - restless));
+    pub fn new(version: u64, shares: &Shares) -> Self {
+        let restless = shares.least() * RESTLESS_SHARE;
+        let changes = shares.sum_to(version, |share| (share - restless) / (1.0 - restless));
         let calm_phases = ((1.0 - restless) * PHASES).round();
         Self {
             version: version as u16,

@@ -1,20 +1,21 @@
 //! A workload's faults: each waits for its share of a phase's bytes, strikes, and is undone.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::{Error, Result};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::round::{Round, growth};
+use super::{
+    crew::Crew,
+    gauge::Gauge,
+    round::{Record, Round},
+};
 use crate::{
     share::step::{Counters, Step},
-    topology::Host,
     workload::{Action, Fault, Phase, Target},
 };
 
-/// Progress is estimated from at most this many hosts, so that watching it costs little.
-const MAX_SAMPLED_HOSTS: usize = 16;
 const PROGRESS_POLL: Duration = Duration::from_millis(5);
 const LEADER_POLL: Duration = Duration::from_millis(50);
 
@@ -29,27 +30,73 @@ pub struct FaultReport {
     pub at: f64,
     /// When it struck, from the start of the publish.
     pub after_s: f64,
+    /// Present if the fault stays in place when its version ends.
+    #[serde(skip)]
+    pub until_version: Option<u64>,
+    #[serde(skip)]
+    gauge: Gauge,
+    /// What the gauge showed then. Absent if the phase was over.
+    #[serde(skip)]
+    moved_bytes: Option<u64>,
 }
 
-/// Which counter shows a phase's progress, on which hosts, and how much it grows there in all.
-struct Gauge {
-    hosts: Vec<usize>,
-    counter: fn(&Counters) -> u64,
-    total_bytes: u64,
+impl FaultReport {
+    /// Works out `at` from what the whole phase has moved, which is known only once it is over.
+    pub fn settle(&mut self, [before, after]: &[BTreeMap<usize, Counters>; 2]) {
+        if let Some(moved_bytes) = self.moved_bytes {
+            self.at = (moved_bytes as f64 / self.gauge.moved_bytes(before, after).max(1) as f64).min(1.0);
+        }
+    }
+}
+
+/// The faults that stay in place from one version to the next.
+#[derive(Default)]
+pub struct Lasting(Vec<FaultReport>);
+
+impl Lasting {
+    /// Tells a version's record which hosts it found faulted, and undoes the faults that end with it.
+    pub async fn carry_over(&mut self, crew: &Crew<'_>, record: &mut Record) -> Result<()> {
+        record.faulted_hosts = self.0.iter().chain(&record.faults).map(|fault| fault.place).collect();
+        self.0.extend(record.faults.iter().filter(|fault| fault.until_version.is_some()).cloned());
+        let ended =
+            Vec::from_iter(self.0.extract_if(.., |fault| fault.until_version == Some(record.version)));
+        for FaultReport { place: host, action, .. } in ended {
+            crew.on_host(host, Step::Fault { host, action, undo: true }).await?;
+        }
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 impl Round<'_> {
     pub(super) async fn play_fault(&self, fault: &Fault, start: Instant) -> Result<FaultReport> {
         sleep_until(start).await;
-        let at = self.reach(fault.phase, fault.at).await?;
+        let gauge = Gauge::new(self, fault.phase);
+        let moved_bytes = self.reach(fault.phase, &gauge, fault.at).await?;
         let (host, action) = (self.find(fault.node).await?, fault.action);
         let after_s = start.elapsed().as_secs_f64();
         if action != Action::Return {
             self.inflict(host, fault).await?;
         }
-        self.crew.on_host(host, Step::Fault { host, action, undo: true }).await?;
+        let until_version = fault.until_version;
+        if until_version.is_none() {
+            self.crew.on_host(host, Step::Fault { host, action, undo: true }).await?;
+        }
         let name = self.crew.job.topology.hosts[host].name.clone();
-        Ok(FaultReport { action, host: name, place: host, phase: fault.phase, at, after_s })
+        Ok(FaultReport {
+            action,
+            host: name,
+            place: host,
+            phase: fault.phase,
+            at: 1.0,
+            after_s,
+            until_version,
+            gauge,
+            moved_bytes,
+        })
     }
 
     /// Kills the nodes that are down from this version on, and that return in it or in a later one.
@@ -66,54 +113,26 @@ impl Round<'_> {
 
     async fn inflict(&self, host: usize, fault: &Fault) -> Result<()> {
         self.crew.on_host(host, Step::Fault { host, action: fault.action, undo: false }).await?;
-        sleep(Duration::from_millis(fault.for_ms.into())).await;
+        sleep(fault.length()).await;
         Ok(())
     }
 
-    /// Waits until `wanted` of the phase's bytes have moved, or the phase is over. Returns the share that
-    /// has.
-    async fn reach(&self, phase: Phase, wanted: f64) -> Result<f64> {
-        let gauge = self.gauge(phase);
+    /// Waits until `wanted` of the phase's bytes have moved. Returns how many have, unless the phase is over.
+    async fn reach(&self, phase: Phase, gauge: &Gauge, wanted: f64) -> Result<Option<u64>> {
+        // The publish began before this call, but the fetch begins only with its first byte.
+        if (phase, wanted) == (Phase::Publish, 0.0) {
+            return Ok(Some(0));
+        }
         let over = if phase == Phase::Publish { &self.committed } else { &self.fetched };
         while !over.initialized() {
             let now = self.crew.count(gauge.hosts.iter().copied()).await?;
-            let moved = growth(&self.baseline, &now, &gauge.hosts, gauge.counter);
-            let share = moved as f64 / gauge.total_bytes.max(1) as f64;
-            // The publish began before this call, but the fetch begins only with its first byte.
-            if share >= wanted && (moved > 0 || phase == Phase::Publish) {
-                return Ok(share.min(1.0));
+            let moved_bytes = gauge.moved_bytes(&self.baseline, &now);
+            if moved_bytes > 0 && moved_bytes as f64 >= wanted * gauge.forecast_bytes {
+                return Ok(Some(moved_bytes));
             }
             sleep(PROGRESS_POLL).await;
         }
-        Ok(1.0)
-    }
-
-    fn gauge(&self, phase: Phase) -> Gauge {
-        let topology = &self.crew.job.topology;
-        let stores = topology.select(Host::is_store);
-        let readers = topology.select(|host| self.due.iter().any(|due| host.group() == Some(due.group)));
-        let sum = |hosts: &[usize], bytes: fn(&Host) -> u64| {
-            hosts.iter().map(|&host| bytes(&topology.hosts[host])).sum()
-        };
-        match phase {
-            Phase::Publish => {
-                let hosts = sample(&stores);
-                let total_bytes = topology.stored_bytes() * hosts.len() as u64;
-                Gauge { hosts, counter: |counters| counters.stored_bytes, total_bytes }
-            }
-            Phase::Fetch if self.crew.job.args.job.no_stagers => {
-                let total_bytes = sum(&readers, |host| host.array_bytes);
-                Gauge { hosts: stores, counter: |counters| counters.store_sent_bytes, total_bytes }
-            }
-            Phase::Fetch => {
-                let hosts = sample(&readers);
-                Gauge {
-                    total_bytes: sum(&hosts, |host| host.union_bytes),
-                    hosts,
-                    counter: |counters| counters.staged_bytes,
-                }
-            }
-        }
+        Ok(None)
     }
 
     async fn find(&self, target: Target) -> Result<usize> {
@@ -131,8 +150,4 @@ impl Round<'_> {
         }
         Err(Error::timeout("a fault is meant for the leader, and the catalog has none"))
     }
-}
-
-fn sample(hosts: &[usize]) -> Vec<usize> {
-    hosts.iter().copied().step_by(hosts.len().div_ceil(MAX_SAMPLED_HOSTS).max(1)).collect()
 }

@@ -2,6 +2,7 @@
 
 mod crew;
 mod fault;
+mod gauge;
 mod report;
 mod round;
 mod table;
@@ -80,27 +81,27 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
     let mut usage = crew.everywhere(Step::Measure).await?.usage;
     report.open_writers_s = open_writers(crew).await?;
 
-    for version in 1..=job.workload.versions {
-        let joining =
-            job.workload.groups.iter().enumerate().filter(|(_, group)| group.from_version == version);
-        all(joining.map(|(group, _)| crew.ask(Team::Readers(group), Order::Open))).await?;
-        let mut reopen_writers_s = None;
-        if job.workload.relaunch_at.contains(&version) {
-            crew.everywhere(Step::RelaunchWriters { run: new_run() }).await?;
-            reopen_writers_s = Some(open_writers(crew).await?);
-        }
-        last =
-            Round::new(crew, version, baseline).play(usage).await.context(|| format!("version {version}"))?;
+    let (mut packing_overhead, mut earliest_ns, mut lasting) = (1.0, 0, fault::Lasting::default());
+    for version in 1..=job.workload.last_version() {
+        let reopen_writers_s = change_ranks(crew, version).await?;
+        let round = Round::new(crew, version, baseline, packing_overhead);
+        last = round.play(usage, earliest_ns).await.context(|| format!("version {version}"))?;
+        lasting.carry_over(crew, &mut last).await?;
+        packing_overhead = gauge::packing_overhead(job, &last).unwrap_or(packing_overhead);
+        earliest_ns = last.start_ns() + job.workload.interval.as_nanos() as u64;
         last.reopen_writers_s = reopen_writers_s;
         usage = last.settled_usage[1].clone();
-        progress(job, format!("Version {version} of {}: {}", job.workload.versions, report.add(job, &last)));
+        progress(
+            job,
+            format!("Version {version} of {}: {}", job.workload.last_version(), report.add(job, &last)),
+        );
         if let Some(path) = &job.args.report {
             let json = serde_json::to_vec(&report).expect("reports have a JSON form");
             fs::write(path, json).context(|| format!("cannot write {path:?}"))?;
         }
         note_failures(job, &last);
         baseline = last.counters[1].clone();
-        if !last.faults.is_empty() && !job.has_absentee_after(version) {
+        if !last.faulted_hosts.is_empty() && lasting.is_empty() && !job.has_absentee_after(version) {
             crew.own
                 .cluster
                 .wait_ready(job.timeout())
@@ -114,6 +115,19 @@ async fn coordinate(crew: &Crew<'_>) -> Result<bool> {
         file.write_all(timeline::draw(job, &last).as_bytes()).context(|| "cannot write the timeline")?;
     }
     Ok(report.all_right())
+}
+
+/// Lets ranks leave, join and be replaced before a version. Returns how long new writers took to open, if any.
+async fn change_ranks(crew: &Crew<'_>, version: u64) -> Result<Option<f64>> {
+    let workload = &crew.job.workload;
+    crew.everywhere(Step::Churn { version }).await?;
+    let joining = workload.groups.iter().enumerate().filter(|(_, group)| group.from_version == version);
+    all(joining.map(|(group, _)| crew.ask(Team::Readers(group), Order::Open))).await?;
+    if !workload.relaunch_at.contains(&version) {
+        return Ok(None);
+    }
+    crew.everywhere(Step::RelaunchWriters { run: new_run() }).await?;
+    open_writers(crew).await.map(Some)
 }
 
 async fn probe(crew: &Crew<'_>) -> Result<Vec<Rates>> {
@@ -161,7 +175,7 @@ async fn start(crew: &Crew<'_>) -> Result<()> {
         DurabilityArg::Disk => Durability::Disk,
         DurabilityArg::Memory => Durability::Memory,
     };
-    let (retain, timeout) = (job.retain(), job.timeout());
+    let (retain, timeout) = (job.workload.retain(), job.timeout());
     cluster
         .admin(|store| async move { store.configure(MODEL, Some(retain), Some(durability), timeout).await })
         .await?;

@@ -34,14 +34,17 @@ pub struct Report {
     /// Absent until there is a second version.
     pub summary: Option<Summary>,
     pub versions: Vec<VersionReport>,
+    #[serde(skip)]
+    pub first_start_ns: Option<u64>,
 }
 
-/// The versions from the second on. Shares are of two copies of the model.
+/// The published versions from the second on. Shares are of two copies of the model.
 #[derive(Debug, Serialize)]
 pub struct Summary {
     pub sync_s: Option<Spread>,
     pub trainer_blocked_s: Option<Spread>,
     pub reader_pause_s: Option<Spread>,
+    pub wait_applied_s: Option<Spread>,
     pub received_per_changed_element: Option<f64>,
     pub disk_written_share: f64,
     pub disk_used_share: f64,
@@ -81,6 +84,7 @@ impl Summary {
             sync_s: spread(|version| version.sync_s),
             trainer_blocked_s: spread(|version| Some(version.trainer_blocked_s)),
             reader_pause_s: spread(|version| version.reader_pause_s),
+            wait_applied_s: spread(|version| version.wait_applied_s),
             received_per_changed_element: (changed > 0.0)
                 .then(|| mean(|version| version.received_bytes as f64) / changed),
             disk_written_share: mean(|version| version.disk_written_bytes as f64) / copies_bytes,
@@ -94,12 +98,20 @@ impl Summary {
 #[derive(Debug, Serialize)]
 pub struct VersionReport {
     pub version: u64,
+    /// Present in the revert that follows the last publish, whose times count from that call.
+    pub reverted_to: Option<u64>,
     pub faulted: bool,
     pub sync_s: Option<f64>,
     pub healthy_sync_s: Option<f64>,
+    pub median_host_sync_s: Option<f64>,
+    pub slowest_host: Option<String>,
+    /// When the publish began, from the start of the first one.
+    pub began_s: f64,
     pub reopen_writers_s: Option<f64>,
     pub commit_s: f64,
     pub commit_to_last_s: Option<f64>,
+    /// From the last reader's apply until a `wait_applied` for all of them returned.
+    pub wait_applied_s: Option<f64>,
     pub trainer_blocked_s: f64,
     pub reader_pause_s: Option<f64>,
     pub groups: BTreeMap<String, f64>,
@@ -134,7 +146,7 @@ impl Report {
     }
 
     pub fn add(&mut self, job: &Job, record: &Record) -> &VersionReport {
-        let version = VersionReport::new(job, record);
+        let version = VersionReport::new(job, record, *self.first_start_ns.get_or_insert(record.start_ns()));
         self.wrong_bytes += version.wrong_bytes;
         self.failed_reads += version.failed_reads;
         self.verified_bytes += record.checks.iter().map(|(_, check)| check.verified_bytes).sum::<u64>();
@@ -144,7 +156,8 @@ impl Report {
             *peak = usage.peak_bytes.max(*peak);
         }
         self.versions.push(version);
-        self.summary = Summary::new(&self.versions[1..], self.model_bytes);
+        let published = self.versions.len().min(job.workload.versions as usize);
+        self.summary = Summary::new(&self.versions[1..published], self.model_bytes);
         self.versions.last().expect("one was just added")
     }
 
@@ -167,6 +180,23 @@ impl Record {
     /// When the slowest reader on the `wanted` hosts returned from `apply`.
     fn last_applied_ns(&self, wanted: impl Fn(usize) -> bool) -> Option<u64> {
         self.reads.iter().filter(|(host, _)| wanted(*host)).map(|(_, read)| read.applied_ns).max()
+    }
+
+    /// The same, without the hosts that a fault hit and the readers that have joined since the first version.
+    fn healthy_end_ns(&self, wanted: impl Fn(usize) -> bool) -> Option<u64> {
+        let is_spared = |host: usize| !self.faulted_hosts.contains(&host);
+        let settled = self.reads.iter().filter(|(_, read)| self.version == 1 || !read.is_first);
+        settled.filter(|(host, _)| wanted(*host) && is_spared(*host)).map(|(_, read)| read.applied_ns).max()
+    }
+
+    /// For each of the `wanted` hosts, when its slowest reader returned from `apply`.
+    fn host_ends_ns(&self, wanted: impl Fn(usize) -> bool) -> BTreeMap<usize, u64> {
+        let mut ends_ns = BTreeMap::new();
+        for (host, read) in self.reads.iter().filter(|(host, _)| wanted(*host)) {
+            let end_ns = ends_ns.entry(*host).or_default();
+            *end_ns = read.applied_ns.max(*end_ns);
+        }
+        ends_ns
     }
 
     fn group_seconds(&self, job: &Job) -> BTreeMap<String, f64> {
@@ -207,17 +237,13 @@ impl Record {
 }
 
 impl VersionReport {
-    fn new(job: &Job, record: &Record) -> Self {
+    fn new(job: &Job, record: &Record, first_start_ns: u64) -> Self {
         let (topology, start_ns, commit_ns) = (&job.topology, record.start_ns(), record.commit_ns());
         let due = |host: &Host| record.due.iter().find(|due| host.group() == Some(due.group));
         let is_prompt = |host: usize| due(&topology.hosts[host]).is_some_and(|due| due.prompt);
-        let from_version =
-            |host: usize| topology.hosts[host].group().map(|group| job.workload.groups[group].from_version);
-        let joins_late = |host: usize| record.version > 1 && from_version(host) == Some(record.version);
-        let is_healthy =
-            |host: usize| !joins_late(host) && record.faults.iter().all(|fault| fault.place != host);
-        let last_ns = record.last_applied_ns(is_prompt);
-        let healthy_last_ns = record.last_applied_ns(|host| is_prompt(host) && is_healthy(host));
+        let host_ends = record.host_ends_ns(is_prompt);
+        let slowest = host_ends.iter().max_by_key(|(_, end_ns)| **end_ns);
+        let last_ns = slowest.map(|(_, end_ns)| *end_ns);
         let (everyone, readers) = (topology.select(|_| true), topology.select(|host| host.group().is_some()));
         let blocked =
             record.publishes.iter().map(|(_, publish)| seconds(publish.called_ns, publish.returned_ns));
@@ -225,12 +251,20 @@ impl VersionReport {
         let received_by_ranks = record.checks.iter().map(|(_, check)| check.received_bytes).sum::<u64>();
         Self {
             version: record.version,
-            faulted: !record.faults.is_empty(),
+            reverted_to: job.workload.reverted_to(record.version),
+            faulted: !record.faulted_hosts.is_empty(),
             sync_s: last_ns.map(|last_ns| seconds(start_ns, last_ns)),
-            healthy_sync_s: healthy_last_ns.map(|last_ns| seconds(start_ns, last_ns)),
+            healthy_sync_s: record.healthy_end_ns(is_prompt).map(|last_ns| seconds(start_ns, last_ns)),
+            median_host_sync_s: Spread::of(host_ends.values().map(|&end_ns| seconds(start_ns, end_ns)))
+                .map(|spread| spread.median),
+            slowest_host: slowest.map(|(&host, _)| topology.hosts[host].name.clone()),
+            began_s: seconds(first_start_ns, start_ns),
             reopen_writers_s: record.reopen_writers_s,
             commit_s: seconds(start_ns, commit_ns),
             commit_to_last_s: last_ns.map(|last_ns| seconds(commit_ns, last_ns)),
+            wait_applied_s: last_ns
+                .zip(record.all_applied_ns)
+                .map(|(last_ns, end_ns)| seconds(last_ns, end_ns)),
             trainer_blocked_s: blocked.fold(0.0, f64::max),
             reader_pause_s: record
                 .reads

@@ -3,11 +3,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::{Error, Result};
+use reshard_client::{Among, Selector};
 use tokio::{sync::SetOnce, time::sleep};
 
 use super::{crew::Crew, fault::FaultReport};
 use crate::{
     clock::now_ns,
+    job::MODEL,
     rank::protocol::{Checked, Order, Published, Read, Reply},
     share::{
         all,
@@ -49,6 +51,8 @@ pub struct Record {
     pub failures: Vec<(usize, String)>,
     pub checks: Vec<(usize, Checked)>,
     pub faults: Vec<FaultReport>,
+    /// The hosts that those hit, or that a fault of an earlier version still does.
+    pub faulted_hosts: Vec<usize>,
     /// Before and after the whole round.
     pub counters: [BTreeMap<usize, Counters>; 2],
     /// Before and after the timed part.
@@ -59,6 +63,8 @@ pub struct Record {
     /// How long the writers took to open, if they were relaunched before this version.
     pub reopen_writers_s: Option<f64>,
     pub clock_error_s: f64,
+    /// When a `wait_applied` for all readers returned.
+    pub all_applied_ns: Option<u64>,
 }
 
 pub struct Round<'a> {
@@ -67,12 +73,20 @@ pub struct Round<'a> {
     pub due: Vec<Due>,
     /// The counters before the round.
     pub baseline: BTreeMap<usize, Counters>,
+    /// How many times its information the stores saved of the last undisturbed version.
+    pub packing_overhead: f64,
     pub committed: SetOnce<()>,
     pub fetched: SetOnce<()>,
+    read_failed: SetOnce<()>,
 }
 
 impl<'a> Round<'a> {
-    pub fn new(crew: &'a Crew<'a>, version: u64, baseline: BTreeMap<usize, Counters>) -> Self {
+    pub fn new(
+        crew: &'a Crew<'a>,
+        version: u64,
+        baseline: BTreeMap<usize, Counters>,
+        packing_overhead: f64,
+    ) -> Self {
         let groups = crew.job.workload.groups.iter().enumerate();
         let due = groups.filter_map(|(place, group)| {
             Some(Due { group: place, version: group.reads(version)?, prompt: group.is_prompt() })
@@ -82,35 +96,50 @@ impl<'a> Round<'a> {
             version,
             due: due.collect(),
             baseline,
+            packing_overhead,
             committed: SetOnce::new(),
             fetched: SetOnce::new(),
+            read_failed: SetOnce::new(),
         }
     }
 
-    /// `settled_usage` is what the processes had used when the round before ended.
-    pub async fn play(self, settled_usage: Vec<Used>) -> Result<Record> {
+    /// `settled_usage` is what the processes had used when the round before ended, and the publish begins no
+    /// sooner than `earliest_ns`.
+    pub async fn play(self, settled_usage: Vec<Used>, earliest_ns: u64) -> Result<Record> {
         let (crew, job) = (self.crew, self.crew.job);
-        let teams =
-            self.due.iter().map(|due| (due.team(), due.version)).chain([(Team::Writers, self.version)]);
+        let contents = |version| job.workload.reverted_to(version).unwrap_or(version);
+        let writers =
+            job.workload.reverted_to(self.version).is_none().then_some((Team::Writers, self.version));
+        let teams = self.due.iter().map(|due| (due.team(), contents(due.version))).chain(writers);
         all(teams.map(|(team, version)| crew.ask(team, Order::Prepare { version }))).await?;
         self.kill_absentees().await?;
+        let lead = LEAD + LEAD_PER_RANK * (job.workload.writers.ranks() + job.workload.readers());
+        sleep(Duration::from_nanos(earliest_ns.saturating_sub(now_ns())).saturating_sub(lead)).await;
         let clock_error_s = crew.align_clocks().await?;
 
         let usage_before = crew.everywhere(Step::Measure).await?.usage;
         all(self.due.iter().filter(|due| due.prompt).map(|due| crew.ask(due.team(), due.read_order())))
             .await?;
-        let lead = LEAD + LEAD_PER_RANK * (job.workload.writers.ranks() + job.workload.readers());
         let start = tokio::time::Instant::now() + lead;
-        crew.tell(Team::Writers, Order::Publish { at_ns: now_ns() + lead.as_nanos() as u64 }).await?;
+        let at_ns = now_ns() + lead.as_nanos() as u64;
+        if writers.is_some() {
+            crew.tell(Team::Writers, Order::Publish { at_ns }).await?;
+        }
         let faults = job.workload.faults.iter().filter(|fault| fault.version == self.version);
-        let ((mut replies, usage_after), faults) =
-            tokio::try_join!(self.transfer(), all(faults.map(|fault| self.play_fault(fault, start))))?;
+        let ((mut replies, usage_after), mut faults, all_applied_ns) = tokio::try_join!(
+            self.transfer(at_ns),
+            all(faults.map(|fault| self.play_fault(fault, start))),
+            self.wait_applied()
+        )?;
 
-        let checks =
-            all(self.due.iter().map(|due| crew.ask(due.team(), Order::Check { version: due.version })))
-                .await?;
+        let checks = all(self
+            .due
+            .iter()
+            .map(|due| crew.ask(due.team(), Order::Check { version: contents(due.version) })))
+        .await?;
         replies.extend(checks.into_iter().flatten());
         let counters = [self.baseline, crew.count(0..job.topology.hosts.len()).await?];
+        faults.iter_mut().for_each(|fault| fault.settle(&counters));
         let usage = [usage_before, usage_after];
         let mut record = Record {
             version: self.version,
@@ -121,6 +150,7 @@ impl<'a> Round<'a> {
             settled_usage: [settled_usage, crew.everywhere(Step::Measure).await?.usage],
             disk_used_bytes: crew.everywhere(Step::MeasureDisks).await?.disk_used_bytes,
             clock_error_s,
+            all_applied_ns,
             ..Record::default()
         };
         record.sort(crew, replies)?;
@@ -128,9 +158,12 @@ impl<'a> Round<'a> {
     }
 
     /// The timed part: the publish and every read that is due.
-    async fn transfer(&self) -> Result<(Vec<(usize, Reply)>, Vec<Used>)> {
+    async fn transfer(&self, at_ns: u64) -> Result<(Vec<(usize, Reply)>, Vec<Used>)> {
         let publish = async {
-            let replies = self.crew.hear(Team::Writers).await?;
+            let replies = match self.crew.job.workload.reverted_to(self.version) {
+                Some(earlier) => vec![self.revert(earlier, at_ns).await?],
+                None => self.crew.hear(Team::Writers).await?,
+            };
             let _ = self.committed.set(());
             Ok(replies)
         };
@@ -145,7 +178,42 @@ impl<'a> Round<'a> {
         let (mut replies, reads) = tokio::try_join!(publish, all(self.due.iter().map(read)))?;
         let _ = self.fetched.set(());
         replies.extend(reads.into_iter().flatten());
+        if replies.iter().any(|(_, reply)| matches!(reply, Reply::ReadFailed { .. })) {
+            let _ = self.read_failed.set(());
+        }
         Ok((replies, self.crew.everywhere(Step::Measure).await?.usage))
+    }
+
+    /// Reverts at this time. The call is reported as the publish of a rank on the first writer host.
+    async fn revert(&self, earlier: u64, at_ns: u64) -> Result<(usize, Reply)> {
+        let (job, timeout) = (self.crew.job, self.crew.job.timeout());
+        let revert = self.crew.own.cluster.admin(|store| async move {
+            sleep(Duration::from_nanos(at_ns.saturating_sub(now_ns()))).await;
+            let called_ns = now_ns();
+            let version = store.revert(MODEL, Selector::Number(earlier), timeout).await?;
+            let returned_ns = now_ns();
+            Ok(Published { version, called_ns, returned_ns, committed_ns: returned_ns })
+        });
+        let host = job.topology.select(|host| host.team == Some(Team::Writers))[0];
+        Ok((host, Reply::Published(revert.await?)))
+    }
+
+    /// Waits as a trainer would, and returns when that ended. It doesn't if some reader may never get this version.
+    async fn wait_applied(&self) -> Result<Option<u64>> {
+        let (workload, version) = (&self.crew.job.workload, self.version);
+        let prompt = self.due.iter().filter(|due| due.prompt).count();
+        if prompt < workload.groups.len().max(1) || !workload.faults.is_empty() {
+            return Ok(None);
+        }
+        // It begins with the readers' wait, which has the job's timeout.
+        let timeout = self.crew.job.timeout().saturating_mul(2);
+        let wait = self.crew.own.cluster.admin(|store| async move {
+            store.wait_applied(MODEL, version, Among::default(), timeout).await.map(|()| Some(now_ns()))
+        });
+        tokio::select! {
+            returned_ns = wait => returned_ns,
+            _ = self.read_failed.wait() => Ok(None),
+        }
     }
 }
 

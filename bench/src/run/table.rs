@@ -15,6 +15,10 @@ use crate::{
 const VERSIONS_FOR_PERCENTILES: usize = 100;
 
 impl VersionReport {
+    fn cpu_by_role(&self) -> String {
+        list(&self.cpu_s, |kind, seconds| format!("{kind:?}s {seconds:.2} s")).to_lowercase()
+    }
+
     fn cells(&self) -> [String; COLUMNS.len()] {
         let bytes = |bytes| Bytes(bytes).to_string();
         [
@@ -80,6 +84,7 @@ impl fmt::Display for VersionReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let times = [
             ("sync", self.sync_s),
+            ("median host", self.median_host_sync_s),
             ("commit", Some(self.commit_s)),
             ("blocked", Some(self.trainer_blocked_s)),
             ("pause", self.reader_pause_s),
@@ -87,13 +92,23 @@ impl fmt::Display for VersionReport {
         let sizes = [
             ("changed", self.changed_bytes),
             ("received", self.received_bytes),
+            ("from stores", self.store_sent_bytes),
             ("disk written", self.disk_written_bytes),
             ("disk used", self.disk_used_bytes),
             ("stager", self.stager_memory_bytes),
         ];
         let times = times.map(|(name, seconds)| format!("{name} {}", time(seconds)));
         let sizes = sizes.map(|(name, bytes)| format!("{name} {}", Bytes(bytes)));
-        write!(formatter, "{}; {}", times.join(", "), sizes.join(", "))?;
+        write!(formatter, "{}; {}; CPU of {}", times.join(", "), sizes.join(", "), self.cpu_by_role())?;
+        if let Some(host) = &self.slowest_host {
+            write!(formatter, "; {host} was last")?;
+        }
+        if self.wait_applied_s.is_some() {
+            write!(formatter, "; wait_applied returned {} after it", time(self.wait_applied_s))?;
+        }
+        if let Some(earlier) = self.reverted_to {
+            write!(formatter, "; this was a revert to {earlier}")?;
+        }
         if self.healthy_sync_s != self.sync_s {
             write!(formatter, "; undisturbed readers done in {}", time(self.healthy_sync_s))?;
         }
@@ -112,6 +127,7 @@ impl fmt::Display for Summary {
             ("Sync, from 2 on:", self.sync_s),
             ("Trainer blocked:", self.trainer_blocked_s),
             ("Reader paused:", self.reader_pause_s),
+            ("wait_applied lag:", self.wait_applied_s),
         ];
         for (title, spread) in spreads {
             let Some(Spread { count, median, p99, worst }) = spread else { continue };
@@ -146,6 +162,9 @@ impl fmt::Display for Report {
         write_row(formatter, &COLUMNS)?;
         for version in &self.versions {
             write_row(formatter, &version.cells())?;
+            if let Some(earlier) = version.reverted_to {
+                writeln!(formatter, "{:12}a revert to version {earlier}", "")?;
+            }
             for FaultReport { action, host, after_s, .. } in &version.faults {
                 let (after, healthy) = (time(*after_s), time(version.healthy_sync_s));
                 writeln!(
@@ -167,8 +186,7 @@ impl fmt::Display for Report {
         if let Some(last) = self.versions.last() {
             let groups = list(&last.groups, |name, seconds| format!("{name:?} {}", time(*seconds)));
             writeln!(formatter, "Last read took:    {groups}")?;
-            let cpu = list(&last.cpu_s, |kind, seconds| format!("{kind:?}s {seconds:.2} s"));
-            writeln!(formatter, "Last version, CPU: {}", cpu.to_lowercase())?;
+            writeln!(formatter, "Last version, CPU: {}", last.cpu_by_role())?;
         }
         let memory = list(&self.peak_memory_bytes, |kind, bytes| {
             format!("{} {}", format!("{kind:?}").to_lowercase(), Bytes(*bytes))

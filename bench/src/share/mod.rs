@@ -1,28 +1,32 @@
 //! One machine's share of a benchmark: its hosts' nodes and ranks, and the steps that it takes with them.
 
+mod faults;
 mod rank_process;
 pub mod rates;
 pub mod remote;
 mod room;
 pub mod step;
 
-use std::{collections::HashMap, net::TcpListener, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    net::TcpListener,
+    time::Duration,
+};
 
 use futures::{TryStreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rank_process::RankProcess;
 use rates::Rates;
 use reshard_base::{Context, Error, Result};
-use reshard_kit::{Cluster, Network, Usage};
+use reshard_kit::{Cluster, Network, Signals, Usage};
 use rustix::process::Signal;
 use step::{Counters, Kind, Outcome, Step, Used};
 use tokio::{sync::Mutex as AsyncMutex, time::sleep};
 
-use crate::{clock::now_ns, job::Job, text::note, topology::Team, workload::Action};
+use crate::{clock::now_ns, job::Job, rank::protocol::Order, text::note, topology::Team, workload::Action};
 
 const LIVENESS_POLL: Duration = Duration::from_millis(250);
 const LINK_PATIENCE: Duration = Duration::from_secs(30);
-const SLOW_SHARE: f64 = 0.1;
 
 /// What is remembered of a node, for when it can't be asked.
 #[derive(Clone, Copy, Default)]
@@ -38,6 +42,8 @@ pub struct Share<'a> {
     job: &'a Job,
     /// Before `cluster`, so that the ranks end before their folder is removed.
     teams: HashMap<Team, AsyncMutex<Vec<RankProcess>>>,
+    /// By host and rank. A fault needs them while `teams` is locked for the replies.
+    rank_signals: Mutex<BTreeMap<(usize, u32), Signals>>,
     /// For each host of this machine that has a node.
     tallies: HashMap<usize, Mutex<Tally>>,
     /// What the first step of a probe leaves for the second.
@@ -62,6 +68,7 @@ impl<'a> Share<'a> {
         Ok(Self {
             job,
             teams: teams.collect(),
+            rank_signals: Mutex::default(),
             tallies: tallies.collect(),
             probed: Mutex::default(),
             cluster,
@@ -92,6 +99,7 @@ impl<'a> Share<'a> {
                 self.team(Team::Writers)?.lock().await.clear();
                 self.start_ranks(&run, |team| team == Team::Writers).await?;
             }
+            Step::Churn { version } => self.churn(version).await?,
             Step::ProbeMachine => self.probe_machine().await?,
             Step::ProbeLink => outcome.rates.push(self.probe_link().await?),
             Step::Tell { team, order } => {
@@ -126,18 +134,50 @@ impl<'a> Share<'a> {
             .ok_or_else(|| Error::invalid(format!("this machine runs no node on host {host}")))
     }
 
+    fn spawn_rank(&self, host: usize, team: Team, rank: u32) -> Result<RankProcess> {
+        let spawned = RankProcess::spawn(self.job, &self.cluster, host, team, rank)?;
+        self.rank_signals.lock().insert((host, rank), spawned.process.signals());
+        Ok(spawned)
+    }
+
     async fn start_ranks(&self, run: &str, wanted: fn(Team) -> bool) -> Result<()> {
         for (place, host) in self.job.local_hosts() {
             let Some(team) = host.team.filter(|&team| wanted(team)) else { continue };
             let mut ranks = self.team(team)?.lock().await;
             for rank in host.ranks.clone() {
-                ranks.push(RankProcess::spawn(self.job, &self.cluster, place, team, rank)?);
+                ranks.push(self.spawn_rank(place, team, rank)?);
             }
             // Starting thousands of ranks takes a while, and Ctrl-C and keepalives shouldn't wait for it.
             tokio::task::yield_now().await;
         }
         for (&team, ranks) in self.teams.iter().filter(|(team, _)| wanted(**team)) {
             all(ranks.lock().await.iter_mut().map(|rank| rank.set_up(self.job, team, run))).await?;
+        }
+        Ok(())
+    }
+
+    async fn churn(&self, version: u64) -> Result<()> {
+        let job = self.job;
+        for (place, group) in job.workload.groups.iter().enumerate() {
+            let team = Team::Readers(place);
+            let mut ranks = self.team(team)?.lock().await;
+            if group.until_version == version - 1 {
+                ranks.clear();
+                let leaving =
+                    job.local_hosts().filter(|(_, host)| host.team == Some(team) && host.node.is_some());
+                for (host, _) in leaving {
+                    self.inflict(host, Action::Kill).await?;
+                    self.cluster.retire(host);
+                }
+            }
+            let replace = async |rank: &mut RankProcess| {
+                *rank = self.spawn_rank(rank.host, team, rank.rank)?;
+                rank.set_up(job, team, "").await?;
+                rank.tell(&Order::Open).await?;
+                rank.hear().await
+            };
+            let due = ranks.iter_mut().filter(|rank| group.replaces(rank.rank, version, job.workload.seed));
+            all(due.map(replace)).await?;
         }
         Ok(())
     }
@@ -218,34 +258,6 @@ impl<'a> Share<'a> {
             usage.extend(ranks.lock().await.iter().map(used));
         }
         usage
-    }
-
-    async fn inflict(&self, host: usize, action: Action) -> Result<()> {
-        let counters = Counters { leader: false, ..self.count(host).await? };
-        let mut tally = self.tally(host)?.lock();
-        match action {
-            Action::Slow => return self.cluster.fabric()?.throttle(host, SLOW_SHARE),
-            Action::Partition => return self.cluster.fabric()?.isolate(host),
-            Action::Pause => self.cluster.pause(host),
-            Action::Kill | Action::KillWipe | Action::Return => {
-                (tally.counted_before, tally.used_before) = (counters, self.node_usage(host, &tally));
-                self.cluster.kill(host);
-            }
-        }
-        tally.frozen = Some(counters);
-        if action == Action::KillWipe { self.cluster.wipe(host) } else { Ok(()) }
-    }
-
-    fn undo(&self, host: usize, action: Action) -> Result<()> {
-        let mut tally = self.tally(host)?.lock();
-        match action {
-            Action::Slow => return self.cluster.fabric()?.throttle(host, 1.0),
-            Action::Partition => return self.cluster.fabric()?.rejoin(host),
-            Action::Pause => self.cluster.resume(host),
-            Action::Kill | Action::KillWipe | Action::Return => self.cluster.start(host)?,
-        }
-        tally.frozen = None;
-        Ok(())
     }
 }
 

@@ -19,7 +19,7 @@ use crate::{
         protocol::{ReaderSetup, Reply, Setup, WriterSetup},
     },
     topology::Team,
-    workload::{Part, Workload},
+    workload::Part,
 };
 
 const MAX_REPLY_BYTES: u64 = 64 << 10;
@@ -32,7 +32,8 @@ pub struct RankProcess {
     input: ChildStdin,
     output: BufReader<ChildStdout>,
     patience: Duration,
-    rank: u32,
+    pub rank: u32,
+    has_read: bool,
 }
 
 impl RankProcess {
@@ -50,15 +51,14 @@ impl RankProcess {
         let mut process = Process::spawn(name, command, &cluster.log(&format!("{host_name}.rank-{rank}")))?;
         let (input, output) = process.take_pipes().expect("both were asked for as pipes");
         let (input, output) = (ChildStdin::from_std(input)?, BufReader::new(ChildStdout::from_std(output)?));
-        Ok(Self { host, process, input, output, patience: job.patience(), rank })
+        Ok(Self { host, process, input, output, patience: job.patience(), rank, has_read: false })
     }
 
     /// Tells the rank who it is, and waits until it has connected.
     pub async fn set_up(&mut self, job: &Job, team: Team, run: &str) -> Result<Reply> {
         let (workload, mesh) = (&job.workload, team.mesh(&job.workload));
         let writer = || WriterSetup { rank: self.rank, world_size: mesh.ranks(), run: run.to_owned() };
-        let (&Workload { seed, changed_fraction, changes, spoiled_fraction, .. }, parts) =
-            (workload, mesh.parts(self.rank));
+        let parts = mesh.parts(self.rank);
         let reader = || {
             let earlier_ranks =
                 job.topology.hosts[self.host].ranks.iter().take_while(|&&rank| rank != self.rank);
@@ -72,7 +72,7 @@ impl RankProcess {
             no_node: job.topology.hosts[self.host].node.is_none(),
             no_delta: job.args.no_delta,
             timeout_s: job.timeout().as_secs(),
-            data: Data { seed, changed_fraction, changes, spoiled_fraction },
+            data: Data::of(workload),
             parts,
         };
         self.tell(&setup).await?;
@@ -89,6 +89,14 @@ impl RankProcess {
     }
 
     pub async fn hear(&mut self) -> Result<Reply> {
+        let mut reply = self.next_reply().await?;
+        if let Reply::Read(read) = &mut reply {
+            read.is_first = !std::mem::replace(&mut self.has_read, true);
+        }
+        Ok(reply)
+    }
+
+    async fn next_reply(&mut self) -> Result<Reply> {
         let mut line = Vec::new();
         match timeout(self.patience, (&mut self.output).take(MAX_REPLY_BYTES).read_until(b'\n', &mut line))
             .await

@@ -148,7 +148,7 @@ impl Following<'_> {
     /// connection.
     async fn serve(&self, incoming: Incoming) -> Result<Option<Result<bool>>> {
         let mut connection = incoming.greet().await?.establish().await?;
-        if connection.peer_role() != Role::Admin {
+        if !connection.peer_access().covers(Role::Admin) {
             return Ok(None);
         }
         connection.set_patience(self.job.patience());

@@ -19,6 +19,8 @@ const NODE_BYTES: u64 = 16 << 20;
 const BYTES_PER_TENSOR: u64 = 100;
 /// A version is taken to travel and rest whole if more than this share of it changes.
 const DENSE_FRACTION: f64 = 0.25;
+/// A run may have any number of versions, and lists of shares are shorter than this.
+const VERSIONS_LOOKED_AT: usize = 1000;
 /// What a store's chains of deltas take, as a multiple of one whole version.
 const CHAIN_FACTOR: f64 = 1.6;
 /// A stager's patches take at most this share of its host's demand.
@@ -63,8 +65,11 @@ pub fn check(job: &Job) -> Result<()> {
 }
 
 fn store_bytes(job: &Job) -> u64 {
-    let versions = job.workload.versions.min(u64::from(job.retain()) + 1) as f64;
-    let is_dense = job.args.no_delta || job.workload.changed_fraction > DENSE_FRACTION;
+    let versions = job.workload.versions.min(u64::from(job.workload.retain()) + 1) as f64;
+    let mut shares = (2..=job.workload.versions)
+        .take(VERSIONS_LOOKED_AT)
+        .map(|version| job.workload.changed_share(version));
+    let is_dense = job.args.no_delta || shares.any(|share| share > DENSE_FRACTION);
     (job.topology.stored_bytes() as f64 * if is_dense { versions } else { versions.min(CHAIN_FACTOR) }) as u64
 }
 

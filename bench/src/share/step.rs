@@ -23,6 +23,8 @@ pub enum Step {
     StartRanks { run: String },
     /// Kill the writers, and start others in their place.
     RelaunchWriters { run: String },
+    /// Before this version, end the reader hosts that leave, and replace the readers that turn over.
+    Churn { version: u64 },
     /// Measure the rates of memory and disk, and get ready for the next step.
     ProbeMachine,
     /// Measure the link, with all machines sending in a ring. Gives all of the machine's rates.

@@ -1,10 +1,12 @@
 //! A workload file as it is written. Checks that span several keys are in the parent module.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+
+use super::Shares;
 
 /// How many ranks share a host, unless a reader group says otherwise.
 pub const RANKS_PER_HOST: u32 = 8;
@@ -16,8 +18,12 @@ pub struct File {
     #[serde(default)]
     pub seed: u64,
     pub versions: u64,
+    #[serde(default)]
+    pub revert: bool,
     #[serde(default = "everything")]
-    pub changed_fraction: f64,
+    pub changed_fraction: Shares,
+    #[serde(default)]
+    pub interval_ms: u32,
     #[serde(default)]
     pub changes: Changes,
     pub spoiled_fraction: Option<f64>,
@@ -38,8 +44,8 @@ impl File {
     }
 }
 
-fn everything() -> f64 {
-    1.0
+fn everything() -> Shares {
+    Shares::constant(1.0)
 }
 
 fn ranks_per_host() -> u32 {
@@ -68,6 +74,7 @@ pub struct TensorEntry {
     pub shape: Vec<u64>,
     pub dtype: Element,
     pub count: Option<u64>,
+    pub changed_fraction: Option<Shares>,
 }
 
 /// A workload's dtype. The checker keeps its own table, so that it owes nothing to the planner.
@@ -122,6 +129,9 @@ pub struct ReadersEntry {
     pub start_delay_ms: u32,
     #[serde(default = "one")]
     pub from_version: u64,
+    pub until_version: Option<u64>,
+    #[serde(default)]
+    pub turnover: f64,
     #[serde(default = "ranks_per_host")]
     pub ranks_per_host: u32,
     #[serde(default)]
@@ -195,11 +205,18 @@ pub struct Fault {
     pub at: f64,
     pub action: Action,
     pub node: Target,
-    pub for_ms: u32,
+    pub for_ms: Option<u32>,
+    /// In place of `for_ms`: the fault is undone once this version has been checked.
+    pub until_version: Option<u64>,
     pub down_from: Option<u64>,
 }
 
 impl Fault {
+    /// How long it lasts, unless it lasts until a version.
+    pub fn length(&self) -> Duration {
+        Duration::from_millis(self.for_ms.unwrap_or(0).into())
+    }
+
     /// For a node that returns, the version before which it is killed.
     pub fn killed_before(&self) -> Option<u64> {
         (self.action == Action::Return).then(|| self.down_from.unwrap_or(self.version))
@@ -223,6 +240,26 @@ pub enum Action {
     Partition,
     /// The node has been killed earlier, and starts again.
     Return,
+    SlowDisk,
+    HangDisk,
+    /// The host's node and ranks run only half of the time.
+    HalfCpu,
+    PauseRanks,
+}
+
+impl Action {
+    pub fn stops_node(self) -> bool {
+        matches!(self, Self::Kill | Self::KillWipe | Self::Pause | Self::Return)
+    }
+
+    pub fn hits_disk(self) -> bool {
+        matches!(self, Self::SlowDisk | Self::HangDisk)
+    }
+
+    /// Whether the host's ranks can go on reading under it, so that it may last for several versions.
+    pub fn may_last(self) -> bool {
+        self.hits_disk() || matches!(self, Self::Slow | Self::HalfCpu)
+    }
 }
 
 impl fmt::Display for Action {
@@ -237,6 +274,8 @@ impl fmt::Display for Action {
 pub enum Target {
     Store(usize),
     Stager(usize),
+    /// A reader host, with or without a node.
+    Reader(usize),
     Leader,
 }
 
@@ -245,8 +284,11 @@ impl TryFrom<Value> for Target {
 
     fn try_from(value: Value) -> Result<Self, String> {
         let store = value.as_u64().map(|index| Self::Store(index as usize));
-        let stager = || value.as_str()?.strip_prefix("stager:")?.parse().ok().map(Self::Stager);
-        let target = store.or_else(stager).or((value == "leader").then_some(Self::Leader));
-        target.ok_or_else(|| format!("{value} is not a store's index, \"leader\" or \"stager:K\""))
+        let index = |prefix| value.as_str()?.strip_prefix(prefix)?.parse().ok();
+        let host = index("stager:").map(Self::Stager).or(index("reader:").map(Self::Reader));
+        let target = store.or(host).or((value == "leader").then_some(Self::Leader));
+        target.ok_or_else(|| {
+            format!("{value} is not a store's index, \"leader\", \"stager:K\" or \"reader:K\"")
+        })
     }
 }

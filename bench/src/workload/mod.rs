@@ -3,17 +3,27 @@
 mod file;
 mod mesh;
 mod part;
+mod shares;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashSet, fs, io::Read, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs,
+    io::Read,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 pub use file::{Action, Changes, Element, Fault, Phase, RANKS_PER_HOST, Target};
 use file::{File, Late, ReadersEntry, TensorEntry};
 pub use mesh::Mesh;
 pub use part::{Part, shards};
 use reshard_base::{Context, Error, Hash, Result};
+use reshard_proto::Settings;
 use serde_json::Value;
+pub use shares::Shares;
 
 use crate::args::JobArgs;
 
@@ -22,6 +32,8 @@ const MAX_TENSORS: u64 = 1 << 24;
 const MAX_DIMENSIONS: usize = 8;
 /// Small enough that sums over all ranks can't overflow.
 const MAX_MODEL_BYTES: u64 = 1 << 43;
+/// The entropy of one step of [`Changes::Steps`], sign included.
+const STEP_BITS: f64 = 2.2;
 
 macro_rules! built_in {
     ($($name:literal),*) => {
@@ -33,16 +45,21 @@ macro_rules! built_in {
 const BUILT_IN: &[(&str, &str)] = built_in!(
     "bulk",
     "columns",
+    "come-and-go",
     "disjoint",
     "disjoint-full",
     "disturbed",
+    "experts",
+    "frozen-layers",
     "halvard",
     "halvard-delta",
     "halvard-faults",
     "halvard-full",
     "halvard-real",
     "halvard-real-eighth",
+    "halvard-real-shuffled",
     "halvard-small",
+    "hot-layers",
     "hot-shard",
     "hot-tensors",
     "late-readers",
@@ -53,9 +70,12 @@ const BUILT_IN: &[(&str, &str)] = built_in!(
     "old-version",
     "one-writer",
     "overlapping",
+    "pipeline-stages",
     "real-slice",
+    "replicas",
     "small-version",
-    "tiny-tensors"
+    "tiny-tensors",
+    "tp2-and-tp4"
 );
 
 /// A workload that has passed every check.
@@ -66,7 +86,12 @@ pub struct Workload {
     pub hash: Hash,
     pub seed: u64,
     pub versions: u64,
-    pub changed_fraction: f64,
+    /// Whether one more version follows the last, which reverts to the one before it.
+    pub revert: bool,
+    /// The least time from one publish to the next.
+    pub interval: Duration,
+    pub changed_fraction: Shares,
+    tensors: Arc<[TensorEntry]>,
     pub changes: Changes,
     pub spoiled_fraction: f64,
     pub tensor_count: u64,
@@ -89,6 +114,10 @@ pub struct Group {
     pub lag: u64,
     pub start_delay: Duration,
     pub from_version: u64,
+    /// After this version its hosts are gone.
+    pub until_version: u64,
+    /// The share of its readers that new processes replace before each version.
+    pub turnover: f64,
 }
 
 impl Group {
@@ -96,6 +125,17 @@ impl Group {
         require(entry.every >= 1, &format!("{key}.every"), "must be at least 1")?;
         require(entry.from_version >= 1, &format!("{key}.from_version"), "must be at least 1")?;
         require(entry.ranks_per_host >= 1, &format!("{key}.ranks_per_host"), "must be at least 1")?;
+        let until_version = entry.until_version.unwrap_or(u64::MAX);
+        require(
+            until_version >= entry.from_version,
+            &format!("{key}.until_version"),
+            "must not be before `from_version`",
+        )?;
+        require(
+            (0.0..=1.0).contains(&entry.turnover),
+            &format!("{key}.turnover"),
+            "must lie between 0 and 1",
+        )?;
         let mesh = Mesh::new(key, entry.mesh, entry.rules, tensors)?;
         Ok(Self {
             name: entry.name,
@@ -105,6 +145,8 @@ impl Group {
             lag: entry.lag.into(),
             start_delay: Duration::from_millis(entry.start_delay_ms.into()),
             from_version: entry.from_version,
+            until_version,
+            turnover: entry.turnover,
         })
     }
 
@@ -113,9 +155,9 @@ impl Group {
         let some = (1..self.hosts.len()).contains(&hosts);
         require(some, &format!("{key}.late.hosts"), "must be at least 1, and fewer than the group has")?;
         require(
-            from_version > self.from_version,
+            from_version > self.from_version && from_version <= self.until_version,
             &format!("{key}.late.from_version"),
-            "must be later than the group's",
+            "must be later than the group's, and not after its `until_version`",
         )?;
         let hosts = self.hosts.split_off(self.hosts.len() - hosts);
         Ok(Self { name: format!("{}-late", self.name), hosts, from_version, ..self.clone() })
@@ -127,8 +169,16 @@ impl Group {
 
     /// The version that the group reads when `newest` is published, if it reads then.
     pub fn reads(&self, newest: u64) -> Option<u64> {
-        let due = newest >= self.from_version && newest.is_multiple_of(self.every) && newest > self.lag;
+        let due = (self.from_version..=self.until_version).contains(&newest)
+            && newest.is_multiple_of(self.every)
+            && newest > self.lag;
         due.then(|| newest - self.lag)
+    }
+
+    /// Whether a new process takes the place of the reader with this rank before `version`.
+    pub fn replaces(&self, rank: u32, version: u64, seed: u64) -> bool {
+        let is_open = version > self.from_version && version <= self.until_version;
+        is_open && (mix(mix(!seed, version), rank.into()) >> 11) as f64 / 2f64.powi(53) < self.turnover
     }
 
     /// Whether the group already waits when a publish begins.
@@ -150,15 +200,62 @@ impl Workload {
         self.groups.iter().map(Group::ranks).sum()
     }
 
+    /// The number of the last version, be it a revert.
+    pub fn last_version(&self) -> u64 {
+        self.versions + u64::from(self.revert)
+    }
+
+    /// If `version` is the revert, the version whose contents it has.
+    pub fn reverted_to(&self, version: u64) -> Option<u64> {
+        (version > self.versions).then(|| self.versions - 1)
+    }
+
+    /// The shares of the entries of `tensors` that have their own, by their places.
+    pub fn entry_fractions(&self) -> BTreeMap<u64, Shares> {
+        let own = |(place, tensor): (u64, &TensorEntry)| Some((place, tensor.changed_fraction.clone()?));
+        (0..).zip(&*self.tensors).filter_map(own).collect()
+    }
+
+    /// How many versions the model must retain for its most lagging readers.
+    pub fn retain(&self) -> u32 {
+        self.groups.iter().map(|group| group.lag as u32 + 1).fold(Settings::default().retain, u32::max)
+    }
+
+    /// The share of the model's bytes that lie in elements which change in `version`.
+    pub fn changed_share(&self, version: u64) -> f64 {
+        self.mean_over_bytes(version, |share, _| share)
+    }
+
+    /// The least share of the model's bytes in which the step to `version` could be told.
+    pub fn information_share(&self, version: u64) -> f64 {
+        self.mean_over_bytes(version, |share, dtype| {
+            let bits = 8.0 * dtype.bytes() as f64;
+            let surprise = |odds: f64| if odds > 0.0 { -odds * odds.log2() } else { 0.0 };
+            let change_bits = if self.changes == Changes::Steps { STEP_BITS } else { bits };
+            ((surprise(share) + surprise(1.0 - share) + share * change_bits) / bits).min(1.0)
+        })
+    }
+
+    /// The mean of a `figure` of each tensor's changed share and dtype. In the first version all is new, so it is 1.
+    fn mean_over_bytes(&self, version: u64, figure: impl Fn(f64, Element) -> f64) -> f64 {
+        let weighted = |tensor: &TensorEntry| {
+            let share = tensor.changed_fraction.as_ref().unwrap_or(&self.changed_fraction).at(version);
+            let elements = tensor.shape.iter().product::<u64>() * tensor.count.unwrap_or(1);
+            (elements * tensor.dtype.bytes()) as f64 * figure(share, tensor.dtype)
+        };
+        match version {
+            ..=1 => 1.0,
+            _ => self.tensors.iter().map(weighted).sum::<f64>() / self.model_bytes.max(1) as f64,
+        }
+    }
+
     pub fn parse(text: &str) -> Result<Self> {
         let file = File::parse(text)?;
         require(file.versions >= 1, "versions", "must be at least 1")?;
-        require(
-            (0.0..=1.0).contains(&file.changed_fraction),
-            "changed_fraction",
-            "must lie between 0 and 1",
-        )?;
-        let spoiled_fraction = file.spoiled_fraction.unwrap_or(file.changed_fraction.floor());
+        require(!file.revert || file.versions >= 2, "revert", "needs at least 2 `versions`")?;
+        let shares = file.tensors.iter().map(|tensor| tensor.changed_fraction.as_ref());
+        let least_share = shares.map(|own| own.unwrap_or(&file.changed_fraction).least()).fold(1.0, f64::min);
+        let spoiled_fraction = file.spoiled_fraction.unwrap_or(least_share.floor());
         require((0.0..=1.0).contains(&spoiled_fraction), "spoiled_fraction", "must lie between 0 and 1")?;
         let (tensor_count, model_bytes) = measure(&file.tensors)?;
         let tensors = Arc::<[_]>::from(file.tensors);
@@ -191,7 +288,10 @@ impl Workload {
             hash,
             seed,
             versions,
+            revert: file.revert,
+            interval: Duration::from_millis(file.interval_ms.into()),
             changed_fraction,
+            tensors,
             changes,
             spoiled_fraction,
             tensor_count,
@@ -211,6 +311,13 @@ fn check_fault(key: &str, fault: &Fault, versions: u64) -> Result<()> {
         "must lie between 1 and `versions`",
     )?;
     require((0.0..=1.0).contains(&fault.at), &format!("{key}.at"), "must lie between 0 and 1")?;
+    let has_one_end = fault.for_ms.is_some() != fault.until_version.is_some();
+    require(has_one_end, &format!("{key}.for_ms"), "must be given, or else `until_version`")?;
+    require(
+        fault.until_version.is_none_or(|until| until >= fault.version && fault.action.may_last()),
+        &format!("{key}.until_version"),
+        "must not be before `version`, and goes only with slow, slow_disk, hang_disk and half_cpu",
+    )?;
     let Some(killed_before) = fault.killed_before() else {
         return require(
             fault.down_from.is_none(),

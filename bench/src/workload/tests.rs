@@ -91,6 +91,11 @@ fn errors_name_the_key() {
         ("", "verions", json!(3), "verions: unknown field"),
         ("", "versions", json!(0), "versions: must"),
         ("", "changed_fraction", json!(1.5), "changed_fraction: must"),
+        ("", "changed_fraction", json!([]), "changed_fraction: must"),
+        ("/tensors/1", "changed_fraction", json!([0.5, -1]), "tensors[1].changed_fraction: must"),
+        ("", "interval_ms", json!(-1), "interval_ms: invalid value"),
+        ("/readers/0", "until_version", json!(2), "readers[0].until_version: must"),
+        ("/readers/0", "turnover", json!(1.1), "readers[0].turnover: must"),
         ("", "changes", json!("leaps"), "changes: unknown variant"),
         ("", "spoiled_fraction", json!(2), "spoiled_fraction: must"),
         ("/writers", "relaunch_at", json!([1]), "writers.relaunch_at: each must"),
@@ -118,6 +123,7 @@ fn errors_name_the_key() {
         ("/readers/0", "lagg", json!(1), "readers[0].lagg: unknown field"),
         ("/faults/0", "node", json!("stager"), "faults[0].node: \"stager\""),
         ("/faults/0", "version", json!(5), "faults[0].version: must"),
+        ("/faults/0", "until_version", json!(3), "faults[0].for_ms: must"),
         ("/faults/0", "at", json!(-1), "faults[0].at: must"),
     ];
     for (object, key, value, expected) in cases {

@@ -1,10 +1,13 @@
 //! What every other crate shares: the error type, hashes and checksums, the ids of nodes, the stamps
-//! of the catalog, and the table of timeouts.
+//! of the catalog, the scopes of credentials, and the table of timeouts.
+
+#![forbid(unsafe_code)]
 
 mod error;
 mod hash;
 mod id;
 mod owner;
+mod scope;
 mod stamp;
 pub mod timing;
 
@@ -12,6 +15,7 @@ pub use error::{Context, Error, ErrorKind, Result};
 pub use hash::{Checksum, Hash, checksum};
 pub use id::{NodeId, random_u64};
 pub use owner::Owner;
+pub use scope::{MAX_SCOPE_BYTES, Scope, fits_pattern};
 pub use stamp::{Era, Line, Sighting, Stamp};
 
 /// Encodes a message or a stored record.

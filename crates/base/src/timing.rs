@@ -75,16 +75,16 @@ pub const LEADER_TICK: Duration = Duration::from_millis(50);
 pub const MAX_CLOCK_STEP: Duration = Duration::from_millis(250);
 /// How long after its last answered heartbeat a node is still ready.
 pub const NODE_READY_FOR: Duration = Duration::from_secs(5);
-/// A node that is silent for this long gets no new extents, and leaves its cohorts.
+/// A node that is silent for this long gets no new extents, and leaves its rosters.
 pub const NODE_DEAD_AFTER: Duration = Duration::from_secs(3);
 /// A store that is silent for this long has its extents copied elsewhere. A restart is shorter.
 pub const STORE_LOST_AFTER: Duration = Duration::from_secs(20);
-/// How long a new leader waits for a store's first inventory before it takes the store to be out of reach.
+/// How long the leader of a forced majority waits for a store's answer before it takes the store to be out of reach.
 pub const STORES_REPORT_WITHIN: Duration = Duration::from_secs(8);
 /// For this long after a commit, the holders' confirmations are newer than their inventories.
 pub const INVENTORY_TRAILS: Duration = Duration::from_millis(1500);
-/// A new leader's cohorts are incomplete for this long, so nodes keep the lists that they have.
-pub const COHORTS_SETTLE: Duration = Duration::from_millis(1500);
+/// A new leader's rosters are incomplete for this long, so nodes keep the lists that they have.
+pub const ROSTERS_SETTLE: Duration = Duration::from_millis(1500);
 
 const _: () = {
     // The leader's clock keeps time between ticks, and a pause costs a node less than one heartbeat.
@@ -99,13 +99,17 @@ const _: () = {
     assert!(ms(HEARTBEAT) + 4 * ms(PATIENCE) < ms(STORES_REPORT_WITHIN));
     // Every node has reported twice before the leader believes what the reports lack.
     assert!(2 * ms(HEARTBEAT) < ms(INVENTORY_TRAILS));
-    assert!(2 * ms(HEARTBEAT) < ms(COHORTS_SETTLE));
+    assert!(2 * ms(HEARTBEAT) < ms(ROSTERS_SETTLE));
 };
 
 // Holds.
 
-/// How long a hold lasts without being renewed.
+/// How long any hold lasts without being renewed. After that it is silent.
 pub const HOLD_LEASE: Duration = Duration::from_secs(30);
+/// How long a silent hold lasts, unless its holder is known to be gone or a store needs the room.
+pub const SILENT_HOLD_LASTS: Duration = Duration::from_secs(3600);
+/// How long a reader has to take over a hold, once the leader has learnt that its node no longer keeps it.
+pub const HOLD_TAKEN_OVER_WITHIN: Duration = Duration::from_secs(20);
 /// How often a hold is renewed, and how often a reader asks its node whether it still does that.
 pub const HOLD_RENEWAL: Duration = Duration::from_secs(3);
 /// How long a round of renewals may take. Giving up now and then lets newer holds join in.
@@ -118,6 +122,34 @@ const _: () = {
     assert!(ms(HOLD_RENEWAL) + ms(RENEWAL_ROUND) < ms(HOLD_OVERDUE_AFTER));
     assert!(ms(HOLD_OVERDUE_AFTER) + ms(HOLD_RENEWAL) + ms(RENEWAL_ROUND) < ms(HOLD_LEASE));
     assert!(2 * ms(HOLD_RENEWAL) + ms(NODE_PATIENCE) + ms(RENEWAL_ROUND) < ms(HOLD_LEASE));
+    // A reader that was cut off together with its node has a whole round of renewals after the cut.
+    assert!(ms(HOLD_RENEWAL) + ms(RENEWAL_ROUND) < ms(HOLD_TAKEN_OVER_WITHIN));
+    assert!(ms(HOLD_LEASE) < ms(SILENT_HOLD_LASTS));
+};
+
+// Who has which version.
+
+/// How often a reader reports to its node, and a reporter to the leader, while nothing changes.
+pub const READER_REPORTS_EVERY: Duration = Duration::from_secs(2);
+/// A reader that hasn't been heard of for this long is listed as silent.
+pub const READER_SILENT_AFTER: Duration = Duration::from_secs(6);
+/// A reader whose reporter has been silent for this long is taken for dead.
+pub const READER_FORGOTTEN_AFTER: Duration = Duration::from_secs(40);
+/// The least time that readers get to answer a roll call.
+pub const ROLL_CALL_LASTS: Duration = Duration::from_millis(500);
+/// How often a voter copies the leader's list of readers.
+pub const CENSUS_EVERY: Duration = Duration::from_millis(500);
+/// How long a new leader waits for readers that opened too late to be in its copy of the list.
+pub const READERS_REPORT_WITHIN: Duration = Duration::from_secs(8);
+
+const _: () = {
+    // A reader isn't called silent because one report met a silent voter.
+    assert!(2 * ms(READER_REPORTS_EVERY) + ms(PATIENCE) < ms(READER_SILENT_AFTER));
+    // A reader whose node falls silent has reported by itself before a leader stops waiting for it.
+    assert!(ms(READER_REPORTS_EVERY) + ms(NODE_PATIENCE) < ms(READERS_REPORT_WITHIN));
+    assert!(ms(READERS_REPORT_WITHIN) + 4 * ms(PATIENCE) < ms(READER_FORGOTTEN_AFTER));
+    // A roll call spans several of the ticks at which its answers are counted.
+    assert!(4 * ms(LEADER_TICK) <= ms(ROLL_CALL_LASTS));
 };
 
 // Writer groups.
@@ -146,6 +178,12 @@ const _: () = {
 pub const STORES_UNREACHABLE_FOR: Duration = Duration::from_secs(120);
 /// An extent on a chain is never called slow sooner than this, since a third store would have to copy the chain.
 pub const PUT_SLOW_ON_A_CHAIN: Duration = Duration::from_secs(5);
+/// A call to a store's disk is stuck once it takes this much longer than its bytes explain. Others stop waiting for it.
+pub const DISK_CALL_STUCK_AFTER: Duration = Duration::from_secs(2);
+/// A disk hangs once a call is this late. Its store then counts as silent.
+pub const DISK_HANGS_AFTER: Duration = Duration::from_secs(10);
+/// How long a store waits for another to begin an answer, if the bytes can be had elsewhere.
+pub const SOURCE_ANSWERS_WITHIN: Duration = Duration::from_secs(5);
 /// How long an extent may wait for memory at a store, behind others on a slow link or on their way to a slow disk.
 pub const STORE_MEMORY_WAIT: Duration = Duration::from_secs(120);
 /// The longest that repair gives way to live traffic, for each extent.
@@ -160,26 +198,36 @@ const _: () = {
     assert!(ms(STORE_LOST_AFTER) < ms(STORES_UNREACHABLE_FOR));
     // A chain's holder that is silent has failed before it is called slow, so only a live one is raced.
     assert!(ms(PATIENCE) < ms(PUT_SLOW_ON_A_CHAIN));
+    // A store whose disk is stuck says so before a writer or another store gives up on it, and before it counts as silent.
+    assert!(ms(DISK_CALL_STUCK_AFTER) + ms(KEEPALIVE) < ms(PUT_SLOW_ON_A_CHAIN));
+    assert!(ms(DISK_CALL_STUCK_AFTER) + ms(KEEPALIVE) < ms(SOURCE_ANSWERS_WITHIN));
+    assert!(ms(DISK_CALL_STUCK_AFTER) < ms(DISK_HANGS_AFTER));
     // A repair that gives way to traffic and then waits for memory isn't cut short, and giving way isn't overdue.
     assert!(ms(REPAIR_YIELDS_AT_MOST) + ms(STORE_MEMORY_WAIT) < ms(REPAIR_DEADLINE));
     assert!(ms(REPAIR_YIELDS_AT_MOST) < ms(REPAIR_OVERDUE_AFTER));
 };
 
-// Patches.
+// Pulling.
 
 /// The longest that a stored delta goes unannounced. Hosts pull deltas as fast as they come, so all that is
 /// unannounced at the end delays the sync.
 pub const ANNOUNCE_DELTAS_WITHIN: Duration = Duration::from_millis(80);
-/// How long a relay that has some of the patches that it is asked for waits for the rest.
-pub const PATCHES_GATHER_FOR: Duration = Duration::from_millis(8);
-/// A source of patches that has requests and answers none for this long loses its extents to the next.
-pub const PATCH_SOURCE_SLOW_AFTER: Duration = Duration::from_secs(1);
-/// How long a store's cuts, and its cutters' memory, outlast the last request for them.
+/// No source is left for being late by less than this: a lost packet or a busy core costs as much.
+pub const SOURCE_LATE_AT_LEAST: Duration = Duration::from_millis(300);
+/// How long a host that is asked as an owner waits for its own readers to want that version, before it refuses.
+pub const OWNER_WAITS_FOR_READERS: Duration = Duration::from_millis(250);
+/// How long cuts, uncut extents and cutters' memory outlast the last request for them.
 pub const CUTS_LAST: Duration = Duration::from_secs(5);
+/// How long a source expects the stencils of a notice.
+pub const NOTICE_LASTS: Duration = Duration::from_secs(15 * 60);
+/// A host that pulls a version renews those of its notices that are older than this.
+pub const NOTICE_RENEWAL: Duration = Duration::from_secs(5 * 60);
 
 const _: () = {
-    // A relay isn't called slow because it gathers patches, or hears of an extent one announcement after its asker.
-    assert!(ms(ANNOUNCE_DELTAS_WITHIN) + ms(PATCHES_GATHER_FOR) < ms(PATCH_SOURCE_SLOW_AFTER));
-    // A host that turns from a slow or silent relay to the store finds the cuts that were made for its cohort.
-    assert!(ms(PATCH_SOURCE_SLOW_AFTER) + ms(PATIENCE) < ms(CUTS_LAST));
+    // A source isn't left because it hears of an extent one announcement after its asker, or waits for its readers.
+    assert!(ms(ANNOUNCE_DELTAS_WITHIN) < ms(SOURCE_LATE_AT_LEAST));
+    assert!(ms(OWNER_WAITS_FOR_READERS) < ms(SOURCE_LATE_AT_LEAST));
+    // A host that turns from a slow or silent relay to the owner finds the cuts that were made for its twin.
+    assert!(ms(SOURCE_LATE_AT_LEAST) + ms(PATIENCE) < ms(CUTS_LAST));
+    assert!(2 * ms(NOTICE_RENEWAL) < ms(NOTICE_LASTS));
 };

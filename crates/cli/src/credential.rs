@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Result, Scope};
 use reshard_net::Role;
 use serde_json::json;
 
@@ -14,6 +14,9 @@ pub enum CredentialCommand {
     Issue {
         /// reader, writer, stager, node or admin
         role: Role,
+        /// Only for the models that fit one of these patterns, such as 'team-a/*'. `*` stands for any text
+        #[arg(long, value_name = "PATTERN,...", value_delimiter = ',')]
+        models: Option<Vec<String>>,
         /// Write the URL to this file, which only you can read, rather than printing it
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
@@ -37,7 +40,9 @@ pub enum CredentialCommand {
 
 pub async fn credential(command: CredentialCommand) -> Result<()> {
     match command {
-        CredentialCommand::Issue { role, out, client } => issue(role, out.as_deref(), &client).await,
+        CredentialCommand::Issue { role, models, out, client } => {
+            issue(role, models.map_or(Ok(Scope::ALL), Scope::of)?, out.as_deref(), &client).await
+        }
         CredentialCommand::Token { client } => {
             let token = client.connect().await?.url().status_token();
             client.format.print(json!({ "token": token }), || token)
@@ -46,18 +51,19 @@ pub async fn credential(command: CredentialCommand) -> Result<()> {
     }
 }
 
-async fn issue(role: Role, out: Option<&Path>, client: &Client) -> Result<()> {
-    let url = client.connect().await?.url().issue(role)?;
+async fn issue(role: Role, scope: Scope, out: Option<&Path>, client: &Client) -> Result<()> {
+    let url = client.connect().await?.url().issue_for(role, scope)?;
     let id = output::id(url.credential_id());
-    let mut json = json!({ "id": id, "role": role.to_string() });
+    let mut json = json!({ "id": id, "role": role.to_string(), "models": url.scope().patterns() });
+    let limit = if url.scope().is_limited() { format!(" for {}", url.scope()) } else { String::new() };
     if let Some(path) = out {
         files::write_url(path, &url)?;
         json["url_file"] = json!(path.to_string_lossy());
-        client.format.print(json, || format!("Wrote {role} credential {id} to {path:?}."))
+        client.format.print(json, || format!("Wrote {role} credential {id}{limit} to {path:?}."))
     } else {
         json["url"] = json!(url.reveal());
         // Standard output has the URL alone, for a shell to capture.
-        output::complain(format_args!("Issued {role} credential {id}."));
+        output::complain(format_args!("Issued {role} credential {id}{limit}."));
         client.format.print(json, || url.reveal())
     }
 }

@@ -39,12 +39,18 @@ enum Command {
     Show(inspect::ShowArgs),
     /// Show health, copies, holds and open publishes
     Status(inspect::StatusArgs),
+    /// List a model's open readers, and how far behind each is
+    Readers(inspect::ReadersArgs),
     /// Delete a version or a whole model
     Rm(manage::RmArgs),
     /// Keep a version under a name
     Pin(manage::PinArgs),
     /// Remove a pin
     Unpin(manage::UnpinArgs),
+    /// Commit an earlier version again, under a new number
+    Revert(manage::RevertArgs),
+    /// End the holds of readers that have fallen silent
+    Release(manage::ReleaseArgs),
     /// Show or change a model's retention and durability
     Configure(manage::ConfigureArgs),
     /// Publish safetensors files as a version
@@ -114,9 +120,12 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
         Command::Ls(args) => runtime::run(inspect::ls(args)),
         Command::Show(args) => runtime::run(inspect::show(args)),
         Command::Status(args) => runtime::run(inspect::status(args)),
+        Command::Readers(args) => runtime::run(inspect::readers(args)),
         Command::Rm(args) => runtime::run(manage::rm(args)),
         Command::Pin(args) => runtime::run(manage::pin(args)),
         Command::Unpin(args) => runtime::run(manage::unpin(args)),
+        Command::Revert(args) => runtime::run(manage::revert(args)),
+        Command::Release(args) => runtime::run(manage::release(args)),
         Command::Configure(args) => runtime::run(manage::configure(args)),
         Command::Import(args) => runtime::run(safetensors::import(args)),
         Command::Export(args) => runtime::run(safetensors::export(args)),

@@ -1,4 +1,4 @@
-//! The commands that change models: `rm`, `pin`, `unpin` and `configure`.
+//! The commands that change models: `rm`, `pin`, `unpin`, `revert`, `release` and `configure`.
 
 use reshard_base::Result;
 use reshard_client::{Selector, Store};
@@ -8,6 +8,7 @@ use serde_json::json;
 use crate::{
     client::{Client, VersionArg, parse_selector},
     inspect::find_model,
+    output,
 };
 
 #[derive(clap::Args)]
@@ -86,6 +87,43 @@ pub async fn unpin(UnpinArgs { model, name, client }: UnpinArgs) -> Result<()> {
 }
 
 #[derive(clap::Args)]
+pub struct RevertArgs {
+    /// The model
+    model: String,
+    /// The version to go back to: its number, or one of its pins
+    #[arg(value_parser = parse_selector)]
+    version: Selector,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn revert(RevertArgs { model, version, client }: RevertArgs) -> Result<()> {
+    let store = client.connect().await?;
+    let old = number(&store, &model, version, &client).await?;
+    let version = store.revert(&model, Selector::Number(old), client.timeout()).await?;
+    let json = json!({ "model": model, "version": version, "reverted_to": old });
+    client.format.print(json, || format!("Version {version} of {model:?} has the contents of version {old}."))
+}
+
+#[derive(clap::Args)]
+pub struct ReleaseArgs {
+    /// The model
+    model: String,
+    #[command(flatten)]
+    client: Client,
+}
+
+pub async fn release(ReleaseArgs { model, client }: ReleaseArgs) -> Result<()> {
+    let versions = client.connect().await?.release_silent(&model, client.timeout()).await?;
+    client.format.print(json!({ "model": model, "versions": versions }), || match versions.is_empty() {
+        true => format!("No hold on {model:?} is silent."),
+        false => {
+            format!("Ended the silent holds on these versions of {model:?}: {}.", output::list(&versions))
+        }
+    })
+}
+
+#[derive(clap::Args)]
 pub struct ConfigureArgs {
     /// The model, which need not have a version yet
     model: String,
@@ -103,7 +141,7 @@ pub async fn configure(ConfigureArgs { model, retain, durability, client }: Conf
     let store = client.connect().await?;
     let settings = match (retain, durability) {
         // Only looking must neither need a writer's credential nor create the model.
-        (None, None) => find_model(store.models(client.timeout()).await?, &model)?.settings,
+        (None, None) => find_model(&store, store.models(client.timeout()).await?, &model)?.settings,
         _ => store.configure(&model, retain, durability, client.timeout()).await?,
     };
     let (retain, durability) = (settings.retain, settings.durability);

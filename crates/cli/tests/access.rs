@@ -3,7 +3,6 @@
 mod common;
 
 use std::{
-    borrow::Cow,
     fs,
     io::{Read, Write},
     net::TcpStream,
@@ -12,75 +11,23 @@ use std::{
 
 use common::{
     Cluster, Process, WAIT, assert_error, eventually, free_addresses,
+    raw::{ask_catalog, ask_data, connect, doors, heartbeat, opening},
     tensors::{check_fetch, cut, publish, small_model},
 };
 use reshard_base::{Hash, NodeId, Result, decode};
 use reshard_client::{DType, Durability, ErrorKind::*, PublishOptions, Selector, Shard};
-use reshard_net::{Address, Connection, Endpoint, Lane, MAX_FRAME_BYTES, Url};
-use reshard_plan::{Declaration, Gather, MAX_EXTENT_BYTES};
+use reshard_net::{Address, Lane, MAX_FRAME_BYTES, Url};
+use reshard_plan::{Gather, MAX_EXTENT_BYTES};
 use reshard_proto::{
-    ExtentId, HoldId, Peer, PublishId, Seal,
+    ExtentId, HoldId, PublishId, Seal,
     catalog::Change,
     limits::{MAX_META_BYTES, MAX_NAME_BYTES, MAX_WORLD_SIZE},
     message::{
-        CatalogRequest, CatalogResponse, Closing, DataRequest, DataResponse, Heartbeat, Opening, ParcelName,
-        Receipt,
+        Ask, CatalogRequest, Closing, DataRequest, DataResponse, Form, Goal, Order, ParcelName, Receipt, Tier,
     },
 };
-use reshard_session::{CatalogCall, Errand, call_voter};
 
 const LANES: [Lane; 3] = [Lane::Raft, Lane::Catalog, Lane::Data];
-
-/// Each node's port and socket.
-fn doors(cluster: &Cluster) -> Vec<Address> {
-    let both = |node: &common::Node| [Address::Tcp(node.address.clone()), Address::Unix(node.socket.clone())];
-    cluster.nodes.iter().flat_map(both).collect()
-}
-
-async fn connect(url: &str, door: &Address, lane: Lane) -> Result<Connection> {
-    Endpoint::new(&url.parse()?)?.connect(door, lane, WAIT).await
-}
-
-async fn ask_catalog(url: &str, door: &Address, request: &CatalogRequest) -> Result<CatalogResponse> {
-    let call = CatalogCall { seen: Default::default(), errand: Errand::Ask(Cow::Borrowed(request)) };
-    call_voter(connect(url, door, Lane::Catalog).await?, &call).await?.response
-}
-
-async fn ask_data(url: &str, door: &Address, request: &DataRequest) -> Result<DataResponse> {
-    connect(url, door, Lane::Data).await?.call(request).await?
-}
-
-fn opening(model: String, world_size: u32) -> CatalogRequest {
-    let declaration = Declaration::new(&[Shard::whole("w", DType::U8, &[1])], &[], 1).unwrap();
-    let (run, host) = ("run".into(), "host".into());
-    let (attempt, past) = Default::default();
-    CatalogRequest::Open(Opening {
-        model,
-        run,
-        rank: 0,
-        world_size,
-        token: 1,
-        host,
-        declaration,
-        attempt,
-        past,
-    })
-}
-
-fn heartbeat(id: NodeId, store: bool) -> CatalogRequest {
-    let (peer, host) = (Peer { id, address: "127.0.0.1:1".into() }, "host".into());
-    let (cohorts, usage, condition) = Default::default();
-    CatalogRequest::Heartbeat(Heartbeat {
-        peer,
-        host,
-        store,
-        inventory: None,
-        cohorts,
-        revoked: 0,
-        usage,
-        condition,
-    })
-}
 
 /// Sends a request with no handshake, and returns all that comes back.
 fn barge_in(mut stream: impl Read + Write) -> Vec<u8> {
@@ -153,6 +100,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
         DataRequest::Confirm { store: holder, publish, extents: vec![], durability },
         DataRequest::ReadExtent { id, digest: extent.digest },
         DataRequest::Survey { id, digest: extent.digest },
+        DataRequest::Testify { store: holder },
         DataRequest::ReadChunk { seal: Seal::of(id, b"x"), chunk: 0 },
         DataRequest::Repair {
             store: holder,
@@ -161,6 +109,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
                 digest: extent.digest,
                 durability,
                 sources: extent.holders.into(),
+                wanted_for: Default::default(),
             },
         },
     ];
@@ -170,6 +119,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
         durability,
         base: None,
         turn: Default::default(),
+        insists: false,
     }];
 
     for (role, door) in
@@ -263,8 +213,7 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
 
     let extent = info.manifest.extents[0];
     let holder = &info.manifest.stores[extent.holders[0] as usize];
-    let (door, id) =
-        (Address::Tcp(holder.address.clone()), ExtentId { publish: info.version.publish, index: 0 });
+    let door = Address::Tcp(holder.address.clone());
     let name =
         ParcelName { digest: extent.digest, demand: Hash::default(), order: Hash::default(), index: 0 };
     let put = |len| {
@@ -276,12 +225,26 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
             durability: Durability::Disk,
             base: None,
             turn: Default::default(),
+            insists: false,
         }
     };
     for request in [
         put(MAX_EXTENT_BYTES as u32 + 1),
         put(u32::MAX),
-        DataRequest::Cut { id, name, gather: Gather::of_range(0..u32::MAX) },
+        DataRequest::Ask(Ask {
+            tier: Tier::Store,
+            is_optional: false,
+            goal: Goal {
+                model: "m".into(),
+                layout: info.version.layout,
+                publish: info.version.publish,
+                base: None,
+            },
+            orders: vec![Order {
+                extent: info.manifest.located().next().unwrap().into(),
+                form: Form::Packed(name, Gather::of_range(0..u32::MAX)),
+            }],
+        }),
     ] {
         assert_error(ask_data(url, &door, &request).await, InvalidArgument, &[]);
     }

@@ -108,6 +108,26 @@ fn faults_strike_and_are_undone() {
 }
 
 #[test]
+fn slow_parts_strike_and_may_last_for_several_versions() {
+    let mut workload = workload();
+    let fault = |version: u64, action: &str, node: Value, (end, value): (&str, u64)| json!({ "version": version, "phase": "publish", "at": 0, "action": action, "node": node, end: value });
+    workload["versions"] = json!(7);
+    workload["faults"] = json!([
+        fault(2, "hang_disk", json!(1), ("for_ms", 300)),
+        fault(3, "slow_disk", json!("leader"), ("for_ms", 300)),
+        fault(4, "pause_ranks", json!("reader:1"), ("for_ms", 300)),
+        fault(5, "half_cpu", json!("reader:0"), ("until_version", 6)),
+    ]);
+    let report = bench(&home_with(&workload), &["--no-stagers"]).json();
+    assert_all_right(&report, 7);
+    assert_eq!(column(&report, "faulted"), json!([false, true, true, true, true, true, false]));
+    assert_eq!(report["versions"][3]["faults"][0]["host"], "reader-1");
+
+    workload["faults"][0]["node"] = json!("reader:0");
+    bench(&home_with(&workload), &["--no-stagers"]).fails(InvalidArgument, &["faults[0].node", "no node"]);
+}
+
+#[test]
 fn steps_survive_spoiled_arrays_a_returning_store_a_relaunch_and_a_late_host() {
     let mut workload = workload();
     workload["versions"] = json!(7);
@@ -140,6 +160,71 @@ fn steps_survive_spoiled_arrays_a_returning_store_a_relaunch_and_a_late_host() {
     assert!(report["versions"][0]["disk_used_bytes"].as_u64().unwrap() >= 2 * MODEL_BYTES);
     assert!(report["versions"][6]["stager_memory_bytes"].as_u64().unwrap() > 0);
     assert_eq!(report["summary"]["sync_s"]["count"], 6);
+}
+
+#[test]
+fn shares_follow_their_lists_and_publishes_keep_their_interval() {
+    let mut workload = workload();
+    workload["versions"] = json!(5);
+    workload["changed_fraction"] = json!([0.5, 0, 0.1]);
+    workload["interval_ms"] = json!(400);
+    workload["tensors"][1]["changed_fraction"] = json!(1);
+    let report = bench(&home_with(&workload), &[]).json();
+    assert_all_right(&report, 5);
+    let versions = report["versions"].as_array().unwrap();
+    for (version, share) in versions.iter().zip([1.0, 0.5, 0.0, 0.1, 0.1]) {
+        let number = |key: &str| version[key].as_f64().unwrap();
+        assert!((number("changed_bytes") / number("needed_bytes") - share).abs() < 0.02, "{version}");
+        assert!(number("began_s") >= 0.4 * (number("version") - 1.0), "{version}");
+        assert!((0.0..=number("sync_s")).contains(&number("median_host_sync_s")), "{version}");
+        assert!(["reader-0", "reader-1"].contains(&version["slowest_host"].as_str().unwrap()));
+    }
+    assert_eq!(versions[2]["changed_elements"], 2, "only each host's scalar changed");
+}
+
+#[test]
+fn hosts_leave_and_readers_are_replaced() {
+    let mut workload = workload();
+    let mut leaving = workload["readers"][0].clone();
+    (leaving["name"], leaving["until_version"]) = (json!("leaving"), json!(1));
+    workload["readers"][0]["turnover"] = json!(1);
+    workload["readers"].as_array_mut().unwrap().push(leaving);
+    workload["faults"] =
+        json!([{ "version": 2, "phase": "publish", "at": 0, "action": "pause", "node": 1, "for_ms": 1 }]);
+    let report = bench(&home_with(&workload), &[]).json();
+    assert_all_right(&report, 3 + 1);
+    // A new process has no earlier version, so all is new to it, and it isn't among the readers that stay.
+    assert_eq!(column(&report, "changed_bytes"), json!([4, 2, 2].map(|hosts| hosts * MODEL_BYTES)));
+    assert!(report["versions"][2]["healthy_sync_s"].is_null() && report["versions"][2]["sync_s"].is_f64());
+
+    workload["faults"][0]["node"] = json!("stager:2");
+    bench(&home_with(&workload), &[]).fails(InvalidArgument, &["faults[0].node", "has left"]);
+}
+
+#[test]
+fn a_fault_waits_for_its_share_of_a_sparse_publish() {
+    // One writer publishes only once the killed node has started again, so the fault can't wait for the commit.
+    let mut workload = workload();
+    workload["changed_fraction"] = json!(0.02);
+    workload["tensors"][0]["shape"] = json!([680, 450]);
+    workload["faults"] = json!([{ "version": 3, "phase": "publish", "at": 0.5, "action": "kill", "node": "stager:0", "for_ms": 0 }]);
+    let home = home_with(&workload);
+    let script = r#"IFS= read -r setup
+{
+    printf '%s\n' "$setup"
+    while IFS= read -r order; do
+        case "$setup $last $order" in *'"writer":{"rank":16,'*'"version":3'*publish*)
+            until [ "$(grep -c 'the node has started' runs/*/logs/reader-0.log)" = 2 ]; do sleep 0.1; done
+        esac
+        printf '%s\n' "$order"
+        last=$order
+    done
+} | "$1" bench-worker"#;
+    fs::write(home.path("rank.sh"), script).unwrap();
+    let rank = format!("sh rank.sh {}", env!("CARGO_BIN_EXE_reshard"));
+    let report = bench(&home, &["--rank-command", &rank]).json();
+    let at = report["versions"][2]["faults"][0]["at"].as_f64().unwrap();
+    assert!((0.4..1.0).contains(&at), "{report}");
 }
 
 #[test]
@@ -228,4 +313,17 @@ fn machines_share_a_run_if_they_agree() {
     coordinator.fails(InvalidArgument, &["the machines differ"]);
     follower.fails(InvalidArgument, &["the machines differ"]);
     assert_eq!(leftovers(&home), 0);
+}
+
+#[test]
+fn a_revert_is_one_more_version_and_every_version_is_waited_for() {
+    let home = home_with(&workload());
+    let report = bench(&home, &["--set", "revert=true"]).json();
+    assert_all_right(&report, 4);
+    assert_eq!(column(&report, "reverted_to"), json!([null, null, null, 2]));
+    let changed = column(&report, "changed_elements");
+    assert!(changed[3] == changed[2] && changed[3] != 0, "{changed}");
+    assert!(column(&report, "wait_applied_s").as_array().unwrap().iter().all(Value::is_f64), "{report}");
+    assert_eq!(report["summary"]["sync_s"]["count"], 2);
+    bench(&home, &["--set", "revert=true", "--set", "versions=1"]).fails(InvalidArgument, &["revert"]);
 }

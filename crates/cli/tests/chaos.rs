@@ -26,13 +26,30 @@ fn a_seeded_run_keeps_every_promise_and_leaves_nothing_behind() {
     let report = home.run(&["chaos", "--seed", "1", "--seconds", "40", "--dir", "disks", "--json"]).json();
     assert_checked(&report, &["versions", "reads", "ordered_calls", "versions_on_disk"]);
     assert!(report["fault_count"].as_u64() > Some(0), "{report}");
-    for way in ["longest_chain", "compactions", "patches", "patches_of_mirrors", "spills"] {
+    for way in [
+        "longest_chain",
+        "compactions",
+        "patches",
+        "patches_of_mirrors",
+        "patches_of_shared_memory",
+        "patches_by_polling",
+        "spills",
+    ] {
         assert!(report["reached"][way].as_u64() > Some(0), "no {way} in {report}");
     }
     assert_eq!(fs::read_dir(home.path("disks")).unwrap().count(), 0);
     for (kind, why) in report["skipped"].as_object().unwrap() {
         reshard_kit::skip(format!("{kind}: {why}"));
     }
+}
+
+#[test]
+fn slow_parts_break_no_promise() {
+    let (home, _turn) = (Home::new(), ONE_RUN_AT_A_TIME.lock());
+    let kinds = "slow-disk,hang-disk,half-cpu,pause-transfer";
+    let report = home.run(&["chaos", "--seed", "1", "--seconds", "15", "--faults", kinds, "--json"]).json();
+    assert_checked(&report, &["versions", "reads", "ordered_calls", "versions_on_disk"]);
+    assert!(report["fault_count"].as_u64() > Some(0), "{report}");
 }
 
 #[test]

@@ -21,6 +21,7 @@ use common::{
     http::{self, bearer},
     tensors::{Model, check_fetch, cut, load, publish, random_model, save, small_model},
 };
+use reshard_base::timing::{HOLD_LEASE, HOLD_RENEWAL, HOLD_TAKEN_OVER_WITHIN};
 use reshard_client::{ConnectOptions, Selector, Store};
 use reshard_kit::{Fabric, Namespace};
 use rustix::{
@@ -216,7 +217,7 @@ fn every_voter_can_move_to_a_new_address_under_its_name() {
 }
 
 #[test]
-#[allow(deprecated, reason = "ring has no post-quantum key exchange")]
+#[allow(deprecated, reason = "this provider has no post-quantum key exchange")]
 fn another_host_gets_health_in_the_clear_and_the_rest_only_over_https() {
     let Some(mut site) = Site::new() else { return };
     site.start_by_address(3, &[]);
@@ -231,7 +232,8 @@ fn another_host_gets_health_in_the_clear_and_the_rest_only_over_https() {
 
     let mut roots = rustls::RootCertStore::empty();
     roots.add(issued.cert.der().clone()).unwrap();
-    let config = rustls::ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let config =
+        rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
     let config = Arc::new(
         config
             .with_safe_default_protocol_versions()
@@ -292,4 +294,42 @@ fn a_container_reads_with_only_the_socket_and_publishes_with_a_route() {
         site.fabric.host(5).confine(container.current_dir(site.home.path("")));
         assert_mentions(&Ran::of(&mut container).ok(), &["1 passed"]);
     }
+}
+
+#[test]
+fn a_reader_with_only_the_socket_goes_on_and_keeps_its_version_when_its_node_restarts() {
+    let Some(mut site) = Site::new() else { return };
+    site.start_by_address(4, &[]);
+    let (elsewhere, expected) = (Namespace::isolated().unwrap(), cut(&small_model(1), &[]));
+    site.client(0, "writer", async |store| publish(&store, MODEL, &small_model(1)).await.unwrap());
+    site.run(&["configure", MODEL, "--retain", "1"]).ok();
+    let socket = Some(site.home.path("s3/node.sock"));
+    let options = ConnectOptions { url: Some(site.url("reader")), socket, ..Default::default() };
+    let runtime = inside(&elsewhere, || tokio::runtime::Runtime::new().unwrap());
+    let connect = async { Store::connect(options, WAIT).await.unwrap() };
+    let store = inside(&elsewhere, || runtime.block_on(connect));
+    let held = inside(&elsewhere, || runtime.block_on(store.hold(MODEL, Selector::Latest, WAIT)));
+    site.client(0, "writer", async |store| publish(&store, MODEL, &small_model(2)).await.unwrap());
+
+    drop(site.nodes.pop());
+    // Both calls begin while there is no node.
+    let (waiter, second) = (store.clone(), cut(&small_model(2), &[]));
+    let calls = runtime.spawn(async move {
+        let hold = waiter.hold(MODEL, Selector::Latest, WAIT);
+        let (number, held) = tokio::join!(check_fetch(&waiter, MODEL, Selector::After(1), &second), hold);
+        (number, held.unwrap().version().number)
+    });
+    // Past the end of its lease.
+    thread::sleep(HOLD_LEASE + 2 * HOLD_RENEWAL);
+    site.nodes.push(site.node(3, 3, &Fabric::address(3).to_string(), &[]));
+    site.wait_until_healthy();
+    assert_eq!(runtime.block_on(calls).unwrap(), (2, 2));
+    // Past the time in which a restarted node's readers must take over.
+    thread::sleep(HOLD_TAKEN_OVER_WITHIN + 2 * HOLD_RENEWAL);
+    inside(&elsewhere, || runtime.block_on(check_fetch(&store, MODEL, Selector::Number(1), &expected)));
+    assert_eq!(store.traffic().received, 0);
+
+    drop(held.unwrap());
+    let versions = || site.client(0, "reader", async |store| store.versions(MODEL, WAIT).await.unwrap());
+    eventually("the released version goes", || versions() == [2]);
 }

@@ -10,12 +10,15 @@ use common::{
     http::{bearer, get, metric},
     tensors::{check_fetch, cut, publish, shards, small_model},
 };
-use reshard_client::{ErrorKind::*, Selector};
+use reshard_client::{Among, ErrorKind::*, ListingOptions, Selector};
 use rustix::process::Signal;
 use serde_json::Value;
 
 /// A name that would show if it were ever taken for markup.
 const NAME: &str = "<script>document.title='ran'</script><img src=x>\"&";
+
+/// That name, as the metrics' label.
+const MODEL_LABEL: &str = r#"model="<script>document.title='ran'</script><img src=x>\"&""#;
 
 fn start() -> (Cluster, String, String) {
     let [address] = free_addresses();
@@ -128,7 +131,44 @@ async fn a_sync_shows_in_the_metrics_and_the_commands() {
     ] {
         assert_eq!(metric(&scrape, series), value as f64, "{series}");
     }
-    assert!(!scrape.contains("script") && !scrape.contains("embed") && scrape.ends_with("# EOF\n"));
+    let unlabelled = scrape.replace(MODEL_LABEL, "");
+    assert!(!unlabelled.contains("script") && !scrape.contains("embed") && scrape.ends_with("# EOF\n"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_page_and_the_metrics_say_who_has_what_with_names_as_text() {
+    let (cluster, address, token) = start();
+    let store = cluster.connect(&cluster.url, Some(2)).await.unwrap();
+    for seed in [1, 2] {
+        publish(&store, NAME, &small_model(seed)).await.unwrap();
+    }
+    let mut listings = Vec::new();
+    for (name, version) in [("<b>\\\"} 1\nreshard_forged 1", 1), ("fresh", 2)] {
+        let options = ListingOptions { name: Some(name.into()), ..Default::default() };
+        let listing = store.listing(NAME, options, WAIT).await.unwrap();
+        listing.set(Some(version));
+        store.wait_applied(NAME, version, Among { count: Some(1), pattern: None }, WAIT).await.unwrap();
+        listings.push(listing);
+    }
+
+    let behind = r#"reader="<b>\\\"} 1\nreshard_forged 1",host="up-2",state="behind""#;
+    let series = [
+        format!("reshard_cluster_newest_version{{{MODEL_LABEL}}} 2\n"),
+        format!("reshard_cluster_commit_age_seconds{{{MODEL_LABEL}}} "),
+        format!("reshard_cluster_readers{{{MODEL_LABEL},state=\"behind\"}} 1\n"),
+        format!("reshard_cluster_readers{{{MODEL_LABEL},state=\"current\"}} 1\n"),
+        format!("reshard_cluster_reader_version{{{MODEL_LABEL},{behind}}} 1\n"),
+    ];
+    eventually("the metrics have both readers", || {
+        let scrape = get(&address, "/metrics", &bearer(&token)).1;
+        assert!(!scrape.contains("\nreshard_forged"), "{scrape}");
+        series.iter().all(|line| scrape.contains(line))
+    });
+    let row = "<td>&lt;b&gt;\\&quot;} 1\nreshard_forged 1</td><td>up-2</td><td>1</td><td>1</td>";
+    eventually("the page has both readers", || {
+        let page = get(&address, "/", &bearer(&token)).1;
+        page.contains(row) && page.contains("1 behind, 1 current; the newest is 2, last commit ")
+    });
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -52,7 +52,7 @@ fn restart_in_turn(cluster: &mut Cluster) -> Vec<Process> {
 }
 
 /// Whether the load brought an error on itself. It fences and kills its own trainers, gives bad meta, asks for
-/// deleted versions, and waits for versions that those trainers are not publishing.
+/// deleted versions, and waits for versions that those trainers are not publishing or for a pin that isn't moved.
 fn is_self_inflicted(call: &str, fields: &Value, error: &Value) -> bool {
     let says = |words| error["message"].as_str().unwrap().contains(words);
     let has_fresh_run = || fields["run"] == format!("run-{:x}", fields["launch"].as_u64().unwrap());
@@ -60,7 +60,7 @@ fn is_self_inflicted(call: &str, fields: &Value, error: &Value) -> bool {
         ("open", "Conflict" | "InvalidArgument" | "Timeout") => says("fenced") || !has_fresh_run(),
         ("published", _) => ["has fenced this one", "meta isn't JSON", "is taken"].into_iter().any(says),
         ("resolve", "NotFound") => !says("lost"),
-        ("resolve", "Timeout") => fields["selector"].get("After").is_some(),
+        ("resolve", "Timeout") => ["After", "Changed"].iter().any(|it| fields["selector"].get(it).is_some()),
         _ => false,
     }
 }

@@ -93,6 +93,7 @@ fn folders_indexes_and_snapshots_are_all_the_same_model() {
     assert_eq!(load_folder(&home.path("sharded")), model);
     let mut names = names_in(&home.path("sharded"));
     assert_eq!(names.pop().unwrap(), INDEX);
+    assert_eq!(names.remove(0), "config.json");
     assert_eq!(
         names,
         (1..=3).map(|number| format!("model-0000{number}-of-00003.safetensors")).collect::<Vec<_>>()
@@ -108,7 +109,7 @@ fn folders_indexes_and_snapshots_are_all_the_same_model() {
     }
 
     cluster.json(&["export", "m", "sharded"]);
-    assert_eq!(names_in(&home.path("sharded")), ["model.safetensors", INDEX]);
+    assert_eq!(names_in(&home.path("sharded")), ["config.json", "model.safetensors", INDEX]);
     assert_eq!(load_folder(&home.path("sharded")), model);
 }
 

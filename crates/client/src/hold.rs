@@ -1,19 +1,21 @@
 //! Holding a version, and one-off reads from it.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{convert::identity, ops::Range, sync::Arc, time::Duration};
 
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Hash, Result};
 use reshard_memory::Pool;
 use reshard_plan::{ApplyPlan, DType, Demand, Destinations, Layout, Shard, View};
 use reshard_proto::{HoldId, Selector, VersionInfo, message::Resolved};
 use reshard_session::Lease;
-use reshard_stager::Need;
+use reshard_stager::{Loan, Need};
 use tokio::sync::OnceCell;
 
 use crate::{
     Store,
+    errands::Errands,
     local::{Kept, NodeError},
     store::private_pool,
+    turns::Turns,
 };
 
 /// A larger read gives its buffer back at once, and not only when the hold ends.
@@ -46,7 +48,9 @@ pub struct Held {
     id: HoldId,
     version: VersionInfo,
     layout: Arc<Layout>,
-    resolved: OnceCell<Resolved>,
+    resolved: Arc<OnceCell<Resolved>>,
+    /// The reads that have timed out, by their demands.
+    pulls: Errands<Hash, Result<Loan>>,
     /// Reads of one size, such as a checkpoint's batches, reuse each other's buffers.
     pool: Arc<Pool>,
     _keeper: Keeper,
@@ -55,19 +59,26 @@ pub struct Held {
 impl Held {
     /// `by_node` has the host's node renew the hold, so that it outlasts a pause of this process.
     pub(crate) async fn take(store: &Store, model: &str, selector: Selector, by_node: bool) -> Result<Self> {
-        let from_node = match store.node().filter(|_| by_node) {
-            Some(node) => Some(node.hold(model, &selector, None).await.map_err(NodeError::from)),
-            None => None,
-        };
-        let (id, version, resolved, keeper) = match from_node {
-            Some(Ok(hold)) => {
-                (hold.id, hold.version.clone(), None, Keeper::Node(hold.keep(store.session(), model)))
+        let (id, version, resolved, keeper) = loop {
+            if let Some(node) = store.node().filter(|_| by_node) {
+                match node.hold(model, &selector).await.map_err(NodeError::from) {
+                    Ok(hold) => {
+                        break (
+                            hold.id,
+                            hold.version.clone(),
+                            None,
+                            Keeper::Node(hold.keep(store.session(), model)),
+                        );
+                    }
+                    Err(NodeError::Refused(error)) => return Err(error),
+                    Err(NodeError::Unreachable(_)) => {}
+                }
             }
-            Some(Err(NodeError::Refused(error))) => return Err(error),
-            Some(Err(NodeError::Unreachable(_))) | None => {
-                let (lease, _) = store.own_stages(model).resolve(&selector, || None, || {}).await?;
+            let stages = store.own_stages(model);
+            if let Some(resolved) = store.without_node(stages.resolve(&selector, &(), || {})).await {
+                let (lease, _) = resolved?;
                 let resolved = lease.resolved.clone();
-                (lease.id(), resolved.version.clone(), Some(resolved), Keeper::Own(Box::new(lease)))
+                break (lease.id(), resolved.version.clone(), Some(resolved), Keeper::Own(Box::new(lease)));
             }
         };
         let (layout, resolved) = (store.layout(version.layout).await?, OnceCell::new_with(resolved));
@@ -77,7 +88,8 @@ impl Held {
             id,
             version,
             layout,
-            resolved,
+            resolved: Arc::new(resolved),
+            pulls: Errands::default(),
             pool: private_pool(),
             _keeper: keeper,
         })
@@ -94,7 +106,7 @@ impl Held {
     }
 
     /// Reads boxes straight from the stores, without adding them to the host's demand. If it fails, the
-    /// destinations are as they were.
+    /// destinations are as they were. If it times out, the next read of the same boxes continues it.
     pub async fn read(
         &self,
         shards: &[Shard],
@@ -107,16 +119,36 @@ impl Held {
 
     async fn read_into(&self, shards: &[Shard], destinations: &mut Destinations<'_>) -> Result<()> {
         let (view, demand) = (View::bind(&self.layout, shards)?, Demand::of(shards)?);
-        let resolve = || self.store.session().resolve_again(&self.model, self.version.number, self.id);
-        let resolved = self.resolved.get_or_try_init(resolve).await?;
+        // The stores may still have a deleted version's bytes, below a later one's deltas.
+        self.store.session().check_not_lost(&self.model, self.version.number)?;
         let small = shards.iter().map(Shard::bytes).fold(0, u64::saturating_add) <= MAX_REUSED_BYTES;
+        let (environment, key) = (&self.store.session().environment, demand.hash());
         let stages =
             self.store.stages_in(&self.model, if small { self.pool.clone() } else { private_pool() });
-        let staging = stages.open(self.version.publish, &self.layout, &demand, Need::Reader)?;
-        let apply = ApplyPlan::new(&self.layout, staging.plan(), &view)?;
-        apply.check(destinations)?;
-        staging.fill(self.id, resolved).await?;
+        let plan_for = |staging: &Loan| {
+            let apply = ApplyPlan::new(&self.layout, staging.plan(), &view)?;
+            apply.check(destinations).map(|()| apply)
+        };
+        let (apply, staging) = match self.pulls.resume(environment, &key) {
+            Some(earlier) => earlier.await.and_then(|staging| Ok((plan_for(&staging)?, staging)))?,
+            None => {
+                let staging = stages.open(self.version.publish, &self.layout, &demand, Need::Reader)?;
+                (plan_for(&staging)?, self.pulls.begin(environment, key, self.fill(staging), identity).await?)
+            }
+        };
+        let turns = Turns::of(&self.store.session().environment);
+        let _turn = turns.to_write(destinations);
         apply.run(staging.buffer(), destinations)
+    }
+
+    fn fill(&self, staging: Loan) -> impl Future<Output = Result<Loan>> + use<> {
+        let (session, resolved) = (self.store.session().clone(), self.resolved.clone());
+        let (model, number, id) = (self.model.clone(), self.version.number, self.id);
+        async move {
+            let resolved =
+                resolved.get_or_try_init(|| Box::pin(session.resolve_again(&model, number, id))).await?;
+            Box::pin(staging.fill(id, resolved)).await.map(|()| staging)
+        }
     }
 
     pub(crate) async fn get(&self, name: &str, ranges: Option<&[Range<u64>]>) -> Result<Tensor> {

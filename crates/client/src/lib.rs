@@ -21,24 +21,30 @@
 //!
 //! Calls run on the caller's Tokio runtime, and so do publishes and lease renewals between calls.
 
+#![forbid(unsafe_code)]
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod errands;
+mod fleet;
 mod hold;
 mod local;
 mod reader;
+mod revert;
 mod store;
+mod turns;
 mod writer;
 
+pub use fleet::{BeingWritten, Listing, ListingOptions};
 pub use hold::{Held, Tensor};
-pub use reader::{Checked, Reader, Staged};
+pub use reader::{Checked, LastRead, Reader, Staged, Writing};
 pub use reshard_base::{Error, ErrorKind, NodeId, Result};
 pub use reshard_net::{Address, Traffic, Url};
-pub use reshard_plan::{DType, Destinations, Layout, RawArray, Shard, Sources};
+pub use reshard_plan::{DType, Destinations, Layout, RawArray, Shard, Sources, TensorInfo};
 pub use reshard_proto::{
-    ClusterStatus, Durability, GroupPhase, GroupStatus, HoldStatus, Manifest, ModelSummary, NodeStats,
-    NodeStatus, PublishOptions, Selector, Settings, SyncReport, Usage, VersionInfo, VoterStatus,
+    Among, ClusterStatus, Durability, Fleet, Footprint, GroupPhase, GroupStatus, HoldStatus, Manifest,
+    ModelSummary, NodeStats, NodeStatus, PublishOptions, ReaderState, ReaderStatus, Selector, Settings,
+    SyncReport, Usage, VersionInfo, VoterStatus,
 };
-pub use reshard_stager::SpillFailure;
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{Commit, Writer, WriterOptions};
 

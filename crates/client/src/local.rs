@@ -4,20 +4,24 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use reshard_base::{
-    Error, Result,
+    Error, Hash, Result, checksum,
     timing::{HOLD_RENEWAL, NODE_PATIENCE},
 };
 use reshard_net::{Address, Connection, Lane};
 use reshard_proto::{
     HoldId, NodeStats, Selector, VersionInfo,
-    message::{Basis, DataRequest, DataResponse},
+    message::{DataRequest, DataResponse, Patch, Shapes, Waiter},
 };
 use reshard_session::expect;
-use reshard_session::{Lease, Renewal, Session, exchange};
+use reshard_session::{Lease, Mark, Renewal, Session, exchange};
 use tokio::{sync::oneshot, time::Instant};
+
+use crate::Store;
 
 /// How long a node that kept a client waiting is left alone.
 const SILENT_NODE_RESTS: Duration = Duration::from_secs(10);
+/// How often a client whose node has failed looks whether it is back.
+const LOOK_FOR_NODE_EVERY: Duration = Duration::from_secs(1);
 
 /// Why a request to the node gave nothing.
 pub(crate) enum NodeError {
@@ -37,11 +41,18 @@ pub(crate) struct LocalNode {
     session: Arc<Session>,
     pub address: Address,
     resting_until: Mutex<Option<Instant>>,
+    /// Whether this client has no network, which the node must know before it holds for it.
+    is_stranded: bool,
 }
 
 impl LocalNode {
     pub fn new(session: Arc<Session>, address: Address) -> Self {
-        Self { session, address, resting_until: Mutex::default() }
+        Self {
+            is_stranded: session.environment.has_no_route(),
+            session,
+            address,
+            resting_until: Mutex::default(),
+        }
     }
 
     pub async fn connect(&self) -> Result<Connection> {
@@ -58,6 +69,24 @@ impl LocalNode {
     /// Receives a further answer to the last request.
     pub async fn next_answer(&self, connection: &mut Connection) -> Result<DataResponse> {
         self.watched(connection.recv()).await?
+    }
+
+    /// Receives the patches that an answer has announced, each with its extent and digest. If they are damaged it gives none,
+    /// so the reader pulls their pieces as it does those of refused patches.
+    pub async fn patches(
+        &self,
+        connection: &mut Connection,
+        extents: Vec<(u32, Hash)>,
+        shapes: &Shapes,
+        sum: u64,
+    ) -> Result<Vec<((u32, Hash), Patch)>> {
+        let mut body = vec![0; shapes.bytes() as usize];
+        self.watched(connection.read_payload(&mut body)).await?;
+        if checksum(&body) != sum {
+            return Ok(Vec::new());
+        }
+        let patches = shapes.split(&body.into()).expect("that many bytes were read");
+        Ok(extents.into_iter().zip(patches).collect())
     }
 
     /// Notes a node that fails slowly. One that fails at once costs nothing to try again.
@@ -79,18 +108,68 @@ impl LocalNode {
     }
 
     /// Has the node resolve and hold a version.
-    pub async fn hold(&self, model: &str, selector: &Selector, basis: Option<Basis>) -> Result<NodeHold> {
-        let mark = self.session.marks.lock().of(model);
-        let mut connection = self.connect().await?;
-        let request = DataRequest::Hold { model: model.to_owned(), selector: selector.clone(), basis };
-        let response = self.exchange(&mut connection, &request).await?;
-        let (id, version) = expect!(response, DataResponse::Held { hold, version } => (hold, version))?;
-        if *selector == Selector::Latest {
-            mark.check(model, version.number)?;
+    pub async fn hold(&self, model: &str, selector: &Selector) -> Result<NodeHold> {
+        let (asked, response) = self.ask_for_hold(model, selector, None).await?;
+        asked.into_hold(response)
+    }
+
+    /// Asks for that, and gives the first answer. A `waiter` may be sent patches before the hold.
+    pub async fn ask_for_hold<'a>(
+        &'a self,
+        model: &'a str,
+        selector: &Selector,
+        waiter: Option<Waiter>,
+    ) -> Result<(AskedHold<'a>, DataResponse)> {
+        let mark = (*selector == Selector::Latest).then(|| self.session.marks.lock().of(model));
+        let mut connection = self.connect().await?.trusted_with(Some(model))?;
+        if self.is_stranded {
+            self.exchange(&mut connection, &DataRequest::Stranded).await?;
         }
-        self.session.marks.lock().note_contents(model, version.number, version.publish.group)?;
-        self.session.marks.lock().note_read(model, version.number);
-        Ok(NodeHold { connection, id, version })
+        let request = DataRequest::Hold { model: model.to_owned(), selector: selector.clone(), waiter };
+        let response = self.exchange(&mut connection, &request).await?;
+        Ok((AskedHold { node: self, model, mark, connection }, response))
+    }
+}
+
+impl Store {
+    /// Does `work` over the network in the place of a node that has failed. A client that has never received a byte
+    /// from there may have no network. It stops with `None` once its node is back, and should then ask that again.
+    pub(crate) async fn without_node<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let is_back = async {
+            while let Some(node) = self.node().filter(|_| self.traffic().received == 0) {
+                tokio::time::sleep(LOOK_FOR_NODE_EVERY).await;
+                if node.identify().await.is_some() && self.traffic().received == 0 {
+                    return;
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            done = Box::pin(work) => Some(done),
+            () = Box::pin(is_back) => None,
+        }
+    }
+}
+
+/// A hold that the node has been asked for.
+pub(crate) struct AskedHold<'a> {
+    node: &'a LocalNode,
+    model: &'a str,
+    /// What this client had seen when it asked, if it asked for the latest version.
+    mark: Option<Mark>,
+    pub connection: Connection,
+}
+
+impl AskedHold<'_> {
+    /// Takes the answer that grants it.
+    pub fn into_hold(self, response: DataResponse) -> Result<NodeHold> {
+        let Self { node: LocalNode { session, address, .. }, model, mark, connection } = self;
+        let (id, version) = expect!(response, DataResponse::Held { hold, version } => (hold, version))?;
+        mark.map_or(Ok(()), |mark| mark.check(model, version.number))?;
+        session.marks.lock().note_version(model, &version)?;
+        session.marks.lock().note_read(model, version.number);
+        Ok(NodeHold { connection, id, version, socket: address.clone() })
     }
 }
 
@@ -99,6 +178,7 @@ pub(crate) struct NodeHold {
     pub connection: Connection,
     pub id: HoldId,
     pub version: VersionInfo,
+    socket: Address,
 }
 
 /// Releases a [`NodeHold`], and the buffer staged under it, when dropped.
@@ -129,18 +209,37 @@ impl NodeHold {
             }
             // A version that a user has removed takes no new hold, so the node's is kept alive too.
             let renewal = Renewal::adopt(&session, id);
+            let by_itself = async {
+                let lease = Lease::take(&session, &model, Selector::Number(number)).await;
+                if lease.is_err() {
+                    renewal.set_version(&model, number);
+                }
+                std::future::pending().await
+            };
+            let adopt = DataRequest::Adopt { model: model.clone(), number, hold: id };
             // The connection stays open meanwhile: a node that wakes up takes its end as a release.
             tokio::select! {
                 biased;
-                _ = &mut released => {}
-                lease = Lease::take(&session, &model, Selector::Number(number)) => {
-                    if lease.is_err() {
-                        renewal.set_version(&model, number);
-                    }
-                    _ = released.await;
-                }
+                _ = released => {}
+                () = by_itself => {}
+                () = keep_adopted(&session, &self.socket, &model, &adopt) => {}
             }
         });
         Kept { _release: sender }
+    }
+}
+
+/// Has each new process of the node renew a hold, for as long as this runs. A reader with no network can't do so itself.
+async fn keep_adopted(session: &Session, socket: &Address, model: &str, adopt: &DataRequest) {
+    loop {
+        tokio::time::sleep(LOOK_FOR_NODE_EVERY).await;
+        if let Ok(connection) = session.endpoint.connect(socket, Lane::Data, NODE_PATIENCE).await
+            && let Ok(mut connection) = connection.trusted_with(Some(model))
+            && (!session.environment.has_no_route()
+                || exchange(&mut connection, &DataRequest::Stranded).await.is_ok())
+            && exchange(&mut connection, adopt).await.is_ok()
+        {
+            connection.closed().await;
+        }
     }
 }

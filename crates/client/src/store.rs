@@ -3,8 +3,8 @@
 use std::{ops::Range, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
 use futures::{
-    StreamExt,
-    future::{Either, ready, select},
+    FutureExt, StreamExt,
+    future::{Either, OptionFuture, ready, select, try_join},
     stream::FuturesUnordered,
 };
 use reshard_base::{Context, Error, ErrorKind, Hash, NodeId, Result, timing::PATIENCE};
@@ -21,7 +21,7 @@ use reshard_session::expect;
 use reshard_session::{Environment, Session};
 use reshard_stager::Stagings;
 
-use crate::{Held, Reader, Tensor, Writer, WriterOptions, local::LocalNode};
+use crate::{Held, ListingOptions, Reader, Tensor, Writer, WriterOptions, local::LocalNode};
 
 /// How to find the cluster. The default follows the environment.
 #[derive(Clone, Default)]
@@ -156,7 +156,23 @@ impl Store {
 
     /// Opens a reader. The model needn't exist yet: the shards are checked against each version's layout.
     pub async fn reader(&self, model: &str, shards: Vec<Shard>, timeout: Duration) -> Result<Reader> {
-        self.session.within(timeout, || "opening a reader".into(), Reader::open(self, model, shards)).await
+        self.reader_listed_as(model, shards, Some(ListingOptions::default()), timeout).await
+    }
+
+    /// [`Self::reader`] with a name of the caller's choice. With `None` it isn't listed, for a caller that keeps a
+    /// [`Listing`](crate::Listing) of its own.
+    pub async fn reader_listed_as(
+        &self,
+        model: &str,
+        shards: Vec<Shard>,
+        options: Option<ListingOptions>,
+        timeout: Duration,
+    ) -> Result<Reader> {
+        let listing = OptionFuture::from(options.map(|options| self.listing(model, options, timeout)));
+        let open =
+            self.session.within(timeout, || "opening a reader".into(), Reader::open(self, model, shards));
+        let (reader, listing) = try_join(open, listing.map(Option::transpose)).await?;
+        Ok(reader.listed_by(listing))
     }
 
     /// Keeps a version from being deleted.
@@ -224,6 +240,11 @@ impl Store {
         expect!(self.ask(CatalogRequest::Models, timeout).await?, CatalogResponse::Models(models) => models)
     }
 
+    /// The names of all models. Unlike [`Self::models`], it takes no longer when they have many versions.
+    pub async fn model_names(&self, timeout: Duration) -> Result<Vec<String>> {
+        expect!(self.ask(CatalogRequest::Names, timeout).await?, CatalogResponse::Names(names) => names)
+    }
+
     /// The cluster as its leader sees it.
     pub async fn status(&self, timeout: Duration) -> Result<ClusterStatus> {
         expect!(self.ask(CatalogRequest::Status, timeout).await?, CatalogResponse::Status(status) => status)
@@ -234,6 +255,13 @@ impl Store {
         let response = self.ask(CatalogRequest::Timeline { detail: Some(version.publish) }, timeout).await?;
         let syncs = expect!(response, CatalogResponse::Timeline(syncs) => syncs)?;
         Ok(syncs.into_iter().find(|sync| sync.publish == version.publish))
+    }
+
+    /// The last syncs of a model that this leader saw, newest first, also of versions that have been deleted.
+    pub async fn sync_history(&self, model: &str, timeout: Duration) -> Result<Vec<SyncReport>> {
+        let response = self.ask(CatalogRequest::Timeline { detail: None }, timeout).await?;
+        let syncs = expect!(response, CatalogResponse::Timeline(syncs) => syncs)?;
+        Ok(syncs.into_iter().filter(|sync| sync.model == model).collect())
     }
 
     /// One node's counters.
@@ -263,6 +291,12 @@ impl Store {
     /// Removes a version, or a whole model. Pinned versions are refused, and held ones go when released.
     pub async fn remove(&self, model: &str, version: Option<u64>, timeout: Duration) -> Result<()> {
         self.change(Change::Remove { model: model.to_owned(), version }, timeout).await.map(drop)
+    }
+
+    /// Ends a model's holds whose holders have been silent for a whole lease, and returns their versions.
+    pub async fn release_silent(&self, model: &str, timeout: Duration) -> Result<Vec<u64>> {
+        let response = self.ask(CatalogRequest::ReleaseSilent { model: model.to_owned() }, timeout).await?;
+        expect!(response, CatalogResponse::Numbers(versions) => versions)
     }
 
     /// Changes the settings that are given, and returns all of them.
@@ -333,7 +367,7 @@ impl Store {
     }
 
     pub(crate) fn stages_in(&self, model: &str, pool: Arc<Pool>) -> Stagings {
-        Stagings::new(self.session.clone(), model, pool, None)
+        Stagings::new(self.session.clone(), model, pool)
     }
 }
 

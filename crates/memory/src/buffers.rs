@@ -51,6 +51,12 @@ impl Budget {
         bytes <= self.limit && self.is_free(bytes, self.used())
     }
 
+    /// Whether `bytes` may be taken before they are needed. Whoever they are for may not have touched its own memory yet,
+    /// and may have more of it than this, so that leaves twice as much free.
+    pub fn can_spare_early(&self, bytes: u64) -> bool {
+        self.is_free(bytes + bytes / 2, 0)
+    }
+
     /// The error for `bytes` that don't fit.
     pub fn refusal(&self, bytes: u64) -> Error {
         let (Self { name, limit, .. }, used) = (self, self.used());
@@ -71,6 +77,11 @@ impl Budget {
     /// Whether the machine could spare `bytes`, once `returned` bytes have come back.
     fn is_free(&self, bytes: u64, returned: u64) -> bool {
         !self.follows_free_memory || bytes < MIN_WATCHED_BYTES || bytes <= (memory_available() + returned) / 2
+    }
+
+    /// The most bytes that may be in use.
+    pub fn limit(&self) -> u64 {
+        self.limit
     }
 
     /// The bytes in use.

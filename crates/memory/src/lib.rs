@@ -1,9 +1,13 @@
 //! The memory that tensor bytes travel from and to: mappings, pools of them, and the budgets that bound them.
 
 mod buffers;
+mod heap;
 mod limit;
 mod mapping;
+mod sharing;
 
 pub use buffers::{Budget, Buffer, Pool};
-pub use limit::{memory_available, memory_limit, trim_heap};
+pub use heap::{limit_heap_slack, trim_heap};
+pub use limit::{memory_available, memory_limit};
 pub use mapping::{HUGE_PAGE_BYTES, Mapping, Memory};
+pub use sharing::Sharing;

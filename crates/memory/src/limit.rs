@@ -34,15 +34,6 @@ pub fn memory_available() -> u64 {
     own_cgroups().iter().map(Cgroup::available).fold(machine, u64::min)
 }
 
-/// Gives the heap's free pages back to the kernel. glibc keeps those below its highest allocation for ever.
-pub fn trim_heap() {
-    // SAFETY: it only releases memory that is free.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::malloc_trim(0);
-    }
-}
-
 fn ram() -> u64 {
     let system = rustix::system::sysinfo();
     system.totalram as u64 * u64::from(system.mem_unit)

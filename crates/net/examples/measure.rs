@@ -37,6 +37,9 @@ async fn serve(listener: Listener, source: Arc<Memory>) -> Result<()> {
 }
 
 async fn measure_network(name: &str, endpoint: &Endpoint, address: &Address) -> Result<()> {
+    let (_, cpu) =
+        timed(async { endpoint.connect(address, Lane::Catalog, PATIENCE).await.map(drop) }).await?;
+    println!("{name:5} first handshake: {:.0} CPU-µs", cpu * 1e6);
     let mut destination = Memory::private(BUFFER_BYTES)?;
     destination.populate();
     for parcel in [64 << 10, 512 << 10, 4 << 20] {

@@ -12,9 +12,7 @@ use reshard_base::{Error, Result, timing::KEEPALIVE};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{
-    Address, Lane, Role, Traffic, credential::Terms, pool::ConnectionPool, stream::Stream, trust::Trust,
-};
+use crate::{Access, Address, Lane, Traffic, pool::ConnectionPool, stream::Stream, trust::Trust};
 
 /// The longest message. Payloads don't count.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -55,8 +53,7 @@ enum State {
 pub struct Connection {
     stream: Stream,
     peer: Address,
-    peer_role: Role,
-    peer_credential_id: u64,
+    peer_access: Access,
     lane: Lane,
     side: Side,
     trust: Arc<Trust>,
@@ -70,7 +67,7 @@ impl Connection {
     pub(crate) fn new(
         stream: Stream,
         peer: Address,
-        terms: Terms,
+        peer_access: Access,
         lane: Lane,
         side: Side,
         trust: Arc<Trust>,
@@ -78,8 +75,7 @@ impl Connection {
         Self {
             stream,
             peer,
-            peer_role: terms.role,
-            peer_credential_id: terms.credential_id(),
+            peer_access,
             lane,
             side,
             trust,
@@ -94,14 +90,21 @@ impl Connection {
         &self.peer
     }
 
-    /// The role that the peer proved.
-    pub fn peer_role(&self) -> Role {
-        self.peer_role
+    /// What the credential that the peer proved allows.
+    pub fn peer_access(&self) -> &Access {
+        &self.peer_access
     }
 
-    /// The id of the credential that the peer proved.
-    pub fn peer_credential_id(&self) -> u64 {
-        self.peer_credential_id
+    /// The connection, if the peer's scope has `model`. Without a model it must be the whole cluster, as a store's is.
+    ///
+    /// An address or a socket may have passed to another team's stager, which must neither learn of the model nor
+    /// supply its bytes. To the caller that is a node that has gone.
+    pub fn trusted_with(self, model: Option<&str>) -> Result<Self> {
+        let scope = &self.peer_access.scope;
+        match model.map_or(!scope.is_limited(), |model| scope.has(model)) {
+            true => Ok(self),
+            false => Err(Error::unavailable(format!("the node at {} is for other models", self.peer))),
+        }
     }
 
     /// What the client opened the connection for.
@@ -167,8 +170,9 @@ impl Connection {
         Ok(())
     }
 
+    /// A peer that reads late sees what the memory holds by then, which may be any model's bytes.
     fn may_be_lent(&self, payload_bytes: usize) -> bool {
-        payload_bytes >= MIN_LOAN_BYTES && !self.is_encrypted()
+        payload_bytes >= MIN_LOAN_BYTES && !self.is_encrypted() && !self.peer_access.scope.is_limited()
     }
 
     /// Sends raw bytes that an earlier message announced, or the next part of them.
@@ -201,10 +205,7 @@ impl Connection {
             self.stream.shrink();
             match self.stream.readable().await {
                 Ok(()) => {}
-                // The kernel's own timeouts have an error number; this one is only our patience.
-                Err(error) if error.kind() == io::ErrorKind::TimedOut && error.raw_os_error().is_none() => {
-                    continue;
-                }
+                Err(error) if is_our_timeout(&error) => continue,
                 Err(error) if is_hangup(&error) => return Ok(None),
                 Err(error) => return Err(self.failure(error)),
             }
@@ -220,6 +221,13 @@ impl Connection {
         self.read(into).await?;
         self.took_payload(into.len());
         Ok(())
+    }
+
+    /// [`Connection::read_payload`] into a new vector of `len` bytes.
+    pub async fn read_new(&mut self, len: usize) -> Result<Vec<u8>> {
+        let mut payload = Vec::with_capacity(len);
+        self.visit_payload(len, |piece| payload.extend_from_slice(piece)).await?;
+        Ok(payload)
     }
 
     /// [`Connection::read_payload`] for `len` bytes, which `visit` sees piece by piece, while each is in
@@ -277,6 +285,11 @@ impl Connection {
         self.stream.socket.closed().await;
     }
 
+    /// Resolves when the peer has begun to send or has hung up, however long that takes. Cancel-safe.
+    pub async fn has_news(&mut self) {
+        while self.stream.readable().await.is_err_and(|error| is_our_timeout(&error)) {}
+    }
+
     /// Resolves when what was sent has left this host's queues and the network's. It looks less often if
     /// that is `expected` to take long. Cancel-safe.
     pub async fn drained(&mut self, expected: Duration) {
@@ -322,7 +335,7 @@ impl Connection {
         if self.state == State::Torn {
             return Err(self.failure("the connection broke off in an earlier operation"));
         }
-        let refusal = self.trust.check_not_revoked(self.peer_credential_id);
+        let refusal = self.trust.check_not_revoked(self.peer_access.credential_id);
         refusal.map_err(|refusal| refusal.error(&format!("the credential of {}", self.peer)))
     }
 
@@ -396,7 +409,7 @@ impl Connection {
 
 impl fmt::Debug for Connection {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Connection({:?} lane, {} at {})", self.lane, self.peer_role, self.peer)
+        write!(formatter, "Connection({:?} lane, {} at {})", self.lane, self.peer_access.role, self.peer)
     }
 }
 
@@ -409,6 +422,11 @@ impl Drop for Connection {
             self.stream.socket.discard_unsent_on_close();
         }
     }
+}
+
+/// The kernel's own timeouts have an error number; this one is only our patience.
+fn is_our_timeout(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::TimedOut && error.raw_os_error().is_none()
 }
 
 fn is_hangup(error: &io::Error) -> bool {

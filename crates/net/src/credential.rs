@@ -1,14 +1,12 @@
 //! A cluster is an Ed25519 key. A credential is another key, and a grant signed by the cluster's.
 
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use reshard_base::{Error, Hash, Result, encode};
-use ring::{
-    rand::SystemRandom,
-    signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey},
-};
-use serde::{Deserialize, Serialize};
+use reshard_base::{Error, Hash, Result, Scope, encode};
+use rustix::rand::{GetRandomFlags, getrandom};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::Role;
+use crate::{Access, Role};
 
 const TOKEN_FORMAT: u8 = 1;
 /// What a holder signs to make a status token. No handshake accepts that signature.
@@ -16,7 +14,10 @@ const STATUS_MESSAGE: &[u8] = b"reshard status token";
 
 /// Bytes from the kernel's generator.
 pub(crate) fn random_bytes() -> [u8; 32] {
-    ring::rand::generate(&SystemRandom::new()).expect("the kernel has a random number generator").expose()
+    let mut bytes = [0; 32];
+    let count = rustix::io::retry_on_intr(|| getrandom(&mut bytes, GetRandomFlags::empty()));
+    assert_eq!(count, Ok(bytes.len()), "the kernel gives up to 256 random bytes in one call");
+    bytes
 }
 
 /// An Ed25519 signature, in halves because serde stops at arrays of 32.
@@ -57,7 +58,24 @@ impl SecretKey {
     }
 }
 
-/// What the cluster's key signs.
+/// Encodes `head`, and then the scope if it is limited. So a credential for the whole cluster is signed and written as
+/// it was before there were scopes, and a release from then refuses a limited one.
+fn with_scope(head: &impl Serialize, scope: &Scope) -> Vec<u8> {
+    if scope.is_limited() { encode(&(head, scope)) } else { encode(head) }
+}
+
+/// Reads what [`with_scope`] made, from a token's text.
+fn split_scope<Head: DeserializeOwned>(text: &str) -> Option<(Head, Scope)> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+    let (head, rest) = postcard::take_from_bytes(&bytes).ok()?;
+    if rest.is_empty() {
+        return Some((head, Scope::ALL));
+    }
+    let (scope, rest): (Scope, _) = postcard::take_from_bytes(rest).ok()?;
+    (scope.is_limited() && rest.is_empty()).then_some((head, scope))
+}
+
+/// What the cluster's key signs, together with a scope.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Terms {
     pub cluster: PublicKey,
@@ -76,33 +94,38 @@ impl Terms {
         self.holder.id("credential")
     }
 
-    fn message(&self) -> Vec<u8> {
-        encode(&("reshard grant", self))
+    fn message(&self, scope: &Scope) -> Vec<u8> {
+        with_scope(&("reshard grant", self), scope)
     }
 }
 
 /// The public part of a credential. It is of no use without the holder's secret key.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Grant {
     pub terms: Terms,
+    pub scope: Scope,
     signature: Signature,
 }
 
 impl Grant {
-    fn new(terms: Terms, cluster: &SecretKey) -> Self {
-        Self { terms, signature: cluster.sign(&terms.message()) }
+    fn new(terms: Terms, scope: Scope, cluster: &SecretKey) -> Self {
+        Self { terms, signature: cluster.sign(&terms.message(&scope)), scope }
+    }
+
+    /// What it allows, if it is genuine.
+    pub fn access(&self) -> Access {
+        Access { role: self.terms.role, scope: self.scope.clone(), credential_id: self.terms.credential_id() }
     }
 
     /// Whether the cluster that the terms name did sign them.
     pub fn is_genuine(&self) -> bool {
-        self.terms.cluster.signed(&self.terms.message(), &self.signature)
+        self.terms.cluster.signed(&self.terms.message(&self.scope), &self.signature)
     }
 
     /// The grant in a status token, if its holder made the token. The grant itself isn't checked.
     pub fn from_status_token(text: &str) -> Option<Self> {
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-        let (grant, signature): (Self, Signature) = postcard::from_bytes(&bytes).ok()?;
-        grant.terms.holder.signed(STATUS_MESSAGE, &signature).then_some(grant)
+        let ((terms, signature, by_holder), scope): ((Terms, Signature, Signature), _) = split_scope(text)?;
+        terms.holder.signed(STATUS_MESSAGE, &by_holder).then_some(Self { terms, scope, signature })
     }
 }
 
@@ -128,10 +151,10 @@ impl Credential {
     pub fn found(seed: [u8; 32], plain: bool) -> Self {
         let key = SecretKey::from_seed(seed);
         let terms = Terms { cluster: key.public(), holder: key.public(), role: Role::Admin, plain };
-        Self { grant: Grant::new(terms, &key), key }
+        Self { grant: Grant::new(terms, Scope::ALL, &key), key }
     }
 
-    pub fn issue(&self, role: Role) -> Result<Self> {
+    pub fn issue(&self, role: Role, scope: Scope) -> Result<Self> {
         let own = self.grant.terms;
         if own.holder != own.cluster {
             return Err(Error::denied(format!(
@@ -139,8 +162,13 @@ impl Credential {
                 own.role
             )));
         }
+        if role == Role::Node && scope.is_limited() {
+            return Err(Error::invalid(
+                "voters and stores keep every model, so a node credential can't be for some; a stager's can",
+            ));
+        }
         let key = SecretKey::from_seed(random_bytes());
-        Ok(Self { grant: Grant::new(Terms { holder: key.public(), role, ..own }, &self.key), key })
+        Ok(Self { grant: Grant::new(Terms { holder: key.public(), role, ..own }, scope, &self.key), key })
     }
 
     pub fn sign(&self, message: &[u8]) -> Signature {
@@ -148,22 +176,21 @@ impl Credential {
     }
 
     pub fn status_token(&self) -> String {
-        BASE64_URL_SAFE_NO_PAD.encode(encode(&(self.grant, self.sign(STATUS_MESSAGE))))
+        let Grant { terms, scope, signature } = &self.grant;
+        BASE64_URL_SAFE_NO_PAD.encode(with_scope(&(terms, signature, self.sign(STATUS_MESSAGE)), scope))
     }
 
     pub fn token(&self) -> String {
-        let Grant { terms: Terms { cluster, role, plain, .. }, signature } = self.grant;
+        let Grant { terms: Terms { cluster, role, plain, .. }, ref scope, signature } = self.grant;
         let token = Token { format: TOKEN_FORMAT, role, plain, cluster, signature, seed: self.key.seed };
-        BASE64_URL_SAFE_NO_PAD.encode(encode(&token))
+        BASE64_URL_SAFE_NO_PAD.encode(with_scope(&token, scope))
     }
 
     /// The signature covers every field, so it also detects damage.
     pub fn from_token(text: &str) -> Option<Self> {
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
-        let (Token { format, role, plain, cluster, signature, seed }, rest) =
-            postcard::take_from_bytes(&bytes).ok()?;
+        let (Token { format, role, plain, cluster, signature, seed }, scope) = split_scope(text)?;
         let key = SecretKey::from_seed(seed);
-        let grant = Grant { terms: Terms { cluster, holder: key.public(), role, plain }, signature };
-        (format == TOKEN_FORMAT && rest.is_empty() && grant.is_genuine()).then_some(Self { grant, key })
+        let grant = Grant { terms: Terms { cluster, holder: key.public(), role, plain }, scope, signature };
+        (format == TOKEN_FORMAT && grant.is_genuine()).then_some(Self { grant, key })
     }
 }

@@ -1,9 +1,9 @@
 use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 
-use reshard_base::{Context, Result};
+use reshard_base::{Context, Result, Scope};
 
 use crate::{
-    Address, Connection, Lane, Link, Listener, MAX_CONNECTIONS, Role, Traffic, Transport, Url, Voucher,
+    Access, Address, Connection, Lane, Link, Listener, MAX_CONNECTIONS, Traffic, Transport, Url, Voucher,
     connection::Side,
     credential::Grant,
     handshake,
@@ -57,8 +57,8 @@ impl Endpoint {
 
     /// The server's end of a link that a [`Transport`] has dialled.
     pub fn adopt(&self, link: Box<dyn Link>, peer: Address, lane: Lane) -> Connection {
-        let (stream, terms) = (Stream::new(link, SERVER_PATIENCE), self.url().credential().grant.terms);
-        Connection::new(stream, peer, terms, lane, Side::Server { _slot: None }, self.0.trust.clone())
+        let (stream, access) = (Stream::new(link, SERVER_PATIENCE), self.url().access());
+        Connection::new(stream, peer, access, lane, Side::Server { _slot: None }, self.0.trust.clone())
     }
 
     /// The URL that the endpoint was made from.
@@ -84,12 +84,12 @@ impl Endpoint {
             None => Box::new(Socket::connect(address, &self.0.meter, patience).await?),
         };
         let mut stream = Stream::new(link, patience);
-        let terms = match self.0.transport {
-            Some(_) => self.url().credential().grant.terms,
+        let access = match self.0.transport {
+            Some(_) => self.url().access(),
             None => handshake::open(&mut stream, lane, &self.0).await?,
         };
         let side = Side::Client { pool: Arc::downgrade(&self.0.pool) };
-        Ok(Connection::new(stream, address.clone(), terms, lane, side, self.0.trust.clone()))
+        Ok(Connection::new(stream, address.clone(), access, lane, side, self.0.trust.clone()))
     }
 
     /// Listens for up to [`MAX_CONNECTIONS`] at once.
@@ -112,10 +112,10 @@ impl Endpoint {
         self.0.trust.set_revoked(credential_ids);
     }
 
-    /// Checks what [`Url::status_token`] gave.
-    pub fn check_status_token(&self, text: &str) -> Result<()> {
+    /// Checks what [`Url::status_token`] gave, and returns the scope of its credential.
+    pub fn check_status_token(&self, text: &str) -> Result<Scope> {
         let grant = Grant::from_status_token(text.trim()).ok_or(Refusal::NotGenuine);
-        let checked = grant.and_then(|grant| self.0.trust.check(&grant));
+        let checked = grant.and_then(|grant| self.0.trust.check(&grant).map(|()| grant.scope));
         checked.map_err(|refusal| refusal.error("the status token"))
     }
 
@@ -124,8 +124,8 @@ impl Endpoint {
         Voucher::new(self.url().credential(), message)
     }
 
-    /// The role and the credential id of the process that signed `message`, if a handshake would accept it.
-    pub fn check_voucher(&self, voucher: &Voucher, message: &[u8]) -> Result<(Role, u64)> {
+    /// The access of the process that signed `message`, if a handshake would accept it.
+    pub fn check_voucher(&self, voucher: &Voucher, message: &[u8]) -> Result<Access> {
         voucher.check(&self.0.trust, message)
     }
 

@@ -10,13 +10,13 @@
 //!
 //! TLS is used if either side wants it. When only the server does, that takes one more round trip.
 
-use reshard_base::{Error, Result, decode, encode};
+use reshard_base::{Error, MAX_SCOPE_BYTES, Result, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Lane,
+    Access, Lane,
     connection::frame,
-    credential::{Grant, Signature, Terms, random_bytes},
+    credential::{Grant, Signature, random_bytes},
     endpoint::Shared,
     stream::Stream,
     trust::Refusal,
@@ -26,12 +26,14 @@ use crate::{
 mod tests;
 
 /// The version of everything that processes say to each other. Different versions refuse to talk.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 
 /// Each side starts with this and its version. That much must never change.
 const MAGIC: [u8; 8] = *b"reshard\0";
 /// The longest frame from a peer that has proved nothing.
 const MAX_HANDSHAKE_FRAME_BYTES: usize = 256;
+/// The same for a frame with a proof, which carries the credential's scope.
+const MAX_PROOF_FRAME_BYTES: usize = MAX_HANDSHAKE_FRAME_BYTES + MAX_SCOPE_BYTES;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -73,22 +75,18 @@ impl Transcript {
 
     fn prove(&self, signer: Signer, shared: &Shared) -> Proof {
         let credential = shared.url.credential();
-        Proof { grant: credential.grant, signature: credential.sign(&self.message(signer)) }
+        Proof { grant: credential.grant.clone(), signature: credential.sign(&self.message(signer)) }
     }
 
-    fn check(&self, signer: Signer, proof: &Proof, shared: &Shared) -> Result<Terms, Refusal> {
+    fn check(&self, signer: Signer, proof: &Proof, shared: &Shared) -> Result<Access, Refusal> {
         shared.trust.check(&proof.grant)?;
-        let terms = proof.grant.terms;
-        terms
-            .holder
-            .signed(&self.message(signer), &proof.signature)
-            .then_some(terms)
-            .ok_or(Refusal::NotGenuine)
+        let is_signed = proof.grant.terms.holder.signed(&self.message(signer), &proof.signature);
+        is_signed.then(|| proof.grant.access()).ok_or(Refusal::NotGenuine)
     }
 }
 
 /// The client's side. Returns what the server proved.
-pub(crate) async fn open(stream: &mut Stream, lane: Lane, shared: &Shared) -> Result<Terms> {
+pub(crate) async fn open(stream: &mut Stream, lane: Lane, shared: &Shared) -> Result<Access> {
     let hello = Hello { lane, wants_tls: wants_tls(stream, shared), nonce: random_bytes() };
     let mut first = opening(&hello)?;
     let mut session = hello.wants_tls.then(|| shared.tls.client()).transpose()?;
@@ -111,19 +109,18 @@ pub(crate) async fn open(stream: &mut Stream, lane: Lane, shared: &Shared) -> Re
     };
     let transcript = Transcript { hello, welcome, tls_binding };
     stream.write(&frame(&transcript.prove(Signer::Client, shared))?, &[], None).await?;
-    let verdict: Result<Proof, Refusal> = read_frame(stream).await?;
+    let verdict: Result<Proof, Refusal> = read_up_to(stream, MAX_PROOF_FRAME_BYTES).await?;
     let proof = verdict.map_err(|refusal| refusal.error("the URL's credential"))?;
-    let terms = transcript
+    let access = transcript
         .check(Signer::Server, &proof, shared)
         .map_err(|refusal| refusal.error("its credential"))?;
     let needed = lane.server_role();
-    if !terms.role.covers(needed) {
+    if !access.covers(needed) {
         return Err(Error::denied(format!(
-            "it has a {} credential, and needs a {needed} credential to serve the {lane:?} lane",
-            terms.role
+            "it has a {access}, and needs a {needed} credential to serve the {lane:?} lane"
         )));
     }
-    Ok(terms)
+    Ok(access)
 }
 
 /// The server's first step, which takes no costly work.
@@ -137,14 +134,14 @@ pub(crate) async fn greet(stream: &mut Stream) -> Result<Hello> {
 }
 
 /// The rest of the server's side. Returns what the client proved.
-pub(crate) async fn admit(stream: &mut Stream, hello: Hello, shared: &Shared) -> Result<Terms> {
+pub(crate) async fn admit(stream: &mut Stream, hello: Hello, shared: &Shared) -> Result<Access> {
     let tls = wants_tls(stream, shared) || (hello.wants_tls && !stream.socket.is_unix());
     let welcome = Welcome::Proceed { tls, nonce: random_bytes() };
     stream.write(&opening(&welcome)?, &[], None).await?;
     let tls_binding = if tls { Some(stream.encrypt(shared.tls.server()?).await?) } else { None };
     let transcript = Transcript { hello, welcome, tls_binding };
-    let outcome = transcript.check(Signer::Client, &read_frame(stream).await?, shared);
-    let verdict = outcome.map(|_| transcript.prove(Signer::Server, shared));
+    let outcome = transcript.check(Signer::Client, &read_up_to(stream, MAX_PROOF_FRAME_BYTES).await?, shared);
+    let verdict = outcome.as_ref().map(|_| transcript.prove(Signer::Server, shared));
     stream.write(&frame(&verdict)?, &[], None).await?;
     outcome.map_err(|refusal| refusal.error("its credential"))
 }
@@ -186,13 +183,17 @@ fn check_version(version: u16) -> Result<()> {
 }
 
 async fn read_frame<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+    read_up_to(stream, MAX_HANDSHAKE_FRAME_BYTES).await
+}
+
+async fn read_up_to<T: DeserializeOwned>(stream: &mut Stream, limit: usize) -> Result<T> {
     let length = u32::from_le_bytes(read_array(stream).await?) as usize;
-    let mut buffer = [0; MAX_HANDSHAKE_FRAME_BYTES];
-    let body = buffer.get_mut(..length).ok_or_else(|| {
-        Error::unavailable(format!(
-            "it sent a handshake of {length} bytes; the limit is {MAX_HANDSHAKE_FRAME_BYTES}"
-        ))
-    })?;
-    stream.read_exact(body).await?;
-    decode(body, "its handshake").map_err(|error| Error::unavailable(error.message))
+    if length > limit {
+        return Err(Error::unavailable(format!(
+            "it sent a handshake of {length} bytes; the limit is {limit}"
+        )));
+    }
+    let mut body = vec![0; length];
+    stream.read_exact(&mut body).await?;
+    decode(&body, "its handshake").map_err(|error| Error::unavailable(error.message))
 }

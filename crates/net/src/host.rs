@@ -11,11 +11,20 @@ use rustix::{
     fs::{MemfdFlags, fstatvfs, memfd_create},
     io::Errno,
     process::{Resource, Rlimit, geteuid, getrlimit, setrlimit},
+    system::uname,
 };
 
 use crate::Url;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// Whether this thread's network has no route to any other, as in a container that was given none.
+pub fn has_no_route() -> bool {
+    let table = |name| fs::read_to_string(Path::new("/proc/thread-self/net").join(name));
+    // The first table has a heading and leaves loopback out. The second is missing without IPv6.
+    table("route").is_ok_and(|routes| routes.lines().count() <= 1)
+        && table("ipv6_route").unwrap_or_default().lines().all(|route| route.ends_with(" lo"))
+}
 
 /// This user's private folder for sockets: `$RESHARD_RUNTIME_DIR`, else `/tmp/reshard-UID`. It is created.
 ///
@@ -43,9 +52,14 @@ pub fn default_socket(url: &Url) -> Result<PathBuf> {
     Ok(runtime_dir()?.join(format!("{:016x}.sock", url.cluster_id())))
 }
 
+/// What people call this machine or container.
+pub fn host_name() -> String {
+    uname().nodename().to_string_lossy().into_owned()
+}
+
 /// A name for the running kernel. All its containers share it, and no two machines do, even if one image made both.
 ///
-/// LXC and systemd-nspawn show each container a boot id of its own, so that serves only before Linux 5.13.
+/// LXC and systemd-nspawn show each container a boot id of its own, so that serves only before Linux 6.1.
 pub fn default_host_id() -> Result<String> {
     if let Some(id) = kernel_id()? {
         return Ok(format!("{id:016x}"));
@@ -62,13 +76,23 @@ pub fn knows_its_machine() -> Result<bool> {
     Ok(kernel_id()?.is_some() || device(BOOT_ID)? == device("/proc/sys/kernel")?)
 }
 
-/// The random id that Linux 5.13 and later give at boot to the one file system that holds every memfd. No
-/// namespace has its own, and reading it takes no privilege.
+/// The random id that Linux gives at boot to the one file system that holds every memfd. No namespace has its own, and
+/// reading it takes no privilege.
 fn kernel_id() -> Result<Option<u64>> {
+    if !draws_early_ids_at_random(&uname().release().to_string_lossy()) {
+        return Ok(None);
+    }
     let system = memfd_create("reshard-host", MemfdFlags::CLOEXEC).and_then(fstatvfs);
     let id =
         system.map_err(io::Error::from).context(|| "cannot identify this machine; pass --host-id")?.f_fsid;
     Ok((id != 0).then_some(id))
+}
+
+/// Kernels from 5.13 on have that id, but the older ones draw it before their generator has any seed of the machine's
+/// own, so that machines which boot alike get the same few. The boot id is drawn much later, when it is first read.
+fn draws_early_ids_at_random(release: &str) -> bool {
+    let mut numbers = release.split(|it: char| !it.is_ascii_digit()).map(|number| number.parse::<u32>().ok());
+    numbers.next().flatten().zip(numbers.next().flatten()).is_some_and(|version| version >= (6, 1))
 }
 
 /// Whether the file system says that its own record of a file is damaged, as ext4 and XFS do.
@@ -89,6 +113,18 @@ mod tests {
     use std::os::unix::fs::{PermissionsExt, symlink};
 
     use super::*;
+
+    #[test]
+    fn only_kernels_that_seed_their_generator_early_are_named_by_their_memfds() {
+        for release in
+            ["4.18.0-553.el8", "5.13.0", "5.15.0-105-generic", "5.15.167+", "6.0.9", "6", "", "v6.8"]
+        {
+            assert!(!draws_early_ids_at_random(release), "{release}");
+        }
+        for release in ["6.1.0-18-amd64", "6.12-rc1", "7.0.0", "10.2.3"] {
+            assert!(draws_early_ids_at_random(release), "{release}");
+        }
+    }
 
     #[test]
     fn a_runtime_folder_that_others_could_reach_is_refused() {

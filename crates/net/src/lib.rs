@@ -1,11 +1,12 @@
 //! Connections between reshard's processes and the credentials that open them.
 //!
 //! A [`Url`] names a cluster and holds a credential. An [`Endpoint`] made from it connects and listens,
-//! and every [`Connection`] that it hands out has had both sides prove their [`Role`].
+//! and every [`Connection`] that it hands out has had both sides prove their [`Access`].
 //!
 //! From the kernel up: `socket` makes system calls, `link` measures silence, `stream` adds a read buffer and
 //! TLS, `connection` adds frames, and `handshake` opens a connection.
 
+mod access;
 mod address;
 mod connection;
 mod create;
@@ -17,6 +18,7 @@ mod host;
 mod link;
 mod listener;
 mod lock;
+mod losses;
 mod pool;
 mod role;
 mod socket;
@@ -29,13 +31,15 @@ mod trust;
 mod url;
 mod voucher;
 
+pub use access::Access;
 pub use address::{Address, Lane};
 pub use connection::{Connection, MAX_FRAME_BYTES};
 pub use create::create_dir;
 pub use endpoint::Endpoint;
 pub use handshake::PROTOCOL_VERSION;
 pub use host::{
-    default_host_id, default_socket, is_damaged_metadata, knows_its_machine, raise_file_limit, runtime_dir,
+    default_host_id, default_socket, has_no_route, host_name, is_damaged_metadata, knows_its_machine,
+    raise_file_limit, runtime_dir,
 };
 pub use link::{Dialling, Link, Transport};
 pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS};

@@ -1,7 +1,10 @@
 use std::{
     fmt, fs, io,
     net::SocketAddr,
-    os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt},
+    os::{
+        fd::{AsFd, AsRawFd},
+        unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, PermissionsExt},
+    },
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -11,6 +14,7 @@ use reshard_base::{Context, Error, Result};
 use rustix::{
     io::Errno,
     net::{self, SocketAddrAny},
+    process::{Resource, getrlimit},
 };
 use tokio::{
     io::{Interest, unix::AsyncFd},
@@ -108,6 +112,7 @@ impl Listener {
     }
 
     fn take_in(&self, fd: SocketFd, from: Option<SocketAddrAny>) -> Result<Incoming> {
+        let descriptor = fd.as_fd().as_raw_fd() as u64;
         let (socket, peer) = match (&self.address, from) {
             (Address::Unix(_), _) => (Socket::unix(fd)?, self.address.clone()),
             (Address::Tcp(_), from) => {
@@ -120,7 +125,7 @@ impl Listener {
             handshake::turn_away(&mut stream)?;
             return Err(Error::full(format!("{peer} is past the limit of connections")));
         };
-        Ok(Incoming { stream, peer, slot, shared: self.shared.clone() })
+        Ok(Incoming { stream, peer, descriptor, slot, shared: self.shared.clone() })
     }
 }
 
@@ -134,11 +139,18 @@ impl fmt::Debug for Listener {
 pub struct Incoming {
     stream: Stream,
     peer: Address,
+    descriptor: u64,
     slot: OwnedSemaphorePermit,
     shared: Arc<Shared>,
 }
 
 impl Incoming {
+    /// The least share of the process's limit on open files that was in use when this came. The kernel gives out the
+    /// lowest free descriptor, so all below this one were taken.
+    pub fn share_of_files_in_use(&self) -> f64 {
+        getrlimit(Resource::Nofile).current.map_or(0.0, |limit| self.descriptor as f64 / limit as f64)
+    }
+
     /// Reads the client's protocol version and lane.
     pub async fn greet(mut self) -> Result<Greeted> {
         let hello = handshake_step(&self.peer, handshake::greet(&mut self.stream)).await?;
@@ -164,7 +176,7 @@ impl Greeted {
     /// The connection stays with the calling runtime, and starts with a patience of 30 s.
     pub async fn establish(self) -> Result<Connection> {
         let lane = self.lane();
-        let Incoming { mut stream, peer, slot, shared } = self.incoming;
+        let Incoming { mut stream, peer, slot, shared, .. } = self.incoming;
         let terms =
             handshake_step(&peer, Box::pin(handshake::admit(&mut stream, self.hello, &shared))).await?;
         Ok(Connection::new(
@@ -200,6 +212,8 @@ async fn bind_tcp(name: &str) -> Result<SocketFd> {
     let mut outcome = Err(Error::invalid("the name resolves to no address"));
     for address in tokio::net::lookup_host(name).await.map_err(|error| Error::invalid(error.to_string()))? {
         let fd = open_tcp(address)?;
+        // Connections inherit this, and so have it when they measure their first round trip.
+        crate::losses::recover_soon(fd.as_fd());
         outcome = net::bind(&fd, &address).map(|()| fd).map_err(bind_error);
         if outcome.is_ok() {
             break;

@@ -15,6 +15,7 @@ use std::{
     time::Duration,
 };
 
+use libc::c_int;
 use reshard_base::{Error, Owner, Result};
 use rustix::{
     io::Errno,
@@ -33,6 +34,7 @@ use crate::{
     Address,
     fork::SocketFd,
     link::{Link, Patient, silent},
+    losses,
     splice::try_splice,
 };
 
@@ -90,6 +92,21 @@ pub(crate) struct Socket {
     low_water: usize,
 }
 
+/// Sets an option that rustix doesn't know.
+pub(crate) fn set_option(
+    socket: BorrowedFd<'_>,
+    level: c_int,
+    option: c_int,
+    value: c_int,
+) -> io::Result<()> {
+    let len = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the socket is open, and the kernel only reads `len` bytes of the value.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, (&raw const value).cast(), len) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 /// A socket that is not yet bound or connected.
 pub(crate) fn open_tcp(address: SocketAddr) -> io::Result<SocketFd> {
     let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
@@ -130,6 +147,7 @@ impl Socket {
         sockopt::set_tcp_keepidle(&fd, PROBE_AFTER)?;
         sockopt::set_tcp_keepintvl(&fd, PROBE_EVERY)?;
         sockopt::set_tcp_keepcnt(&fd, PROBE_COUNT)?;
+        losses::recover_soon(fd.as_fd());
         let kind = Kind::Tcp { loopback: peer.ip().to_canonical().is_loopback(), meter: meter.clone() };
         Ok(Self::new(fd, kind))
     }
@@ -149,7 +167,7 @@ impl Socket {
                     .map_err(|_| Error::unavailable("the name took too long to resolve"))??;
                 let mut outcome = Err(io::Error::other("the name resolves to no address"));
                 for peer in peers {
-                    outcome = Self::connect_tcp(peer, meter, patience).await;
+                    outcome = losses::dial(|| Self::connect_tcp(peer, meter, patience)).await;
                     if outcome.is_ok() {
                         break;
                     }
@@ -194,15 +212,7 @@ impl Socket {
         if std::mem::replace(&mut self.low_water, bytes) == bytes {
             return Ok(());
         }
-        let (fd, value) = (self.fd.as_raw_fd(), bytes as libc::c_int);
-        let len = size_of_val(&value) as libc::socklen_t;
-        // SAFETY: the option is one int, which the kernel only reads.
-        match unsafe {
-            libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_RCVLOWAT, (&raw const value).cast(), len)
-        } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
+        set_option(self.fd.as_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, bytes as c_int)
     }
 
     fn register(&mut self) -> io::Result<&AsyncFd<RawFd>> {

@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use ring::{rand::SystemRandom, signature::Ed25519KeyPair};
+use aws_lc_rs::{rand::SystemRandom, signature::Ed25519KeyPair};
 use rustls::{
     ClientConfig, ClientConnection, DigitallySignedStruct, ServerConfig, ServerConnection, SignatureScheme,
     client::{
@@ -18,7 +18,7 @@ use rustls::{
     },
     crypto::{
         CryptoProvider, WebPkiSupportedAlgorithms,
-        ring::{cipher_suite, kx_group, sign::any_eddsa_type},
+        aws_lc_rs::{cipher_suite, kx_group, sign::any_eddsa_type},
         verify_tls13_signature_with_raw_key,
     },
     pki_types::{CertificateDer, ServerName, UnixTime},
@@ -47,12 +47,11 @@ impl Tls {
     }
 }
 
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, which docs/security.md states")]
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![kx_group::X25519],
-        ..rustls::crypto::ring::default_provider()
+        ..rustls::crypto::aws_lc_rs::default_provider()
     })
 }
 

@@ -54,7 +54,7 @@ impl Trust {
             if known.len() >= MAX_KNOWN_GRANTS {
                 known.clear();
             }
-            known.insert(*grant);
+            known.insert(grant.clone());
         }
         self.check_not_revoked(grant.terms.credential_id())
     }

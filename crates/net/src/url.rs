@@ -1,9 +1,9 @@
 use std::{env, fmt, str::FromStr, sync::Arc};
 
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Context, Error, Result, Scope};
 
 use crate::{
-    Role,
+    Access, Role,
     credential::{Credential, random_bytes},
 };
 
@@ -54,7 +54,12 @@ impl Url {
 
     /// A URL with a new credential. Only the URL from [`Url::create`] can issue.
     pub fn issue(&self, role: Role) -> Result<Url> {
-        Ok(Url { credential: Arc::new(self.credential.issue(role)?), ..self.clone() })
+        self.issue_for(role, Scope::ALL)
+    }
+
+    /// [`Url::issue`] for a scope, which may be only some models.
+    pub fn issue_for(&self, role: Role, scope: Scope) -> Result<Url> {
+        Ok(Url { credential: Arc::new(self.credential.issue(role, scope)?), ..self.clone() })
     }
 
     /// The same credential with other addresses.
@@ -84,6 +89,16 @@ impl Url {
     }
 
     /// What the credential allows.
+    pub fn access(&self) -> Access {
+        self.credential.grant.access()
+    }
+
+    /// The models that the credential is for.
+    pub fn scope(&self) -> &Scope {
+        &self.credential.grant.scope
+    }
+
+    /// The credential's role.
     pub fn role(&self) -> Role {
         self.credential.grant.terms.role
     }

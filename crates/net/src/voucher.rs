@@ -4,12 +4,12 @@ use reshard_base::{Result, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Role,
+    Access,
     credential::{Credential, Grant, Signature},
     trust::{Refusal, Trust},
 };
 
-/// A credential's signature on one message. Whoever carries the message can't alter it, or claim the role for
+/// A credential's signature on one message. Whoever carries the message can't alter it, or claim the access for
 /// another.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Voucher {
@@ -19,18 +19,18 @@ pub struct Voucher {
 
 impl Voucher {
     pub(crate) fn new(credential: &Credential, message: &[u8]) -> Self {
-        Self { grant: credential.grant, signature: credential.sign(&statement(message)) }
+        Self { grant: credential.grant.clone(), signature: credential.sign(&statement(message)) }
     }
 
-    /// The signer's role and credential id.
-    pub(crate) fn check(&self, trust: &Trust, message: &[u8]) -> Result<(Role, u64)> {
+    /// What the signer may do.
+    pub(crate) fn check(&self, trust: &Trust, message: &[u8]) -> Result<Access> {
         let terms = self.grant.terms;
         let signed = match terms.holder.signed(&statement(message), &self.signature) {
             true => trust.check(&self.grant),
             false => Err(Refusal::NotGenuine),
         };
         signed.map_err(|refusal| refusal.error("the credential of the request"))?;
-        Ok((terms.role, terms.credential_id()))
+        Ok(self.grant.access())
     }
 }
 

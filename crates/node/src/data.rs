@@ -2,14 +2,23 @@
 
 use std::sync::Arc;
 
-use reshard_base::{Error, NodeId, Result, timing::PEER_PATIENCE};
-use reshard_net::{Connection, Role};
-use reshard_proto::message::{DataRequest, DataResponse};
-
-use reshard_session::serve::{Failure, Served, reply, working};
+use reshard_base::{
+    Error, ErrorKind, Hash, NodeId, Result, Scope, encode,
+    timing::{NODE_PATIENCE, PEER_PATIENCE},
+};
+use reshard_net::Connection;
+use reshard_proto::message::{CatalogRequest, DataRequest, DataResponse, Subject, Tier};
+use reshard_session::{
+    Recent, Renewal,
+    serve::{Failure, Served, reply, working},
+};
 use reshard_store::{Offer, Store};
 
-use crate::{Node, server::require};
+use crate::{Node, needs::Needs, readers};
+
+/// The pairs of a scope and a subject that the leader has vetted, by their hashes. What an id or a hash belongs to
+/// doesn't change, so a node asks once for a writer group, and not once for each version or parcel.
+pub(crate) type Vetted = Recent<(), 1024>;
 
 pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()> {
     connection.set_patience(PEER_PATIENCE);
@@ -25,22 +34,17 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()>
 
 async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest) -> Served {
     use DataRequest::*;
-    match &request {
-        Put { .. } => require(connection, Role::Writer)?,
-        Confirm { .. }
-        | Repair { .. }
-        | ReadExtent { .. }
-        | Survey { .. }
-        | ReadChunk { .. }
-        | Lineage(_)
-        | ReadDelta(_) => require(connection, Role::Node)?,
-        Register { .. } | Hold { .. } if !connection.is_local() => {
-            return Err(Error::invalid("a node stages only for the clients on its Unix socket").into());
-        }
-        _ => require(connection, Role::Reader)?,
+    admit(node, connection, &request).await?;
+    if matches!(request, Register { .. } | Hold { .. } | Adopt { .. } | Stranded | Report(_))
+        && !connection.is_local()
+    {
+        return Err(Error::invalid("a node stages only for the clients on its Unix socket").into());
     }
     // Work that may call the catalog or other nodes is boxed. Every idle connection would otherwise have room for it.
     match request {
+        Stats if !connection.peer_access().scope.contains(node.session.endpoint.url().scope()) => {
+            reply(connection, DataResponse::Stats(node.stats().without_counters()), &[]).await
+        }
         Stats => reply(connection, DataResponse::Stats(node.stats()), &[]).await,
         Voters => {
             let voters = node.session.sighting().borrow().voters.clone();
@@ -54,14 +58,20 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             let answer = working(connection, Box::pin(node.session.answer(hash))).await?;
             reply(connection, DataResponse::Answer(answer), &[]).await
         }
-        Put { store: id, turn, seal, durability, base } => {
+        Put { store: id, turn, insists, seal, durability, base } => {
             store(node, Some(id))?
-                .put(&node.session, connection, Offer { turn, seal, durability }, base)
+                .put(&node.session, connection, Offer { turn, insists, seal, durability }, base)
                 .await
         }
         Confirm { store: id, publish, extents, durability } => {
-            store(node, Some(id))?.confirm(publish, &extents, durability)?;
+            working(connection, Box::pin(store(node, Some(id))?.confirm(publish, &extents, durability)))
+                .await?;
             reply(connection, DataResponse::Done, &[]).await
+        }
+        Testify { store: id } => {
+            let has = store(node, Some(id))?.inventory_since(None).unwrap_or_default();
+            let seen = node.session.sighting().borrow().stamp;
+            reply(connection, DataResponse::Testimony { seen, groups: has.groups() }, &[]).await
         }
         Repair { store: id, order } => {
             working(connection, Box::pin(store(node, Some(id))?.repair(&node.session, &order))).await?;
@@ -70,17 +80,66 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         ReadExtent { id, digest } => store(node, None)?.send_extent(connection, id, digest).await,
         Lineage(state) => store(node, None)?.send_lineage(connection, state).await,
         ReadDelta(link) => store(node, None)?.send_delta(connection, link).await,
+        ReadScraps(link) => store(node, None)?.send_scraps(connection, link).await,
         Survey { id, digest } => store(node, None)?.send_remains(connection, id, digest).await,
         ReadChunk { seal, chunk } => store(node, None)?.send_chunk(connection, seal, chunk).await,
-        Cut { id, name, gather } => store(node, None)?.cut(connection, id, name, &gather).await,
-        Patches(request) => store(node, None)?.patches(connection, request).await,
-        RelayPatches(request) => Box::pin(node.stager.relay_patches(connection, request)).await,
-        Relay(relay) => Box::pin(node.stager.relay(connection, relay)).await,
-        Register { model, view } => Box::pin(node.stager.register(connection, &model, view)).await,
-        Hold { model, selector, basis } => {
-            Box::pin(node.stager.hold(connection, &model, selector, basis)).await
+        CountHops { base, states } => {
+            reply(connection, DataResponse::Hops(store(node, None)?.count_hops(base, &states)), &[]).await
         }
+        Ask(ask) if ask.tier == Tier::Store => Box::pin(store(node, None)?.answer(connection, ask)).await,
+        Ask(ask) => Box::pin(node.stager.answer(connection, ask)).await,
+        Expect(notice) => {
+            node.store.iter().for_each(|store| store.expect(notice.clone()));
+            node.stager.expect(notice);
+            reply(connection, DataResponse::Done, &[]).await
+        }
+        Register { model, view } => Box::pin(node.stager.register(connection, &model, view)).await,
+        Hold { model, selector, waiter } => {
+            Box::pin(node.stager.hold(connection, &model, selector, waiter)).await
+        }
+        Stranded => {
+            working(connection, Box::pin(node.session.outlast_death())).await?;
+            reply(connection, DataResponse::Done, &[]).await
+        }
+        Adopt { model, number, hold } => {
+            let renewal = Renewal::adopt(&node.session, hold);
+            renewal.set_version(&model, number);
+            reply(connection, DataResponse::Done, &[]).await?;
+            connection.closed().await;
+            Ok(())
+        }
+        Report(report) => Box::pin(readers::serve(node, connection, report)).await,
         Stage { .. } | Ping | Release => Err(Error::invalid("this connection holds no version").into()),
+    }
+}
+
+/// Checks a request against the peer's credential. The node would serve it with its own, which may allow more or less.
+async fn admit(node: &Node, connection: &mut Connection, request: &DataRequest) -> Served {
+    let (mut needs, access) = (Needs::of_data(request), connection.peer_access().clone());
+    needs.check_role(&access)?;
+    needs.subjects.dedup();
+    for subject in needs.subjects {
+        if !subject.needs_catalog() {
+            subject.check_alone(&access.scope)?;
+            let own = subject.check_alone(node.session.endpoint.url().scope());
+            own.map_err(|_| Error::unavailable("this node is for other models"))?;
+        } else if access.scope.is_limited() {
+            working(connection, Box::pin(vet(node, &access.scope, subject))).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Has the leader check that an id or a hash belongs to the scope.
+async fn vet(node: &Node, scope: &Scope, subject: Subject) -> Result<()> {
+    let (key, request) =
+        (Hash::of(&encode(&(scope, &subject))), CatalogRequest::Vet { scope: scope.clone(), subject });
+    let ask = node.vetted.get_or_fetch(key, async { node.session.call(&request).await.map(drop) });
+    match tokio::time::timeout(NODE_PATIENCE, ask).await {
+        // The catalog has forgotten the group, so none of its versions is left.
+        Ok(Err(error)) if error.kind == ErrorKind::Conflict => Err(Error::not_found("that version is gone")),
+        Ok(vetted) => vetted,
+        Err(_) => Err(Error::unavailable("the catalog hasn't said whether the credential is for that data")),
     }
 }
 

@@ -80,6 +80,10 @@ impl Folder {
         self.dir.join(CATALOG)
     }
 
+    pub fn census(&self) -> PathBuf {
+        self.dir.join("readers")
+    }
+
     pub fn spill(&self) -> PathBuf {
         self.dir.join("spill")
     }

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use reshard_base::{
     Result,
@@ -60,10 +61,13 @@ struct Sent {
     inventory: Option<Generation>,
     /// How many revocations the leader last listed, and when.
     revoked: Option<(usize, Instant)>,
+    /// The last list that was saved. The same again doesn't touch the disk, which may hang.
+    saved_revocations: BTreeSet<u64>,
     changed: Option<Instant>,
 }
 
 pub(crate) async fn run(node: Arc<Node>) {
+    node.session.keep_renewing();
     let mut sent = Sent::default();
     loop {
         match timeout(STALE_AFTER, beat(&node, &mut sent)).await {
@@ -73,10 +77,18 @@ pub(crate) async fn run(node: Arc<Node>) {
         }
         sleep(QUICK_HEARTBEAT).await;
         let quick = sent.changed.is_some_and(|changed| changed.elapsed() < QUICK_FOR);
-        if !quick && timeout(HEARTBEAT - QUICK_HEARTBEAT, node.stager.views_changed.notified()).await.is_ok()
-        {
+        if !quick && timeout(HEARTBEAT - QUICK_HEARTBEAT, news(&node)).await.is_ok() {
             sent.changed = Some(Instant::now());
         }
+    }
+}
+
+/// Resolves when something happens that the leader should hear of at once.
+async fn news(node: &Node) {
+    tokio::select! {
+        biased;
+        () = node.stager.views_changed.notified() => {}
+        Some(()) = OptionFuture::from(node.store.as_ref().map(|store| store.disk_news())) => {}
     }
 }
 
@@ -88,22 +100,18 @@ pub(crate) async fn say_goodbye(node: &Node) {
 }
 
 async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
-    let cohorts: BTreeMap<_, _> =
-        node.stager.cohorts().into_iter().filter(|_| !node.pulse.is_stopping()).collect();
+    let readings = if node.pulse.is_stopping() { BTreeMap::new() } else { node.stager.readings() };
     let inventory = node.store.as_ref().and_then(|store| store.inventory_since(sent.inventory));
     let generation = inventory.as_ref().map(|inventory| inventory.generation);
     let scrub_overdue = node.store.as_ref().is_some_and(|store| store.is_scrub_overdue());
-    let epochs = cohorts.iter().map(|(key, cohort)| {
-        let cohort = cohort.borrow();
-        (*key, (!cohort.members.is_empty()).then_some(cohort.epoch))
-    });
     let (unready, stagings) = (node.is_in_transit(), node.stager.waits.news());
     let heartbeat = Heartbeat {
         peer: node.peer.clone(),
         host: node.host.clone(),
         store: node.store.is_some(),
         inventory,
-        cohorts: epochs.collect(),
+        standing: node.store.as_ref().map(|store| store.standing().into()).unwrap_or_default(),
+        readings,
         revoked: sent
             .revoked
             .filter(|(_, listed)| listed.elapsed() < REVOCATIONS_EVERY)
@@ -113,6 +121,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             version: env!("CARGO_PKG_VERSION").into(),
             unready,
             scrub_overdue,
+            disk_trouble: node.store.as_ref().and_then(|store| store.disk_trouble()),
             whole_reads: node.stager.whole_reads(),
             stagings: stagings.clone(),
         },
@@ -127,19 +136,21 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     *node.pulse.answered.lock() = Some(Instant::now());
     node.stager.waits.told(&stagings);
     sent.inventory = generation.or(sent.inventory).filter(|_| !guidance.send_inventory);
-    for (key, list) in guidance.cohorts {
-        cohorts.get(&key).inspect(|cohort| drop(cohort.send_replace(list)));
+    if !guidance.rosters.is_empty() {
         sent.changed = Some(Instant::now());
     }
-    let lists = cohorts.values().map(|cohort| cohort.borrow().members.clone());
-    node.session.set_couriers(lists.max_by_key(Vec::len).unwrap_or_default());
+    node.stager.follow(guidance.rosters);
     if let Some(store) = &node.store {
+        guidance.lacking.into_iter().for_each(|lacking| store.note_lacking(lacking));
         store.follow(guidance.free, guidance.surplus, guidance.open_groups);
     }
     if let Some(revoked) = guidance.revoked {
         // Counted only once they are saved, so that the leader sends them again after a failed write.
-        revoke(node, &revoked)?;
+        if revoked != sent.saved_revocations {
+            revoke(node, &revoked)?;
+        }
         sent.revoked = Some((revoked.len(), Instant::now()));
+        sent.saved_revocations = revoked;
     }
     Ok(())
 }

@@ -5,12 +5,17 @@ mod catalog;
 mod crowd;
 mod data;
 mod folder;
+mod heap;
 mod heartbeat;
 mod http;
 #[doc(hidden)]
+mod needs;
 pub mod parts;
+mod readers;
+mod reserve;
 mod seen;
 mod server;
+mod summed;
 
 use std::{
     fs::{self, Permissions},
@@ -71,7 +76,7 @@ pub struct NodeConfig {
     pub voter_id: Option<NodeId>,
     /// Whether it stores extents.
     pub store: bool,
-    /// Whether it shares parcels with its cohort.
+    /// Whether it shares parcels with other hosts.
     pub relay: bool,
     /// Whether it asks for deltas.
     pub delta: bool,
@@ -129,13 +134,14 @@ pub fn force_majority(dir: &Path) -> Result<()> {
 /// Runs a node until SIGTERM or SIGINT.
 pub fn run(config: NodeConfig) -> Result<Ending> {
     let needed = if config.voter || config.store { Role::Node } else { Role::Stager };
-    if !config.url.role().covers(needed) {
+    if !config.url.access().covers(needed) {
         return Err(Error::denied(format!(
             "this node needs a {needed} credential, not a {}",
-            config.url.role()
+            config.url.access()
         )));
     }
     reshard_net::raise_file_limit();
+    reshard_memory::limit_heap_slack();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let data = runtime("data", config.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)))?;
     let control =
@@ -169,6 +175,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     if let Some(web) = web {
         accepting.spawn(web.run(node.clone()));
     }
+    accepting.spawn(heap::keep_trimming(node.clone()));
     let beating = lanes.catalog.spawn(heartbeat::run(node.clone()));
     let voter_failed = async { Some(voter.as_ref()?.failed().await) };
     let result = tokio::select! {
@@ -208,6 +215,22 @@ fn after_voter_failed(folder: &Folder, error: Error) -> Result<Ending> {
     Ok(Ending::NeedsRestart)
 }
 
+/// The budget for whole versions in memory that the host's readers map. Where there is no such memory it is 0, so
+/// that they go to spill files at once.
+fn stage_budget(limit: Option<u64>) -> Arc<Budget> {
+    if let Err(error) = reshard_memory::Memory::shared(1) {
+        tracing::warn!(
+            "whole versions will be staged on the disk, since sharing memory that readers can't write needs \
+             Linux 5.1 or later: {error}"
+        );
+        return Budget::new(STAGE_MEMORY, 0);
+    }
+    match limit {
+        Some(limit) => Budget::new(STAGE_MEMORY, limit),
+        None => Budget::following_free_memory(STAGE_MEMORY),
+    }
+}
+
 /// The failure domain. A store that took a container for a machine could put both copies on one.
 fn host_id(config: &NodeConfig) -> Result<String> {
     match &config.host_id {
@@ -231,6 +254,7 @@ struct Node {
     store: Option<Arc<Store>>,
     catalog: Option<CatalogServer>,
     pulse: Pulse,
+    vetted: data::Vetted,
 }
 
 /// A node, and what its process has besides.
@@ -261,17 +285,14 @@ impl Node {
             folder.prepare_log(&Seat { address: &address, is_alone, id: config.voter_id })?;
         }
         folder.save()?;
-        let (peer, folder) = (Peer { id: folder.id, address }, Arc::new(folder));
+        let (peer, folder) = (Peer { id: config.url.scope().brand(folder.id), address }, Arc::new(folder));
         let host = host_id(&config)?;
         check_name("host", &host)?;
 
         let session = Session::new(endpoint, config.delta, Some((peer.address.clone(), socket)));
         session.recall(seen::load(&config.dir));
         let memory = reshard_memory::memory_limit();
-        let stage_budget = match config.stage_memory {
-            Some(limit) => Budget::new(STAGE_MEMORY, limit),
-            None => Budget::following_free_memory(STAGE_MEMORY),
-        };
+        let stage_budget = stage_budget(config.stage_memory);
         let spill_budget = Budget::new("the node's --spill-disk", config.spill_disk.unwrap_or(u64::MAX));
         let spill = Some(SpillFolder::open(folder.spill(), spill_budget));
         let store = config.store.then(|| {
@@ -375,7 +396,7 @@ fn advertised(config: &NodeConfig, listener: &Listener) -> String {
     let port = bound.rsplit_once(':').map_or("", |(_, port)| port);
     match config.listen.rsplit_once(':') {
         Some(("0.0.0.0" | "[::]", _)) => {
-            format!("{}:{port}", rustix::system::uname().nodename().to_string_lossy())
+            format!("{}:{port}", reshard_net::host_name())
         }
         Some((host, _)) => format!("{host}:{port}"),
         None => bound.clone(),

@@ -27,7 +27,7 @@ pub struct Parts {
     pub stage_budget: Arc<Budget>,
     /// Where its stager keeps what doesn't fit in that.
     pub spill: Option<SpillFolder>,
-    /// Whether it shares parcels with its cohort.
+    /// Whether it shares parcels with other hosts.
     pub relay: bool,
     /// Its store, if it has one.
     pub store: Option<Arc<Store>>,
@@ -43,9 +43,20 @@ impl Parts {
     ) -> (Arc<Node>, impl Future<Output = ()> + Send) {
         let Self { peer, host, session, stage_budget, spill, relay, store, consensus } = self;
         let stager = Stager::new(session.clone(), stage_budget, spill, relay.then(|| peer.address.clone()));
-        let server = |consensus| CatalogServer::new(consensus, peer.address.clone(), session.clone());
+        let census = folder.as_ref().map(|folder| folder.census());
+        let server = |consensus| CatalogServer::new(consensus, peer.address.clone(), session.clone(), census);
         let (catalog, lead) = consensus.map(server).unzip();
-        let node = Node { peer, host, folder, session, stager, store, catalog, pulse: Default::default() };
+        let node = Node {
+            peer,
+            host,
+            folder,
+            session,
+            stager,
+            store,
+            catalog,
+            pulse: Default::default(),
+            vetted: Default::default(),
+        };
         (Arc::new(node), async { _ = OptionFuture::from(lead).await })
     }
 

@@ -4,49 +4,27 @@
 //! name.
 
 use std::{
-    fs::{self, File},
-    io::{self, ErrorKind, Write},
+    io,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use reshard_base::{Sighting, Stamp, checksum, decode, encode};
+use reshard_base::{Sighting, Stamp};
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
+use crate::summed;
+
 const FILE: &str = "seen";
-const DRAFT: &str = "seen.new";
-const SUM_BYTES: usize = size_of::<u64>();
 /// The least time between two saves.
 const SAVE_PAUSE: Duration = Duration::from_millis(250);
 
 /// What the folder holds. A file that can't be trusted counts as none: a wrong stamp would stop a sound catalog.
 pub(crate) fn load(dir: &Path) -> Sighting {
-    let path = dir.join(FILE);
-    read(&path).unwrap_or_else(|error| {
-        if error.kind() != ErrorKind::NotFound {
-            tracing::warn!("cannot use {path:?}, so this node forgets which catalog it has seen: {error}");
-        }
-        Sighting::default()
-    })
-}
-
-fn read(path: &Path) -> io::Result<Sighting> {
-    let bytes = fs::read(path)?;
-    match bytes.split_first_chunk::<SUM_BYTES>() {
-        Some((sum, record)) if u64::from_le_bytes(*sum) == checksum(record) => {
-            decode(record, "its record").map_err(io::Error::other)
-        }
-        _ => Err(io::Error::other("it is damaged")),
-    }
+    summed::load(&dir.join(FILE), "which catalog it has seen")
 }
 
 fn save(dir: &Path, sighting: &Sighting) -> io::Result<()> {
-    let record = encode(sighting);
-    let mut draft = File::create(dir.join(DRAFT))?;
-    draft.write_all(&[&checksum(&record).to_le_bytes()[..], &record].concat())?;
-    draft.sync_all()?;
-    fs::rename(dir.join(DRAFT), dir.join(FILE))?;
-    File::open(dir)?.sync_all()
+    summed::save(&dir.join(FILE), sighting)
 }
 
 /// Several voters check each other's logs, so a stamp from after they joined is as good as any later one.
@@ -85,6 +63,8 @@ pub(crate) async fn keep(dir: PathBuf, mut seen: watch::Receiver<Sighting>, stop
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

@@ -3,13 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use reshard_base::{Error, Result};
-use reshard_net::{Connection, Greeted, Lane, Listener, Role};
+use reshard_net::{Connection, Greeted, Lane, Listener};
 use reshard_proto::message::CatalogResponse;
 use reshard_raft::Voter;
 use reshard_session::{CatalogCall, CatalogReply};
 use tokio::runtime::Handle;
 
-use crate::{Node, catalog::Replicated, crowd::Crowd, data};
+use crate::{Node, catalog::Replicated, crowd::Crowd, data, reserve};
 
 /// The pause after accepting has failed.
 pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -28,7 +28,7 @@ pub(crate) async fn accept(
     listener: Listener,
     lanes: Lanes,
 ) {
-    let crowd = Arc::<Crowd>::default();
+    let crowd = Crowd::new(node.session.clone());
     loop {
         let incoming = match listener.accept().await {
             Ok(incoming) => incoming,
@@ -39,7 +39,7 @@ pub(crate) async fn accept(
             }
         };
         let (node, voter, lanes) = (node.clone(), voter.clone(), lanes.clone());
-        let member = crowd.join();
+        let (member, files_in_use) = (crowd.join(), incoming.share_of_files_in_use());
         tokio::spawn(async move {
             let greeted = incoming.greet().await.inspect_err(log).ok()?;
             let runtime = match greeted.lane() {
@@ -49,7 +49,7 @@ pub(crate) async fn accept(
             };
             Some(runtime.spawn(async move {
                 let _member = member;
-                serve(&node, voter, greeted).await.inspect_err(log)
+                serve(&node, voter, greeted, files_in_use).await.inspect_err(log)
             }))
         });
     }
@@ -63,8 +63,16 @@ fn log(error: &Error) {
     }
 }
 
-async fn serve(node: &Node, voter: Option<Voter<Replicated>>, greeted: Greeted) -> Result<()> {
+async fn serve(
+    node: &Node,
+    voter: Option<Voter<Replicated>>,
+    greeted: Greeted,
+    files_in_use: f64,
+) -> Result<()> {
     let connection = greeted.establish().await?;
+    if !reserve::admits(&connection, files_in_use) {
+        return reserve::turn_away(connection, &node.peer.address).await;
+    }
     match (connection.lane(), voter) {
         (Lane::Raft, Some(voter)) => voter.serve(connection).await,
         _ => serve_lane(node, connection).await?,
@@ -88,19 +96,4 @@ pub(crate) async fn serve_lane(node: &Node, mut connection: Connection) -> Resul
         }
     }
     Ok(())
-}
-
-/// Checks that the peer's credential allows what it asks.
-pub(crate) fn require(connection: &Connection, needed: Role) -> Result<()> {
-    require_role(connection.peer_role(), needed)
-}
-
-/// Checks that a credential of `role` allows what its holder asks.
-pub(crate) fn require_role(role: Role, needed: Role) -> Result<()> {
-    match role {
-        role if role.covers(needed) => Ok(()),
-        role => Err(Error::denied(format!(
-            "this takes a {needed} credential, and the URL has a {role} credential"
-        ))),
-    }
 }

@@ -1,6 +1,6 @@
 //! Measures the store's cuts and the reader's sums and patches, in one thread's processor time.
 //!
-//! `cargo run --release -p reshard-plan --example patching [PART-OF-A-CASE'S-NAME]`
+//! `cargo run --release -p reshard-plan --example patching [CASE...]`
 
 use std::hint::black_box;
 
@@ -41,7 +41,13 @@ const CASES: &[Case] = &[
     Case { name: "for hosts", grids: &[&[1, 16], &[16, 1]], tensors: 234, ..REAL },
     Case { name: "on a host", shape: &[8192, 267], grids: &[&[1, 8]], ..REAL },
     Case { name: "0.1%", changed: 0.001, ..REAL },
-    Case { name: "20%", changed: 0.2, tensors: 500, ..REAL },
+    Case { name: "3.5%", changed: 0.035, ..REAL },
+    Case { name: "10%", changed: 0.1, ..REAL },
+    Case { name: "10% blocks", changed: 0.1, grids: &[&[16, 8], &[1, 128]], ..REAL },
+    Case { name: "10% transposed", changed: 0.1, is_transposed: true, tensors: 500, ..REAL },
+    Case { name: "10% narrow 4", changed: 0.1, grids: &[&[1, 1068]], ..REAL },
+    Case { name: "30%", changed: 0.3, ..REAL },
+    Case { name: "60%", changed: 0.6, ..REAL },
     Case { name: "fp32", dtype: DType::F32, tensors: 1000, ..REAL },
     Case { name: "fp8", dtype: DType::F8E4M3, ..REAL },
     Case { name: "narrow 1", grids: &[&[1, 4272]], ..REAL },
@@ -63,14 +69,19 @@ impl Case {
         (0..self.tensors).map(shard).collect()
     }
 
-    /// Nine steps in ten are one up or down.
+    /// The steps are those of the benchmark's `steps` workload.
     fn delta(&self, layout: &Layout, extent: u32) -> Vec<u8> {
-        let old = vec![0x40u8; layout.extent(extent).len as usize];
+        let old = vec![0x80u8; layout.extent(extent).len as usize];
         let (mut new, mut random) = (old.clone(), fastrand::Rng::with_seed(extent.into()));
-        for _ in 0..((old.len() / self.dtype.size()) as f64 * self.changed) as usize {
-            let step = if random.u8(..10) == 0 { random.u8(2..12) } else { 1 };
-            let at = random.usize(..old.len() / self.dtype.size()) * self.dtype.size();
-            new[at] = if random.bool() { 0x40 + step } else { 0x40 - step };
+        for lane in new.iter_mut().step_by(self.dtype.size()) {
+            if random.f64() < self.changed {
+                let step = match random.u8(..100) {
+                    ..85 => 1,
+                    85..98 => random.u8(2..=7),
+                    _ => random.u8(8..=127),
+                };
+                *lane = if random.bool() { 0x80 + step } else { 0x80 - step };
+            }
         }
         changes::encode(&layout.lanes(extent), &old, &new).unwrap()
     }
@@ -194,8 +205,8 @@ fn measure_mirror(
 }
 
 fn main() {
-    let wanted = std::env::args().nth(1).unwrap_or_default();
-    for case in CASES.iter().filter(|case| case.name.contains(&wanted)) {
+    let wanted: Vec<_> = std::env::args().skip(1).collect();
+    for case in CASES.iter().filter(|case| wanted.is_empty() || wanted.iter().any(|name| name == case.name)) {
         println!("{}", case.name);
         let declare =
             |rank| Declaration::new(&case.shards(&[case.writers], rank), &[], case.writers as u32).unwrap();

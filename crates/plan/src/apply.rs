@@ -8,10 +8,11 @@ use reshard_base::{Error, Result};
 use crate::{
     Destinations, Layout, Plan, View,
     codec::OrderedMap,
+    kernel::Forms,
     plan::Segment,
     region::{self, Region, Span},
     selection::Take,
-    transfer::{self, Batch, Bundle, Cut, Direction, Forms, Member, Place, Transfer},
+    transfer::{self, Batch, Bundle, Cut, Member, Place},
 };
 
 /// A view gets a thread for each this many bytes, which take far longer to copy than a thread takes to start.
@@ -102,16 +103,13 @@ impl ApplyPlan {
             let (len, needed) = (staged.len(), self.staged_bytes);
             return Err(Error::invalid(format!("the staging buffer has {len} of {needed} bytes")));
         }
-        let arrays = &destinations.0;
-        self.forms.check(arrays)?;
+        self.check(destinations)?;
+        let arrays = destinations.held_mut(&self.forms);
         let slices = Mutex::new(self.slices(threads));
         let work = || {
-            let mut transfer = Transfer::new(&self.forms, arrays, Direction::Unpack);
+            // No two slices write the same element.
             for (bundle, batch) in std::iter::from_fn(|| slices.lock().next()) {
-                // SAFETY: each box lies in a shard's region and in a segment, and segments end by
-                // `staged_bytes`. Unpacking only reads `staged`, the destinations are borrowed exclusively,
-                // and no two slices write the same element.
-                unsafe { transfer.run(bundle, &batch, staged.as_ptr().cast_mut()) };
+                bundle.unpack(&batch, staged, arrays);
             }
         };
         thread::scope(|scope| {

@@ -1,38 +1,52 @@
 //! The changes of one delta that fall in one stencil, as they travel.
 //!
-//! A cut is a list of changes, indexed by lane in the stencil's packed order. The store's value for the change
-//! of the stencil's [`Sum`] follows in 8 bytes, which are left out if it is zero.
+//! A cut is a list of changes, indexed by lane in the stencil's packed order. If it has layers of those lanes too,
+//! they come first, after their number plus [`LAYERED`]. The store's value for the change of the stencil's [`Sum`]
+//! follows in 8 bytes, which are left out if it is zero.
 
 use reshard_base::Result;
 
 use crate::{
-    Stencil, Sum,
-    changes::{
-        Changes, ListCodec,
-        vectors::{Level, Vectors, with_vectors},
-    },
+    MAX_EXTENT_BYTES, Stencil, Sum,
+    changes::{Decoded, MAX_LAYERS, SectionCodec, read_number, write_number},
     codec,
+    kernel::vectors::{Level, Vectors, with_vectors},
     stencil::WIDTHS,
 };
 
 const WHAT: &str = "a cut";
 
-pub(crate) fn write(codec: &mut ListCodec, changes: &Changes, value: Sum, out: &mut Vec<u8>) {
-    codec.encode(&changes.indices, &changes.steps, out);
+/// No list has more changes than this.
+const LAYERED: usize = MAX_EXTENT_BYTES;
+
+pub(crate) fn write(codec: &mut SectionCodec, changes: &Decoded, value: Sum, out: &mut Vec<u8>) {
+    if !changes.layers().is_empty() {
+        write_number(LAYERED + changes.layers().len(), out);
+        changes.layers().iter().for_each(|layer| layer.write(&mut codec.ladders, out));
+    }
+    codec.lists.encode(&changes.list.indices, &changes.list.steps, out);
     if value != Sum::default() {
         out.extend(u64::from(value).to_le_bytes());
     }
 }
 
-/// Reads a cut, distrusting it, and returns its value. The changes' indices become packed byte offsets.
+/// Reads a cut, distrusting it, and returns its value. The list's indices become packed byte offsets.
 pub(crate) fn read(
-    level: Level,
-    codec: &mut ListCodec,
+    codec: &mut SectionCodec,
     mut cut: &[u8],
     stencil: &Stencil,
-    changes: &mut Changes,
+    out: &mut Decoded,
 ) -> Result<Sum> {
-    codec.decode(&mut cut, stencil.sections().map(|section| section.lanes).sum(), changes)?;
+    let (level, lanes, mut after_number) = (codec.lists.level, stencil.lanes(), cut);
+    out.clear();
+    if let depth @ 1.. = read_number(&mut after_number)?.saturating_sub(LAYERED) {
+        codec::ensure(depth <= MAX_LAYERS, WHAT, "it has too many layers")?;
+        cut = after_number;
+        out.deepen(depth, lanes).iter_mut().try_for_each(|layer| layer.read(&mut codec.ladders, &mut cut))?;
+        out.index(level);
+    }
+    let changes = &mut out.list;
+    codec.lists.decode(&mut cut, lanes as u32, changes)?;
     let (mut indices, mut steps) = (&mut changes.indices[..], &changes.steps[..]);
     for section in stencil.sections() {
         let count = indices.partition_point(|&lane| lane < section.first_lane + section.lanes);

@@ -1,5 +1,8 @@
-//! How a store cuts a delta for many stencils. See `journal/cutting-deltas.md`.
+//! How a delta is cut for many stencils. See `journal/cutting-deltas.md` and `journal/dense-deltas.md`.
 
+mod layers;
+mod lists;
+mod merge;
 mod table;
 mod window;
 
@@ -8,56 +11,38 @@ use std::ops::Range;
 use reshard_base::{Error, Hash, Result};
 
 use self::{
-    table::Table,
-    window::{Runs, Taken, Window},
+    layers::Task,
+    lists::{Cursor, ListCutter},
 };
 use crate::{
-    Delta, Stencil, Sum,
-    changes::{
-        Changes, ListCodec,
-        vectors::{Level, Vectors, with_vectors},
-    },
+    Delta, Lanes, Stencil, Sum,
+    changes::{Decoded, SectionCodec},
     cut,
     gather::Piece,
-    kernel::prefetch,
-    sums::Steps,
+    sums::DigitKeys,
 };
 
-/// How much of an extent is indexed at a time.
-const WINDOW_BYTES: u32 = 256 << 10;
-/// While a cut is joined, so many cache lines are asked for of what was found so many windows later.
-const PREFETCH_LINES: usize = 4;
-const PREFETCH_WINDOWS: usize = 4;
+/// Changes are cut as layers once one lane in this many has one, in the chunks that changed at all.
+const LAYERS_ONE_IN: u64 = 28;
 
-/// Cuts one delta at a time by any number of stencils. It keeps its memory from one delta to the next.
+/// Layers are cut for so many stencils at a time.
+const BATCH_STENCILS: usize = 16;
+
+/// Cuts one delta, or one path of deltas, at a time by any number of stencils. It keeps its memory between them.
 #[derive(Default)]
 pub struct Cutter {
-    codec: ListCodec,
-    /// The loaded delta's changes, its length, which is zero if there is none, and its runs of lanes.
-    loaded: Changes,
-    extent_len: u32,
-    lanes: Vec<(Range<usize>, usize)>,
+    codec: SectionCodec,
+    /// The loaded extent's lanes. There are none if nothing is loaded.
+    lanes: Lanes,
+    /// The changes that are cut.
+    loaded: Decoded,
+    /// If those are the sum of several deltas, the changes of each.
+    unmerged: Vec<Decoded>,
     /// What each cut's value holds beside the change of the sum.
     hop: Sum,
-    table: Table,
-    window: Window,
-    taken: Taken,
-    cut: Changes,
-}
-
-/// How far the sweep has come in one piece of a stencil.
-struct Cursor<'a> {
-    piece: &'a Piece,
-    /// The bytes in a lane.
-    width: u32,
-    /// The piece's length, and how much of it is done.
-    len: u32,
-    done: u32,
-    /// The change of the sum of what windows have done, and of what a table has.
-    sum: Steps,
-    column_sum: Sum,
-    /// What it has taken from each window, as ranges of [`Taken::changes`].
-    found: Vec<Range<usize>>,
+    lists: ListCutter,
+    keys: DigitKeys,
+    cuts: [Decoded; BATCH_STENCILS],
 }
 
 impl Cutter {
@@ -69,11 +54,39 @@ impl Cutter {
     /// [`Cutter::load`], with the digests of the two states that the delta leads between. Its cuts pass
     /// [`PatchPlan::verify_between`](crate::PatchPlan::verify_between) only as a part of an unbroken path.
     pub fn load_between(&mut self, delta: &Delta<'_>, from: Hash, to: Hash) -> Result<()> {
-        self.extent_len = 0;
-        delta.decode(&mut self.codec, &mut self.loaded)?;
-        self.extent_len = delta.extent_len() as u32;
-        self.lanes = delta.lanes().runs().collect();
-        self.hop = Sum::of_digest(to) - Sum::of_digest(from);
+        self.load_path(&[(delta.clone(), from, to)])
+    }
+
+    /// [`Cutter::load_between`] for consecutive deltas of one extent, oldest first. Each stencil then gets one cut,
+    /// which leads from the first digest to the last, and names each lane at most once. Its sum is taken from the
+    /// deltas one by one, so a reader refuses a wrong merge.
+    ///
+    /// Until the next load, it keeps about 12 bytes for each change of a sparse delta, and for a denser one a byte
+    /// for each change and a fifth of a byte for each lane.
+    pub fn load_path(&mut self, path: &[(Delta<'_>, Hash, Hash)]) -> Result<()> {
+        self.lanes = Lanes::default();
+        self.unmerged.clear();
+        let Some((first, ..)) = path.first() else { return Err(Error::invalid("a path has no deltas")) };
+        if !path.windows(2).all(|pair| pair[0].2 == pair[1].1 && pair[0].0.lanes() == pair[1].0.lanes()) {
+            return Err(Error::invalid("the deltas of a path don't follow one another"));
+        }
+        if path.len() == 1 {
+            decode(&mut self.codec, first, &mut self.loaded)?;
+        } else {
+            for (delta, ..) in path {
+                decode(&mut self.codec, delta, self.unmerged.push_mut(Decoded::default()))?;
+            }
+            let is_layered = is_layered(first.lanes(), path.iter().map(|(delta, ..)| delta));
+            merge::merge(
+                self.codec.lists.level,
+                first.lanes(),
+                &self.unmerged,
+                is_layered,
+                &mut self.loaded,
+            )?;
+        }
+        self.lanes = first.lanes().clone();
+        self.hop = path.iter().map(|&(_, from, to)| Sum::of_digest(to) - Sum::of_digest(from)).sum();
         Ok(())
     }
 
@@ -82,37 +95,63 @@ impl Cutter {
         self.cut_all(&[stencil], out).map(drop)
     }
 
-    /// Appends the loaded delta's cut for each stencil, and returns where each lies in `out`. It distrusts the
+    /// Appends the loaded changes' cut for each stencil, and returns where each lies in `out`. It distrusts the
     /// stencils, and appends nothing on an error.
     ///
-    /// A call takes a few passes over the delta. Its other work and memory follow the stencils' packed lengths.
+    /// A call takes a few passes over each delta. Its other work and memory follow the stencils' packed lengths.
     pub fn cut_all(&mut self, stencils: &[&Stencil], out: &mut Vec<u8>) -> Result<Vec<Range<usize>>> {
         stencils.iter().try_for_each(|stencil| self.check(stencil))?;
-        let mut cursors: Vec<_> = stencils
-            .iter()
-            .flat_map(|stencil| stencil.pieces())
-            .map(|(width, piece)| Cursor::new(width, piece))
-            .collect();
-        if !self.loaded.is_empty() && self.sweep(&mut cursors).is_none() {
-            return Err(Error::invalid("the index of a delta disagrees with its changes"));
-        }
-        let (mut cursors, mut places) = (&cursors[..], Vec::with_capacity(stencils.len()));
-        for stencil in stencils {
-            let start = out.len();
-            let own = cursors.split_off(..stencil.pieces().count()).expect("each piece has a cursor");
-            with_vectors!(self.window.level, |_vectors| self.collect(own));
-            let value = self.hop + own.iter().map(|cursor| cursor.sum.sum() + cursor.column_sum).sum();
-            cut::write(&mut self.codec, &self.cut, value, out);
-            places.push(start..out.len());
+        // Neighbours share cache lines, so they go in the same batch.
+        let mut order: Vec<_> = (0..stencils.len()).collect();
+        order.sort_by_cached_key(|&at| {
+            stencils[at].pieces().next().map(|(_, it)| (it.run.ilog2(), it.offset))
+        });
+        let stencils: Vec<_> = order.iter().map(|&at| stencils[at]).collect();
+        let mut values = self.sums_of_unmerged(&stencils)?;
+
+        let Self { codec, lanes, loaded, lists, keys, cuts, .. } = self;
+        let (found, is_summed) = (lists.find(&loaded.list, lanes, &stencils)?, self.unmerged.is_empty());
+        let mut places = vec![0..0; stencils.len()];
+        for first in (0..stencils.len()).step_by(BATCH_STENCILS) {
+            let batch = stencils[first..].iter().zip(&mut values[first..]).zip(&mut *cuts);
+            let tasks = batch.map(|((stencil, value), cut)| {
+                cut.clear();
+                Task { stencil, sum: is_summed.then_some(value), cut: Some(cut) }
+            });
+            layers::run(codec.lists.level, keys, loaded, lanes, &mut Vec::from_iter(tasks));
+            for (at, cut) in (first..stencils.len()).zip(&mut *cuts) {
+                let listed = found[at].iter().filter(|_| is_summed).map(Cursor::sum).sum();
+                lists.collect(&found[at], &mut cut.list);
+                cut.trim();
+                let start = out.len();
+                cut::write(codec, cut, self.hop + values[at] + listed, out);
+                places[order[at]] = start..out.len();
+            }
         }
         Ok(places)
     }
 
+    /// What the deltas that were merged add to each stencil's sum.
+    fn sums_of_unmerged(&mut self, stencils: &[&Stencil]) -> Result<Vec<Sum>> {
+        let mut sums = vec![Sum::default(); stencils.len()];
+        for hop in &self.unmerged {
+            for (sum, cursors) in sums.iter_mut().zip(self.lists.find(&hop.list, &self.lanes, stencils)?) {
+                *sum += cursors.iter().map(Cursor::sum).sum();
+            }
+            let task = |(&stencil, sum)| Task { stencil, sum: Some(sum), cut: None };
+            let mut tasks: Vec<_> = stencils.iter().zip(&mut sums).map(task).collect();
+            for batch in tasks.chunks_mut(BATCH_STENCILS) {
+                layers::run(self.codec.lists.level, &mut self.keys, hop, &self.lanes, batch);
+            }
+        }
+        Ok(sums)
+    }
+
     fn check(&self, stencil: &Stencil) -> Result<()> {
-        stencil.check(self.extent_len.into())?;
+        stencil.check(self.lanes.bytes() as u64)?;
         let fits = |(width, piece): (u32, &Piece)| {
-            self.lanes.iter().any(|(bytes, own)| {
-                *own == width as usize
+            self.lanes.runs().any(|(bytes, own)| {
+                own == width as usize
                     && bytes.start <= piece.offset as usize
                     && piece.end() <= bytes.end as u64
             })
@@ -122,119 +161,58 @@ impl Cutter {
         }
         Ok(())
     }
-
-    /// Takes every cursor to its end, by a table or else window by window. It gives `None` if one of its own checks fails.
-    fn sweep(&mut self, cursors: &mut [Cursor<'_>]) -> Option<()> {
-        let shift = self.lanes.iter().map(|(_, width)| width.ilog2()).min()?;
-        self.taken.count = 0;
-        self.table.take(self.window.level, &self.loaded, cursors, &mut self.taken)?;
-        let mut waiting: Vec<_> = cursors.iter_mut().filter(|cursor| cursor.done < cursor.len).collect();
-        waiting.sort_by_key(|cursor| cursor.piece.offset);
-        let (mut waiting, mut active) = (waiting.into_iter().peekable(), Vec::new());
-        for start in (0..self.extent_len).step_by(WINDOW_BYTES as usize) {
-            let end = self.extent_len.min(start + WINDOW_BYTES);
-            active.extend(std::iter::from_fn(|| waiting.next_if(|cursor| cursor.piece.offset < end)));
-            if !active.is_empty() {
-                self.window.fill(&self.loaded, start..end, shift);
-            }
-            for cursor in &mut active {
-                let first = self.taken.count;
-                while let Some(runs) = cursor.next_runs(end) {
-                    cursor.sum += self.window.take(runs, &mut self.taken)?;
-                }
-                if first < self.taken.count {
-                    cursor.found.push(first..self.taken.count);
-                }
-            }
-            active.retain(|cursor| cursor.done < cursor.len);
-        }
-        (active.is_empty() && waiting.next().is_none()).then_some(())
-    }
-
-    /// Joins what a stencil's cursors have found in `cut`.
-    #[inline(always)]
-    fn collect(&mut self, cursors: &[Cursor<'_>]) {
-        let count = cursors.iter().flat_map(|cursor| &cursor.found).map(Range::len).sum();
-        self.cut.indices.resize(count, 0);
-        self.cut.steps.resize(count, 0);
-        let (mut at, mut first_lane) = (0, 0);
-        for cursor in cursors {
-            let shift = cursor.width.ilog2();
-            for (number, found) in cursor.found.iter().enumerate() {
-                if let Some(soon) = cursor.found.get(number + PREFETCH_WINDOWS) {
-                    let soon = self.taken.changes[soon.clone()].as_ptr().cast::<u8>();
-                    (0..PREFETCH_LINES).for_each(|line| prefetch(soon.wrapping_add(64 * line)));
-                }
-                let found = &self.taken.changes[found.clone()];
-                let (indices, steps) =
-                    (&mut self.cut.indices[at..][..found.len()], &mut self.cut.steps[at..][..found.len()]);
-                for index in 0..found.len() {
-                    indices[index] = first_lane + (found[index].offset() >> shift);
-                    steps[index] = found[index].step();
-                }
-                at += found.len();
-            }
-            first_lane += cursor.len >> shift;
-        }
-    }
 }
 
-impl<'a> Cursor<'a> {
-    fn new(width: u32, piece: &'a Piece) -> Self {
-        let (sum, column_sum) = Default::default();
-        Self { piece, width, len: piece.len() as u32, done: 0, sum, column_sum, found: Vec::new() }
-    }
+/// Whether these deltas together have enough changes to be cut as layers, whatever their sections' forms.
+fn is_layered<'a>(lanes: &Lanes, deltas: impl Iterator<Item = &'a Delta<'a>> + Clone) -> bool {
+    let mut chunks: Vec<_> = deltas.clone().flat_map(Delta::changed_chunks).collect();
+    chunks.sort_unstable_by_key(|chunk| chunk.start);
+    chunks.dedup();
+    let lanes: usize = chunks.iter().map(|chunk| lanes.lane_at(chunk.end) - lanes.lane_at(chunk.start)).sum();
+    deltas.map(Delta::changes).sum::<u64>() * LAYERS_ONE_IN > lanes as u64
+}
 
-    /// Advances over as many evenly spaced runs as lie before `end`, or else over a part of one run.
-    #[inline(always)]
-    fn next_runs(&mut self, end: u32) -> Option<Runs> {
-        if self.done == self.len {
-            return None;
-        }
-        let Piece { offset, run, ref loops } = *self.piece;
-        let (&(count, stride), outer) = loops.split_first().unwrap_or((&(1, 1), &[]));
-        let (within, index) = (self.done % run, self.done / run % count);
-        let (mut start, mut rest) = (offset + index * stride + within, self.done / run / count);
-        for &(count, stride) in outer {
-            start += rest % count * stride;
-            rest /= count;
-        }
-        let room = end.checked_sub(start).filter(|&room| room > 0)?;
-        let runs = if within > 0 || room < run {
-            Runs { start, len: room.min(run - within), count: 1, stride, packed: self.done }
-        } else {
-            let count = (count - index).min((room - run) / stride + 1);
-            Runs { start, len: run, count, stride, packed: self.done }
-        };
-        self.done += runs.count * runs.len;
-        Some(runs)
+fn decode(codec: &mut SectionCodec, delta: &Delta<'_>, out: &mut Decoded) -> Result<()> {
+    if is_layered(delta.lanes(), std::iter::once(delta)) {
+        return delta.decode_as_layers(codec, out);
     }
+    out.clear();
+    delta.decode_as_list(codec, &mut out.list)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::{Lanes, changes};
+    use super::{lists::WINDOW_BYTES, *};
+    use crate::{
+        changes::{self},
+        kernel::vectors::Level,
+    };
 
+    /// The changes are cut as a list, as a layer and a list, and as layers. Two deltas are merged as well.
     #[test]
     fn every_level_gives_the_same_cut() {
         let (old, mut random) = (vec![0x80; 3 * WINDOW_BYTES as usize], fastrand::Rng::with_seed(1));
-        let mut new = old.clone();
-        (0..old.len() / 30).for_each(|_| new[random.usize(..old.len())] = random.u8(..));
-        let delta = changes::encode(&Lanes::uniform(2, old.len()), &old, &new).unwrap();
         let mut stencil = Stencil::default();
         stencil.gathers[1].push(Piece::new(10, &[700, 66], &[1000, 1]));
         stencil.gathers[1].push(Piece::new(100, &[700, 800], &[1000, 1]));
-        let cuts: Vec<_> = Level::all()
-            .map(|level| {
+        for (one_in, hops) in [(200, 1), (200, 2), (30, 1), (30, 2), (2, 1), (2, 2)] {
+            let mut new = old.clone();
+            (0..old.len() / one_in).for_each(|_| new[random.usize(..old.len())] = random.u8(0x70..0x90));
+            let delta = changes::encode(&Lanes::uniform(2, old.len()), &old, &new).unwrap();
+            let path = vec![(Delta::parse(&delta).unwrap(), Hash::default(), Hash::default()); hops];
+            let cut = |level| {
                 let (mut cutter, mut cut) = (Cutter::default(), Vec::new());
-                cutter.window.level = level;
-                cutter.load(&Delta::parse(&delta).unwrap()).unwrap();
+                (cutter.codec, cutter.lists.window.level) = (SectionCodec::at_level(level), level);
+                cutter.load_path(&path).unwrap();
                 cutter.cut(&stencil, &mut cut).unwrap();
                 cut
-            })
-            .collect();
-        assert!(cuts.iter().all(|cut| cut.len() > 1000 && *cut == cuts[0]));
+            };
+            let cuts: Vec<_> = Level::all().map(cut).collect();
+            assert!(
+                cuts.iter().all(|cut| cut.len() > 1000 && *cut == cuts[0]),
+                "one in {one_in}, {hops} hops"
+            );
+        }
     }
 
     /// Columns that tile rows, leave gaps or overlap, between lanes of other widths.
@@ -262,23 +240,30 @@ mod tests {
     #[test]
     fn tables_give_the_same_cuts_as_windows() {
         const BYTES: u32 = 40_000;
-        let lanes = Lanes::from_runs([4, 2, 1].map(|width| (width, BYTES as usize)));
+        // With these unchanged bytes at the end, the changes are few enough to be cut as a list.
+        const FROZEN_BYTES: usize = 200_000;
+        let runs = [4, 2, 1].map(|width| (width, BYTES as usize));
+        let lanes = Lanes::from_runs(runs.into_iter().chain([(1, FROZEN_BYTES)]));
         for (seed, level) in (0..20).flat_map(|seed| Level::all().map(move |level| (seed, level))) {
             let (mut random, mut old) = (fastrand::Rng::with_seed(seed), vec![0; 3 * BYTES as usize]);
             random.fill(&mut old);
             let mut new = old.clone();
             (0..old.len() / 25).for_each(|_| new[random.usize(..old.len())] = random.u8(..));
+            [&mut old, &mut new].into_iter().for_each(|state| state.extend([0; FROZEN_BYTES]));
             let mut cutter = Cutter::default();
-            cutter.window.level = level;
+            (cutter.codec, cutter.lists.window.level) = (SectionCodec::at_level(level), level);
             cutter.load(&Delta::parse(&changes::encode(&lanes, &old, &new).unwrap()).unwrap()).unwrap();
             for (width, start) in [(4, 0), (2, BYTES), (1, 2 * BYTES)] {
                 let (stencils, mut all) = (random_columns(&mut random, width, start..start + BYTES), vec![]);
                 let places = cutter.cut_all(&Vec::from_iter(&stencils), &mut all).unwrap();
-                assert!(cutter.table.take_use(), "seed {seed} made no table");
+                assert!(cutter.lists.table.take_use(), "seed {seed} made no table");
                 for (stencil, place) in stencils.iter().zip(places) {
                     let mut alone = Vec::new();
                     cutter.cut(stencil, &mut alone).unwrap();
-                    assert!(!cutter.table.take_use() && alone == all[place], "seed {seed}, {stencil:?}");
+                    assert!(
+                        !cutter.lists.table.take_use() && alone == all[place],
+                        "seed {seed}, {stencil:?}"
+                    );
                 }
             }
         }

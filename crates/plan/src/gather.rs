@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::{
     MAX_DIMS, MAX_PARCEL_BYTES,
-    kernel::{Axis, Element, Nest},
+    kernel::{Boxes, Buffer},
 };
 
 /// A tensor's axes, and one for the member.
@@ -54,6 +54,13 @@ impl Piece {
         reach.fold(u64::from(self.offset) + u64::from(self.run), u64::saturating_add)
     }
 
+    /// The counts and strides of its loops once it is packed.
+    pub fn packed_loops(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.loops.iter().scan(u64::from(self.run), |len, &(count, _)| {
+            Some((count.into(), std::mem::replace(len, *len * u64::from(count))))
+        })
+    }
+
     /// Packs what `source` has of it, halving it until each part is all inside or all outside.
     fn pack(&self, source: &[u8], source_start: usize, to: &mut [u8]) {
         assert_eq!(to.len() as u64, self.len());
@@ -66,15 +73,11 @@ impl Piece {
         match self.loops.iter().rposition(|&(count, _)| count > 1) {
             None => to[inside.start - start..inside.end - start].copy_from_slice(from),
             Some(_) if inside == (start..end) => {
-                let mut packed_stride = self.run as isize;
-                let axis = |&(count, stride): &(u32, u32)| {
-                    let axis = Axis { count: count as usize, from: stride as isize, to: packed_stride };
-                    packed_stride *= count as isize;
-                    axis
-                };
-                let nest = Nest::new(Element::Bytes(self.run as usize), self.loops.iter().map(axis));
-                // SAFETY: `from` runs from the piece's first byte to its last, and `to` has its packed length.
-                unsafe { nest.copy(from.as_ptr(), to.as_mut_ptr()) };
+                let loops = self.loops.iter().map(|&(count, stride)| (count.into(), stride.into()));
+                let (run, start) = (self.run as usize, || [0].into_iter());
+                let from = Boxes::in_buffer(Buffer::of(from), run, loops, start(), [0]);
+                Boxes::in_buffer(Buffer::of_mut(to), run, self.packed_loops(), start(), [0])
+                    .fill_one_from(&from);
             }
             Some(outermost) => {
                 let ((count, stride), mut first, mut second) =

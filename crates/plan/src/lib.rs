@@ -11,52 +11,87 @@
 //! Tensors that are cut and held alike are planned together, as one array with an extra axis. So sizes and
 //! times follow tensors + ranks × kinds of tensor, and not tensors × ranks.
 
+#![deny(unsafe_code)]
+#![allow(clippy::needless_range_loop, reason = "`kernel::vectors` says why its users index, and don't zip")]
+
+#[forbid(unsafe_code)]
 mod apply;
-mod arrays;
-mod cast;
+#[forbid(unsafe_code)]
 pub mod changes;
+#[forbid(unsafe_code)]
 mod class;
+#[forbid(unsafe_code)]
 mod codec;
+#[forbid(unsafe_code)]
 mod cut;
+#[forbid(unsafe_code)]
 mod cutter;
+#[forbid(unsafe_code)]
 mod declaration;
+#[forbid(unsafe_code)]
 mod demand;
+#[forbid(unsafe_code)]
 mod divisor;
+#[forbid(unsafe_code)]
 mod dtype;
+#[forbid(unsafe_code)]
 mod gather;
+#[expect(unsafe_code, reason = "it is the one place for that")]
 mod kernel;
+#[forbid(unsafe_code)]
 mod layout;
+#[forbid(unsafe_code)]
 mod limits;
+#[forbid(unsafe_code)]
 mod names;
+#[forbid(unsafe_code)]
 mod outline;
+#[forbid(unsafe_code)]
 mod overlap;
+#[forbid(unsafe_code)]
+mod owners;
+#[forbid(unsafe_code)]
 mod patch;
+#[forbid(unsafe_code)]
 mod plan;
+#[forbid(unsafe_code)]
 mod region;
+#[forbid(unsafe_code)]
 mod replicas;
+#[forbid(unsafe_code)]
 mod seal;
+#[forbid(unsafe_code)]
 mod selection;
+#[forbid(unsafe_code)]
 mod shard;
+#[forbid(unsafe_code)]
 mod slab;
+#[forbid(unsafe_code)]
 mod snapshot;
+#[forbid(unsafe_code)]
 mod stencil;
+#[forbid(unsafe_code)]
 mod sums;
+#[forbid(unsafe_code)]
 mod sweep;
+#[forbid(unsafe_code)]
 mod tiling;
+#[forbid(unsafe_code)]
 mod transfer;
+#[forbid(unsafe_code)]
 mod view;
 
 pub use apply::ApplyPlan;
-pub use arrays::{Destinations, RawArray, Sources};
 pub use changes::{Delta, Lanes};
 pub use cutter::Cutter;
 pub use declaration::Declaration;
 pub use demand::Demand;
 pub use dtype::DType;
 pub use gather::Gather;
-pub use kernel::copy_past_cache;
+pub use kernel::{Destinations, RawArray, Sources, copy_past_cache};
 pub use layout::{ExtentInfo, Layout, TensorInfo};
 pub use limits::*;
+pub use owners::{Fleet, MAX_OWNED_BYTES, Ownership, Profile, Twins};
 pub use patch::{PatchPlan, PieceWriter};
 pub use plan::{Parcel, Plan};
 pub use replicas::ReplicaSums;

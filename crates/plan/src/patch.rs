@@ -1,26 +1,30 @@
 //! The reader's side of deltas: checking its arrays, and patching them in place.
 
 mod keys;
-mod memory;
 mod parts;
-mod placing;
+#[cfg(test)]
+mod tests;
+mod writer;
 
 use std::{cell::RefCell, ops::Range, sync::Arc};
 
 use reshard_base::{Error, Hash, Result};
 
+pub use self::writer::PieceWriter;
 use self::{
     keys::BoxKeys,
-    memory::{Boxes, Home},
     parts::{Holder, Holders, Part},
+    writer::Home,
 };
 use crate::{
     Destinations, Layout, Plan, Stencil, Sum, View,
-    arrays::Arrays,
-    changes::{Changes, ListCodec, vectors::Level},
+    changes::{Decoded, SectionCodec},
     cut,
-    sums::{Corner, Summer},
-    transfer::Forms,
+    kernel::{
+        Forms, Summer,
+        vectors::{Level, Vectors, with_vectors},
+    },
+    sums::{DigitKeys, Key},
 };
 
 /// How one view's memory is checked and patched. A *piece* is what the view takes of one extent.
@@ -33,6 +37,7 @@ pub struct PatchPlan {
     holders: Vec<Holder>,
     extents: Vec<u32>,
     pieces: Vec<Piece>,
+    memory_order: Vec<usize>,
     bytes: u64,
 }
 
@@ -47,12 +52,11 @@ struct Piece {
 /// The memory that a thread reuses from one piece to the next.
 #[derive(Default)]
 struct Scratch {
-    level: Level,
-    codec: ListCodec,
-    changes: Changes,
+    codec: SectionCodec,
+    changes: Decoded,
     keys: BoxKeys,
+    digit_keys: DigitKeys,
     summer: Summer,
-    corners: Vec<Corner>,
 }
 
 thread_local! {
@@ -91,14 +95,24 @@ impl PatchPlan {
             parts: holders.parts(plan, staged.clone(), layout.extent(extent).offset),
             staged,
         };
-        let pieces = plan.extents().map(piece).collect();
+        let pieces: Vec<_> = plan.extents().map(piece).collect();
+        let mut memory_order = Vec::from_iter(0..pieces.len());
+        if forms.is_some() {
+            memory_order
+                .sort_by_cached_key(|&piece| pieces[piece].parts.first().map(|it| it.corner(&holders.all)));
+        }
         let extents = plan.extents().map(|(extent, _)| extent).collect();
-        Self { forms, holders: holders.all, extents, pieces, bytes: plan.bytes() }
+        Self { forms, holders: holders.all, extents, pieces, memory_order, bytes: plan.bytes() }
     }
 
     /// The extent of each piece, in order.
     pub fn extents(&self) -> &[u32] {
         &self.extents
+    }
+
+    /// The pieces, in the order in which they begin in the destinations.
+    pub fn memory_order(&self) -> &[usize] {
+        &self.memory_order
     }
 
     /// What a piece takes of its extent.
@@ -115,7 +129,7 @@ impl PatchPlan {
     pub fn check(&self, destinations: &Destinations<'_>) -> Result<()> {
         match &self.forms {
             Some(forms) => forms.check(&destinations.0),
-            None => destinations.0.check_buffer(self.bytes),
+            None => destinations.buffer(self.bytes).map(drop),
         }
     }
 
@@ -124,16 +138,15 @@ impl PatchPlan {
     /// # Panics
     /// If they don't pass [`PatchPlan::check`] for that piece.
     pub fn sum(&self, piece: usize, destinations: &Destinations<'_>) -> Sum {
-        let (piece, arrays) = (&self.pieces[piece], &destinations.0);
-        let checked = match &self.forms {
-            Some(forms) => {
-                let mut holders = piece.parts.iter().flat_map(|part| &self.holders[part.holders.clone()]);
-                holders.try_for_each(|holder| arrays.check(holder.shard as usize, forms.get(holder.shard)))
+        let piece = &self.pieces[piece];
+        let home = match &self.forms {
+            Some(forms) => Home::Arrays(destinations.held(forms)),
+            None => {
+                let mirror = destinations.buffer(self.bytes).expect("the destinations fit the plan");
+                Home::Packed(mirror, piece.staged.start)
             }
-            None => arrays.check_buffer(self.bytes),
         };
-        checked.expect("the destinations fit the plan");
-        PieceWriter { plan: self, piece, arrays }.sum()
+        PieceWriter { plan: self, piece, home }.sum()
     }
 
     /// Checks that a cut's changes, at the places where a patch would put them, add up to the store's value.
@@ -154,11 +167,13 @@ impl PatchPlan {
     ) -> Result<Sum> {
         let (mut promised, mut placed) = (Sum::of_digest(from) - Sum::of_digest(to), Sum::default());
         for cut in cuts {
-            SCRATCH.with_borrow_mut(|Scratch { level, codec, changes, keys, .. }| {
-                promised += cut::read(*level, codec, cut.as_ref(), self.stencil(piece), changes)?;
-                for part in self.pieces[piece].parts.iter().filter(|_| !changes.is_empty()) {
-                    placed += keys.sum(*level, part, &self.holders[part.holders.clone()], changes);
+            SCRATCH.with_borrow_mut(|Scratch { codec, changes, keys, digit_keys, .. }| {
+                promised += cut::read(codec, cut.as_ref(), self.stencil(piece), changes)?;
+                let (level, list) = (codec.lists.level, &changes.list);
+                for part in self.pieces[piece].parts.iter().filter(|_| !list.is_empty()) {
+                    placed += keys.sum(level, part, &self.holders[part.holders.clone()], list);
                 }
+                placed += sum_layers(level, digit_keys, changes, self.stencil(piece));
                 Ok::<_, Error>(())
             })?;
         }
@@ -174,79 +189,31 @@ impl PatchPlan {
     /// Divides the destinations into one writer for each piece, in order. Threads may share them out.
     pub fn writers<'a>(&'a self, destinations: &'a mut Destinations<'_>) -> Result<Vec<PieceWriter<'a>>> {
         self.check(destinations)?;
-        let arrays = &destinations.0;
-        Ok(self.pieces.iter().map(|piece| PieceWriter { plan: self, piece, arrays }).collect())
-    }
-}
-
-/// The only access to one piece's elements in the destinations.
-#[derive(Debug)]
-pub struct PieceWriter<'a> {
-    plan: &'a PatchPlan,
-    piece: &'a Piece,
-    /// They fit the plan. Pieces share no element, so each writer may write its own.
-    arrays: &'a Arrays,
-}
-
-impl PieceWriter<'_> {
-    /// The sum of the piece as it is now.
-    pub fn sum(&self) -> Sum {
-        let mut sum = Sum::default();
-        SCRATCH.with_borrow_mut(|Scratch { summer, corners, .. }| {
-            // SAFETY: the boxes lie in the destinations, and nothing writes this piece while it is borrowed.
-            self.for_boxes(corners, |boxes| sum += unsafe { boxes.sum(summer) });
-        });
-        sum
-    }
-
-    /// Adds a cut's steps to the elements.
-    ///
-    /// # Panics
-    /// If the cut can't be decoded, which [`PatchPlan::verify`] rules out. It then writes nothing.
-    pub fn patch(&mut self, cut: &[u8]) {
-        self.add(cut, false);
-    }
-
-    /// Undoes [`PieceWriter::patch`], whatever the elements were.
-    pub fn unpatch(&mut self, cut: &[u8]) {
-        self.add(cut, true);
-    }
-
-    fn add(&mut self, cut: &[u8], is_undoing: bool) {
-        SCRATCH.with_borrow_mut(|Scratch { codec, changes, corners, level, .. }| {
-            cut::read(*level, codec, cut, &self.piece.stencil, changes).expect("the cut was verified");
-            if is_undoing {
-                changes.steps.iter_mut().for_each(|step| *step = -*step);
-            }
-            if !changes.is_empty() {
-                // SAFETY: the boxes lie in the destinations, this writer is borrowed exclusively, and a cut can
-                // name only whole lanes.
-                self.for_boxes(corners, |boxes| unsafe { boxes.patch(*level, changes) });
-            }
-        });
-    }
-
-    /// Replaces the piece by its packed bytes.
-    ///
-    /// # Panics
-    /// If they don't have the stencil's length. It then writes nothing.
-    pub fn write(&mut self, packed: &[u8]) {
-        assert_eq!(
-            packed.len() as u64,
-            self.piece.stencil.bytes(),
-            "the bytes must have the stencil's length"
-        );
-        // SAFETY: the boxes lie in the destinations, and this writer is borrowed exclusively.
-        self.for_boxes(&mut Vec::new(), |boxes| unsafe { boxes.write(packed) });
-    }
-
-    fn for_boxes(&self, corners: &mut Vec<Corner>, mut visit: impl FnMut(Boxes<'_>)) {
-        let home = match &self.plan.forms {
-            Some(forms) => Home::Arrays(forms, self.arrays),
-            None => Home::Mirror(self.arrays.get(0).0.wrapping_add(self.piece.staged.start as usize)),
+        let home = match &self.forms {
+            Some(forms) => Home::Arrays(destinations.held_mut(forms)),
+            None => Home::Packed(destinations.buffer_mut(self.bytes)?, 0),
         };
-        for part in &self.piece.parts {
-            home.for_boxes(part, &self.plan.holders[part.holders.clone()], corners, &mut visit);
-        }
+        let writer = |piece: &'a Piece| match home {
+            Home::Arrays(_) => PieceWriter { plan: self, piece, home },
+            Home::Packed(mirror, _) => {
+                PieceWriter { plan: self, piece, home: Home::Packed(mirror, piece.staged.start) }
+            }
+        };
+        Ok(self.pieces.iter().map(writer).collect())
     }
+}
+
+/// What a cut's layers add to its stencil's sum.
+fn sum_layers(level: Level, keys: &mut DigitKeys, cut: &Decoded, stencil: &Stencil) -> Sum {
+    let mut sum = Sum::default();
+    for (layer, number) in cut.layers().iter().zip(0..) {
+        let (layer, mut own) = (layer.indexed(), Sum::default());
+        stencil.tiles(false).for_each(|tile| {
+            if layer.rank(tile.packed) < layer.rank(tile.packed + tile.rows * tile.len) {
+                own += with_vectors!(level, |vectors| keys.sum_cut(vectors, layer, tile));
+            }
+        });
+        sum += own * Key::at(number);
+    }
+    sum
 }

@@ -13,7 +13,7 @@ use crate::{
     stencil::WIDTHS,
 };
 
-/// Enough parcels to deal out evenly among a cohort, unless that would make them too small to move in bulk.
+/// Enough parcels to deal out evenly among twins, unless that would make them too small to move in bulk.
 const WANTED_PARCELS: u64 = 512;
 const MIN_PARCEL_BYTES: u64 = 64 << 10;
 

@@ -5,8 +5,9 @@ use reshard_base::{Checksum, Hash, Result, checksum, encode};
 use crate::{
     DType, Sources,
     class::Replica,
+    kernel::{Forms, Held},
     region,
-    transfer::{Batch, Bundle, Direction, Forms, Member, Transfer},
+    transfer::{Batch, Bundle, Member},
 };
 
 /// A box that needs packing for its checksum goes through a buffer that stays in the cache.
@@ -73,8 +74,7 @@ impl Replicas {
             return Ok(sums);
         }
         forms.check(&sources.0)?;
-        let transfer = Transfer::new(forms, &sources.0, Direction::Pack);
-        let mut summer = Summer { forms, sources, snapshot, transfer, buffer: Vec::new() };
+        let mut summer = Summer { arrays: sources.held(forms), snapshot, buffer: Vec::new() };
         for cell in &self.0 {
             let start = sums.boxes.len();
             sums.boxes.extend(cell.shards.iter().map(|shared| summer.sum(shared) as u32));
@@ -89,23 +89,20 @@ impl Replicas {
 
 /// Checksums the stored form of boxes, from arrays that have passed [`Forms::check`].
 struct Summer<'a> {
-    forms: &'a Forms,
-    sources: &'a Sources<'a>,
+    arrays: Held<'a>,
     snapshot: &'a [&'a [u8]],
-    transfer: Transfer<'a>,
     buffer: Vec<u8>,
 }
 
 impl Summer<'_> {
     /// A box is copied only if its stored form exists nowhere yet.
     fn sum(&mut self, &Shared { shard, stored_dtype, packed }: &Shared) -> u64 {
-        let form = self.forms.get(shard);
+        let form = self.arrays.forms.get(shard);
         let len = (form.size.iter().product::<u64>() * stored_dtype.bytes()) as usize;
         if let Some(start) = packed {
             return self.sum_of_snapshot(start as usize, len);
         }
-        // SAFETY: the array has been checked against this form, and no shared box is empty.
-        match unsafe { self.sources.row_major(shard, form) } {
+        match self.arrays.row_major(shard) {
             Some(bytes) if form.dtype == stored_dtype => checksum(bytes),
             _ => self.pack_and_sum(shard, stored_dtype),
         }
@@ -125,7 +122,7 @@ impl Summer<'_> {
     fn pack_and_sum(&mut self, shard: u32, stored_dtype: DType) -> u64 {
         self.buffer.resize(SUM_BUFFER_BYTES as usize, 0);
         // The extra axis gives a scalar one to be split along.
-        let mut size = self.forms.get(shard).size.clone();
+        let mut size = self.arrays.forms.get(shard).size.clone();
         size.insert(0, 1);
         let (elements, step) = (size.iter().product(), SUM_BUFFER_BYTES / stored_dtype.bytes());
         let bundle = Bundle { stored_dtype, members: vec![Member { position: 0, shard }], batches: vec![] };
@@ -133,8 +130,7 @@ impl Summer<'_> {
         for start in (0..elements).step_by(step as usize) {
             region::split_range(&size, start..(start + step).min(elements), |origin, size| {
                 let batch = Batch::dense(1, &origin[1..], &size[1..], stored_dtype, 0);
-                // SAFETY: the box is part of the array, and has no more elements than the buffer holds.
-                unsafe { self.transfer.run(&bundle, &batch, self.buffer.as_mut_ptr()) };
+                bundle.pack(&batch, self.arrays, &mut self.buffer);
                 sum.update(&self.buffer[..batch.cut.position_stride as usize]);
             });
         }

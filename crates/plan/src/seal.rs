@@ -45,6 +45,15 @@ enum Entry<'a> {
 const WANTED_EXTENTS: u64 = 32;
 /// Smaller extents aren't worth a sync each.
 const MIN_EXTENT_BYTES: u64 = 2 << 20;
+/// But a job with many writers has many reader hosts, and each needs several extents to own. So for each this many
+/// writers it gets as many extents again, which may be that much smaller, up to the second number of times.
+const WRITERS_PER_MULTIPLE: u64 = 8;
+const MAX_MULTIPLE: u64 = 4;
+
+fn wanted_extent_bytes(model_bytes: u64, writers: usize) -> u64 {
+    let multiple = (writers as u64 / WRITERS_PER_MULTIPLE).clamp(1, MAX_MULTIPLE);
+    ((model_bytes / WANTED_EXTENTS).max(MIN_EXTENT_BYTES) / multiple).next_power_of_two()
+}
 
 /// Every name, with the first rank that gave it.
 type Entries<'a> = OrderedMap<&'a str, (Entry<'a>, u32)>;
@@ -89,7 +98,7 @@ pub(crate) fn seal(ranks: &[Declaration], extent_bytes: u64) -> Result<LayoutRec
     balance(&mut classes, ranks.len());
     let model_bytes = classes.iter().flat_map(Class::block_bytes).fold(0, u64::saturating_add);
     let extent_bytes = match model_bytes > MIN_EXTENT_BYTES {
-        true => extent_bytes.min((model_bytes / WANTED_EXTENTS).max(MIN_EXTENT_BYTES).next_power_of_two()),
+        true => extent_bytes.min(wanted_extent_bytes(model_bytes, ranks.len())),
         false => extent_bytes,
     };
     let classes = classes.iter().map(Class::encode).collect();

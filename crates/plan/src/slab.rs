@@ -6,7 +6,7 @@ use reshard_base::{Error, Result};
 
 use crate::{
     Layout, Plan,
-    kernel::{Axis, Element, Nest, Offsets, Pointers},
+    kernel::{Boxes, Buffer},
     region::{self, Region, Span},
     selection::Take,
 };
@@ -67,35 +67,35 @@ impl Plan {
     /// Fills the start of `out` with this plan's bytes, from the staging buffer of a plan that covers it.
     /// On an error, `out` may be partly written.
     pub fn repack(&self, layout: &Layout, from: &Plan, staged: &[u8], out: &mut [u8]) -> Result<()> {
-        let copied = self.repack_window(layout, from, 0..from.bytes(), staged, out)?;
+        let copied = self.repack_window(layout, from, (0..from.bytes(), staged), (0..self.bytes(), out))?;
         if copied != self.bytes() {
             return Err(Error::invalid("the view is not all staged"));
         }
         Ok(())
     }
 
-    /// [`Plan::repack`] from one window of that buffer, which `staged` starts with. The window must start and end
-    /// between parcels. It returns how many bytes it has written.
+    /// [`Plan::repack`] from one window of that buffer, which `staged` starts with, into the `wanted` ones of this
+    /// plan's bytes, which `out` starts with. The window must start and end between parcels, and `wanted` between
+    /// extents. It returns how many bytes it has written.
     pub fn repack_window(
         &self,
         layout: &Layout,
         from: &Plan,
-        window: Range<u64>,
-        staged: &[u8],
-        out: &mut [u8],
+        (window, staged): (Range<u64>, &[u8]),
+        (wanted, out): (Range<u64>, &mut [u8]),
     ) -> Result<u64> {
         if self.layout != layout.hash() || from.layout != layout.hash() {
             return Err(Error::invalid("a plan was made for another layout"));
         }
-        for (len, needed) in
-            [(staged.len(), window.end.saturating_sub(window.start)), (out.len(), self.bytes())]
-        {
+        for (len, range) in [(staged.len(), &window), (out.len(), &wanted)] {
+            let needed = range.end.saturating_sub(range.start);
             if (len as u64) < needed {
                 return Err(Error::invalid(format!("a staging buffer has {len} of {needed} bytes")));
             }
         }
-        let source = staged.as_ptr().wrapping_sub(window.start as usize);
-        let (mut our_extents, mut copied) = (self.extents().peekable(), 0);
+        let (source, target) = ((Buffer::of(staged), window.start), (Buffer::of_mut(out), wanted.start));
+        let is_wanted = |(_, ours): &(u32, Range<u64>)| wanted.start <= ours.start && ours.end <= wanted.end;
+        let (mut our_extents, mut copied) = (self.extents().filter(is_wanted).peekable(), 0);
         for (extent, theirs) in from.extents() {
             while our_extents.next_if(|&(other, _)| other < extent).is_some() {}
             let Some((_, ours)) = our_extents.next_if(|&(other, _)| other == extent) else { continue };
@@ -114,8 +114,7 @@ impl Plan {
                 let block = to.take.block_offset;
                 let first = theirs.partition_point(|slab| slab.take.block_offset < block);
                 for from in theirs[first..].iter().take_while(|slab| slab.take.block_offset == block) {
-                    // SAFETY: one slab lies in the window and the other in `out`, which is borrowed exclusively.
-                    copied += unsafe { copy_common(from, &to, source, out.as_mut_ptr()) };
+                    copied += copy_common(from, &to, source, target);
                 }
             }
         }
@@ -124,31 +123,20 @@ impl Plan {
 }
 
 /// Copies the elements that two slabs of one block have in common, and returns their bytes.
-///
-/// # Safety
-/// Each slab must lie within its buffer. The target must be writable, and not in use by anything else.
-unsafe fn copy_common(from: &Slab<'_>, to: &Slab<'_>, source: *const u8, target: *mut u8) -> u64 {
+/// Each buffer comes with where it starts among its plan's bytes.
+fn copy_common(from: &Slab<'_>, to: &Slab<'_>, source: (Buffer<'_>, u64), target: (Buffer<'_>, u64)) -> u64 {
     let Some(common) = from.region.intersect(&to.region) else { return 0 };
-    let ((from_strides, from_start), (to_strides, to_start)) = (from.locate(&common), to.locate(&common));
-    let (from_box, to_box) = (from.box_bytes(), to.box_bytes());
-    let start = |(member, number): (&u32, u64)| {
-        let theirs = from.members.binary_search(member).ok()? as u64;
-        Some(Pointers {
-            from: source.wrapping_add((from_start + theirs * from_box) as usize),
-            to: target.wrapping_add((to_start + number * to_box) as usize),
-        })
-    };
-    let starts: Vec<_> = to.members.iter().zip(0..).filter_map(start).collect();
-    if starts.is_empty() {
+    let number = |(member, ours): (&u32, u64)| Some([from.members.binary_search(member).ok()? as u64, ours]);
+    let numbers: Vec<_> = to.members.iter().zip(0..).filter_map(number).collect();
+    if numbers.is_empty() {
         return 0;
     }
-    let axis = |axis: usize| Axis {
-        count: common.0[axis].len() as usize,
-        from: from_strides[axis] as isize,
-        to: to_strides[axis] as isize,
+    let boxes = |side: usize, slab: &Slab<'_>, (buffer, buffer_start): (_, u64)| {
+        let ((strides, start), box_bytes) = (slab.locate(&common), slab.box_bytes());
+        let axes = (0..common.dims()).rev().map(|axis| (common.0[axis].len(), strides[axis]));
+        let starts = numbers.iter().map(|numbers| start + numbers[side] * box_bytes - buffer_start);
+        Boxes::in_buffer(buffer, slab.take.element_bytes as usize, axes, starts, [0])
     };
-    let nest = Nest::new(Element::Bytes(to.take.element_bytes as usize), (0..common.dims()).rev().map(axis));
-    // SAFETY: the loops reach only elements that are in both slabs.
-    unsafe { nest.copy_many(&starts, &mut vec![Offsets { from: 0, to: 0 }]) };
-    starts.len() as u64 * common.volume() * to.take.element_bytes
+    boxes(1, to, target).fill_from(&boxes(0, from, source), None);
+    numbers.len() as u64 * common.volume() * to.take.element_bytes
 }

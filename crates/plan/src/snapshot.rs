@@ -8,11 +8,12 @@ pub use update::Updated;
 use crate::{
     Layout, Shard, Sources,
     codec::OrderedMap,
+    kernel::Forms,
     layout::Slot,
     region::Dims,
     replicas::{ReplicaSums, Replicas, Shared},
     shard,
-    transfer::{self, Batch, Bundle, Direction, Forms, Member, Transfer},
+    transfer::{self, Batch, Bundle, Member},
 };
 
 /// How one rank's arrays become its snapshot: the bytes of its extents, end to end.
@@ -98,10 +99,8 @@ impl SnapshotPlan {
             return Err(Error::invalid(format!("a snapshot of {} bytes doesn't fit in {len}", self.bytes)));
         }
         self.forms.check(&sources.0)?;
-        let mut transfer = Transfer::new(&self.forms, &sources.0, Direction::Pack);
         for (bundle, batch) in transfer::batches(&self.bundles) {
-            // SAFETY: each box is a whole array, and part of one of this rank's blocks, which end by `bytes`.
-            unsafe { transfer.run(bundle, batch, snapshot.as_mut_ptr()) };
+            bundle.pack(batch, sources.held(&self.forms), snapshot);
         }
         Ok(())
     }

@@ -4,16 +4,43 @@ use std::ops::Range;
 
 use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::{
     Gather, MAX_EXTENT_BYTES, Sum,
     gather::Piece,
-    sums::{Corner, Stride, Summer},
+    kernel::{
+        Boxes, Buffer, Summer,
+        vectors::{GROUP, MAX_MULTIPLIED},
+    },
 };
 
 /// The bytes in a lane, in the order in which lanes lie in an extent.
 pub(crate) const WIDTHS: [u32; 3] = [4, 2, 1];
+
+/// The most lanes in a [`Tile`]. Their keys then stay in the first-level cache.
+pub(crate) const TILE_LANES: usize = MAX_MULTIPLIED * GROUP;
+
+/// Evenly spaced rows of an extent's lanes, which are adjacent in a stencil's packed order.
+#[derive(Clone, Copy)]
+pub(crate) struct Tile {
+    /// The bytes in a lane.
+    pub width: u32,
+    /// Where the first row starts in the extent, and the bytes from there to the next.
+    pub offset: u32,
+    pub stride: u32,
+    pub rows: usize,
+    /// The lanes in a row, and the number of the first lane in the packed order.
+    pub len: usize,
+    pub packed: usize,
+}
+
+impl Tile {
+    /// The extent's lanes from one row to the next.
+    #[inline(always)]
+    pub fn lane_stride(self) -> usize {
+        (self.stride >> self.width.ilog2()) as usize
+    }
+}
 
 /// The elements that a view takes of one extent, in their packed order. It travels to stores.
 ///
@@ -74,18 +101,28 @@ impl Stencil {
         assert_eq!(packed.len() as u64, self.bytes(), "the bytes must have the stencil's length");
         let (mut summer, mut sum, mut at) = (Summer::default(), Sum::default(), 0);
         for (_, piece) in self.pieces() {
-            let mut len = piece.run as usize;
-            let mut strides = SmallVec::<[Stride; 4]>::new();
-            for &(count, extent) in &piece.loops {
-                strides.push(Stride { count, memory: len as isize, extent });
-                len *= count as usize;
-            }
-            let corner = Corner { memory: packed[at..at + len].as_ptr(), extent: piece.offset };
-            // SAFETY: the strides reach exactly the `len` bytes that were just sliced.
-            sum += unsafe { summer.sum(piece.run, &mut strides, &[corner]) };
-            at += len;
+            let (run, loops) = (piece.run as usize, piece.packed_loops());
+            let boxes = Boxes::in_buffer(Buffer::of(packed), run, loops, [at].into_iter(), [0]);
+            sum +=
+                summer.sum(&boxes, piece.loops.iter().map(|&(_, stride)| stride), [piece.offset].into_iter());
+            at += piece.len();
         }
         sum
+    }
+
+    /// All of its lanes, in packed order. With `is_padded`, a row counts as whole groups.
+    pub(crate) fn tiles(&self, is_padded: bool) -> impl Iterator<Item = Tile> {
+        let mut packed = 0;
+        let tiles = self.pieces().flat_map(move |(width, piece)| piece.tiles(width, is_padded));
+        tiles.map(move |tile| {
+            packed += tile.rows * tile.len;
+            Tile { packed: packed - tile.rows * tile.len, ..tile }
+        })
+    }
+
+    /// The number of its lanes.
+    pub(crate) fn lanes(&self) -> usize {
+        self.sections().map(|section| section.lanes as usize).sum()
     }
 
     /// Each piece with the width of its lanes, in packed order.
@@ -96,6 +133,29 @@ impl Stencil {
 }
 
 impl Piece {
+    /// Its tiles, which don't know their places in the packed order yet.
+    fn tiles(&self, width: u32, is_padded: bool) -> impl Iterator<Item = Tile> {
+        let (&(count, stride), outer) = self.loops.split_first().unwrap_or((&(1, 0), &[]));
+        let (count, run) = (count as usize, (self.run / width) as usize);
+        let max_rows = (TILE_LANES / if is_padded { run.next_multiple_of(GROUP) } else { run }).max(1);
+        (0..outer.iter().map(|&(count, _)| count).product()).flat_map(move |mut rest: u32| {
+            let (mut corner, mut row, mut first) = (self.offset, 0, 0);
+            for &(count, stride) in outer {
+                corner += rest % count * stride;
+                rest /= count;
+            }
+            std::iter::from_fn(move || {
+                if row == count {
+                    return None;
+                }
+                let (rows, len) = (max_rows.min(count - row), TILE_LANES.min(run - first));
+                let offset = corner + row as u32 * stride + first as u32 * width;
+                (row, first) = if first + len == run { (row + rows, 0) } else { (row, first + len) };
+                Some(Tile { width, offset, stride, rows, len, packed: 0 })
+            })
+        })
+    }
+
     /// Whether its runs are whole lanes, and lie one after another.
     fn is_box_of(&self, width: u32) -> bool {
         let mut reach = u64::from(self.run);

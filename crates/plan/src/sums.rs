@@ -1,9 +1,6 @@
 //! Sums that are linear in the elements, and keyed by their places. See `journal/linear-sums.md`.
 
-mod boxes;
-mod tiles;
-#[cfg(target_arch = "x86_64")]
-mod x86;
+mod digits;
 
 use std::{
     iter,
@@ -13,12 +10,12 @@ use std::{
 use reshard_base::Hash;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::boxes::{Corner, Stride, Summer};
+pub(crate) use self::digits::DigitKeys;
 use crate::MAX_EXTENT_BYTES;
 
 /// The first safe prime from 2^63 divided by the golden ratio on. A prime near a power of two would not do,
 /// since a small change at one byte could then cancel a small change at another.
-const PRIME: u64 = 0x4f1bbcdcbfa53e57;
+pub(crate) const PRIME: u64 = 0x4f1bbcdcbfa53e57;
 /// The inverse of [`PRIME`] modulo 2^64. Each round of Newton's method doubles the number of correct bits.
 const INVERSE: u64 = {
     let mut inverse = PRIME;
@@ -33,18 +30,18 @@ const INVERSE: u64 = {
 /// A change to the elements adds a value that follows from their steps and offsets alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "u64")]
-pub struct Sum(u64);
+pub struct Sum(pub(crate) u64);
 
 /// A power of 256. It is kept times 2^64, so that a product needs no division (Montgomery's form).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(transparent)]
-pub(crate) struct Key(u64);
+pub(crate) struct Key(pub u64);
 
 /// A sum of words times keys that has not been reduced yet. It has room for 2^62 of them.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Products {
-    low: u128,
-    high: u64,
+    pub low: u128,
+    pub high: u64,
 }
 
 /// A sum of steps times keys that has not been reduced yet. It has room for a step in every lane of an extent.
@@ -63,7 +60,7 @@ const fn reduce(value: u128) -> u64 {
 }
 
 #[inline(always)]
-const fn subtract(from: u64, value: u64) -> u64 {
+pub(crate) const fn subtract(from: u64, value: u64) -> u64 {
     let (difference, borrowed) = from.overflowing_sub(value);
     // The borrow is as likely as not, so a branch would be slow.
     difference.wrapping_add(PRIME & (borrowed as u64).wrapping_neg())
@@ -114,13 +111,13 @@ impl Products {
     }
 
     #[inline(always)]
-    fn add_products(&mut self, other: Self) {
+    pub fn add_products(&mut self, other: Self) {
         self.add_wide(other.low);
         self.high += other.high;
     }
 
     #[inline(always)]
-    fn add_wide(&mut self, product: u128) {
+    pub fn add_wide(&mut self, product: u128) {
         let (low, carried) = self.low.overflowing_add(product);
         self.low = low;
         self.high += u64::from(carried);
@@ -242,7 +239,7 @@ impl iter::Sum for Sum {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::changes::vectors::Level;
+    use crate::kernel::{Boxes, Buffer, Summer, vectors::Level};
 
     fn times(a: u64, b: u64) -> u64 {
         (u128::from(a) * u128::from(b) % u128::from(PRIME)) as u64
@@ -259,25 +256,23 @@ mod tests {
         let (mut random, mut memory) = (fastrand::Rng::with_seed(1), vec![0xff; 1 << 18]);
         // The first half has the largest words, which would overflow first.
         random.fill(&mut memory[1 << 17..]);
-        let mut summers: Vec<_> = Level::all().map(|level| (level, Summer::default())).collect();
+        let mut summers: Vec<_> = Level::all().map(|level| (level, Summer::at_level(level))).collect();
         for run in (1..=140).chain([1068, 2047, 2048, 4095, 4096, 4097, 4100, 9000]) {
             for (padding, start) in [(0, 0), (0, 1 << 17), (3, 1), (3, 1 << 17)] {
                 let (count, extent) = (random.u32(1..=1 + 20_000 / run), random.u32(..1 << 24));
-                let rows =
-                    Stride { count, memory: (run + padding) as isize, extent: run + random.u32(..500) };
+                let (apart, extent_stride) = (run + padding, run + random.u32(..500));
                 let mut expected = 0;
                 for row in 0..count {
-                    let bytes = &memory[start + row as usize * rows.memory as usize..][..run as usize];
+                    let bytes = &memory[start + (row * apart) as usize..][..run as usize];
                     let value = bytes.iter().rev().fold(0, |sum, &byte| times(sum, 256) + u64::from(byte));
                     expected =
-                        (expected + times(value, power(256, (extent + row * rows.extent).into()))) % PRIME;
+                        (expected + times(value, power(256, (extent + row * extent_stride).into()))) % PRIME;
                 }
+                let (rows, starts) = ([(count.into(), apart.into())].into_iter(), [start as u64].into_iter());
+                let boxes = Boxes::in_buffer(Buffer::of(&memory), run as usize, rows, starts, [0]);
                 for (level, summer) in &mut summers {
-                    summer.table.level = *level;
-                    let corner = Corner { memory: memory[start..].as_ptr(), extent };
-                    // SAFETY: the same rows were just sliced.
-                    let sum = unsafe { summer.sum(run, &mut [rows], &[corner]) };
-                    assert_eq!(sum, Sum(expected), "{level:?}, a run of {run}, {rows:?}");
+                    let sum = summer.sum(&boxes, [extent_stride].into_iter(), [extent].into_iter());
+                    assert_eq!(sum, Sum(expected), "{level:?}, {count} runs of {run}, {apart} apart");
                 }
             }
         }

@@ -2,61 +2,11 @@
 
 use std::ops::Range;
 
-use reshard_base::{Context, Result};
-
 use crate::{
-    DType, Shard,
-    arrays::{self, Arrays, Form},
-    codec::Interner,
-    kernel::{Axis, Element, Nest, Offsets, Pointers},
-    names::Names,
+    DType,
+    kernel::{Boxes, Buffer, Held},
     region::{self, Dims},
 };
-
-/// The form of every shard's array, and its tensor's name for errors.
-#[derive(Clone, Debug)]
-pub(crate) struct Forms {
-    distinct: Interner<Form>,
-    numbers: Vec<u32>,
-    /// In the shards' order, so not for searching.
-    names: Names,
-}
-
-impl Forms {
-    pub fn of(shards: &[Shard]) -> Self {
-        let (mut distinct, mut names) = (Interner::default(), Names::default());
-        let numbers = shards.iter().map(|shard| distinct.insert_full(Form::of(shard)).0 as u32).collect();
-        shards.iter().for_each(|shard| names.push(&shard.name));
-        Self { distinct, numbers, names }
-    }
-
-    pub fn get(&self, shard: u32) -> &Form {
-        &self.distinct[self.numbers[shard as usize] as usize]
-    }
-
-    pub fn name(&self, shard: u32) -> &str {
-        self.names.get(shard as usize)
-    }
-
-    pub fn check(&self, arrays: &Arrays) -> Result<()> {
-        self.check_some(arrays, 0..self.numbers.len() as u32)
-    }
-
-    /// Checks the number of arrays, and the arrays of some shards.
-    pub fn check_some(&self, arrays: &Arrays, mut shards: impl Iterator<Item = u32>) -> Result<()> {
-        arrays::check_count(arrays.len(), self.numbers.len())?;
-        shards.try_for_each(|shard| {
-            arrays.check(shard as usize, self.get(shard)).context(|| format!("tensor {:?}", self.name(shard)))
-        })
-    }
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Direction {
-    /// From the arrays to the packed buffer.
-    Pack,
-    Unpack,
-}
 
 /// Arrays of one form that take part in the same copies.
 #[derive(Debug)]
@@ -161,67 +111,39 @@ impl Batch {
     }
 }
 
-/// Runs batches against one set of arrays and one packed buffer.
-pub(crate) struct Transfer<'a> {
-    forms: &'a Forms,
-    arrays: &'a Arrays,
-    direction: Direction,
-    // Kept between batches, since a model may have very many small ones.
-    starts: Vec<Pointers>,
-    offsets: Vec<Offsets>,
-}
-
-impl<'a> Transfer<'a> {
-    pub fn new(forms: &'a Forms, arrays: &'a Arrays, direction: Direction) -> Self {
-        Self { forms, arrays, direction, starts: Vec::new(), offsets: Vec::new() }
-    }
-
-    /// Copies one of a bundle's batches, or a slice of one.
-    ///
-    /// # Safety
-    /// The arrays must have passed [`Forms::check`]. The batch's boxes must lie within its members' forms, and
-    /// within the buffer at `packed`. On the side that the direction writes they must be writable, and not in
-    /// use by anything else.
-    pub unsafe fn run(&mut self, bundle: &Bundle, batch: &Batch, packed: *mut u8) {
-        let arrays = self.arrays;
-        let members = &bundle.members[batch.cut.members.clone()];
-        for alike in members.chunk_by(|a, b| arrays.get(a.shard).1 == arrays.get(b.shard).1) {
-            self.starts.clear();
-            for member in alike {
-                let skipped = batch.cut.distance(members[0], *member);
-                let (from, to) =
-                    self.orient(arrays.get(member.shard).0, packed.wrapping_add(skipped as usize));
-                self.starts.push(Pointers { from, to });
-            }
-            let nest = self.prepare(batch, bundle.stored_dtype, alike[0].shard);
-            // SAFETY: the loops reach exactly the boxes that the caller vouches for.
-            unsafe { nest.copy_many(&self.starts, &mut self.offsets) };
-        }
-    }
-
-    /// Fills `offsets`, and returns the copy of one box, for arrays with the strides of this shard's.
-    fn prepare(&mut self, batch: &Batch, stored_dtype: DType, shard: u32) -> Nest {
-        let form = self.forms.get(shard);
-        let row_major = region::strides(&form.size, form.dtype.bytes());
-        let given = self.arrays.get(shard).1;
-        let stride = |axis: usize| given.map_or(row_major[axis] as isize, |strides| strides[axis]);
-        self.offsets.clear();
-        for place in &batch.places {
-            let within = place.origin.iter().enumerate().map(|(axis, &at)| at as isize * stride(axis)).sum();
-            let (from, to) = self.orient(within, place.packed as isize);
-            self.offsets.push(Offsets { from, to });
-        }
-        let axes = batch.cut.size.iter().zip(&batch.cut.strides).enumerate().rev();
-        let axes = axes.map(|(axis, (&count, &packed))| {
-            let (from, to) = self.orient(stride(axis), packed as isize);
-            Axis { count: count as usize, from, to }
+impl Bundle {
+    /// Copies one of its batches, or a slice of one, from the arrays.
+    pub fn pack(&self, batch: &Batch, arrays: Held<'_>, packed: &mut [u8]) {
+        self.for_boxes(batch, arrays, Buffer::of_mut(packed), |in_arrays, packed, dtype| {
+            packed.fill_from(in_arrays, Some((dtype, self.stored_dtype)));
         });
-        let (from, to) = self.orient(form.dtype, stored_dtype);
-        Nest::new(Element::of(from, to), axes)
     }
 
-    /// Orders the array's and the packed side's values as source and target.
-    fn orient<T>(&self, array: T, packed: T) -> (T, T) {
-        if self.direction == Direction::Pack { (array, packed) } else { (packed, array) }
+    /// Copies one of its batches, or a slice of one, to the arrays.
+    pub fn unpack(&self, batch: &Batch, packed: &[u8], arrays: Held<'_>) {
+        self.for_boxes(batch, arrays, Buffer::of(packed), |in_arrays, packed, dtype| {
+            in_arrays.fill_from(packed, Some((self.stored_dtype, dtype)));
+        });
+    }
+
+    /// Visits a batch's boxes in the arrays and on the packed side, with the arrays' dtype.
+    fn for_boxes(
+        &self,
+        Batch { cut, places }: &Batch,
+        arrays: Held<'_>,
+        packed: Buffer<'_>,
+        visit: impl Fn(&Boxes<'_>, &Boxes<'_>, DType),
+    ) {
+        let members = &self.members[cut.members.clone()];
+        for alike in members.chunk_by(|a, b| arrays.are_alike(a.shard, b.shard)) {
+            let (shards, size) = (alike.iter().map(|member| member.shard), cut.size.iter().rev().copied());
+            let origins = places.iter().map(|place| place.origin.iter().rev().copied());
+            let in_arrays = Boxes::in_arrays(arrays, shards, size.clone(), origins);
+            let axes = size.zip(cut.strides.iter().rev().copied());
+            let starts = alike.iter().map(|&member| cut.distance(members[0], member));
+            let places = places.iter().map(|place| place.packed);
+            let packed = Boxes::in_buffer(packed, self.stored_dtype.size(), axes, starts, places);
+            visit(&in_arrays, &packed, arrays.forms.get(alike[0].shard).dtype);
+        }
     }
 }

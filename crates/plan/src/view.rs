@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reshard_base::{Error, Hash, Result};
 
 use crate::{
-    DType, Layout, Shard, class::Class, codec::Interner, layout::Slot, region::Region, shard, transfer::Forms,
+    DType, Layout, Shard, class::Class, codec::Interner, kernel::Forms, layout::Slot, region::Region, shard,
 };
 
 /// The boxes that one reader wants, known to exist in one layout.
@@ -57,8 +57,14 @@ fn check(shard: &Shard, class: &Class) -> Result<Region> {
     let region = shard.region()?;
     shard.check_inside(&region, &class.shape)?;
     if shard.dtype != class.dtype && !shard.cast {
-        let advice =
-            if class.dtype.check_cast(shard.dtype).is_ok() { "; set `cast` to convert it" } else { "" };
+        let advice = match class.dtype.check_cast(shard.dtype) {
+            // Nearly every f32 weight changes in each step, so casting in the reader makes every version go whole.
+            Ok(()) if shard.dtype.size() < class.dtype.size() => {
+                "; publish with `store_as`, which keeps versions and deltas small, or else set `cast` to convert it"
+            }
+            Ok(()) => "; set `cast` to convert it",
+            Err(_) => "",
+        };
         return Err(Error::invalid(format!(
             "it has dtype {}, but the destination has {}{advice}",
             class.dtype, shard.dtype

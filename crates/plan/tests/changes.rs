@@ -1,10 +1,13 @@
 //! Lists of changes and deltas, as their users see them.
 
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+
 use fastrand::Rng;
 use proptest::prelude::*;
 use reshard_base::checksum;
 use reshard_plan::{
-    CHUNK_BYTES, DType, Declaration, Delta, Lanes, Layout, MAX_EXTENT_BYTES, Shard, SnapshotPlan, Sources,
+    CHUNK_BYTES, DType, Declaration, Delta, Lanes, Layout, MAX_EXTENT_BYTES, RawArray, Shard, SnapshotPlan,
+    Sources,
     changes::{Changes, ListCodec, encode},
 };
 
@@ -102,10 +105,12 @@ proptest! {
     ) {
         let lanes = Lanes::from_runs([(4, 4 * counts[0]), (2, 2 * counts[1]), (1, counts[2])]);
         let (mut old, new) = states(&mut Rng::with_seed(seed), &lanes, one_in);
+        // A delta's headers would be most of a tiny extent.
+        prop_assume!(old.len() > 100);
         let (bytes, expected) = (encode(&lanes, &old, &new).unwrap(), differences(&lanes, &old, &new));
         let (delta, mut decoded) = (Delta::parse(&bytes).unwrap(), Changes::default());
         prop_assert_eq!((delta.lanes(), delta.extent_len()), (&lanes, old.len()));
-        delta.decode(&mut ListCodec::default(), &mut decoded).unwrap();
+        delta.decode(&mut decoded).unwrap();
         prop_assert!(decoded == expected && delta.changes() == expected.len() as u64);
         for (number, chunk) in old.chunks_mut(CHUNK_BYTES).enumerate().rev() {
             delta.patch(number, chunk).unwrap();
@@ -134,14 +139,40 @@ fn golden_states() -> (Lanes, Vec<u8>, Vec<u8>) {
     (lanes, old, new)
 }
 
-/// Stores keep deltas, so this file must be read for ever. A new format gets a new file.
+/// [`golden_states`], with stretches that take masks of every form, and layers of every width.
+fn dense_golden_states() -> (Lanes, Vec<u8>, Vec<u8>) {
+    let (lanes, old, mut new) = golden_states();
+    let mix = |at: usize| ((at as u64).pow(3).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize;
+    let last = new.len() - 1001;
+    // The bytes, the distance between those that may change, and how many in ten do.
+    for (bytes, apart, tenths) in [
+        (65_536..70_000, 1, 2),
+        (262_144..327_680, 2, 1),
+        (327_680..393_216, 2, 9),
+        (393_216..458_752, 2, 5),
+        (last - 30_000..last, 1, 4),
+        (last..last + 1001, 1, 10),
+    ] {
+        for at in bytes.step_by(apart).filter(|&at| mix(at) % 10 < tenths) {
+            new[at] ^= if at >= last { 0xc0 } else { [1, 1, 1, 1, 1, 1, 1, 1, 3, 6, 0x55][mix(at + 1) % 11] };
+        }
+    }
+    (lanes, old, new)
+}
+
+/// Stores keep deltas, so these files must be read for ever. A new format gets a new file.
 #[test]
-fn the_stored_format_is_as_it_was() {
-    let (lanes, mut old, new) = golden_states();
-    let golden = include_bytes!("golden/delta-1.bin");
-    assert!(encode(&lanes, &old, &new).unwrap() == golden);
-    Delta::parse(golden).unwrap().patch(0, &mut old).unwrap();
-    assert!(old == new);
+fn the_stored_formats_are_as_they_were() {
+    let goldens: [&[u8]; 2] = [include_bytes!("golden/delta-1.bin"), include_bytes!("golden/delta-2.bin")];
+    for ((lanes, mut old, new), golden) in [golden_states(), dense_golden_states()].into_iter().zip(goldens) {
+        let mut decoded = Changes::default();
+        Delta::parse(golden).unwrap().decode(&mut decoded).unwrap();
+        assert!(decoded == differences(&lanes, &old, &new));
+        Delta::parse(golden).unwrap().patch(0, &mut old).unwrap();
+        assert!(old == new);
+    }
+    let (lanes, old, new) = dense_golden_states();
+    assert!(encode(&lanes, &old, &new).unwrap() == goldens[1]);
 }
 
 #[test]
@@ -175,14 +206,17 @@ fn an_optimisers_steps_take_under_1_3_bytes_each_even_in_short_lists() {
 }
 
 #[test]
-fn an_unchanged_extent_takes_a_few_bytes_and_a_dense_one_has_no_delta() {
+fn an_unchanged_extent_takes_a_few_bytes_and_only_a_redrawn_one_has_no_delta() {
     let (lanes, old) = (Lanes::uniform(2, 3 * CHUNK_BYTES), vec![0; 3 * CHUNK_BYTES]);
     assert_eq!(encode(&lanes, &old, &old).unwrap().len(), 7);
-    for (percent, is_sparse) in [(24, true), (26, false), (100, false)] {
-        let spread: Vec<_> = (0..old.len()).map(|at| u8::from(at / 2 * 37 % 100 < percent)).collect();
-        let together: Vec<_> = (0..old.len()).map(|at| u8::from(at < old.len() / 100 * percent)).collect();
-        for new in [spread, together] {
-            assert_eq!(encode(&lanes, &old, &new).is_some(), is_sparse, "{percent}%");
+    let mut redrawn = old.clone();
+    Rng::with_seed(1).fill(&mut redrawn);
+    for (percent, has_delta) in [(24, true), (26, true), (30, true), (50, false), (100, false)] {
+        let state = |changes: &dyn Fn(usize) -> bool| {
+            Vec::from_iter((0..old.len()).map(|at| redrawn[at] * u8::from(changes(at))))
+        };
+        for new in [state(&|at| at / 2 * 37 % 100 < percent), state(&|at| at < old.len() / 100 * percent)] {
+            assert_eq!(encode(&lanes, &old, &new).is_some(), has_delta, "{percent}%");
         }
     }
 }
@@ -194,7 +228,7 @@ fn a_delta_refuses_damage_and_the_wrong_bytes() {
     let refusal = |delta: &[u8], first_chunk, mut target: Vec<u8>| {
         Delta::parse(delta).and_then(|delta| delta.patch(first_chunk, &mut target)).unwrap_err().message
     };
-    assert!(refusal(&[&[2], &bytes[1..]].concat(), 0, old.clone()).contains("format is unknown"));
+    assert!(refusal(&[&[3], &bytes[1..]].concat(), 0, old.clone()).contains("format is unknown"));
     assert!(refusal(&bytes[..bytes.len() - 1], 0, old.clone()).contains("cut short"));
     assert!(refusal(&[&bytes[..], &[0, 0, 0]].concat(), 0, old.clone()).contains("out of order"));
     assert!(refusal(&bytes, 0, vec![0; old.len()]).contains("not made from these bytes"));
@@ -221,10 +255,12 @@ fn one_extent() -> (Layout, SnapshotPlan, Vec<Vec<u8>>) {
 fn an_update_leaves_the_arrays_bytes_however_much_changed() {
     let (layout, plan, mut arrays) = one_extent();
     let (mut snapshot, random) = (vec![0; plan.bytes() as usize], &mut Rng::with_seed(1));
-    // The sample doesn't show 27% to be dense, so that update gives up after it has patched some sections.
-    for (percent, has_delta) in [(0, true), (2, true), (20, true), (27, false), (100, false), (2, true)] {
+    // The sample doesn't show that 45% is too much, so that update gives up after it has patched some sections.
+    for (percent, has_delta) in [(0, true), (2, true), (27, true), (45, false), (100, false), (2, true)] {
         for pair in arrays.iter_mut().flat_map(|array| array.chunks_mut(2)) {
-            pair[0] ^= if random.u8(..100) < percent { random.u8(1..) } else { 0 };
+            if random.u8(..100) < percent {
+                random.fill(pair);
+            }
         }
         let (sources, mut old) = (Sources::contiguous(arrays.iter().map(Vec::as_slice)), snapshot.clone());
         let updated = plan.update(&layout, 0, &sources, &mut snapshot, true).unwrap();
@@ -251,4 +287,38 @@ fn a_refused_update_writes_nothing() {
     assert!(refusal(1, &sources, 0).contains("not in the snapshot of rank 0"));
     assert!(refusal(0, &sources, 1).contains("has 1473009 bytes, not 1473008"));
     assert!(snapshot.iter().all(|&byte| byte == 7));
+}
+
+/// Hogwild training writes to the weights at any time, and a perturbation takes its steps back again.
+#[test]
+fn arrays_that_are_written_during_an_update_give_a_delta_that_fits_the_snapshot() {
+    let casts = [(DType::F32, DType::BF16)];
+    for (dtype, stored) in [DType::U8, DType::BF16, DType::F32].map(|it| (it, it)).into_iter().chain(casts) {
+        let shards =
+            [Shard { store_as: Some(stored), ..Shard::part("w", dtype, &[60_000], &[0], &[60_000]) }];
+        let layout = Layout::seal(&[Declaration::new(&shards, &[], 1).unwrap()]).unwrap();
+        let plan = SnapshotPlan::new(&layout, 0, &shards).unwrap();
+        let array: Vec<_> = (0..shards[0].bytes()).map(|_| AtomicU8::new(0)).collect();
+        let raw = RawArray { data: array.as_ptr().cast_mut().cast(), strides: vec![dtype.size() as isize] };
+        // SAFETY: the array was made for this shard, and outlives the sources.
+        let sources = unsafe { Sources::strided(vec![raw]) };
+        let (mut snapshot, is_done) = (vec![0; plan.bytes() as usize], AtomicBool::new(false));
+        let update = || {
+            let mut old = snapshot.clone();
+            let updated = plan.update(&layout, 0, &sources, &mut snapshot, true).unwrap();
+            Delta::parse(&updated.delta.unwrap()).unwrap().patch(0, &mut old).unwrap();
+            assert!(old == snapshot && updated.sums == [checksum(&snapshot)], "{dtype} as {stored}");
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                for value in [1, 0].into_iter().cycle().take_while(|_| !is_done.load(Relaxed)) {
+                    array.iter().step_by(149).for_each(|byte| byte.store(value, Relaxed));
+                }
+            });
+            let all = std::panic::AssertUnwindSafe(|| std::iter::repeat_with(update).take(500).count());
+            let result = std::panic::catch_unwind(all);
+            is_done.store(true, Relaxed);
+            assert!(result.is_ok(), "an update panicked");
+        });
+    }
 }

@@ -27,7 +27,8 @@ impl Rig {
         random.fill(&mut states[0]);
         for _ in 0..3 {
             let mut state = states[states.len() - 1].clone();
-            (0..EXTENT_BYTES / 50).for_each(|_| state[random.usize(..EXTENT_BYTES)] = random.u8(..));
+            // So few changes are cut as a list. `forms.rs` has the denser ones.
+            (0..EXTENT_BYTES / 60).for_each(|_| state[random.usize(..EXTENT_BYTES)] = random.u8(..));
             states.push(state);
         }
         Self { layout, states }
@@ -133,6 +134,7 @@ fn a_miscut_is_refused() {
 /// Many small tensors make a reader keep the keys within a box. Its arrays each hold only a part of a box.
 #[test]
 fn cuts_of_many_alike_boxes_are_verified_exactly() {
+    const FROZEN_BYTES: usize = 100_000;
     let (mut random, mut codec, mut changes) = (Rng::with_seed(1), ListCodec::default(), Changes::default());
     for dtype in [DType::U8, DType::BF16, DType::F32, DType::F64] {
         // The boxes differ only in their rows' distance in the extent.
@@ -142,14 +144,17 @@ fn cuts_of_many_alike_boxes_are_verified_exactly() {
                     Shard::part(format!("t.{name}"), dtype, &[12, width], &[0, start], &[12, count])
                 })
             };
-            let layout = common::seal(&[shards(0, width).collect()], &[], MAX_EXTENT_BYTES).unwrap();
+            // With an unchanged tensor at the end, the changes are few enough to be cut as a list.
+            let all = shards(0, width).chain([Shard::whole("z", DType::U8, &[FROZEN_BYTES as u64])]);
+            let layout = common::seal(&[all.collect()], &[], MAX_EXTENT_BYTES).unwrap();
             let own = Vec::from_iter(shards(3, 9).chain(shards(12, 11)));
             let (plan, view) =
                 (Plan::new(&layout, &Demand::of(&own).unwrap()), View::bind(&layout, &own).unwrap());
             let mut old = vec![0; layout.extent(0).len as usize];
             random.fill(&mut old);
             let mut new = old.clone();
-            (0..old.len() / dtype.size() / 7).for_each(|_| new[random.usize(..old.len())] = random.u8(..));
+            let len = old.len() - FROZEN_BYTES;
+            (0..len / dtype.size() / 7).for_each(|_| new[random.usize(..len)] = random.u8(..));
             let (delta, mut cutter) =
                 (changes::encode(&layout.lanes(0), &old, &new).unwrap(), Cutter::default());
             cutter.load(&Delta::parse(&delta).unwrap()).unwrap();

@@ -92,7 +92,7 @@ fn check_whole_path(seed: u64, side: u64, extent_bytes: &[usize]) {
             for parcel in (0..plan.parcel_count()).map(|index| plan.parcel(index)) {
                 let window = parcel.offset..parcel.offset + u64::from(parcel.len);
                 let bytes = &staged[window.start as usize..window.end as usize];
-                own.repack_window(&layout, &plan, window, bytes, &mut repacked).unwrap();
+                own.repack_window(&layout, &plan, (window, bytes), (0..own.bytes(), &mut repacked)).unwrap();
             }
             assert!(repacked[..expected.len()] == expected, "wrong bytes from windows");
             assert_eq!(

@@ -27,7 +27,8 @@ impl State {
         };
         let bits = match self.one_in {
             Some(one_in) if hash(1) % one_in == 0 => {
-                [hash(0) ^ 1, hash(2), 0, u64::MAX][hash(3) as usize % 4]
+                let (near, far) = (hash(0) ^ 1, hash(0) ^ (hash(2) % 1024));
+                [near, hash(2), 0, u64::MAX, near, near, far, far][hash(3) as usize % 8]
             }
             _ => hash(0),
         };
@@ -56,7 +57,7 @@ impl State {
 struct Served {
     old: Vec<u8>,
     new: Vec<u8>,
-    /// A dense change has no delta.
+    /// There is none if a delta would save too little.
     cut: Option<Vec<u8>>,
 }
 
@@ -103,6 +104,12 @@ fn advance(plan: &PatchPlan, served: &[Served], destinations: &mut Destinations<
                         writer.write(&served.new);
                         continue;
                     };
+                    let mut copy = Vec::new();
+                    writer.with_copy(&mut copy, |copy| {
+                        assert_eq!(copy.sum(), writer.sum());
+                        copy.patch(cut);
+                    });
+                    assert!(copy == served.new, "wrong patch of a copy");
                     writer.unpatch(cut);
                     writer.patch(cut);
                     writer.patch(cut);
@@ -161,7 +168,7 @@ fn check_patching(seed: u64, side: u64, extent_bytes: &[usize]) {
     let mut model = Model::random(random, side);
     let layout = common::seal(&model.ranks, &model.aliases, *random.choice(extent_bytes).unwrap()).unwrap();
     model.ranks.iter_mut().flatten().for_each(|shard| *shard = without_casts(&layout, shard));
-    let (old, new) = (State { one_in: None }, State { one_in: random.choice([1, 5, 8, 50, 1000]) });
+    let (old, new) = (State { one_in: None }, State { one_in: random.choice([1, 1, 2, 5, 8, 50, 1000]) });
     let states = [old, new].map(|state| state.snapshots(&model, &layout));
 
     for (view, is_plain) in

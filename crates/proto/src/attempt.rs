@@ -38,11 +38,23 @@ impl Attempt {
 
         let job = Hash::of(&encode(&values(&["SLURM_JOB_ID"])));
         restarts.insert(job, number("SLURM_RESTART_COUNT").unwrap_or(0));
-        // A group may span several steps, as when each node has an `srun` of its own.
+        // A group may span several steps, as when each node has an `srun` of its own. One that takes a rank from each
+        // node can then be just as large as a step, so the size alone doesn't show that one step started the group.
         let per_task = number("LOCAL_WORLD_SIZE").unwrap_or(1);
         let started = number("SLURM_STEP_NUM_TASKS").map(|tasks| tasks.saturating_mul(per_task));
-        if variable("SLURM_STEP_ID").is_some() && started.is_none_or(|started| started == world_size) {
-            launch.extend(values(&["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"]));
+        let has_other_steps = number("WORLD_SIZE").zip(started).is_some_and(|(all, started)| all > started);
+        if let Some(step) = number("SLURM_STEP_ID")
+            && started.is_none_or(|started| started == world_size)
+            && !has_other_steps
+        {
+            launch.extend(values(&["SLURM_JOB_ID", "SLURM_RESTART_COUNT"]));
+            if number("SLURM_STEP_NUM_NODES").is_some_and(|nodes| nodes > 1) {
+                launch.push(Some(step.to_string()));
+            } else {
+                // A later step on this node takes an earlier one's place. Steps on other nodes may be its partners.
+                let place = (values(&["SLURM_JOB_ID", "SLURM_RESTART_COUNT"]), host);
+                restarts.insert(Hash::of(&encode(&place)), step);
+            }
         }
         let launched = values(&["TORCHELASTIC_RESTART_COUNT", "SLURM_JOB_ID"]).iter().any(Option::is_some);
         Self { launched, launch: (!launch.is_empty()).then(|| Hash::of(&encode(&launch))), restarts }
@@ -60,11 +72,12 @@ impl Attempt {
 mod tests {
     use super::*;
 
-    /// Whether two of four ranks on one host may gather, given their shared variables and their own.
+    /// Whether two of four ranks may gather, given their shared variables and their own. `HOST` names a rank's host.
     fn gather(shared: &str, own: [&str; 2]) -> bool {
         let [a, b] = own.map(|own| {
             let pairs = || own.split(' ').chain(shared.split(' ')).filter_map(|pair| pair.split_once('='));
-            Attempt::of(|name| pairs().find(|pair| pair.0 == name).map(|pair| pair.1.into()), "host", 4)
+            let variable = |name: &str| pairs().find(|pair| pair.0 == name).map(|pair| pair.1.to_owned());
+            Attempt::of(variable, &variable("HOST").unwrap_or_default(), 4)
         });
         a.launch == b.launch && !a.is_older_than(&b.restarts) && !b.is_older_than(&a.restarts)
     }
@@ -80,6 +93,19 @@ mod tests {
         let two_agents =
             ["GROUP_RANK=0 TORCHELASTIC_RESTART_COUNT=0", "GROUP_RANK=1 TORCHELASTIC_RESTART_COUNT=1"];
         assert!(gather("WORLD_SIZE=4 GROUP_WORLD_SIZE=2", two_agents));
+    }
+
+    #[test]
+    fn a_group_across_nodes_gathers_when_each_node_has_an_srun_of_its_size() {
+        let on_two_nodes = ["SLURM_STEP_ID=0 HOST=a", "SLURM_STEP_ID=1 HOST=b"];
+        assert!(gather("SLURM_JOB_ID=7 SLURM_STEP_NUM_TASKS=4", on_two_nodes));
+        let torchrun = "SLURM_JOB_ID=7 SLURM_STEP_NUM_TASKS=1 LOCAL_WORLD_SIZE=4 WORLD_SIZE=16";
+        assert!(gather(torchrun, on_two_nodes));
+        assert!(gather(torchrun, ["SLURM_STEP_ID=0", "SLURM_STEP_ID=1"]));
+        let in_pairs = "SLURM_JOB_ID=7 SLURM_STEP_NUM_TASKS=4 SLURM_STEP_NUM_NODES=2";
+        assert!(gather(&format!("{in_pairs} WORLD_SIZE=8"), on_two_nodes));
+        // With nothing to show otherwise, this is a relaunch, perhaps with a spare node in a bad one's place.
+        assert!(!gather(in_pairs, on_two_nodes));
     }
 
     #[test]

@@ -33,9 +33,26 @@ impl fmt::Display for ExtentId {
     }
 }
 
-/// A reader's lease on a version. The reader picks it at random, so asking twice takes one hold.
+/// A reader's lease on a version. Its holder picks it, so asking twice takes one hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HoldId(pub u64);
+
+impl HoldId {
+    /// Names one of a holder's holds.
+    pub fn new(holder: HolderId, serial: u32) -> Self {
+        Self(u64::from(holder.0) << u32::BITS | u64::from(serial))
+    }
+
+    /// Who took it.
+    pub fn holder(self) -> HolderId {
+        HolderId((self.0 >> u32::BITS) as u32)
+    }
+}
+
+/// Whoever takes and renews holds. A client picks its id at random. A node's follows from its address, so that it
+/// can speak for the holds of the process that it has replaced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HolderId(pub u32);
 
 /// What an extent's bytes must be. The writer makes it, and it is kept with every copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

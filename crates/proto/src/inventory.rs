@@ -44,6 +44,13 @@ pub struct Generation {
     changes: u64,
 }
 
+impl Generation {
+    /// Names the start of the process.
+    pub fn process(self) -> u64 {
+        self.process
+    }
+}
+
 /// What a store really has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
@@ -55,6 +62,10 @@ pub struct Inventory {
     pub damaged: ExtentSet,
     /// Whether it has files in quarantine whose headers don't say which extent they hold.
     pub nameless: bool,
+    /// The extents that it was told to free, and can still rebuild because later ones rest on them.
+    pub unlisted: ExtentSet,
+    /// Whether it waits for [`Guidance::lacking`](crate::message::Guidance::lacking) before it frees old files.
+    pub asks_what_it_lacks: bool,
 }
 
 impl Inventory {
@@ -62,6 +73,28 @@ impl Inventory {
     pub fn publishes(&self) -> BTreeSet<PublishId> {
         self.sound.0.keys().chain(self.damaged.0.keys()).copied().collect()
     }
+
+    /// The writer groups of which it has any file.
+    pub fn groups(&self) -> BTreeSet<u64> {
+        self.publishes().iter().chain(self.unlisted.0.keys()).map(|publish| publish.group).collect()
+    }
+}
+
+/// How a store is doing. Unlike its inventory, this is in every heartbeat.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Names the start of its process, as its [`Generation`] does.
+    pub process: u64,
+    /// How many of the files that it found at that start it has yet to read back.
+    pub unchecked_files: u64,
+    /// The most that it could keep on its disk.
+    pub capacity_bytes: u64,
+    /// How much of that is free, or can be freed by compaction.
+    pub room_bytes: u64,
+    /// Whether its disk or its memory is nearly used up.
+    pub is_short: bool,
+    /// The publishes that it had no room for and still has none, each with the reason that the writer was given.
+    pub refusals: BTreeMap<PublishId, String>,
 }
 
 /// Tells a store to free what no manifest needs, although the versions live on.

@@ -8,6 +8,8 @@
 //! | Stored | `catalog::stored` | A new format, and code that reads the old one |
 //! | Names | `ids` | They never change. |
 
+#![forbid(unsafe_code)]
+
 mod attempt;
 pub mod catalog;
 pub mod chain;
@@ -21,6 +23,7 @@ mod public;
 pub mod pull;
 pub mod rejoin;
 pub mod salvage;
+pub mod sizing;
 
 pub use attempt::Attempt;
 pub use ids::*;

@@ -2,12 +2,16 @@
 
 use reshard_base::{Error, Result};
 
-/// The longest model, run, pin or host name, in bytes.
+/// The longest model, run, pin, reader or host name, in bytes.
 pub const MAX_NAME_BYTES: usize = 512;
 /// The most metadata that one version carries, in bytes.
 pub const MAX_META_BYTES: usize = 1 << 20;
+/// The size of the catalog past which it takes no more versions or pins. It is half of what a voter can be sent.
+pub const MAX_CATALOG_BYTES: u64 = 1 << 30;
 /// The most ranks in a writer group.
 pub const MAX_WORLD_SIZE: u32 = 1 << 16;
+/// The most open readers that a cluster lists. Each rank of a group counts.
+pub const MAX_READERS: usize = 1 << 16;
 /// The highest version number. It fits a signed 64-bit integer, as most languages want.
 pub const MAX_VERSION: u64 = i64::MAX as u64;
 

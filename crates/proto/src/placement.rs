@@ -17,6 +17,17 @@ pub struct StoreEntry {
     pub host: String,
     /// Whether the leader has heard from it lately.
     pub alive: bool,
+    /// Changes whenever it starts.
+    pub process: u64,
+}
+
+/// The leader's wish that one copy of a chain should change stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shift {
+    /// The store that has too much.
+    pub from: NodeId,
+    /// The store that has been given the chain.
+    pub to: NodeId,
 }
 
 /// The stores that take new extents, in id order. Dead ones stay listed, so that the rest keep their
@@ -74,6 +85,7 @@ mod tests {
             peer: Peer { id: NodeId(id), address: format!("a{id}") },
             host: format!("h{id}"),
             alive: true,
+            process: 0,
         };
         Stores((0..count).map(entry).collect())
     }

@@ -1,11 +1,11 @@
-//! What repair asks of stores, and how it finds an extent's seal when no header has survived.
+//! What repair asks of stores, and how it finds a seal or a delta of which no sound copy has survived.
 //!
 //! The catalog keeps the hash of the seal, and a seal follows from the extent's name and bytes. So a guess at a
-//! seal can be proved right.
+//! seal can be proved right. So can a guess at a delta, by its checksum.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
-use reshard_base::Hash;
+use reshard_base::{Hash, checksum};
 use reshard_plan::CHUNK_BYTES;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,10 @@ use crate::{Durability, ExtentId, Seal};
 pub const MAX_OUTLINES: usize = 256;
 /// The most mixtures of two files that are tried for one seal.
 const MAX_GUESSES: usize = 1 << 17;
+/// The most places in which both files' bytes are tried for one delta. Each doubles the work.
+const MAX_OPEN_PLACES: usize = 10;
+/// Bytes that differ are taken as one place if they are at most this far apart, since a lost sector has right ones too.
+const PLACE_GAP_BYTES: usize = 32;
 
 /// Has a store make sure that it has a sound copy of an extent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +31,9 @@ pub struct RepairOrder {
     pub durability: Durability,
     /// The addresses of the stores that may have some of the extent, best first.
     pub sources: Vec<String>,
+    /// How long ago the leader found the need for this. A file that was written or read back since isn't read again,
+    /// so versions that share a chain cost one reading of it.
+    pub wanted_for: Duration,
 }
 
 /// What a store knows of an extent.
@@ -108,6 +115,51 @@ pub fn recover_seal(id: ExtentId, digest: Hash, files: &[Outline]) -> Option<Sea
     guesses.take(MAX_GUESSES).find(|seal| seal.digest() == digest)
 }
 
+/// What a damaged file gives of a delta.
+#[derive(Clone, Debug)]
+pub struct Scraps {
+    /// The ranges that may be wrong, in order. All else has passed its block's checksum.
+    pub doubtful: Vec<Range<u32>>,
+    /// As many bytes as the delta has.
+    pub bytes: Vec<u8>,
+}
+
+impl Scraps {
+    fn is_doubtful(&self, at: usize) -> bool {
+        let next = self.doubtful.partition_point(|range| range.end as usize <= at);
+        self.doubtful.get(next).is_some_and(|range| range.start as usize <= at)
+    }
+
+    /// Takes from `other` what only that has right, and tries both files where neither is sure.
+    fn join(&self, other: &Self, sum: u64) -> Option<Vec<u8>> {
+        let (mut delta, mut open) = (self.bytes.clone(), Vec::<Range<usize>>::new());
+        for (at, (byte, theirs)) in delta.iter_mut().zip(&other.bytes).enumerate() {
+            match open.last_mut() {
+                _ if byte == theirs || !self.is_doubtful(at) => {}
+                _ if !other.is_doubtful(at) => *byte = *theirs,
+                Some(place) if at < place.end + PLACE_GAP_BYTES => place.end = at + 1,
+                _ => open.push(at..at + 1),
+            }
+        }
+        let mut spare = (open.len() <= MAX_OPEN_PLACES).then(|| other.bytes.clone())?;
+        // In the order of a Gray code, each mixture differs from the one before in one place.
+        for mixture in 1..=1usize << open.len() {
+            if checksum(&delta) == sum {
+                return Some(delta);
+            }
+            let place = open.get(mixture.trailing_zeros() as usize)?;
+            delta[place.clone()].swap_with_slice(&mut spare[place.clone()]);
+        }
+        None
+    }
+}
+
+/// Finds the delta with this checksum, if its bytes are spread over two of these files.
+pub fn recover_delta(sum: u64, files: &[Scraps]) -> Option<Vec<u8>> {
+    let mut firsts = files.iter().enumerate();
+    firsts.find_map(|(place, first)| files[place + 1..].iter().find_map(|second| first.join(second, sum)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -119,6 +171,28 @@ mod tests {
     /// A checksum of 0 stands for a chunk that can't be read.
     fn outline(len: u32, sums: &[u64]) -> Outline {
         Outline { len, sums: sums.iter().map(|sum| Some(*sum).filter(|sum| *sum != 0)).collect() }
+    }
+
+    #[test]
+    fn a_delta_is_recovered_exactly_when_every_byte_survives_somewhere() {
+        let delta = Vec::from_iter((0..4000).map(|at| (at % 251) as u8));
+        // Each file has some wrong bytes, and doubts them and all the others in the same ranges.
+        let file = |wrong: &[usize], doubtful: &[(u32, u32)]| {
+            let mut bytes = delta.clone();
+            wrong.iter().for_each(|at| bytes[*at] ^= 16);
+            Scraps { doubtful: doubtful.iter().map(|(start, end)| *start..*end).collect(), bytes }
+        };
+        let (all, many) = ([(0, 4000)], Vec::from_iter((0..2000).step_by(50)));
+        for (first, second, survives) in [
+            (file(&many, &[(0, 2000)]), file(&[2000, 3999], &[(2000, 2001), (3000, 4000)]), true),
+            (file(&[5, 900, 3000], &all), file(&[100, 2000, 2001], &all), true),
+            (file(&many, &[(0, 2000)]), file(&[1999, 2500], &[(1990, 3000)]), true),
+            (file(&[5, 900], &all), file(&[900], &all), false),
+        ] {
+            for files in [[first.clone(), second.clone()], [second, first]] {
+                assert_eq!(recover_delta(checksum(&delta), &files).as_ref(), survives.then_some(&delta));
+            }
+        }
     }
 
     #[test]

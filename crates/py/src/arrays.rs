@@ -42,6 +42,8 @@ pub struct Arrays {
     /// The number of the version that they hold, or 0. It is set here, with the copy, because Ctrl-C can be raised
     /// between a native call and the next line of Python.
     version: AtomicU64,
+    /// The arrays that the reader was given in their place, which may be the same memory.
+    successor: OnceLock<Py<Arrays>>,
     /// The addresses that they cover: sorted, and apart from each other.
     spans: OnceLock<Vec<Range<i128>>>,
 }
@@ -67,12 +69,25 @@ impl Arrays {
             }
         };
         let bytes = shards.iter().map(Shard::bytes).fold(0, u64::saturating_add);
-        Ok(Self { shards, bytes, seen, pointers, version: AtomicU64::new(0), spans: OnceLock::new() })
+        Ok(Self {
+            shards,
+            bytes,
+            seen,
+            pointers,
+            version: AtomicU64::new(0),
+            successor: OnceLock::new(),
+            spans: OnceLock::new(),
+        })
     }
 
     #[getter]
     fn version(&self) -> Option<u64> {
         Some(self.version.load(Relaxed)).filter(|number| *number > 0)
+    }
+
+    /// Has a write to these arrays that ends later, in another thread, tell `successor`.
+    fn hand_over(&self, successor: Py<Self>) {
+        _ = self.successor.set(successor);
     }
 
     /// Refuses arrays that can't stand in for those that a writer or reader was opened with.
@@ -91,18 +106,34 @@ impl Arrays {
 }
 
 impl Arrays {
-    /// Records that every element is now of this version.
-    pub fn note_filled(&self, version: u64) {
-        self.version.store(version, Relaxed);
+    /// Records that every element is now of this version, or that they are of no one version.
+    pub fn note_filled(&self, version: Option<u64>) {
+        self.version.store(version.unwrap_or(0), Relaxed);
+        self.note_copied(version, self);
     }
 
     /// Records that `written`, which may be some of these arrays, now hold `version`.
-    pub fn note_copied(&self, version: u64, written: &Self) {
-        if self.version().is_some_and(|held| held != version)
-            && written.spans().any(|span| self.covers(&span))
-        {
-            self.version.store(0, Relaxed);
+    pub fn note_copied(&self, version: Option<u64>, written: &Self) {
+        for arrays in self.with_successors() {
+            let differs = arrays.version().is_some_and(|held| Some(held) != version);
+            if differs && written.spans().any(|span| arrays.covers(&span)) {
+                arrays.version.store(0, Relaxed);
+            }
         }
+    }
+
+    /// The version that the arrays hold which the reader has now.
+    pub fn readers_version(&self) -> Option<u64> {
+        self.with_successors().last().and_then(Self::version)
+    }
+
+    /// Whether writing `other` may change these arrays, or any that the reader was given in their place.
+    pub fn is_reached_by(&self, other: &Self) -> bool {
+        self.with_successors().any(|arrays| other.spans().any(|span| arrays.covers(&span)))
+    }
+
+    fn with_successors(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |arrays| arrays.successor.get().map(Py::get))
     }
 
     fn spans(&self) -> impl Iterator<Item = Range<i128>> {
@@ -221,7 +252,8 @@ fn field<'py, T: FromPyObjectOwned<'py>>(
     rule: &str,
 ) -> PyResult<T> {
     let value = shard.getattr(name)?;
-    value.extract().map_err(|_| invalid(format!("{rule}, not {value:?}")))
+    let shown = || value.repr().map_or("this value".into(), |text| text.to_string());
+    value.extract().map_err(|_| invalid(format!("{rule}, not {}", shown())))
 }
 
 /// Names the tensor. Whatever NumPy or torch raised about an array is bad input too.

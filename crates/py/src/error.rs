@@ -1,5 +1,8 @@
 //! The client's errors as Python exceptions.
 
+use std::panic::AssertUnwindSafe;
+
+use futures::FutureExt;
 use pyo3::prelude::*;
 use reshard_client::{Error, ErrorKind};
 
@@ -27,4 +30,14 @@ pub fn raise(Error { kind, message }: Error) -> PyErr {
 
 pub fn invalid(message: impl Into<String>) -> PyErr {
     raise(Error::invalid(message))
+}
+
+/// Makes an error of a panic in `work`. PyO3's own exception for one isn't even an `Exception`, so a caller's recovery
+/// loop would miss it.
+pub async fn without_panics<T>(work: impl Future<Output = T>) -> Result<T, Error> {
+    AssertUnwindSafe(work).catch_unwind().await.map_err(|panic| {
+        let message =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Error::unavailable(format!("reshard has a bug, please report it: {}", message.unwrap_or("a panic")))
+    })
 }

@@ -84,7 +84,8 @@ impl<T: Send + Sync + 'static> Handle<T> {
     where
         F: Future<Output = Result<R>> + Send,
     {
-        let work = work(self.get()?);
+        // Each future around this one doubles its size, which would take half a megabyte of the stack.
+        let work = Box::pin(work(self.get()?));
         let runtime = self.process.runtime_for(py, bytes)?;
         wait(py, self.process, runtime, async {
             self.closed.run_until_cancelled(work).await.ok_or_else(|| self.closed_error())?.map_err(raise)

@@ -4,6 +4,7 @@
 mod arrays;
 mod error;
 mod handle;
+mod listing;
 mod logs;
 mod memory;
 mod process;
@@ -21,10 +22,11 @@ mod _native {
     #[pymodule_export]
     use crate::{
         arrays::Arrays,
+        listing::Listing,
         process::shut_down,
         reader::{Checked, Held, Reader, Staged, Version},
         store::Store,
-        wait::Canceller,
+        wait::{Canceller, check_cancelled},
         writer::{Commit, Writer},
     };
 

@@ -1,26 +1,41 @@
 //! Staging, applying and holding versions.
 
 use std::sync::{
-    Arc,
+    Arc, Weak,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use pyo3::{prelude::*, types::PyTuple};
-use reshard_client::{self as client, Error, Layout, Result, SpillFailure, VersionInfo};
+use reshard_client::{self as client, Error, Layout, Result, VersionInfo, Writing};
 use tokio::sync::{Mutex, SetOnce};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     arrays::Arrays,
+    error::without_panics,
     handle::Handle,
     store::{Which, selector},
     wait::seconds,
 };
 
+type LastRead = (u64, u64, f64, f64, Option<String>);
+
 #[pyclass(frozen, module = "reshard._native")]
 pub struct Reader {
-    pub handle: Handle<client::Reader>,
-    pub bytes: u64,
+    handle: Handle<client::Reader>,
+    bytes: u64,
+    /// It follows the arrays' own version, which also knows of `rebind` and of copies into them.
+    listing: Option<Handle<client::Listing>>,
+}
+
+impl Reader {
+    pub fn new(handle: Handle<client::Reader>, bytes: u64, listing: Option<client::Listing>) -> Self {
+        Self { listing: listing.map(|listing| handle.child("reader", listing)), handle, bytes }
+    }
+
+    fn listing(&self) -> PyResult<Option<Arc<client::Listing>>> {
+        self.listing.as_ref().map(Handle::get).transpose()
+    }
 }
 
 #[pymethods]
@@ -29,13 +44,35 @@ impl Reader {
     fn stage(&self, py: Python<'_>, which: Option<Which>, timeout: f64) -> PyResult<Staged> {
         let (reader, outcome) = (self.handle.get()?, Arc::new(SetOnce::new()));
         let result = outcome.clone();
-        let stage = async move { _ = result.set(reader.stage(selector(which), seconds(timeout)).await) };
+        let stage = async move {
+            _ = result.set(without_panics(reader.stage(selector(which), seconds(timeout))).await.flatten());
+        };
         let task = AbortOnDropHandle::new(self.handle.process.runtime_for(py, self.bytes)?.spawn(stage));
-        Ok(Staged(self.handle.child("staged version or its reader", Staging { outcome, _task: task })))
+        let listing = self.listing()?.as_ref().map(Arc::downgrade).unwrap_or_default();
+        Ok(Staged(
+            self.handle.child("staged version or its reader", Staging { outcome, listing, _task: task }),
+        ))
+    }
+
+    /// Lists the reader with the version of the arrays that it was given in place of its last.
+    fn note_rebound(&self, arrays: &Arrays) -> PyResult<()> {
+        self.listing().map(|listing| listing.iter().for_each(|listing| listing.set(arrays.readers_version())))
     }
 
     fn keep_mirror(&self) -> PyResult<()> {
         self.handle.get().map(|reader| reader.keep_mirror())
+    }
+
+    /// The version, the bytes, the seconds of staging and of the pause, and the reason.
+    fn last_read(&self) -> PyResult<Option<LastRead>> {
+        let tuple = |it: client::LastRead| {
+            (it.version, it.received_bytes, it.stage.as_secs_f64(), it.pause.as_secs_f64(), it.reason)
+        };
+        self.handle.get().map(|reader| reader.last_read().map(tuple))
+    }
+
+    fn set_arrays_private(&self, are_private: bool) -> PyResult<()> {
+        self.handle.get().map(|reader| reader.set_arrays_private(are_private))
     }
 
     fn check_open(&self) -> PyResult<()> {
@@ -49,10 +86,19 @@ impl Reader {
 
 struct Staging {
     outcome: Arc<SetOnce<Result<client::Staged>>>,
+    listing: Weak<client::Listing>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl Staging {
+    /// Lists the reader with no version while `write` runs, and then with whichever its arrays have.
+    fn listed_write<T>(&self, own: &Arrays, write: impl FnOnce() -> T) -> T {
+        let listed = self.listing.upgrade().map(|listing| listing.begin_write());
+        let outcome = write();
+        listed.inspect(|listed| listed.leaves(own.readers_version()));
+        outcome
+    }
+
     async fn staged(&self) -> Result<&client::Staged> {
         self.outcome.wait().await.as_ref().map_err(Clone::clone)
     }
@@ -79,38 +125,47 @@ impl Staged {
     /// Fills the reader's `own` arrays, or else `part`, which has any part of their boxes. `timeout` is for pulling
     /// what they lack.
     fn copy(&self, py: Python<'_>, own: &Arrays, part: Option<&Arrays>, timeout: f64) -> PyResult<()> {
-        self.0.get()?;
-        let arrays = part.unwrap_or(own);
-        let (locked, _owners) = arrays.lock(py)?;
-        self.0.call(py, async |staging| {
-            let (staged, mut destinations) = (staging.staged().await?, locked.destinations().await?);
-            if part.is_none() && staged.try_patch(&mut destinations)? {
-                own.note_filled(staged.version().number);
-                return Ok(());
-            }
-            let checked = match part {
-                Some(part) => staged.check_part(&part.shards, seconds(timeout)).await?,
-                None => staged.check(&destinations, seconds(timeout)).await?,
-            };
-            let outcome = checked.write_reporting(&mut destinations);
-            note(own, part, Outcome::of(&outcome, staged.version().number));
-            outcome.map_err(|failure| failure.error)
-        })
+        let staging = self.0.get()?;
+        let (locked, _owners) = part.unwrap_or(own).lock(py)?;
+        let write = || {
+            self.0.call(py, async |staging| {
+                let (staged, mut destinations) = (staging.staged().await?, locked.destinations().await?);
+                let writing = part.map_or(Writing::View, |part| Writing::Part(&part.shards));
+                let note = |version| match part {
+                    Some(part) => own.note_copied(version, part),
+                    None => own.note_filled(version),
+                };
+                staged.write(writing, &mut destinations, seconds(timeout), || note(None)).await?;
+                note(Some(staged.version().number));
+                Ok(())
+            })
+        };
+        if part.is_none_or(|part| own.is_reached_by(part)) {
+            staging.listed_write(own, write)
+        } else {
+            write()
+        }
     }
 
     /// The first step of filling `own`, which leaves them as they are.
     fn check(&self, py: Python<'_>, own: Py<Arrays>, timeout: f64) -> PyResult<Checked> {
         self.0.get()?;
-        let (version, checked) = {
+        let checked = {
             let (locked, _owners) = own.get().lock(py)?;
             self.0.call(py, async |staging| {
-                let (staged, destinations) = (staging.staged().await?, locked.destinations().await?);
-                Ok((staged.version().number, staged.check(&destinations, seconds(timeout)).await?))
+                staging.staged().await?.check(&*locked.destinations().await?, seconds(timeout)).await
             })?
         };
-        let may_fail = checked.may_fail();
-        let handle = self.0.child("staged version or its reader", Mutex::new(Some(checked)));
-        Ok(Checked { handle, own, version, may_fail, wrote: AtomicBool::new(false) })
+        let (may_fail, staging) = (checked.may_fail(), self.0.get()?);
+        let handle = self.0.child("staged version or its reader", (staging, Mutex::new(Some(checked))));
+        Ok(Checked { handle, own, may_fail, wrote: AtomicBool::new(false) })
+    }
+
+    /// Has the reader keep it for the next call that asks for the same, if staging has succeeded.
+    fn set_aside(&self) {
+        if let Some(Ok(staged)) = self.0.get().ok().as_ref().and_then(|staging| staging.outcome.get()) {
+            staged.set_aside();
+        }
     }
 
     fn close(&self) {
@@ -118,44 +173,11 @@ impl Staged {
     }
 }
 
-/// What a write did to its destinations.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Outcome {
-    Untouched,
-    Torn,
-    Filled(u64),
-}
-
-impl Outcome {
-    fn of(result: &Result<(), SpillFailure>, version: u64) -> Self {
-        match result {
-            Ok(()) => Self::Filled(version),
-            Err(SpillFailure { wrote: true, .. }) => Self::Torn,
-            Err(_) => Self::Untouched,
-        }
-    }
-}
-
-/// Records which version the reader's `own` arrays hold, after a write to them or to `part`.
-fn note(own: &Arrays, part: Option<&Arrays>, outcome: Outcome) {
-    let version = match outcome {
-        Outcome::Untouched => return,
-        // No version has this number.
-        Outcome::Torn => 0,
-        Outcome::Filled(version) => version,
-    };
-    match part {
-        Some(part) => own.note_copied(version, part),
-        None => own.note_filled(version),
-    }
-}
-
-/// A staged version that can be written into the arrays that were checked, with no network.
+/// A staged version that can be written into the arrays that were checked, as a rule with no network.
 #[pyclass(frozen, module = "reshard._native")]
 pub struct Checked {
-    handle: Handle<Mutex<Option<client::Checked>>>,
+    handle: Handle<(Arc<Staging>, Mutex<Option<client::Checked>>)>,
     own: Py<Arrays>,
-    version: u64,
     #[pyo3(get)]
     may_fail: bool,
     wrote: AtomicBool,
@@ -163,20 +185,28 @@ pub struct Checked {
 
 #[pymethods]
 impl Checked {
-    fn write(&self, py: Python<'_>) -> PyResult<()> {
-        self.handle.get()?;
-        let own = self.own.get();
+    /// `timeout` is for pulling what the arrays turn out to lack after all.
+    fn write(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
+        let (staging, own) = (self.handle.get()?.0.clone(), self.own.get());
         let (locked, _owners) = own.lock(py)?;
-        self.handle.call(py, async |checked| {
-            let mut destinations = locked.destinations().await?;
-            let checked = checked.lock().await.take();
-            let checked = checked.ok_or_else(|| Error::invalid("a check serves for one write"))?;
-            let result = checked.write_reporting(&mut destinations);
-            let outcome = Outcome::of(&result, self.version);
-            self.wrote.store(outcome != Outcome::Untouched, Relaxed);
-            note(own, None, outcome);
-            result.map_err(|failure| failure.error)
-        })
+        let write = || {
+            self.handle.call(py, async |parts| {
+                let (staging, checked) = &*parts;
+                let (staged, mut destinations) = (staging.staged().await?, locked.destinations().await?);
+                let checked = checked.lock().await.take();
+                let checked = checked.ok_or_else(|| Error::invalid("a check serves for one write"))?;
+                let note = |version| {
+                    self.wrote.store(true, Relaxed);
+                    own.note_filled(version);
+                };
+                staged
+                    .write(Writing::Checked(checked), &mut destinations, seconds(timeout), || note(None))
+                    .await?;
+                note(Some(staged.version().number));
+                Ok(())
+            })
+        };
+        staging.listed_write(own, write)
     }
 
     /// Whether `write` has changed the arrays, also if it raised.
@@ -225,6 +255,12 @@ pub struct Version {
     nbytes: u64,
     #[pyo3(get)]
     durability: String,
+    #[pyo3(get)]
+    changed_fraction: Option<f64>,
+    #[pyo3(get)]
+    stored_bytes: Option<u64>,
+    #[pyo3(get)]
+    reverted_to: Option<u64>,
     layout: Arc<Layout>,
 }
 
@@ -232,7 +268,21 @@ impl Version {
     pub fn new(version: &VersionInfo, layout: &Arc<Layout>) -> Self {
         let VersionInfo { number, step, meta, run, time_ms, pins, bytes, durability, .. } = version.clone();
         let (durability, layout) = (durability.to_string(), layout.clone());
-        Self { number, step, meta, run, time_ms, pins, nbytes: bytes, durability, layout }
+        let (changed_fraction, stored_bytes) = (version.changed_fraction(), version.stored_bytes());
+        Self {
+            number,
+            step,
+            meta,
+            run,
+            time_ms,
+            pins,
+            nbytes: bytes,
+            durability,
+            changed_fraction,
+            stored_bytes,
+            reverted_to: version.reverted_to,
+            layout,
+        }
     }
 }
 

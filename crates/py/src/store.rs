@@ -3,17 +3,23 @@
 use std::{ops::Deref, path::PathBuf};
 
 use pyo3::prelude::*;
-use reshard_client::{self as client, ConnectOptions, FOREVER, Selector, WriterOptions};
+use reshard_client::{
+    self as client, Among, ConnectOptions, FOREVER, ListingOptions, Selector, WriterOptions,
+};
 
 use crate::{
     arrays::Arrays,
     error::raise,
     handle::Handle,
+    listing::Listing,
     process::{GOODBYES_WITHIN, Process},
     reader::{Held, Reader, Version},
     wait::{seconds, wait},
     writer::Writer,
 };
+
+/// A reader's name, host, version and state.
+type ReaderStatus = (String, String, Option<u64>, &'static str);
 
 /// A [`Selector`] as Python gives it. `None` is the latest.
 #[derive(FromPyObject)]
@@ -22,6 +28,8 @@ pub enum Which {
     Pin(String),
     /// A tuple of one number.
     After((u64,)),
+    /// A pin, and the version that it must not name.
+    Changed((String, u64)),
 }
 
 pub fn selector(which: Option<Which>) -> Selector {
@@ -30,6 +38,7 @@ pub fn selector(which: Option<Which>) -> Selector {
         Some(Which::Number(number)) => Selector::Number(number),
         Some(Which::Pin(name)) => Selector::Pin(name),
         Some(Which::After((number,))) => Selector::After(number),
+        Some(Which::Changed((pin, from))) => Selector::Changed(pin, from),
     }
 }
 
@@ -110,11 +119,63 @@ impl Store {
         Ok(reshard_client::Writer::would_continue(&*self.handle.get()?, model, rank, world_size))
     }
 
-    fn reader(&self, py: Python<'_>, model: &str, arrays: &Arrays, timeout: f64) -> PyResult<Reader> {
-        let shards = arrays.shards.clone();
-        let reader =
-            self.handle.call(py, async |store| store.reader(model, shards, seconds(timeout)).await)?;
-        Ok(Reader { handle: self.handle.child("reader", reader), bytes: arrays.bytes })
+    /// With no `name`, the reader isn't listed.
+    fn reader(
+        &self,
+        py: Python<'_>,
+        model: &str,
+        arrays: &Arrays,
+        name: Option<String>,
+        timeout: f64,
+    ) -> PyResult<Reader> {
+        let (shards, timeout) = (arrays.shards.clone(), seconds(timeout));
+        let (reader, listing) = self.handle.call(py, async |store| {
+            let options = ListingOptions { name, ..ListingOptions::default() };
+            let list = async {
+                match options.name {
+                    Some(_) => store.listing(model, options, timeout).await.map(Some),
+                    None => Ok(None),
+                }
+            };
+            tokio::try_join!(store.reader_listed_as(model, shards, None, timeout), list)
+        })?;
+        Ok(Reader::new(self.handle.child("reader", reader), arrays.bytes, listing))
+    }
+
+    fn listing(
+        &self,
+        py: Python<'_>,
+        model: &str,
+        name: String,
+        place: (u32, u32),
+        timeout: f64,
+    ) -> PyResult<Listing> {
+        let (rank, ranks) = place;
+        let options = ListingOptions { name: Some(name.clone()), rank, ranks };
+        let listing =
+            self.handle.call(py, async |store| store.listing(model, options, seconds(timeout)).await)?;
+        Ok(Listing { handle: self.handle.child("listing", listing), name })
+    }
+
+    fn reader_name(&self) -> PyResult<String> {
+        self.handle.get().map(|store| store.default_reader_name())
+    }
+
+    fn readers(&self, py: Python<'_>, model: &str, timeout: f64) -> PyResult<Vec<ReaderStatus>> {
+        let fleet = self.handle.call(py, async |store| store.readers(model, seconds(timeout)).await)?;
+        Ok(fleet.readers.into_iter().map(|it| (it.name, it.host, it.version, it.state.name())).collect())
+    }
+
+    fn wait_applied(
+        &self,
+        py: Python<'_>,
+        model: &str,
+        version: u64,
+        among: (Option<u64>, Option<String>),
+        timeout: f64,
+    ) -> PyResult<()> {
+        let among = Among { count: among.0, pattern: among.1 };
+        self.handle.call(py, async |store| store.wait_applied(model, version, among, seconds(timeout)).await)
     }
 
     fn hold(
@@ -145,8 +206,7 @@ impl Store {
     }
 
     fn models(&self, py: Python<'_>, timeout: f64) -> PyResult<Vec<String>> {
-        let models = self.handle.call(py, async |store| store.models(seconds(timeout)).await)?;
-        Ok(models.into_iter().map(|model| model.name).collect())
+        self.handle.call(py, async |store| store.model_names(seconds(timeout)).await)
     }
 
     fn pin(&self, py: Python<'_>, model: &str, version: u64, name: &str, timeout: f64) -> PyResult<()> {
@@ -155,6 +215,10 @@ impl Store {
 
     fn move_pin(&self, py: Python<'_>, model: &str, version: u64, name: &str, timeout: f64) -> PyResult<()> {
         self.handle.call(py, async |store| store.move_pin(model, version, name, seconds(timeout)).await)
+    }
+
+    fn revert(&self, py: Python<'_>, model: &str, which: Option<Which>, timeout: f64) -> PyResult<u64> {
+        self.handle.call(py, async |store| store.revert(model, selector(which), seconds(timeout)).await)
     }
 
     fn unpin(&self, py: Python<'_>, model: &str, name: &str, timeout: f64) -> PyResult<()> {

@@ -6,7 +6,10 @@ use pyo3::{exceptions::asyncio::CancelledError, prelude::*};
 use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 
-use crate::process::Process;
+use crate::{
+    error::{raise, without_panics},
+    process::Process,
+};
 
 /// How often a wait lets Python run its signal handlers.
 const SIGNALS_EVERY: Duration = Duration::from_millis(100);
@@ -26,6 +29,7 @@ pub fn wait<T: Send>(
     // Work that is interrupted may spawn a goodbye as it is dropped.
     let _context = runtime.enter();
     let cancelled = CANCELLED.with_borrow(Clone::clone);
+    let work = async { without_panics(work).await.map_err(raise)? };
     let mut work = pin!(cancelled.run_until_cancelled(work));
     loop {
         let turn = async { tokio::time::timeout(SIGNALS_EVERY, &mut work).await };
@@ -35,6 +39,16 @@ pub fn wait<T: Send>(
             Ok(outcome) => return outcome.unwrap_or_else(|| Err(CancelledError::new_err(()))),
             Err(_) => py.check_signals()?,
         }
+    }
+}
+
+/// Raises if the call that this thread makes has been cancelled. It is for waits in Python code.
+#[pyfunction]
+pub fn check_cancelled() -> PyResult<()> {
+    if CANCELLED.with_borrow(CancellationToken::is_cancelled) {
+        Err(CancelledError::new_err(()))
+    } else {
+        Ok(())
     }
 }
 

@@ -1,4 +1,4 @@
-//! Records in a redb file, written in batches by one thread.
+//! Records in a redb file, written in batches by one thread. Small batches go to the [`Tail`] first.
 //!
 //! A commit costs one sync. redb takes a damaged last commit for a torn one and goes back to the one
 //! before, unless every commit is synced twice. So each commit is numbered instead, and its number is
@@ -13,18 +13,21 @@ use std::{
     path::{Path, PathBuf},
     sync::mpsc,
     thread,
+    time::{Duration, Instant},
 };
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use reshard_base::{Checksum, Context, Error, Result};
 use reshard_net::is_damaged_metadata;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     disk::{Change, Disk, Done, Records},
+    pieces::FIRST_PIECE_KEY,
     progress::Progress,
+    tail::Tail,
 };
 
 pub(crate) const DATABASE: &str = "log.redb";
@@ -32,9 +35,13 @@ pub(crate) const WATERMARK: &str = "log.mark";
 /// Covers the tables, and the encodings of all records in `storage` and `machine`.
 const FORMAT: u64 = 1;
 const CACHE_BYTES: usize = 4 << 20;
+/// A commit that takes this long is logged. On a majority of the voters it holds up every publish and read.
+const SLOW_COMMIT: Duration = Duration::from_secs(1);
 
 /// Each record with the checksum of its key and bytes.
 const RECORDS: TableDefinition<u64, (u64, &[u8])> = TableDefinition::new("records");
+/// The same for the pieces of snapshots. Beside one of those, each new entry would get a page of its own.
+const PIECES: TableDefinition<u64, (u64, &[u8])> = TableDefinition::new("pieces");
 pub(crate) const HEADER: TableDefinition<&str, u64> = TableDefinition::new("header");
 
 /// Work for the writer thread.
@@ -43,10 +50,11 @@ enum Write {
     Note(Progress),
 }
 
-/// The two files of a voter's folder, locked against other processes.
+/// The files of a voter's folder, locked against other processes.
 pub(crate) struct Files {
     dir: PathBuf,
     database: Database,
+    tail: Tail,
     watermark: File,
     commits: u64,
 }
@@ -74,25 +82,60 @@ impl Files {
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
             .open(dir.join(DATABASE))?;
-        let (commits, records) = read(&database)?;
+        let (mut commits, has_tail, mut records) = read(&database)?;
+        let tail = Tail::open(dir, has_tail, commits)?;
+        tail.changes().for_each(|change| change.apply(&mut records));
+        commits += tail.len();
         if commits < acknowledged {
             return Err(Failure::damage(format!(
                 "it holds {commits} of the {acknowledged} commits that were synced"
             )));
         }
         let watermark = File::options().create(true).write(true).truncate(false).open(dir.join(WATERMARK))?;
-        Ok((Self { dir: dir.into(), database, watermark, commits }, records))
+        Ok((Self { dir: dir.into(), database, tail, watermark, commits }, records))
     }
 
-    /// Returns once `changes` are synced.
+    /// Returns once `changes`, and all before them, are synced in the database.
     pub fn commit(&mut self, changes: impl IntoIterator<Item = Change>) -> Result<()> {
+        self.numbered(|files| files.fold(&Vec::from_iter(changes), false))
+    }
+
+    /// Returns once `changes` are synced, in the tail if they fit there.
+    pub fn append(&mut self, changes: Vec<Change>) -> Result<()> {
+        let (began, bytes) = (Instant::now(), changes.iter().map(Change::bytes).sum::<usize>());
+        self.numbered(|files| match files.tail.append(files.commits, changes)? {
+            Ok(()) => Ok(()),
+            Err(changes) => files.fold(&changes, true),
+        })?;
+        if began.elapsed() >= SLOW_COMMIT {
+            let seconds = began.elapsed().as_secs_f64();
+            tracing::warn!(
+                "the disk of {:?} took {seconds:.1} s to sync {bytes} bytes of the Raft log",
+                self.dir
+            );
+        }
+        Ok(())
+    }
+
+    /// Has `sync` make the next commit, and then marks it.
+    fn numbered(&mut self, sync: impl FnOnce(&mut Self) -> Result<(), Failure>) -> Result<()> {
         self.commits += 1;
         without_panic(|| {
-            commit(&self.database, self.commits, changes)?;
+            sync(self)?;
             let mark = [self.commits.to_le_bytes(), record_sum(self.commits, &[]).to_le_bytes()];
             Ok(self.watermark.write_all_at(mark.as_flattened(), 0)?)
         })
         .context(|| format!("cannot write the Raft log in {:?}", self.dir))
+    }
+
+    /// Commits the tail's changes and these to the database. `has_tail` says whether the tail is used afterwards.
+    fn fold(&mut self, changes: &[Change], has_tail: bool) -> Result<(), Failure> {
+        if has_tail && !self.tail.is_in_use() {
+            self.tail.prepare(&self.dir)?;
+        }
+        commit(&self.database, self.commits, has_tail, self.tail.changes().chain(changes))?;
+        self.tail.restart(has_tail);
+        Ok(())
     }
 
     fn serve(mut self, writes: mpsc::Receiver<Write>) {
@@ -113,8 +156,12 @@ impl Files {
                 continue;
             }
             // After a failed sync the kernel may have dropped the pages, so a later one proves nothing.
-            outcome = outcome.and_then(|()| self.commit(changes));
+            outcome = outcome.and_then(|()| self.append(changes));
             waiting.into_iter().for_each(|done| done(outcome.clone()));
+        }
+        if outcome.is_ok() && self.tail.is_in_use() {
+            // If this fails, the next start finds the same commits in the tail.
+            _ = self.commit([]);
         }
     }
 }
@@ -125,7 +172,7 @@ fn create(dir: &Path) -> Result<(), Failure> {
     let draft = dir.join("log.new");
     File::create(&draft)?;
     let database = Database::create(&draft)?;
-    commit(&database, 0, [])?;
+    commit(&database, 0, false, [])?;
     drop(database);
     fs::rename(draft, dir.join(DATABASE))?;
     for folder in dir.canonicalize()?.ancestors().take(2) {
@@ -134,28 +181,37 @@ fn create(dir: &Path) -> Result<(), Failure> {
     Ok(())
 }
 
-fn commit(
+/// `has_tail` says whether later commits may be in the tail.
+fn commit<'a>(
     database: &Database,
     number: u64,
-    changes: impl IntoIterator<Item = Change>,
+    has_tail: bool,
+    changes: impl IntoIterator<Item = &'a Change>,
 ) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     {
         let mut header = transaction.open_table(HEADER)?;
         header.insert("format", FORMAT)?;
         header.insert("commits", number)?;
-        let mut records = transaction.open_table(RECORDS)?;
+        header.insert("tail", u64::from(has_tail))?;
+        let mut tables = [transaction.open_table(RECORDS)?, transaction.open_table(PIECES)?];
         for change in changes {
             match change {
-                Change::Put(key, bytes) => drop(records.insert(key, (record_sum(key, &bytes), &*bytes))?),
-                Change::Remove(keys) => records.retain_in(keys, |_, _| false)?,
+                Change::Put(key, bytes) => {
+                    let table = &mut tables[usize::from(*key >= FIRST_PIECE_KEY)];
+                    table.insert(key, (record_sum(*key, bytes), &bytes[..]))?;
+                }
+                Change::Remove(keys) => {
+                    tables.iter_mut().try_for_each(|table| table.retain_in(keys.clone(), |_, _| false))?
+                }
             }
         }
     }
     Ok(transaction.commit()?)
 }
 
-fn read(database: &Database) -> Result<(u64, Records), Failure> {
+/// The number of its last commit, whether later ones may be in the tail, and its records.
+fn read(database: &Database) -> Result<(u64, bool, Records), Failure> {
     let transaction = database.begin_read()?;
     let header = transaction.open_table(HEADER)?;
     let field = |name| match header.get(name)? {
@@ -168,7 +224,12 @@ fn read(database: &Database) -> Result<(u64, Records), Failure> {
         return Err(Failure::Obstacle(Error::invalid(message)));
     }
     let mut records = Records::new();
-    for row in transaction.open_table(RECORDS)?.iter()? {
+    let pieces = match transaction.open_table(PIECES) {
+        Err(TableError::TableDoesNotExist(_)) => None,
+        table => Some(table?),
+    };
+    let (main, pieces) = (transaction.open_table(RECORDS)?, pieces.as_ref().map(|it| it.iter()).transpose()?);
+    for row in main.iter()?.chain(pieces.into_iter().flatten()) {
         let (key, value) = row?;
         let (key, (sum, bytes)) = (key.value(), value.value());
         if sum != record_sum(key, bytes) {
@@ -176,7 +237,7 @@ fn read(database: &Database) -> Result<(u64, Records), Failure> {
         }
         records.insert(key, bytes.to_vec());
     }
-    Ok((field("commits")?, records))
+    Ok((field("commits")?, header.get("tail")?.is_some_and(|has| has.value() > 0), records))
 }
 
 /// The last commit known to be synced. A power cut may leave this file in any state, which reads as 0.
@@ -211,7 +272,7 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
-    fn damage(cause: impl std::fmt::Display) -> Self {
+    pub fn damage(cause: impl std::fmt::Display) -> Self {
         Self::Damage(damaged(cause))
     }
 
@@ -287,6 +348,10 @@ impl Disk for FileDisk {
         if let Err(Write::Synced(_, done)) = self.send(Write::Synced(changes, done)) {
             done(Err(Error::unavailable("the Raft log is closed")));
         }
+    }
+
+    fn aside(&self, work: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(work);
     }
 
     fn note(&self, progress: Progress) {

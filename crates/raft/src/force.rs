@@ -78,7 +78,7 @@ impl Contents {
         let mut changes = afresh_changes(&Standing { lineage: Lineage::of(era), rival: None, written_off });
         changes.extend(restart_changes(
             &Vote::new_committed(term, id),
-            &applied.snapshot(state.save()),
+            &applied.snapshot(state.freeze()()),
             log_id,
             &entries,
         ));

@@ -12,6 +12,8 @@
 //!
 //! This keeps every acknowledged command while at most one voter at a time has an old disk.
 
+#![forbid(unsafe_code)]
+
 mod disk;
 mod election;
 mod file;
@@ -24,6 +26,7 @@ mod membership;
 mod message;
 mod network;
 mod peers;
+mod pieces;
 mod progress;
 mod proposals;
 mod quorum;
@@ -33,13 +36,14 @@ mod silence;
 #[cfg(test)]
 mod sim;
 mod storage;
+mod tail;
 mod tcp;
 mod types;
 mod upkeep;
 mod voter;
 
 pub use inquiry::OwnSighting;
-pub use machine::{Machine, Saved};
-pub use salvage::{LogState, LogSummary, inspect, log_file, set_aside};
+pub use machine::{Frozen, Machine, Saved};
+pub use salvage::{LogState, LogSummary, inspect, log_files, set_aside};
 pub use tcp::serve_as_witness;
 pub use voter::{Leadership, Voter, VoterConfig, VoterInfo, force_majority, found};

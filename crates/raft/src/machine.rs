@@ -13,6 +13,7 @@ use reshard_base::{Result, Stamp, decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
+    pieces,
     storage::Storage,
     types::{Entry, Id, LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
 };
@@ -40,6 +41,9 @@ impl<T: Serialize + DeserializeOwned> Saved for T {
     }
 }
 
+/// Makes the saved form of a state as it once was.
+pub type Frozen = Box<dyn FnOnce() -> Vec<u8> + Send + Sync>;
+
 /// The replicated state.
 pub trait Machine: Default + Saved + Send + Sync + 'static {
     /// A change to the state.
@@ -49,6 +53,12 @@ pub trait Machine: Default + Saved + Send + Sync + 'static {
 
     /// Runs on every voter, so it may depend on nothing but the state and the command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
+
+    /// Begins a snapshot. Nothing is applied during this call, so a large state leaves the work to the result.
+    fn freeze(&self) -> Frozen {
+        let saved = self.save();
+        Box::new(|| saved)
+    }
 
     /// Runs when a majority is forced. Commands after this state may be lost, and yet have been answered. So may those
     /// of any other era below `era`. `end` is where the log ended, unless there are signs of such commands already.
@@ -68,7 +78,7 @@ pub trait Machine: Default + Saved + Send + Sync + 'static {
 /// A [`Machine`] seen as bytes, which keeps its type out of the rest of this crate.
 pub(crate) trait State: Send + Sync {
     fn apply(&self, command: &[u8]) -> Result<Bytes>;
-    fn save(&self) -> Vec<u8>;
+    fn freeze(&self) -> Frozen;
     fn load(&self, saved: &[u8]) -> Result<()>;
     fn note_lost_commands(&self, era: u64, end: Option<Stamp>);
     fn reach(&self) -> u64;
@@ -84,8 +94,8 @@ impl<M: Machine> State for RwLock<M> {
         Ok(encode(&outcome).into())
     }
 
-    fn save(&self) -> Vec<u8> {
-        M::save(&self.read())
+    fn freeze(&self) -> Frozen {
+        self.read().freeze()
     }
 
     fn load(&self, saved: &[u8]) -> Result<()> {
@@ -111,7 +121,7 @@ impl<M: Machine> State for RwLock<M> {
 }
 
 /// What the applied entries say about the group itself.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Applied {
     pub last: Option<LogId>,
     /// The index of the first entry applied from the leader that wrote `last`.
@@ -183,7 +193,7 @@ impl Applier {
     /// Starts again from the storage's snapshot, after the log has been replaced.
     pub fn reload(&self) -> Result<()> {
         let snapshot = self.storage.contents().snapshot.clone();
-        self.state.load(&self.state.blank().save())?;
+        self.state.load(&self.state.blank().freeze()())?;
         *self.applied.lock() = Applied::restore(&*self.state, snapshot.as_ref())?;
         Ok(())
     }
@@ -214,14 +224,14 @@ impl RaftStateMachine<Types> for Applier {
 
     // openraft applies nothing during this call, so the state and `applied` agree.
     async fn get_snapshot_builder(&mut self) -> UnsavedSnapshot {
-        let saved = self.state.save();
-        UnsavedSnapshot { snapshot: self.applied.lock().snapshot(saved), storage: self.storage.clone() }
+        let frozen = Some((self.applied.lock().clone(), self.state.freeze()));
+        UnsavedSnapshot { frozen, storage: self.storage.clone() }
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
         let snapshot = Snapshot { meta: meta.clone(), snapshot };
         *self.applied.lock() = Applied::restore(&*self.state, Some(&snapshot)).map_err(io::Error::other)?;
-        self.storage.save_snapshot(snapshot).await
+        self.storage.save_snapshot(snapshot, None).await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
@@ -230,7 +240,7 @@ impl RaftStateMachine<Types> for Applier {
 }
 
 pub(crate) struct UnsavedSnapshot {
-    snapshot: Snapshot,
+    frozen: Option<(Applied, Frozen)>,
     storage: Storage,
 }
 
@@ -238,7 +248,10 @@ impl RaftSnapshotBuilder<Types> for UnsavedSnapshot {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        self.storage.save_snapshot(self.snapshot.clone()).await?;
-        Ok(self.snapshot.clone())
+        let (applied, save) =
+            self.frozen.take().ok_or_else(|| io::Error::other("a snapshot is built once"))?;
+        let snapshot = self.storage.aside(move || applied.snapshot(save())).await?;
+        pieces::save(&self.storage, snapshot.clone()).await?;
+        Ok(snapshot)
     }
 }

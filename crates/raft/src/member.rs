@@ -389,7 +389,8 @@ fn config(compaction: Compaction) -> Arc<Config> {
         election_timeout_min: LEASE_MS - 1,
         election_timeout_max: LEASE_MS,
         install_snapshot_timeout: LEASE_MS,
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(compaction.entries),
+        // `upkeep` decides when to take a snapshot.
+        snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: compaction.tail().entries,
         backoff: Some(format!("{HEARTBEAT_MS}ms")),
         // Followers sync an entry while the leader does.

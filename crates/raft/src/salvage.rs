@@ -14,6 +14,7 @@ use crate::{
     file::{DATABASE, Failure, Files, WATERMARK},
     progress,
     storage::{Contents, owner},
+    tail,
 };
 
 /// What a voter's folder holds.
@@ -80,7 +81,7 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
 fn move_files(dir: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir(to)?;
     // After a crash part way, the mark alone is a damaged log, which is set aside in its turn.
-    for name in [DATABASE, progress::FILE, WATERMARK] {
+    for name in [DATABASE, tail::FILE, progress::FILE, WATERMARK] {
         match fs::rename(dir.join(name), to.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             moved => moved?,
@@ -90,7 +91,7 @@ fn move_files(dir: &Path, to: &Path) -> io::Result<()> {
     File::open(dir)?.sync_all()
 }
 
-/// The file that a running voter in `dir` writes its log to.
-pub fn log_file(dir: &Path) -> PathBuf {
-    dir.join(DATABASE)
+/// The files that a running voter in `dir` writes its log to.
+pub fn log_files(dir: &Path) -> [PathBuf; 2] {
+    [DATABASE, tail::FILE].map(|name| dir.join(name))
 }

@@ -8,11 +8,10 @@ use std::{
     collections::BTreeMap,
     fmt::Debug,
     io,
-    ops::{Bound, RangeBounds},
+    ops::{Bound, Range, RangeBounds},
     sync::Arc,
 };
 
-use bytes::Bytes;
 use openraft::{
     EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
@@ -27,8 +26,9 @@ use crate::{
     disk::{Change, Disk, Done, Records},
     file::damaged,
     lineage::Lineage,
+    pieces::{self, FIRST_PIECE_KEY},
     progress::Progress,
-    types::{Entry, Id, LogId, Snapshot, SnapshotMeta, StoredMembership, Types, Vote},
+    types::{Entry, Id, LogId, Snapshot, StoredMembership, Types, Vote},
 };
 
 const FOUNDER_KEY: u64 = 0;
@@ -36,6 +36,7 @@ const OWNER_KEY: u64 = 1;
 /// The vote, and after it the progress if that is known.
 const VOTE_KEY: u64 = 2;
 const PURGED_KEY: u64 = 3;
+/// The snapshot, or its description and then the keys of its pieces.
 const SNAPSHOT_KEY: u64 = 4;
 const STANDING_KEY: u64 = 5;
 const FIRST_ENTRY_KEY: u64 = 16;
@@ -66,6 +67,8 @@ pub(crate) struct Contents {
     pub progress: Option<Progress>,
     purged: Option<LogId>,
     pub snapshot: Option<Snapshot>,
+    /// The keys of all pieces of snapshots, also of those that were replaced or never finished.
+    pub piece_keys: Range<u64>,
     /// By index, each with its encoded size.
     entries: BTreeMap<u64, (Entry, usize)>,
 }
@@ -73,7 +76,6 @@ pub(crate) struct Contents {
 impl Contents {
     /// Decodes the records of voter `id`.
     pub fn load(records: Records, id: Id) -> Result<Self> {
-        let snapshot: Option<(SnapshotMeta, Bytes)> = field(&records, SNAPSHOT_KEY, "the snapshot")?;
         let mut contents = Self {
             founder: records.contains_key(&FOUNDER_KEY),
             owner: owner(&records)?,
@@ -81,7 +83,8 @@ impl Contents {
             vote: field(&records, VOTE_KEY, "the vote")?,
             progress: records.get(&VOTE_KEY).and_then(|record| progress_in(record)),
             purged: field(&records, PURGED_KEY, "the start of the log")?,
-            snapshot: snapshot.map(|(meta, snapshot)| Snapshot { meta, snapshot }),
+            snapshot: records.get(&SNAPSHOT_KEY).map(|record| pieces::load(record, &records)).transpose()?,
+            piece_keys: pieces::keys_in(&records),
             entries: BTreeMap::new(),
         };
         if let Some(owner) = contents.owner.filter(|&owner| owner != id) {
@@ -90,7 +93,9 @@ impl Contents {
         if contents.purged > contents.snapshot_end() {
             return Err(damaged("its snapshot ends before its log starts"));
         }
-        for (index, (_, bytes)) in (contents.purged.next_index()..).zip(records.range(FIRST_ENTRY_KEY..)) {
+        for (index, (_, bytes)) in
+            (contents.purged.next_index()..).zip(records.range(FIRST_ENTRY_KEY..FIRST_PIECE_KEY))
+        {
             let entry: Entry = decode(bytes, "an entry").map_err(damaged)?;
             if entry.log_id.index != index {
                 return Err(damaged(format!("entry {index} is missing")));
@@ -208,7 +213,7 @@ pub(crate) fn restart_changes(
 ) -> Vec<Change> {
     let entries =
         entries.iter().map(|entry| Change::Put(FIRST_ENTRY_KEY + entry.log_id.index, encode(entry)));
-    [vote_change(vote, None), snapshot_change(snapshot)]
+    [vote_change(vote, None), snapshot_change(snapshot, None)]
         .into_iter()
         .chain(purge_changes(end))
         .chain(entries)
@@ -223,8 +228,8 @@ fn progress_in(vote_record: &[u8]) -> Option<Progress> {
     decode::<(Vote, Progress)>(vote_record, "the progress").ok().map(|(_, progress)| progress)
 }
 
-fn snapshot_change(snapshot: &Snapshot) -> Change {
-    Change::Put(SNAPSHOT_KEY, encode(&(&snapshot.meta, &snapshot.snapshot)))
+fn snapshot_change(snapshot: &Snapshot, piece_keys: Option<Range<u64>>) -> Change {
+    Change::Put(SNAPSHOT_KEY, pieces::record(snapshot, piece_keys))
 }
 
 fn purge_changes(upto: LogId) -> Vec<Change> {
@@ -299,7 +304,7 @@ impl Storage {
     }
 
     /// Queues the write at once, and returns a wait for its outcome.
-    fn write_synced(&self, changes: Vec<Change>) -> impl Future<Output = io::Result<()>> + use<> {
+    pub fn write_synced(&self, changes: Vec<Change>) -> impl Future<Output = io::Result<()>> + use<> {
         let (sender, outcome) = oneshot::channel();
         self.write(changes, Box::new(|outcome| drop(sender.send(outcome))));
         async { outcome.await.map_err(io::Error::other)?.map_err(io::Error::other) }
@@ -310,9 +315,16 @@ impl Storage {
         self.write_synced(Vec::new()).await
     }
 
-    /// Keeps `snapshot`, unless a newer one arrived while it was being built.
-    pub async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
-        let change = snapshot_change(&snapshot);
+    /// Runs long work where it holds up no task.
+    pub async fn aside<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
+        let (sender, result) = oneshot::channel();
+        self.disk.aside(Box::new(|| drop(sender.send(work()))));
+        result.await.map_err(io::Error::other)
+    }
+
+    /// Keeps `snapshot`, unless a newer one arrived while it was being built. `piece_keys` have its bytes already.
+    pub async fn save_snapshot(&self, snapshot: Snapshot, piece_keys: Option<Range<u64>>) -> io::Result<()> {
+        let change = snapshot_change(&snapshot, piece_keys);
         let synced = {
             // The lock keeps two snapshots in the same order on disk as in memory.
             let mut contents = self.contents();
@@ -423,7 +435,10 @@ impl RaftLogStorage<Types> for Storage {
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         self.contents().entries.split_off(&last.next_index());
-        self.write(vec![Change::Remove(FIRST_ENTRY_KEY + last.next_index()..=u64::MAX)], Box::new(drop));
+        self.write(
+            vec![Change::Remove(FIRST_ENTRY_KEY + last.next_index()..=FIRST_PIECE_KEY - 1)],
+            Box::new(drop),
+        );
         Ok(())
     }
 

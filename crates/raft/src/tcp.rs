@@ -53,8 +53,8 @@ async fn serve_with<'a>(
     answer: impl Fn(Vec<u8>) -> BoxFuture<'a, Vec<u8>>,
 ) -> Result<()> {
     connection.set_patience(RAFT_PATIENCE);
-    if !connection.peer_role().covers(Role::Node) {
-        let refusal = Error::denied(format!("a {} credential can't act as a voter", connection.peer_role()));
+    if !connection.peer_access().covers(Role::Node) {
+        let refusal = Error::denied(format!("a {} can't act as a voter", connection.peer_access()));
         send(&mut connection, &encode(&Err::<(), _>(&refusal))).await?;
         return Err(refusal);
     }

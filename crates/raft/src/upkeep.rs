@@ -13,10 +13,14 @@ use crate::{
     types::{Metrics, Raft, unavailable},
 };
 
+/// The most of a snapshot's bytes that one entry may cost. A snapshot rewrites the whole state, so the larger that is,
+/// the more entries must come between two.
+const SNAPSHOT_BYTES_PER_ENTRY: usize = 4096;
+
 /// When the log is compacted.
 #[derive(Clone, Copy)]
 pub(crate) struct Compaction {
-    /// A snapshot is taken after this many entries.
+    /// A snapshot is taken after this many entries, or after more if the last one was large.
     pub entries: u64,
     /// Or after this many bytes, if that is more than the last snapshot had.
     pub bytes: usize,
@@ -24,6 +28,12 @@ pub(crate) struct Compaction {
 
 impl Compaction {
     pub const DEFAULT: Self = Self { entries: 512, bytes: 16 << 20 };
+
+    /// Whether so many entries of so many bytes are worth a snapshot in the place of the last.
+    fn is_due(self, entries: u64, bytes: usize, snapshot_bytes: usize) -> bool {
+        entries >= self.entries.max((snapshot_bytes / SNAPSHOT_BYTES_PER_ENTRY) as u64)
+            || bytes >= self.bytes.max(snapshot_bytes)
+    }
 
     /// An eighth stays behind the snapshot, so that a follower just behind doesn't need all of it.
     pub fn tail(self) -> Self {
@@ -93,14 +103,14 @@ impl Member {
         self.set_leadership(leadership);
     }
 
-    /// Applies the limits in bytes. openraft applies those in entries.
+    /// Applies the limits, except for the entries of the tail, which openraft counts.
     async fn compact(&self, raft: &Raft, metrics: &Metrics, limit: Compaction) -> Result<()> {
         let covered = metrics.snapshot.next_index();
         let (snapshot_due, tail_too_large) = {
             let contents = self.storage.contents();
-            let bytes = contents.measure(covered..metrics.last_applied.next_index()).1;
+            let (entries, bytes) = contents.measure(covered..metrics.last_applied.next_index());
             let snapshot_bytes = contents.snapshot.as_ref().map_or(0, |last| last.snapshot.len());
-            (bytes >= limit.bytes.max(snapshot_bytes), contents.measure(..covered).1 > limit.tail().bytes)
+            (limit.is_due(entries, bytes, snapshot_bytes), contents.measure(..covered).1 > limit.tail().bytes)
         };
         if tail_too_large {
             raft.trigger().purge_log(covered - 1).await.map_err(unavailable)?;
@@ -109,5 +119,18 @@ impl Member {
             raft.trigger().snapshot().await.map_err(unavailable)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_state_is_saved_less_often() {
+        let entries_between = |snapshot_bytes| {
+            (0..).find(|entries| Compaction::DEFAULT.is_due(*entries, 60 * *entries as usize, snapshot_bytes))
+        };
+        assert_eq!([1 << 10, 2 << 20, 200 << 20].map(entries_between), [512, 512, 51_200].map(Some));
     }
 }

@@ -1,6 +1,6 @@
 //! Answers of the leader that many hosts get alike: layouts, manifests and announcements.
 //!
-//! The leader's link would carry each of them once for every host. So a host with a cohort is only told the
+//! The leader's link would carry each of them once for every host. So a host with a roster is only told the
 //! answer's hash. One member, the courier, fetches the bytes from the leader, and the rest fetch them from it.
 //! The hash came from the leader, so the answer is the leader's, whoever carried it.
 
@@ -21,7 +21,7 @@ const MIN_COURIERS: usize = 3;
 const COURIER_TIME: Duration = Duration::from_secs(1);
 
 impl Session {
-    /// Gives the members of this host's cohort, itself among them.
+    /// Gives the members of this host's roster, itself among them.
     pub fn set_couriers(&self, members: Vec<String>) {
         *self.couriers.lock() = members;
     }

@@ -33,8 +33,6 @@ const FAILURES_PER_PATIENCE: u32 = 5;
 const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 /// How long an idle client looks for the leader, before it tries its node again.
 const FOLLOW_FOR: Duration = Duration::from_secs(10);
-/// A request that any role may make, and that the leader answers at once.
-const NOTHING: CatalogRequest = CatalogRequest::Renew(Vec::new());
 
 /// What a process knows of the catalog.
 pub(super) struct Bearings {
@@ -85,7 +83,9 @@ impl Bearings {
 /// How long a voter may be silent over `request`.
 pub fn patience_for(request: &CatalogRequest) -> Duration {
     // The leader takes a rank that hangs up for one that has died, so a rank doesn't do so lightly.
-    if matches!(request, CatalogRequest::Attend { .. }) { ATTEND_PATIENCE } else { PATIENCE }
+    // A reporter's other calls notice a silent leader.
+    let is_long = matches!(request, CatalogRequest::Attend { .. } | CatalogRequest::AwaitRoll { .. });
+    if is_long { ATTEND_PATIENCE } else { PATIENCE }
 }
 
 /// Makes one exchange on the catalog's lane, and returns the connection to the pool.
@@ -99,12 +99,14 @@ impl Session {
     /// Asks the leader, again and again until it gives an answer that trying again wouldn't change. The
     /// caller sets the deadline.
     pub async fn call(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
+        // Boxed, or each future around this one would take its many kilobytes again, on its caller's stack.
+        let answer = Box::pin(self.call_leader(request));
         // A node reads for many clients, and each of them checks against what it has seen itself.
         if self.own.is_some() {
-            return self.call_leader(request).await;
+            return answer.await;
         }
         let mark = self.marks.lock().before(request);
-        let mut response = self.call_leader(request).await?;
+        let mut response = answer.await?;
         self.marks.lock().after(mark, request, &mut response)?;
         Ok(response)
     }
@@ -181,6 +183,17 @@ impl Session {
         Ok(self.bearings.accept(seen, sighting).and(response))
     }
 
+    /// Opens a lifeline to the leader, if that can be reached directly. A voter in between could close it too.
+    pub(crate) async fn open_lifeline(&self, name: u64) -> Option<Connection> {
+        let (address, None) = self.bearings.search.lock().route() else { return None };
+        let mut connection =
+            self.endpoint.connect(&Address::Tcp(address), Lane::Catalog, PATIENCE).await.ok()?;
+        let seen = self.bearings.seen.borrow().stamp;
+        let call = CatalogCall { seen, errand: Errand::Ask(Cow::Owned(CatalogRequest::Lifeline(name))) };
+        let reply: CatalogReply = connection.call(&call).await.ok()?;
+        (reply.response == Ok(CatalogResponse::Done)).then_some(connection)
+    }
+
     /// Tries the leader of a detour in the background, so that no call waits to learn that the link is still broken.
     fn probe_leader(&self) {
         let search = self.bearings.search.clone();
@@ -216,7 +229,7 @@ impl Session {
         {
             return self.bearings.search.lock().set_voters(&voters);
         }
-        _ = timeout(FOLLOW_FOR, self.call_leader(&NOTHING)).await;
+        _ = timeout(FOLLOW_FOR, self.call_leader(&CatalogRequest::Ping)).await;
     }
 }
 
@@ -233,6 +246,9 @@ async fn follow_voters(session: Weak<Session>, node: Option<Address>) {
 
 async fn probe(endpoint: &Endpoint, address: &str) -> Result<CatalogReply> {
     let connection = endpoint.connect(&Address::Tcp(address.into()), Lane::Catalog, PATIENCE).await?;
-    call_voter(connection, &CatalogCall { seen: Stamp::default(), errand: Errand::Ask(Cow::Owned(NOTHING)) })
-        .await
+    call_voter(
+        connection,
+        &CatalogCall { seen: Stamp::default(), errand: Errand::Ask(Cow::Owned(CatalogRequest::Ping)) },
+    )
+    .await
 }

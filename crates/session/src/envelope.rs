@@ -21,6 +21,7 @@ pub struct CatalogCall<'a> {
 /// What a voter is asked to do.
 #[derive(Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variant")]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the usual one, and none is kept")]
 pub enum Errand<'a> {
     /// Answer, or name the leader.
     Ask(Cow<'a, CatalogRequest>),

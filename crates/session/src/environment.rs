@@ -38,6 +38,12 @@ pub trait Process: Send + Sync {
     fn variable(&self, name: &str) -> Option<String>;
     /// See [`Environment::host_id`].
     fn host_id(&self) -> Result<String>;
+    /// See [`Environment::name`].
+    fn name(&self) -> String;
+    /// See [`Environment::has_no_route`].
+    fn has_no_route(&self) -> bool {
+        false
+    }
     /// See [`Environment::global`].
     fn globals(&self) -> &Globals;
 }
@@ -116,6 +122,16 @@ impl Environment {
         self.process.host_id()
     }
 
+    /// The process's name for people: the host's name and the process's id.
+    pub fn name(&self) -> String {
+        self.process.name()
+    }
+
+    /// Whether the process has no network.
+    pub fn has_no_route(&self) -> bool {
+        self.process.has_no_route()
+    }
+
     /// The process's one value of this type. It stands in for a `static`, which simulated processes would share.
     pub fn global<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
         let mut globals = self.process.globals().lock();
@@ -163,6 +179,14 @@ impl Process for RealProcess {
 
     fn host_id(&self) -> Result<String> {
         reshard_net::default_host_id()
+    }
+
+    fn name(&self) -> String {
+        format!("{}:{}", reshard_net::host_name(), std::process::id())
+    }
+
+    fn has_no_route(&self) -> bool {
+        reshard_net::has_no_route()
     }
 
     fn globals(&self) -> &Globals {

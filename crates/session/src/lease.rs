@@ -1,28 +1,75 @@
 //! Holds that this process takes and renews itself. One that lapses, because the catalog couldn't be reached for
-//! a whole lease, is taken again as soon as it can be.
+//! too long, is taken again as soon as it can be.
+//!
+//! The leader keeps the holds of a holder that is merely silent. So that it needn't keep those of a dead one, each
+//! holder keeps a *lifeline* to it: an idle connection that only the end of the process closes.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::{
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use reshard_base::{
-    Error, ErrorKind, Result,
+    Error, ErrorKind, Hash, Result, checksum, encode,
     timing::{HOLD_LEASE, HOLD_OVERDUE_AFTER, HOLD_RENEWAL, RENEWAL_ROUND},
 };
+use reshard_net::Connection;
 use reshard_proto::{
-    HoldId, Selector,
+    HoldId, HolderId, Selector,
     message::{CatalogRequest, CatalogResponse, Resolved},
 };
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until, timeout},
+};
 
-use crate::Session;
-use crate::expect;
+use crate::{Environment, Session, expect};
 
-#[derive(Default)]
+/// The longest that a process's first hold waits for the lifeline. Without one, the holder's death goes unnoticed.
+const FIRST_HOLD_WAITS: Duration = Duration::from_millis(250);
+
 pub(super) struct Leases {
+    holder: HolderId,
+    /// How many holds it has taken.
+    count: u32,
+    /// Starts each model's serials at a random place of its own. A node's last process had the same `holder`, and
+    /// a reader that sees its node's holds must not be able to take the id of another model's next one.
+    secret: u64,
     /// Several readers may renew one hold of their node's.
     held: Vec<Arc<Hold>>,
-    renewing: bool,
+    /// Present once renewals have begun. It turns true when their first round has ended.
+    has_renewed: Option<watch::Receiver<bool>>,
+    /// Whether it holds for a reader that has no network, and so couldn't take over.
+    has_stranded_reader: bool,
+}
+
+impl Leases {
+    /// `address` is given for a node.
+    pub fn new(environment: &Environment, address: Option<&str>) -> Self {
+        let holder = address.map_or_else(|| environment.random_u64(), |address| checksum(address.as_bytes()));
+        let secret = environment.random_u64();
+        Self {
+            holder: HolderId(holder as u32),
+            count: 0,
+            secret,
+            held: Vec::new(),
+            has_renewed: None,
+            has_stranded_reader: false,
+        }
+    }
+
+    fn next_id(&mut self, model: &str) -> HoldId {
+        self.count = self.count.wrapping_add(1);
+        let start = u128::from_be_bytes(Hash::of(&encode(&(self.secret, model))).0) as u32;
+        HoldId::new(self.holder, start.wrapping_add(self.count))
+    }
+}
+
+struct Lifeline {
+    name: u64,
+    _connection: Connection,
 }
 
 struct Hold {
@@ -52,11 +99,8 @@ impl Renewal {
     fn new(session: &Arc<Session>, id: HoldId, own: bool) -> Self {
         let confirmed = Mutex::new(Instant::now());
         let hold = Arc::new(Hold { id, version: OnceLock::new(), loss: OnceLock::new(), confirmed });
-        let mut leases = session.leases.lock();
-        leases.held.push(hold.clone());
-        if !std::mem::replace(&mut leases.renewing, true) {
-            session.environment.spawn(renew_for_ever(Arc::downgrade(session)));
-        }
+        session.leases.lock().held.push(hold.clone());
+        session.keep_renewing();
         Self { session: session.clone(), hold, own }
     }
 
@@ -71,7 +115,7 @@ impl Drop for Renewal {
         let (session, id) = (self.session.clone(), self.hold.id);
         self.session.leases.lock().held.retain(|held| !Arc::ptr_eq(held, &self.hold));
         if self.own {
-            // Past the lease there is nothing left to release.
+            // If this doesn't arrive, the leader notices that the renewals leave the hold out.
             let release =
                 async move { timeout(HOLD_LEASE, session.call(&CatalogRequest::Release(id))).await };
             self.session.spawn_goodbye(release);
@@ -79,14 +123,16 @@ impl Drop for Renewal {
     }
 }
 
-async fn renew_for_ever(session: Weak<Session>) {
-    let mut next = Instant::now() + HOLD_RENEWAL;
-    loop {
-        sleep_until(next).await;
+/// It goes on while nothing is held, since that tells the leader of holds whose release was lost.
+async fn renew_for_ever(session: Weak<Session>, has_renewed: watch::Sender<bool>) {
+    let mut lifeline = None;
+    while let Some(session) = session.upgrade() {
         // Counted from the start of a round, so that a round that found no leader is followed by another at once.
-        next = Instant::now() + HOLD_RENEWAL;
-        let Some(session) = session.upgrade() else { return };
-        _ = timeout(RENEWAL_ROUND, session.renew()).await;
+        let next = Instant::now() + HOLD_RENEWAL;
+        _ = timeout(RENEWAL_ROUND, session.renew_on(&mut lifeline)).await;
+        has_renewed.send_replace(true);
+        drop(session);
+        sleep_until(next).await;
     }
 }
 
@@ -101,9 +147,11 @@ impl Lease {
     /// Resolves and holds in one step. [`Selector::After`] doesn't wait here.
     pub async fn take(session: &Arc<Session>, model: &str, selector: Selector) -> Result<Self> {
         // Made first, so that a call that is cancelled still releases.
-        let renewal = Renewal::new(session, HoldId(session.environment.random_u64()), true);
-        let resolved = session.resolve(model, selector, renewal.hold.id).await?;
+        let id = session.leases.lock().next_id(model);
+        let renewal = Renewal::new(session, id, true);
+        let resolved = session.resolve(model, selector, id).await?;
         renewal.set_version(model, resolved.version.number);
+        _ = timeout(FIRST_HOLD_WAITS, session.keep_renewing().wait_for(|has_renewed| *has_renewed)).await;
         Ok(Self { resolved, renewal })
     }
 
@@ -126,6 +174,17 @@ impl Lease {
 }
 
 impl Session {
+    /// Starts the renewals, unless they have begun. A node does so at its start, which tells the leader that the
+    /// holds of its last process are no longer kept. The result turns true once the first round has ended.
+    pub fn keep_renewing(self: &Arc<Self>) -> watch::Receiver<bool> {
+        let start = || {
+            let (sender, has_renewed) = watch::channel(false);
+            self.environment.spawn(renew_for_ever(Arc::downgrade(self), sender));
+            has_renewed
+        };
+        self.leases.lock().has_renewed.get_or_insert_with(start).clone()
+    }
+
     async fn resolve(&self, model: &str, selector: Selector, hold: HoldId) -> Result<Resolved> {
         let request =
             CatalogRequest::Resolve { model: model.to_owned(), selector, hold, by_node: self.own.is_some() };
@@ -137,23 +196,57 @@ impl Session {
         self.resolve(model, Selector::Number(number), hold).await.map_err(|error| match error.kind {
             ErrorKind::NotFound => Error::not_found(format!(
                 "version {number} of model {model:?} is gone: either it was deleted while its hold had \
-                 lapsed, after {} s without a renewal reaching the catalog, or a forced majority lost the \
-                 version or its hold; hold another version",
+                 lapsed, or a forced majority lost the version or its hold; hold another version. A hold \
+                 lapses if no renewal reaches the catalog for an hour, or for {} s while a store is short of \
+                 room, after its node has died, or when an operator releases it",
                 HOLD_LEASE.as_secs()
             )),
             _ => error,
         })
     }
 
-    /// Renews all holds, and takes those that have lapsed again.
-    async fn renew(&self) -> Result<()> {
-        let mut held = self.leases.lock().held.clone();
-        held.retain(|hold| hold.loss.get().is_none());
-        if held.is_empty() {
+    /// Fails if a renewal has found that this version was deleted while its hold had lapsed.
+    pub fn check_not_lost(&self, model: &str, number: u64) -> Result<()> {
+        let leases = self.leases.lock();
+        let is_of_it =
+            |hold: &&Arc<Hold>| hold.version.get().is_some_and(|it| (&*it.0, it.1) == (model, number));
+        leases.held.iter().filter(is_of_it).find_map(|hold| hold.loss.get().cloned()).map_or(Ok(()), Err)
+    }
+
+    /// Makes this node's holds outlast its death as they would a silence, for a reader that couldn't take them over.
+    /// From now on its renewals name no lifeline.
+    pub async fn outlast_death(&self) -> Result<()> {
+        let was_known = std::mem::replace(&mut self.leases.lock().has_stranded_reader, true);
+        if was_known { Ok(()) } else { self.renew(None).await.map(drop) }
+    }
+
+    /// Renews all holds, and replaces a lifeline that the leader doesn't have.
+    async fn renew_on(&self, lifeline: &mut Option<Lifeline>) -> Result<()> {
+        if self.leases.lock().has_stranded_reader {
+            return self.renew(None).await.map(drop);
+        }
+        if self.renew(lifeline.as_ref().map(|lifeline| lifeline.name)).await? {
             return Ok(());
         }
-        let response = self.call(&CatalogRequest::Renew(held.iter().map(|hold| hold.id).collect())).await?;
-        let lapsed = expect!(response, CatalogResponse::Lapsed(lapsed) => lapsed)?;
+        let name = self.environment.random_u64();
+        if let Some(connection) = self.open_lifeline(name).await {
+            *lifeline = Some(Lifeline { name, _connection: connection });
+            self.renew(Some(name)).await?;
+        }
+        Ok(())
+    }
+
+    /// Renews all holds, and takes those that have lapsed again. Tells whether the leader has the lifeline.
+    async fn renew(&self, lifeline: Option<u64>) -> Result<bool> {
+        let (holder, mut held) = {
+            let leases = self.leases.lock();
+            (leases.holder, leases.held.clone())
+        };
+        held.retain(|hold| hold.loss.get().is_none());
+        let holds = held.iter().map(|hold| hold.id).collect();
+        let response = self.call(&CatalogRequest::Renew { holder, holds, lifeline }).await?;
+        let (lapsed, has_lifeline) =
+            expect!(response, CatalogResponse::Renewed { lapsed, has_lifeline } => (lapsed, has_lifeline))?;
         for hold in held.iter().filter(|hold| !lapsed.contains(&hold.id)) {
             *hold.confirmed.lock() = Instant::now();
         }
@@ -161,7 +254,7 @@ impl Session {
         let mut held = self.leases.lock().held.clone();
         held.retain(|hold| lapsed.contains(&hold.id));
         join_all(held.iter().map(|hold| self.hold_again(hold))).await;
-        Ok(())
+        Ok(has_lifeline)
     }
 
     async fn hold_again(&self, hold: &Hold) {

@@ -1,6 +1,7 @@
 //! One process's way to a cluster: its connections, the search for the leader, leases, layouts and couriers.
 //! Clients and nodes each have one [`Session`].
 
+#![forbid(unsafe_code)]
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod answers;
@@ -9,8 +10,8 @@ mod envelope;
 mod environment;
 mod lease;
 mod marks;
-pub mod outlet;
 mod recent;
+mod reporter;
 mod search;
 pub mod serve;
 
@@ -26,8 +27,10 @@ pub use envelope::{CatalogCall, CatalogReply, Errand, Signed};
 pub use environment::{Environment, Globals, Process};
 pub use lease::Lease;
 pub use lease::Renewal;
+pub use marks::Mark;
 use parking_lot::Mutex;
 pub use recent::Recent;
+pub use reporter::Heard;
 use reshard_base::{Error, Hash, Result, timing::PATIENCE};
 use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::Layout;
@@ -82,6 +85,7 @@ pub struct Session {
     /// The newest versions that its caller has seen.
     pub marks: Mutex<marks::Marks>,
     leases: Mutex<lease::Leases>,
+    reporter: reporter::Reporter,
     layouts: Recent<Arc<Layout>, LAYOUTS_KEPT>,
     answers: Recent<Bytes, ANSWERS_KEPT>,
     couriers: Mutex<Vec<String>>,
@@ -122,6 +126,7 @@ impl Session {
         own: Option<(String, PathBuf)>,
         bearings: catalog::Bearings,
     ) -> Arc<Self> {
+        let leases = lease::Leases::new(&environment, own.as_ref().map(|(address, _)| address.as_str()));
         Arc::new(Self {
             bearings,
             marks: Mutex::default(),
@@ -129,7 +134,8 @@ impl Session {
             delta,
             counters: PullCounters::default(),
             own,
-            leases: Mutex::default(),
+            leases: Mutex::new(leases),
+            reporter: Default::default(),
             layouts: Recent::default(),
             answers: Recent::default(),
             couriers: Mutex::default(),
@@ -147,8 +153,17 @@ impl Session {
         self.environment.spawn(self.goodbyes.track_future(task))
     }
 
-    /// Connects to the store or stager at an advertised address.
+    /// Connects to the store or voter at an advertised address.
     pub async fn connect(&self, address: &str, patience: Duration) -> Result<Connection> {
+        self.dial(address, patience).await?.trusted_with(None)
+    }
+
+    /// Connects to a source of a model's parcels, which may also be a stager.
+    pub async fn connect_for(&self, model: &str, address: &str, patience: Duration) -> Result<Connection> {
+        self.dial(address, patience).await?.trusted_with(Some(model))
+    }
+
+    async fn dial(&self, address: &str, patience: Duration) -> Result<Connection> {
         let address = match &self.own {
             Some((own, socket)) if own == address => Address::Unix(socket.clone()),
             _ => Address::Tcp(address.to_owned()),

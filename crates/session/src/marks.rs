@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use reshard_base::{Error, Result};
 use reshard_proto::{
-    Selector,
-    catalog::GROUPS_PER_ERA,
+    Selector, VersionInfo,
+    catalog::{BAND, GROUPS_PER_ERA},
     message::{CatalogRequest, CatalogResponse},
 };
 
@@ -39,7 +39,7 @@ pub struct Marks {
     by_model: BTreeMap<String, Mark>,
     /// For each model, the last writer group that this client joined.
     groups: BTreeMap<String, u64>,
-    /// For each model, the highest version that this client has read or committed, and its writer group.
+    /// For each model, the highest version that this client has read or committed, and the era of that commit.
     contents: BTreeMap<String, (u64, u64)>,
 }
 
@@ -54,19 +54,25 @@ impl Marks {
         }
     }
 
-    /// Notes which writer group a version is from, and refuses it if this client may know other contents for its number.
-    ///
-    /// That takes a model which only lost voters knew, and which has started again. Its groups are of a later era.
-    pub fn note_contents(&mut self, model: &str, number: u64, group: u64) -> Result<()> {
+    /// Notes which era a version is from, and refuses it if this client may know other contents for its number.
+    pub fn note_version(&mut self, model: &str, version: &VersionInfo) -> Result<()> {
+        self.note_contents(model, version.number, version.publish.group, version.reverted_to.is_some())
+    }
+
+    /// Other contents take a model which only lost voters knew, and which has started again. Its groups are of a later era.
+    fn note_contents(&mut self, model: &str, number: u64, group: u64, is_revert: bool) -> Result<()> {
+        // A revert has the group of its original. If a force came between the two, the revert's number has leapt.
+        let written_in = group / GROUPS_PER_ERA;
+        let committed_in = if is_revert { written_in.max(number / BAND) } else { written_in };
         match self.contents.get(model) {
-            Some(&(seen, by)) if number <= seen && group / GROUPS_PER_ERA > by / GROUPS_PER_ERA => {
+            Some(&(seen, era)) if number <= seen && written_in > era => {
                 return Err(Error::conflict(format!(
                     "this client has seen versions of model {model:?} up to {seen}, which a forced majority of the \
                      voters has lost, and {number} now names other contents; connect again to use it"
                 )));
             }
             Some(&(seen, _)) if number <= seen => {}
-            _ => _ = self.contents.insert(model.to_owned(), (number, group)),
+            _ => _ = self.contents.insert(model.to_owned(), (number, committed_in)),
         }
         Ok(())
     }
@@ -101,12 +107,12 @@ impl Marks {
                 mark.check(model, latest)?;
                 self.note_read(model, latest);
             }
-            (Versions { model }, Numbers(numbers)) => {
+            (Versions { model } | Revert { model, .. }, Numbers(numbers)) => {
                 self.note_read(model, numbers.last().copied().unwrap_or(0))
             }
             (Info { model, .. } | Resolve { model, .. }, Resolved(resolved)) => {
                 mark.check(model, resolved.version.number)?;
-                self.note_contents(model, resolved.version.number, resolved.version.publish.group)?;
+                self.note_version(model, &resolved.version)?;
                 self.note_read(model, resolved.version.number);
             }
             (CatalogRequest::Models, CatalogResponse::Models(models)) => {
@@ -119,7 +125,7 @@ impl Marks {
                 {
                     let model = model.clone();
                     // The commit stands whatever this client knew, so it is not refused.
-                    _ = self.note_contents(&model, *version, receipt.publish.group);
+                    _ = self.note_contents(&model, *version, receipt.publish.group, false);
                     let mark = self.by_model.entry(model).or_default();
                     mark.committed = mark.committed.max(*version);
                 }
@@ -137,9 +143,9 @@ mod tests {
     #[test]
     fn a_number_that_was_seen_is_refused_from_a_later_era() {
         let mut marks = Marks::default();
-        assert_eq!(marks.note_contents("m", 2, 7), Ok(()));
-        assert_eq!(marks.note_contents("m", 1, 5), Ok(()));
-        assert!(marks.note_contents("m", 2, GROUPS_PER_ERA + 1).is_err());
-        assert_eq!(marks.note_contents("m", 3, GROUPS_PER_ERA + 1), Ok(()));
+        assert_eq!(marks.note_contents("m", 2, 7, false), Ok(()));
+        assert_eq!(marks.note_contents("m", 1, 5, false), Ok(()));
+        assert!(marks.note_contents("m", 2, GROUPS_PER_ERA + 1, false).is_err());
+        assert_eq!(marks.note_contents("m", 3, GROUPS_PER_ERA + 1, false), Ok(()));
     }
 }

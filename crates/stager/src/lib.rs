@@ -2,13 +2,16 @@
 //!
 //! A read takes a lease on a version, has the model's [`Stagings`] open a [`Staging`] for it, and fills that. Each
 //! staging has a task that pulls its parcels into a buffer. A node's [`Stager`] does this once for all its host's
-//! readers, and relays the parcels. A client with no node on its host does it for itself.
+//! readers, and serves other hosts as an owner and a relay. A client with no node on its host does it for itself.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod ahead;
+mod depot;
 mod host;
+mod notices;
 mod patches;
+mod peers;
 mod pull;
 mod repairs;
 mod slots;
@@ -17,9 +20,10 @@ mod stages;
 mod staging;
 mod tally;
 
+pub use ahead::{Audience, LoneReader};
 pub use host::Stager;
-pub use patches::{Audience, ViewPatches, pull_pieces};
-pub use spill::{SpillFailure, SpillFolder, Spilled};
+pub use patches::{ViewPatches, pull_pieces};
+pub use spill::{SpillFolder, Spilled};
 pub use stages::{Need, Stagings};
 pub use staging::{Loan, Staging, Want, check_order};
 pub use tally::Tally;

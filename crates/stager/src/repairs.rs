@@ -4,12 +4,13 @@ use std::{convert::Infallible, time::Duration};
 
 use reshard_base::{Error, Result};
 use reshard_proto::{
-    ExtentId, HoldId, Manifest,
+    ExtentId, HoldId,
     message::{CatalogRequest, CatalogResponse, Resolved},
     pull::LossCheck,
 };
 use reshard_session::Session;
-use tokio::sync::watch;
+
+use crate::pull::Pull;
 
 /// How long stuck pulls wait between asking where their extents are now.
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
@@ -26,17 +27,17 @@ pub(crate) enum Progress {
     Complete,
 }
 
-/// Returns once the pulls are complete, or the version is lost. Whenever they are stuck, `locate` gets the
+/// Returns once the pulls are complete, or the version is lost. Whenever they are stuck, they are given the
 /// catalog's current manifest.
 pub(crate) async fn await_completion(
     session: &Session,
     model: &str,
     hold: HoldId,
     resolved: &Resolved,
-    mut progress: watch::Receiver<Progress>,
-    locate: impl Fn(&Manifest),
+    pull: &Pull,
 ) -> Result<()> {
-    let repairs = follow_repairs(session, model, hold, resolved, progress.clone(), locate);
+    let (repairs, mut progress) =
+        (follow_repairs(session, model, hold, resolved, pull), pull.progress.clone());
     let complete =
         async { progress.wait_for(|progress| matches!(progress, Progress::Complete)).await.is_ok() };
     tokio::select! {
@@ -51,9 +52,9 @@ async fn follow_repairs(
     model: &str,
     hold: HoldId,
     resolved: &Resolved,
-    mut progress: watch::Receiver<Progress>,
-    locate: impl Fn(&Manifest),
+    pull: &Pull,
 ) -> Result<Infallible> {
+    let mut progress = pull.progress.clone();
     let (publish, number) = (resolved.version.publish, resolved.version.number);
     let mut loss = LossCheck::new(resolved.manifest.clone());
     loop {
@@ -75,7 +76,7 @@ async fn follow_repairs(
                 )));
             }
         }
-        locate(&current);
+        pull.locate(&current);
         tokio::time::sleep(REFRESH_EVERY).await;
     }
 }

@@ -1,24 +1,29 @@
 //! Where one staging's parcels are kept: in memory, or in a spill file.
 
 use std::{
-    ops::Deref,
+    ops::Range,
     os::fd::BorrowedFd,
     sync::{Arc, OnceLock},
 };
 
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{Checksum, Error, Hash, Result};
 use reshard_memory::Buffer;
-use reshard_plan::Plan;
-use reshard_proto::PublishId;
+use reshard_net::Connection;
+use reshard_plan::{Gather, Parcel, Plan, copy_past_cache};
+use reshard_proto::{
+    Located, PublishId,
+    message::{Form, Head, ParcelName, Tier},
+};
+use reshard_session::{Environment, expect};
 
-use crate::{Tally, spill::SpillFile};
+use crate::{pull::Sink, spill::SpillFile};
 
 /// A parcel that is in its slot, verified.
 #[derive(Clone, Copy)]
 pub(crate) struct Filled {
     /// The digest of the extent that it was cut from.
     pub digest: Hash,
-    /// The checksum that the store gave it.
+    /// The checksum that it was given when it was cut.
     pub sum: u64,
 }
 
@@ -52,23 +57,6 @@ impl Space {
     }
 }
 
-/// A staged parcel's bytes.
-pub(crate) enum ParcelBytes<'a> {
-    InBuffer(&'a [u8]),
-    Read(Vec<u8>),
-}
-
-impl Deref for ParcelBytes<'_> {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        match self {
-            Self::InBuffer(bytes) => bytes,
-            Self::Read(bytes) => bytes,
-        }
-    }
-}
-
 /// The space, and what is in it. Pulls in flight share it, so it can't be reused while one may write.
 pub(crate) struct Slots {
     pub model: String,
@@ -80,12 +68,12 @@ pub(crate) struct Slots {
     pub filled: Box<[OnceLock<Filled>]>,
     /// Set if the spill file couldn't be written.
     pub failure: OnceLock<Error>,
-    pub tally: Tally,
+    pub environment: Environment,
 }
 
 impl Slots {
     /// A parcel's place in the buffer.
-    pub fn slot(&self, buffer: &Buffer, parcel: u32) -> *mut [u8] {
+    fn slot(&self, buffer: &Buffer, parcel: u32) -> *mut [u8] {
         let parcel = self.plan.parcel(parcel);
         assert!(parcel.offset + u64::from(parcel.len) <= buffer.memory().len() as u64);
         let start = buffer.memory().as_ptr().wrapping_add(parcel.offset as usize);
@@ -111,4 +99,93 @@ impl Slots {
         let mut bytes = vec![0; parcel.len as usize];
         file.read(parcel.offset, &mut bytes).map(|()| bytes)
     }
+
+    fn name(&self, index: u32, digest: Hash) -> ParcelName {
+        ParcelName { digest, demand: self.demand, order: self.plan.order(), index }
+    }
+
+    async fn read_into_buffer(
+        &self,
+        buffer: &Buffer,
+        name: ParcelName,
+        sum: u64,
+        connection: &mut Connection,
+    ) -> Result<()> {
+        let Parcel { offset, len, .. } = self.plan.parcel(name.index);
+        if let Some(touch) = buffer.touching(offset as usize..offset as usize + len as usize) {
+            self.environment.blocking(touch).await;
+        }
+        // SAFETY: the slot is inside the buffer, which `self` keeps alive. The scheduler gives an unfilled parcel to
+        // one request at a time, and nothing reads a slot before it is filled.
+        let slot = unsafe { &mut *self.slot(buffer, name.index) };
+        read_checked(connection, slot, name.begin_checksum(), sum).await
+    }
+
+    /// A write goes on if the request is cancelled. That does no harm, since only a checked parcel is written.
+    async fn read_into_file(
+        self: &Arc<Self>,
+        name: ParcelName,
+        sum: u64,
+        connection: &mut Connection,
+    ) -> Result<()> {
+        let (Parcel { offset, len, .. }, slots) = (self.plan.parcel(name.index), self.clone());
+        let mut bytes = vec![0; len as usize];
+        read_checked(connection, &mut bytes, name.begin_checksum(), sum).await?;
+        let write = move || {
+            let Space::File(file) = &slots.space else { unreachable!("the caller has looked") };
+            file.write(offset, &bytes).inspect_err(|error| _ = slots.failure.set(error.clone()))
+        };
+        self.environment.blocking(write).await
+    }
+}
+
+impl Sink for Slots {
+    fn parcels_of(&self, extent: u32) -> Range<u32> {
+        self.plan.parcels_of(extent)
+    }
+
+    fn form(&self, parcel: u32, digest: Hash, tier: Tier) -> Form {
+        let gather = if tier == Tier::Relay { Gather::default() } else { self.plan.gather(parcel) };
+        Form::Packed(self.name(parcel, digest), gather)
+    }
+
+    async fn receive(
+        self: &Arc<Self>,
+        parcel: u32,
+        extent: &Located,
+        head: Head,
+        connection: &mut Connection,
+    ) -> Result<u64> {
+        let (name, sum) = (self.name(parcel, extent.digest), expect!(head, Head::Packed { sum } => sum)?);
+        match &self.space {
+            Space::Memory(buffer) => self.read_into_buffer(buffer, name, sum, connection).await?,
+            Space::File(_) => self.read_into_file(name, sum, connection).await?,
+        }
+        let filled = Filled { digest: extent.digest, sum };
+        assert!(self.filled[parcel as usize].set(filled).is_ok(), "a parcel is staged once");
+        Ok(self.plan.parcel(parcel).len.into())
+    }
+
+    fn has_failed(&self) -> bool {
+        self.failure.get().is_some()
+    }
+}
+
+/// Reads a payload into a slot while it adds it to `found`, so that each byte goes to memory once, and only once.
+async fn read_checked(
+    connection: &mut Connection,
+    mut slot: &mut [u8],
+    mut found: Checksum,
+    sum: u64,
+) -> Result<()> {
+    let len = slot.len();
+    let keep = |piece: &[u8]| {
+        found.update(piece);
+        copy_past_cache(piece, slot.split_off_mut(..piece.len()).expect("the pieces add up to the length"));
+    };
+    connection.visit_payload(len, keep).await?;
+    if found.finish() != sum {
+        return Err(Error::unavailable("its checksum is wrong"));
+    }
+    Ok(())
 }

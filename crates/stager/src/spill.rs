@@ -5,7 +5,6 @@
 
 use std::{
     fs::{self, File},
-    ops::Range,
     os::{
         fd::{AsFd, BorrowedFd, OwnedFd},
         unix::fs::{FileExt, OpenOptionsExt},
@@ -16,7 +15,7 @@ use std::{
 
 use reshard_base::{Context, Error, Hash, Result};
 use reshard_memory::Budget;
-use reshard_plan::{ApplyPlan, Destinations, Layout, Plan, View};
+use reshard_plan::Plan;
 use reshard_proto::message::ParcelName;
 use rustix::{
     fs::{FallocateFlags, fallocate, fstatvfs},
@@ -27,8 +26,6 @@ use rustix::{
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// On a small disk it leaves one part in this many.
 const RESERVE_SHARE: u64 = 20;
-/// A reader takes whole parcels from the file until it has this many bytes, and then copies them out.
-const WINDOW_BYTES: u64 = 32 << 20;
 
 /// Where a node keeps spill files, and how much they may take.
 pub struct SpillFolder {
@@ -102,15 +99,6 @@ impl Drop for SpillFile {
     }
 }
 
-/// Why a copy from a spill file failed.
-#[derive(Debug)]
-pub struct SpillFailure {
-    /// The cause.
-    pub error: Error,
-    /// Whether the destinations may have been changed. They then hold no version.
-    pub wrote: bool,
-}
-
 /// A reader's side of one spill file.
 pub struct Spilled {
     file: File,
@@ -127,64 +115,11 @@ impl Spilled {
         Self { file: file.into(), sums, demand, digests, plan }
     }
 
-    /// Fills the destinations of `view`, a window of the file at a time. Each parcel is checked as it is read.
-    pub fn copy(
-        &self,
-        layout: &Layout,
-        view: &View,
-        destinations: &mut Destinations<'_>,
-    ) -> Result<(), SpillFailure> {
-        let checked = ApplyPlan::new(layout, &self.plan, view).and_then(|whole| whole.check(destinations));
-        checked.map_err(|error| SpillFailure { error, wrote: false })?;
-        let (mut buffer, mut first, mut wrote) = (Vec::new(), 0, false);
-        while first < self.plan.parcel_count() {
-            let (parcels, bytes) = self.window_from(first);
-            first = parcels.end;
-            let mut copy = || {
-                let apply = ApplyPlan::of_window(layout, &self.plan, view, bytes.clone())?;
-                if apply.is_empty() {
-                    return Ok(false);
-                }
-                buffer.resize((bytes.end - bytes.start) as usize, 0);
-                self.read(parcels.clone(), &mut buffer)?;
-                apply.run(&buffer, destinations).map(|()| true)
-            };
-            wrote |= copy().map_err(|error| failure(error, wrote))?;
-        }
-        Ok(())
-    }
-
-    /// Fills `out` with the bytes of `plan`, in that plan's order. On an error it may be partly written.
-    pub fn repack(&self, layout: &Layout, plan: &Plan, out: &mut [u8]) -> Result<()> {
-        let (mut buffer, mut first, mut copied) = (Vec::new(), 0, 0);
-        while first < self.plan.parcel_count() {
-            let (parcels, bytes) = self.window_from(first);
-            first = parcels.end;
-            buffer.resize((bytes.end - bytes.start) as usize, 0);
-            self.read(parcels, &mut buffer)?;
-            copied += plan.repack_window(layout, &self.plan, bytes, &buffer, out)?;
-        }
-        if copied != plan.bytes() {
-            return Err(Error::invalid("the view is not all staged"));
-        }
-        Ok(())
-    }
-
-    /// The parcels of the window that begins with `first`, and their place in the file.
-    fn window_from(&self, first: u32) -> (Range<u32>, Range<u64>) {
-        let start = self.plan.parcel(first).offset;
-        let (mut next, mut end) = (first, start);
-        while next < self.plan.parcel_count() && end - start < WINDOW_BYTES {
-            end += u64::from(self.plan.parcel(next).len);
-            next += 1;
-        }
-        (first..next, start..end)
-    }
-
-    fn read(&self, parcels: Range<u32>, mut buffer: &mut [u8]) -> Result<()> {
-        for index in parcels {
+    /// Reads what the file has of one extent, and checks it. `buffer` must have exactly that length.
+    pub fn read(&self, extent: u32, mut buffer: &mut [u8]) -> Result<()> {
+        for index in self.plan.parcels_of(extent) {
             let parcel = self.plan.parcel(index);
-            let bytes = buffer.split_off_mut(..parcel.len as usize).expect("the parcels make up the window");
+            let bytes = buffer.split_off_mut(..parcel.len as usize).expect("the parcels make up the buffer");
             self.file.read_exact_at(bytes, parcel.offset)?;
             let name = |&digest| ParcelName { digest, demand: self.demand, order: self.plan.order(), index };
             let found = self.digests.get(parcel.extent as usize).map(|digest| name(digest).checksum(bytes));
@@ -193,16 +128,5 @@ impl Spilled {
             }
         }
         Ok(())
-    }
-}
-
-fn failure(error: Error, wrote: bool) -> SpillFailure {
-    let outcome = match wrote {
-        true => "in mid-write, so the arrays hold no version until a read succeeds",
-        false => "before any array was written",
-    };
-    SpillFailure {
-        error: Error::unavailable(format!("the node's spill file failed {outcome}: {error}")),
-        wrote,
     }
 }

@@ -1,26 +1,24 @@
 //! The whole stagings of one model: the newest, and any that a reader or a relay still uses.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
-};
+use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_memory::Pool;
 use reshard_plan::{Demand, Layout, Plan};
-use reshard_proto::{PublishId, message::Cohort};
-use tokio::sync::{mpsc, watch};
+use reshard_proto::{Manifest, PublishId, message::Goal};
+use reshard_session::{Recent, Session};
+use tokio::sync::{Notify, watch};
 
 use super::{
-    Loan, Staging,
+    Loan, Staging, Tally,
+    notices::{Herald, Outlook},
     patches::Patchings,
-    pull::{Membership, Puller},
-    repairs::Progress,
+    peers::Peers,
+    pull::{Pull, Reach, Transfer},
     slots::{Slots, Space},
     spill::SpillFolder,
 };
-use reshard_session::{Recent, Session};
 
 /// How many plans a model keeps. It has several while readers come and go.
 const PLANS_KEPT: usize = 4;
@@ -32,7 +30,7 @@ pub enum Need {
     Reader,
     /// A reader has waited for memory in vain.
     ImpatientReader,
-    /// To pull ahead or to relay. It takes only the room that the next version would take anyway.
+    /// To pull ahead. It takes only the room that the next version would take anyway.
     Speculative,
 }
 
@@ -40,36 +38,94 @@ pub enum Need {
 pub struct Stagings {
     pub(super) session: Arc<Session>,
     pub(super) model: String,
-    pool: Arc<Pool>,
+    pub(super) pool: Arc<Pool>,
     spill: Option<Arc<SpillFolder>>,
-    /// This host's address, if it relays.
-    relay_as: Option<String>,
+    /// Without them, all pulls go to stores.
+    pub(super) peers: Option<Arc<Peers>>,
     stagings: Mutex<Vec<Arc<Staging>>>,
     plans: Recent<Arc<Plan>, PLANS_KEPT>,
     pub(super) patchings: Patchings,
-    /// By demand.
-    cohorts: Mutex<BTreeMap<Hash, watch::Sender<Cohort>>>,
+    last_layout: Mutex<Option<Arc<Layout>>>,
+    /// Is told when that changes.
+    news: Arc<Notify>,
+    outlook: OnceLock<watch::Sender<Outlook>>,
 }
 
 impl Stagings {
-    /// `relay_as` is the address at which the cohort reaches this host. Without it, all pulls go to stores.
-    pub fn new(session: Arc<Session>, model: &str, pool: Arc<Pool>, relay_as: Option<String>) -> Self {
+    /// The stagings of a process that pulls from the stores, for itself alone.
+    pub fn new(session: Arc<Session>, model: &str, pool: Arc<Pool>) -> Self {
         Self {
             session,
             model: model.to_owned(),
             pool,
             spill: None,
-            relay_as,
+            peers: None,
             stagings: Mutex::default(),
             plans: Recent::default(),
             patchings: Patchings::default(),
-            cohorts: Mutex::default(),
+            last_layout: Mutex::default(),
+            news: Arc::default(),
+            outlook: OnceLock::new(),
         }
     }
 
-    /// Lets demands that don't fit the pool's budget go to files.
-    pub(crate) fn spilling_to(self, spill: Option<Arc<SpillFolder>>) -> Self {
-        Self { spill, ..self }
+    /// Makes them a node's. Demands that don't fit the pool's budget go to files in `spill`.
+    pub(crate) fn of_node(
+        self,
+        spill: Option<Arc<SpillFolder>>,
+        peers: Option<Peers>,
+        news: Arc<Notify>,
+    ) -> Self {
+        Self { spill, peers: peers.map(Arc::new), news, ..self }
+    }
+
+    /// Fetches a layout that this process's own readers need.
+    pub(crate) async fn layout(&self, hash: Hash) -> Result<Arc<Layout>> {
+        let layout = self.session.layout(hash, None).await?;
+        if self.last_layout.lock().replace(layout.clone()).is_none_or(|last| last.hash() != hash) {
+            self.news.notify_one();
+        }
+        Ok(layout)
+    }
+
+    pub(crate) fn last_layout(&self) -> Option<Arc<Layout>> {
+        self.last_layout.lock().clone()
+    }
+
+    /// Has the sources of the next version told what `views` will ask for, now that they have this one.
+    pub fn give_notice(&self, layout: &Arc<Layout>, manifest: &Manifest, views: Vec<Demand>) {
+        if !self.session.delta {
+            return;
+        }
+        let is_known = |known: &Outlook| known.views == views && *known.manifest == *manifest;
+        if self.outlook.get().is_some_and(|outlook| is_known(&outlook.borrow())) {
+            return;
+        }
+        let outlook = Outlook { layout: layout.clone(), manifest: Arc::new(manifest.clone()), views };
+        let start = || {
+            let orders = self.patchings.orders.clone();
+            Herald::start(
+                self.session.clone(),
+                self.model.clone(),
+                self.peers.clone(),
+                orders,
+                outlook.clone(),
+            )
+        };
+        self.outlook.get_or_init(start).send_replace(outlook);
+    }
+
+    /// Whether such a transfer is under way here, or has been.
+    pub(crate) fn is_pulling(&self, goal: &Goal) -> bool {
+        match goal.base {
+            Some(_) => self.patchings.find(|patching| patching.goal == *goal).is_some(),
+            None => self.stagings.lock().iter().any(|staging| staging.publish() == goal.publish),
+        }
+    }
+
+    /// Whom a transfer may ask, if its twins have `key`.
+    pub(super) fn reach(&self, key: Hash, has_owners: bool) -> Reach {
+        self.peers.clone().map_or(Reach::Stores(None), |peers| Reach::Peers { peers, key, has_owners })
     }
 
     /// The first staging that `wanted` accepts.
@@ -120,17 +176,14 @@ impl Stagings {
         ids
     }
 
-    /// The cohorts of `current` and of all staged demands, with a way to update each. Others are forgotten.
-    pub fn cohorts(&self, current: Option<Hash>) -> Vec<(Hash, watch::Sender<Cohort>)> {
-        let demands: Vec<_> =
-            self.stagings.lock().iter().map(|staging| staging.slots.demand).chain(current).collect();
-        let mut cohorts = self.cohorts.lock();
-        cohorts.retain(|demand, _| demands.contains(demand));
-        demands.into_iter().map(|demand| (demand, cohorts.entry(demand).or_default().clone())).collect()
-    }
-
     /// The staging of this demand of this publish, begun if need be.
-    pub fn open(&self, publish: PublishId, layout: &Layout, demand: &Demand, need: Need) -> Result<Loan> {
+    pub fn open(
+        &self,
+        publish: PublishId,
+        layout: &Arc<Layout>,
+        demand: &Demand,
+        need: Need,
+    ) -> Result<Loan> {
         let mut stagings = self.stagings.lock();
         stagings.retain(|staging| is_sound(staging));
         let wanted = (publish, layout.hash(), demand.hash());
@@ -151,10 +204,10 @@ impl Stagings {
             space: self.space(plan.bytes(), need)?,
             filled: (0..plan.parcel_count()).map(|_| OnceLock::new()).collect(),
             failure: OnceLock::new(),
-            tally: Default::default(),
+            environment: self.session.environment.clone(),
             plan,
         });
-        Ok(Loan::of(stagings.push_mut(self.start(slots, demand.clone()))))
+        Ok(Loan::of(stagings.push_mut(self.start(slots, layout.clone(), demand.clone(), need))))
     }
 
     /// Memory if there is some. Otherwise a file, unless memory may still come back in time.
@@ -180,27 +233,32 @@ impl Stagings {
         Ok(Space::File(file))
     }
 
-    fn plan(&self, layout: &Layout, demand: &Demand) -> Arc<Plan> {
+    pub(super) fn plan(&self, layout: &Layout, demand: &Demand) -> Arc<Plan> {
         let key = Hash::of(&encode(&(layout.hash(), demand.hash())));
         let plan = self.plans.get(key).unwrap_or_else(|| Arc::new(Plan::new(layout, demand)));
         self.plans.insert(key, plan.clone());
         plan
     }
 
-    /// This host's place in the cohort of a demand, if it relays.
-    pub(super) fn membership(&self, demand: Hash) -> Option<Membership> {
-        let me = self.relay_as.clone()?;
-        Some(Membership { me, cohort: self.cohorts.lock().entry(demand).or_default().subscribe() })
-    }
-
-    fn start(&self, slots: Arc<Slots>, demand: Demand) -> Arc<Staging> {
-        let membership = self.membership(slots.demand);
-        let ((inputs, receiver), (sender, progress)) =
-            (mpsc::unbounded_channel(), watch::channel(Progress::Pulling));
-        let puller = Puller::new(self.session.clone(), slots.clone(), membership, sender);
-        self.session.environment.spawn(puller.run(receiver));
-        let (loans, wants) = Default::default();
-        Arc::new(Staging { session: self.session.clone(), demand, slots, inputs, progress, loans, wants })
+    fn start(&self, slots: Arc<Slots>, layout: Arc<Layout>, demand: Demand, need: Need) -> Arc<Staging> {
+        let (session, tally) = (self.session.clone(), Tally::default());
+        let transfer = Transfer {
+            session: session.clone(),
+            goal: Goal {
+                model: self.model.clone(),
+                layout: layout.hash(),
+                publish: slots.publish,
+                base: None,
+            },
+            layout,
+            weights: (0..slots.plan.parcel_count()).map(|index| slots.plan.parcel(index).len).collect(),
+            takes_patches: false,
+            // Only a publish under way reaches all hosts at once. At other times an owner would take extents for nobody.
+            reach: self.reach(slots.demand, need == Need::Speculative),
+            tally: Some(tally.clone()),
+        };
+        let (pull, (loans, wants)) = (Pull::start(transfer, slots.clone()), Default::default());
+        Arc::new(Staging { session, demand, slots, pull, tally, loans, wants })
     }
 
     /// Readies the buffer of the first version, so that it doesn't wait for fresh pages.
@@ -209,6 +267,7 @@ impl Stagings {
         self.pool.keep_spares(|spare| spare == len);
         if stagings.is_empty()
             && !self.pool.has_spare(len)
+            && self.pool.budget().can_spare_early(len as u64)
             && let Ok(touch) = self.pool.prepare(len)
         {
             drop(self.session.environment.blocking(touch));

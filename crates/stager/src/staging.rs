@@ -13,31 +13,20 @@ use reshard_memory::Buffer;
 use reshard_plan::{Demand, Plan};
 use reshard_proto::{
     HoldId, Located, Manifest, PublishId,
-    message::{ParcelName, Resolved},
+    message::{Head, ParcelName, Resolved},
 };
 use reshard_session::Session;
-use tokio::sync::{mpsc, oneshot, watch};
+use reshard_source::Parcel;
 
-use crate::{
-    repairs::{Progress, await_completion},
-    slots::{ParcelBytes, Slots},
-};
-
-/// What the task that pulls is told.
-pub(super) enum Input {
-    Locate(Vec<Located>),
-    /// One more, or one fewer, wants every parcel.
-    Want(bool),
-    ReadThrough(u32, Located, oneshot::Sender<()>),
-}
+use crate::{Tally, pull::Pull, repairs::await_completion, slots::Slots};
 
 /// One demand of one publish. Dropping it stops its pulls.
 pub struct Staging {
     pub(super) session: Arc<Session>,
     pub(super) demand: Demand,
     pub(super) slots: Arc<Slots>,
-    pub(super) inputs: mpsc::UnboundedSender<Input>,
-    pub(super) progress: watch::Receiver<Progress>,
+    pub(super) pull: Pull,
+    pub(super) tally: Tally,
     /// How many [`Loan`]s of it are out.
     pub(super) loans: AtomicUsize,
     /// How many [`Want`]s keep it pulling.
@@ -67,7 +56,7 @@ impl Staging {
 
     /// Whether every parcel is staged.
     pub fn is_complete(&self) -> bool {
-        matches!(*self.progress.borrow(), Progress::Complete) && self.slots.failure.get().is_none()
+        self.pull.has_ended() && self.slots.failure.get().is_none()
     }
 
     /// The buffer, which nothing writes to any more. It panics before [`Loan::fill`] has succeeded, and for
@@ -82,46 +71,16 @@ impl Staging {
         let sum = |parcel| self.slots.get(parcel).expect("it is complete").sum;
         self.slots.space.buffer().is_none().then(|| (0..self.slots.plan.parcel_count()).map(sum).collect())
     }
-
-    fn locate(&self, manifest: &Manifest) {
-        if !self.is_complete() {
-            self.tell(Input::Locate(manifest.located().collect()));
-        }
-    }
-
-    /// The task ends when the staging is complete, and then nothing needs telling.
-    fn tell(&self, input: Input) {
-        _ = self.inputs.send(input);
-    }
-
-    /// A parcel for another host, read through from a store if it isn't here yet.
-    pub(crate) async fn relay(&self, name: ParcelName, extent: Located) -> Result<(u64, ParcelBytes<'_>)> {
-        let plan = &self.slots.plan;
-        check_order(plan, name.order)?;
-        if name.index >= plan.parcel_count() || plan.parcel(name.index).extent != extent.index {
-            return Err(Error::invalid(format!("extent {} has no parcel {}", extent.index, name.index)));
-        }
-        if self.slots.get(name.index).is_none() {
-            let (sender, done) = oneshot::channel();
-            self.tell(Input::ReadThrough(name.index, extent, sender));
-            // Whatever the answer, the slot tells.
-            _ = done.await;
-        }
-        let filled = self.slots.get(name.index).filter(|filled| filled.digest == name.digest);
-        let sum = filled.ok_or_else(|| Error::not_found("no store would give this relay the parcel"))?.sum;
-        if let Some(bytes) = self.slots.in_buffer(name.index) {
-            return Ok((sum, ParcelBytes::InBuffer(bytes)));
-        }
-        let slots = self.slots.clone();
-        let bytes = self.session.environment.blocking(move || slots.read_back(name.index)).await?;
-        Ok((sum, ParcelBytes::Read(bytes)))
-    }
 }
 
 /// Refuses to share staged bytes with a process that puts them in another order. The error is transient, so the
 /// bytes then come from the stores, which cut them as they are asked to.
 pub fn check_order(plan: &Plan, theirs: Hash) -> Result<()> {
-    let ours = plan.order();
+    check_same_order(plan.order(), theirs)
+}
+
+/// [`check_order`] for any kind of parcels.
+pub(crate) fn check_same_order(ours: Hash, theirs: Hash) -> Result<()> {
     if ours == theirs {
         return Ok(());
     }
@@ -143,17 +102,15 @@ impl Loan {
     /// Pulls every parcel whose extent is located, for as long as the result lives.
     pub fn want(&self, manifest: &Manifest) -> Want {
         self.wants.fetch_add(1, Relaxed);
-        self.tell(Input::Want(true));
-        self.locate(manifest);
+        self.pull.want(true);
+        self.pull.locate(manifest);
         Want(Arc::downgrade(&self.0))
     }
 
     /// Returns once every parcel is staged, from exactly the extents that the commit names.
     pub async fn fill(&self, hold: HoldId, resolved: &Resolved) -> Result<()> {
         let _want = self.want(&resolved.manifest);
-        let (model, progress) = (&self.slots.model, self.progress.clone());
-        await_completion(&self.session, model, hold, resolved, progress, |current| self.locate(current))
-            .await?;
+        await_completion(&self.session, &self.slots.model, hold, resolved, &self.pull).await?;
         if let Some(failure) = self.slots.failure.get() {
             return Err(failure.clone());
         }
@@ -165,6 +122,36 @@ impl Loan {
             true => Ok(()),
             false => Err(Error::unavailable("what was pulled ahead isn't what was committed")),
         }
+    }
+
+    /// A parcel for a twin, pulled first if it isn't here yet.
+    pub(crate) async fn relay(self, name: ParcelName, extent: Arc<Located>) -> Result<Parcel> {
+        check_order(&self.slots.plan, name.order)?;
+        if !self.slots.plan.parcels_of(extent.index).contains(&name.index) {
+            return Err(Error::invalid(format!("extent {} has no parcel {}", extent.index, name.index)));
+        }
+        if self.slots.get(name.index).is_none() {
+            self.pull.hurry(name.index, extent).await;
+        }
+        let filled = self.slots.get(name.index).filter(|filled| filled.digest == name.digest);
+        let head = Head::Packed {
+            sum: filled.ok_or_else(|| Error::not_found("this relay didn't get the parcel"))?.sum,
+        };
+        if self.slots.space.buffer().is_some() {
+            return Ok(Parcel::pooled(head, InBuffer(self, name.index)));
+        }
+        let slots = self.slots.clone();
+        let bytes = self.session.environment.blocking(move || slots.read_back(name.index)).await?;
+        Ok(Parcel::new(head, vec![bytes.into()]))
+    }
+}
+
+/// A parcel in its slot, which stays lent while it is sent.
+struct InBuffer(Loan, u32);
+
+impl AsRef<[u8]> for InBuffer {
+    fn as_ref(&self) -> &[u8] {
+        self.0.slots.in_buffer(self.1).expect("it is staged in memory")
     }
 }
 
@@ -189,7 +176,7 @@ impl Drop for Want {
     fn drop(&mut self) {
         if let Some(staging) = self.0.upgrade() {
             staging.wants.fetch_sub(1, Relaxed);
-            staging.tell(Input::Want(false));
+            staging.pull.want(false);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_proto::{MAX_SOURCES, SourceKey, SourceShare, StagingReport, StagingState, pull::Kind};
+use reshard_proto::{MAX_SOURCES, SourceKey, SourceShare, StagingReport, StagingState};
 use tokio::time::Instant;
 
 use super::Staging;
@@ -23,19 +23,44 @@ struct Counts {
 pub struct Tally(Arc<Mutex<Counts>>);
 
 impl Tally {
+    /// What several transfers have counted so far.
+    pub(super) fn sum<'a>(tallies: impl Iterator<Item = &'a Self>) -> Self {
+        let mut sum = Counts::default();
+        for counts in tallies.map(|tally| tally.0.lock()) {
+            sum.first_pull = sum.first_pull.into_iter().chain(counts.first_pull).min();
+            sum.staged_bytes += counts.staged_bytes;
+            sum.store_bytes += counts.store_bytes;
+            sum.relay_bytes += counts.relay_bytes;
+            for (key, (bytes, pulls)) in &counts.sources {
+                let source = sum.sources.entry(*key).or_default();
+                *source = (source.0 + bytes, source.1 + pulls);
+            }
+        }
+        Self(Arc::new(Mutex::new(sum)))
+    }
+
+    /// Whether both count the same transfer.
+    pub(super) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
     pub(super) fn asked(&self, address: &str) {
         let mut counts = self.0.lock();
         counts.first_pull.get_or_insert_with(Instant::now);
         counts.sources.entry(SourceKey::of(address)).or_default().1 += 1;
     }
 
-    /// Follows [`Self::asked`], when `sent` bytes have come that stand for `staged` bytes of the demand.
-    pub(super) fn received(&self, address: &str, kind: Kind, sent: u64, staged: u64) {
+    /// Counts `sent` bytes that have come, and that stand for `staged` bytes of the demand.
+    pub(super) fn received(&self, address: &str, is_store: bool, sent: u64, staged: u64) {
         let counts = &mut *self.0.lock();
         counts.staged_bytes += staged;
-        *if kind == Kind::Store { &mut counts.store_bytes } else { &mut counts.relay_bytes } += sent;
-        let (bytes, undelivered) = counts.sources.entry(SourceKey::of(address)).or_default();
-        (*bytes, *undelivered) = (*bytes + sent, undelivered.saturating_sub(1));
+        *if is_store { &mut counts.store_bytes } else { &mut counts.relay_bytes } += sent;
+        counts.sources.entry(SourceKey::of(address)).or_default().0 += sent;
+    }
+
+    /// Follows [`Self::asked`], when all of the request's parcels have come.
+    pub(super) fn answered(&self, address: &str) {
+        self.0.lock().sources.entry(SourceKey::of(address)).or_default().1 -= 1;
     }
 
     /// The report for readers that asked for `needed_bytes` at `asked`, and have waited for `wait`.
@@ -71,6 +96,6 @@ impl Tally {
 impl Staging {
     /// Where its bytes have come from so far.
     pub fn tally(&self) -> &Tally {
-        &self.slots.tally
+        &self.tally
     }
 }

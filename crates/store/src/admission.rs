@@ -2,6 +2,9 @@
 //!
 //! An extent is only announced once both its stores have it. So all stores take waiting extents in the same
 //! order, by the writer's turn, and not in the order in which they happened to arrive.
+//!
+//! A writer may be paused while it is let in, and keeps its place and its memory until the store gives up on it. So
+//! each writer group has places of its own, and may take only half of the memory that the other groups have left.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,7 +14,7 @@ use tokio::{
     time::Instant,
 };
 
-/// How many extents are read from the network at a time.
+/// How many of one writer group's extents are read from the network at a time.
 const ADMITTED: usize = 8;
 /// Each later turn counts as arriving this much later. Nothing is put off for ever that way.
 const DELAY_PER_TURN: Duration = Duration::from_millis(100);
@@ -20,16 +23,33 @@ const TURNS: u32 = 16;
 
 type Place = (Instant, u64);
 
-#[derive(Default)]
-struct Queue {
-    /// Each waiting extent's place, and whether it has been let in.
-    places: BTreeMap<Place, bool>,
-    admitted: usize,
-    tickets: u64,
+/// An extent or a delta that a writer wants to send.
+#[derive(Clone, Copy)]
+pub(super) struct Transfer {
+    pub group: u64,
+    pub turn: u32,
+    pub bytes: u64,
+    /// The host's own writers don't use the link, and need no place on it.
+    pub is_on_the_link: bool,
+}
+
+/// What one group has been let in with.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Inside {
+    on_the_link: usize,
+    bytes: u64,
 }
 
 #[derive(Default)]
+struct Queue {
+    waiting: BTreeMap<Place, Transfer>,
+    inside: BTreeMap<u64, Inside>,
+    inside_bytes: u64,
+    tickets: u64,
+}
+
 pub(super) struct Admission {
+    memory_bytes: u64,
     queue: Mutex<Queue>,
     moved: Notify,
 }
@@ -38,17 +58,23 @@ pub(super) struct Admission {
 pub(super) struct Ticket<'a> {
     admission: &'a Admission,
     place: Place,
+    transfer: Transfer,
 }
 
 impl Admission {
-    pub async fn enter(&self, turn: u32) -> Ticket<'_> {
+    /// For a store with this much memory.
+    pub fn new(memory_bytes: u64) -> Self {
+        Self { memory_bytes, queue: Mutex::default(), moved: Notify::new() }
+    }
+
+    pub async fn enter(&self, transfer: Transfer) -> Ticket<'_> {
         let ticket = {
             let mut queue = self.queue.lock();
             queue.tickets += 1;
-            let place = (Instant::now() + DELAY_PER_TURN * (turn % TURNS), queue.tickets);
-            queue.places.insert(place, false);
+            let place = (Instant::now() + DELAY_PER_TURN * (transfer.turn % TURNS), queue.tickets);
+            queue.waiting.insert(place, transfer);
             self.admit(&mut queue);
-            Ticket { admission: self, place }
+            Ticket { admission: self, place, transfer }
         };
         while let Some(moved) = self.wait(ticket.place) {
             moved.await;
@@ -57,15 +83,25 @@ impl Admission {
     }
 
     fn wait(&self, place: Place) -> Option<Notified<'_>> {
-        let queue = self.queue.lock();
-        (!queue.places[&place]).then(|| self.moved.notified())
+        self.queue.lock().waiting.contains_key(&place).then(|| self.moved.notified())
     }
 
-    fn admit(&self, queue: &mut Queue) {
-        let room = ADMITTED - queue.admitted;
-        for admitted in queue.places.values_mut().filter(|admitted| !**admitted).take(room) {
-            *admitted = true;
-            queue.admitted += 1;
+    fn admit(&self, Queue { waiting, inside, inside_bytes, .. }: &mut Queue) {
+        let before = waiting.len();
+        waiting.retain(|_, transfer| {
+            let own = inside.entry(transfer.group).or_default();
+            let allowed_bytes = self.memory_bytes.saturating_sub(*inside_bytes - own.bytes) / 2;
+            let fits = own.bytes == 0 || own.bytes + transfer.bytes <= allowed_bytes;
+            if !fits || transfer.is_on_the_link && own.on_the_link >= ADMITTED {
+                return true;
+            }
+            own.on_the_link += usize::from(transfer.is_on_the_link);
+            own.bytes += transfer.bytes;
+            *inside_bytes += transfer.bytes;
+            false
+        });
+        inside.retain(|_, own| *own != Inside::default());
+        if waiting.len() < before {
             self.moved.notify_waiters();
         }
     }
@@ -74,8 +110,12 @@ impl Admission {
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         let mut queue = self.admission.queue.lock();
-        let was_admitted = queue.places.remove(&self.place) == Some(true);
-        queue.admitted -= usize::from(was_admitted);
+        if queue.waiting.remove(&self.place).is_none() {
+            queue.inside_bytes -= self.transfer.bytes;
+            let own = queue.inside.entry(self.transfer.group).or_default();
+            own.on_the_link -= usize::from(self.transfer.is_on_the_link);
+            own.bytes -= self.transfer.bytes;
+        }
         self.admission.admit(&mut queue);
     }
 }
@@ -86,11 +126,21 @@ mod tests {
 
     use super::*;
 
+    fn transfer(group: u64, turn: u32) -> Transfer {
+        Transfer { group, turn, bytes: 10, is_on_the_link: true }
+    }
+
+    /// As many as are let in at once.
+    fn fill(admission: &Admission, transfer: Transfer) -> Vec<Ticket<'_>> {
+        std::iter::from_fn(|| admission.enter(transfer).now_or_never()).collect()
+    }
+
     #[test]
     fn a_free_permit_goes_to_the_earliest_turn_that_still_waits() {
-        let admission = Admission::default();
-        let mut inside: Vec<_> = (0..ADMITTED).map(|_| admission.enter(0).now_or_never().unwrap()).collect();
-        let [mut late, mut early, mut gone] = [15, 1, 0].map(|turn| admission.enter(turn).boxed());
+        let admission = Admission::new(u64::MAX);
+        let mut inside = fill(&admission, transfer(1, 0));
+        let [mut late, mut early, mut gone] =
+            [15, 1, 0].map(|turn| admission.enter(transfer(1, turn)).boxed());
         assert!(
             [&mut late, &mut early, &mut gone].into_iter().all(|waiting| waiting.now_or_never().is_none())
         );
@@ -99,5 +149,13 @@ mod tests {
         assert!((&mut late).now_or_never().is_none());
         drop(early.now_or_never().unwrap());
         assert!(late.now_or_never().is_some());
+    }
+
+    #[test]
+    fn groups_that_never_finish_leave_places_and_memory_to_the_next() {
+        let admission = Admission::new(400);
+        let local = Transfer { is_on_the_link: false, ..transfer(1, 0) };
+        let stuck = [local, transfer(2, 0), transfer(3, 0), transfer(4, 0)].map(|it| fill(&admission, it));
+        assert_eq!(stuck.each_ref().map(Vec::len), [20, ADMITTED, 6, 3]);
     }
 }

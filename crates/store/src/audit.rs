@@ -1,13 +1,17 @@
 //! What a store really has, for checkers that don't take its word.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
-use reshard_base::{Hash, Result};
+use reshard_base::{Hash, Result, checksum};
 use reshard_memory::Budget;
-use reshard_proto::{Durability, ExtentId};
+use reshard_proto::{ExtentId, chain::State};
 use reshard_session::Environment;
 
 use super::{
     Disk, Store,
+    chain::Chain,
+    copy::ExtentCopy,
     file::{Files, Found},
     index::Index,
 };
@@ -15,7 +19,7 @@ use super::{
 /// What can be read from a disk alone.
 #[derive(Default)]
 pub struct Audit {
-    /// The extents whose bytes it gives whole and right, with their digests.
+    /// The extents whose bytes it gives whole and right, if only with the help of parity, with their digests.
     pub intact: Vec<(ExtentId, Hash)>,
     /// Each extent that has a delta file, and the extent on which that rests.
     pub parents: Vec<(ExtentId, ExtentId)>,
@@ -33,28 +37,22 @@ impl Audit {
             if let Found::Named { seal, link: Some(link), .. } = &found {
                 audit.parents.push((seal.id, link.parent.id));
             }
-            match &found {
-                Found::Named { seal, link: None, file, flaw: None } if file.verify(seal).is_ok() => {
-                    audit.sound_files.push(seal.id);
-                    intact.push(found);
-                }
-                Found::Named { seal, link: Some(link), file, flaw: None }
-                    if file.verify_delta(link).is_ok() =>
-                {
-                    audit.sound_files.push(seal.id);
-                    intact.push(found);
-                }
-                _ => {}
+            let Found::Named { seal, link, file, flaw: None } = &found else { continue };
+            let is_right = match link {
+                Some(link) => file.read_scraps(link).is_ok_and(|scraps| checksum(&scraps.bytes) == link.sum),
+                None => file.read_mending(seal, 0, &mut vec![0; seal.len as usize]).is_ok(),
+            };
+            if is_right {
+                audit.sound_files.push(seal.id);
+                intact.push(found);
             }
         }
         let index = Mutex::new(Index::new(intact, 0));
         let states = index.lock().all_states();
         for state in states {
             let routes = index.lock().routes(state);
-            let is_intact = routes.iter().any(|chain| {
-                let span = 0..chain.head().seal.len as usize;
-                chain.deltas.is_empty() || chain.read(&index, |all| all.scan(&files, span, |_, _| {})).is_ok()
-            });
+            let is_intact =
+                routes.iter().any(|chain| chain.deltas.is_empty() || gives_all(chain, &index, &files));
             audit.intact.extend(is_intact.then_some((state.id, state.digest)));
         }
         Ok(audit)
@@ -68,12 +66,27 @@ impl Store {
         unsaved.filter_map(|copy| Some((copy.seal.id, copy.parent()?.id))).collect()
     }
 
-    /// The sound copies that a crash would take, with their digests.
-    pub fn only_in_memory(&self) -> Vec<(ExtentId, Hash)> {
+    /// The copies that a crash would take, with their digests. One that rests on a file in quarantine counts if its
+    /// bytes can be had all the same. One that rests on a file which isn't among the `sound_files` doesn't, even if
+    /// the store has yet to find that out.
+    pub fn only_in_memory(&self, sound_files: &[ExtentId]) -> Vec<(ExtentId, Hash)> {
         let index = self.index.lock();
-        let chains = index.listed().filter_map(|id| index.chain(index.sound(id).next()?.state()));
-        let unsaved =
-            chains.filter(|chain| !chain.due_on_disk(Durability::Disk).all(|copy| copy.is_on_disk()));
-        unsaved.map(|chain| (chain.head().seal.id, chain.head().digest)).collect()
+        // What the reading finds is kept from the store.
+        let scratch = Mutex::new(Index::new(Vec::new(), 0));
+        let is_unsaved = |chain: &Chain| !chain.copies().all(|copy| copy.is_on_disk());
+        let is_right = |copy: &Arc<ExtentCopy>| !copy.is_on_disk() || sound_files.contains(&copy.seal.id);
+        let has_it = |state: &State| match index.chain(*state) {
+            Some(chain) => is_unsaved(&chain) && chain.copies().all(is_right),
+            None => index
+                .routes(*state)
+                .iter()
+                .any(|chain| is_unsaved(chain) && gives_all(chain, &scratch, &self.files)),
+        };
+        let states = index.listed().filter_map(|id| Some(index.sound(id).next()?.state()));
+        states.filter(has_it).map(|state| (state.id, state.digest)).collect()
     }
+}
+
+fn gives_all(chain: &Chain, index: &Mutex<Index>, files: &Files) -> bool {
+    chain.read(index, |all| all.scan(files, 0..chain.head().seal.len as usize, |_, _| {})).is_ok()
 }

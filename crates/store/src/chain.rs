@@ -121,9 +121,8 @@ impl Rebuilder<'_> {
     }
 
     fn read_start(&self, first_chunk: usize, bytes: &mut [u8]) -> Result<(), Fault> {
-        let base = &self.chain.base;
         let Some(start) = &self.start else {
-            return base.with_file(self.index, |file| file.read(&base.seal, first_chunk, bytes));
+            return self.chain.base.read_chunks(self.index, first_chunk, bytes);
         };
         let chunks = start.get(first_chunk * CHUNK_BYTES..).and_then(|rest| rest.get(..bytes.len()));
         let chunks = chunks.ok_or_else(|| blame(self.index, self.chain.head(), "it outgrows its base"))?;

@@ -1,11 +1,11 @@
 //! The rules that keep a chain safe, each on one store and at a moment that real nodes can't be made to hit.
 
-use std::{fs, io, path::PathBuf, time::Duration};
+use std::{fs, io, os::unix::fs::FileExt, path::PathBuf, time::Duration};
 
 use reshard_base::checksum;
 use reshard_net::{Endpoint, Url};
 use reshard_plan::{Lanes, changes};
-use reshard_proto::{Seal, chain::Link};
+use reshard_proto::{Durability, Seal, chain::Link};
 use reshard_session::Session;
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -18,10 +18,11 @@ use super::{
 
 const LEN: usize = 8192;
 
-/// A folder that flips a bit in what is written while it `lies`.
+/// A folder that flips a bit in what is written while it `lies`, and takes nothing while it `is_full`.
 struct LyingDisk {
     folder: Folder,
     lies: Arc<AtomicBool>,
+    is_full: Arc<AtomicBool>,
 }
 
 impl Disk for LyingDisk {
@@ -37,14 +38,21 @@ impl Disk for LyingDisk {
         self.folder.space()
     }
 
-    fn write(&self, path: &Path, new: bool, [head, body]: [&[u8]; 2]) -> io::Result<()> {
+    fn write(&self, path: &Path, new: bool, [head, body, tail]: [&[u8]; 3]) -> io::Result<Stamp> {
+        if self.is_full.load(Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let mut body = body.to_vec();
         body[0] ^= u8::from(self.lies.load(Relaxed));
-        self.folder.write(path, new, [head, &body])
+        self.folder.write(path, new, [head, &body, tail])
     }
 
     fn sync_names(&self) -> io::Result<()> {
         self.folder.sync_names()
+    }
+
+    fn stamp(&self, path: &Path) -> io::Result<Stamp> {
+        self.folder.stamp(path)
     }
 
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
@@ -72,20 +80,26 @@ struct Rig {
     dir: TempDir,
     store: Arc<Store>,
     lies: Arc<AtomicBool>,
+    is_full: Arc<AtomicBool>,
 }
 
 impl Rig {
-    fn open(dir: TempDir) -> Self {
-        let lies = Arc::<AtomicBool>::default();
-        let disk = Box::new(LyingDisk { folder: Folder::open(dir.path()).unwrap(), lies: lies.clone() });
+    fn open(dir: TempDir, is_idle: bool) -> Self {
+        let [lies, is_full] = <[Arc<AtomicBool>; 2]>::default();
+        let disk = Box::new(LyingDisk {
+            folder: Folder::open(dir.path()).unwrap(),
+            lies: lies.clone(),
+            is_full: is_full.clone(),
+        });
         let [memory, disk_budget] = ["its memory", "its disk"].map(|name| Budget::new(name, u64::MAX));
-        let store = Store::open_on(Environment::real(), disk, NodeId(1), memory, disk_budget).unwrap();
-        Self { dir, store, lies }
+        let open = if is_idle { Store::open_idle } else { Store::open_on };
+        let store = open(Environment::real(), disk, NodeId(1), memory, disk_budget).unwrap();
+        Self { dir, store, lies, is_full }
     }
 
     /// A base, and deltas up to `last`. Nothing is compacted unless the test asks.
     async fn with_chain(last: u64) -> Self {
-        let rig = Self::open(tempfile::tempdir().unwrap());
+        let rig = Self::open(tempfile::tempdir().unwrap(), false);
         let mut arrival = rig.store.buffer_for(&seal(0)).await.unwrap();
         arrival.buffer.copy_from_slice(&bytes(0));
         rig.store.save(seal(0), arrival, Durability::Disk).await.unwrap();
@@ -106,8 +120,9 @@ impl Rig {
         self.store.keep_listed(copy, arrival.counted, Durability::Disk).await.unwrap();
     }
 
+    /// The scrub doesn't run afterwards, so every file stays unchecked until the test has it read.
     fn restart(self) -> Self {
-        Self::open(self.dir)
+        Self::open(self.dir, true)
     }
 
     fn free(&self, sequences: std::ops::Range<u64>) {
@@ -123,9 +138,9 @@ impl Rig {
         Some(self.store.read_once(&copy).await.ok()?.to_vec())
     }
 
-    fn confirms(&self, sequence: u64) -> bool {
+    async fn confirms(&self, sequence: u64) -> bool {
         let State { id, digest } = state(sequence);
-        self.store.confirm(id.publish, &[(0, digest)], Durability::Disk).is_ok()
+        self.store.confirm(id.publish, &[(0, digest)], Durability::Disk).await.is_ok()
     }
 
     fn base_of(&self, sequence: u64) -> Arc<ExtentCopy> {
@@ -134,9 +149,11 @@ impl Rig {
 
     fn harm_base(&self) {
         let path = self.base_of(0).file.get().unwrap().path().to_owned();
-        let mut file = fs::read(&path).unwrap();
-        file[HEADER_BYTES + LEN / 2] ^= 1;
-        fs::write(path, file).unwrap();
+        let file = fs::File::options().write(true).open(path).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        file.write_all_at(&[1], (HEADER_BYTES + LEN / 2) as u64).unwrap();
+        // A disk that spoils a byte doesn't tell the file system.
+        file.set_modified(modified).unwrap();
     }
 }
 
@@ -153,9 +170,9 @@ async fn a_chain_is_found_only_for_exactly_the_state_that_is_named() {
 async fn a_delta_is_confirmed_only_once_its_ancestors_are_checked_and_sound() {
     let rig = Rig::with_chain(1).await.restart();
     rig.add(2, &bytes(2)).await;
-    assert!(!rig.confirms(2));
+    assert!(!rig.confirms(2).await);
     rig.store.settle(state(2), Durability::Disk, Check::Unchecked).await.unwrap();
-    assert!(rig.confirms(2));
+    assert!(rig.confirms(2).await);
 
     let rig = rig.restart();
     rig.harm_base();
@@ -165,12 +182,31 @@ async fn a_delta_is_confirmed_only_once_its_ancestors_are_checked_and_sound() {
 }
 
 #[tokio::test]
+async fn a_delta_is_not_confirmed_once_a_file_below_it_has_gone() {
+    for lost in 0..=2 {
+        let rig = Rig::with_chain(2).await;
+        assert!(rig.confirms(2).await);
+        let chain = rig.store.index.lock().chain(state(2)).unwrap();
+        fs::remove_file(chain.copies().nth(lost).unwrap().file.get().unwrap().path()).unwrap();
+        assert!(!rig.confirms(2).await);
+    }
+}
+
+#[tokio::test]
+async fn extents_that_wait_for_paused_askers_hold_up_no_other_read() {
+    let rig = Rig::with_chain(1).await;
+    let copy = rig.store.find_readable(state(1).id, state(1).digest).unwrap();
+    let _unsent = futures::future::try_join_all((0..8).map(|_| rig.store.read_once(&copy))).await.unwrap();
+    assert_eq!(rig.read(1).await, Some(bytes(1)));
+}
+
+#[tokio::test]
 async fn a_wrong_delta_with_a_right_checksum_is_never_served() {
     let rig = Rig::with_chain(1).await;
     rig.add(2, &bytes(5)).await;
     rig.add(3, &bytes(3)).await;
     assert_eq!([rig.read(3).await, rig.read(2).await, rig.read(1).await], [None, None, Some(bytes(1))]);
-    assert_eq!([1, 2, 3].map(|sequence| rig.confirms(sequence)), [true, false, false]);
+    assert_eq!([rig.confirms(1).await, rig.confirms(2).await, rig.confirms(3).await], [true, false, false]);
 }
 
 #[tokio::test]
@@ -184,7 +220,7 @@ async fn compaction_folds_up_to_the_oldest_live_version_and_never_the_newest() {
             [rig.read(oldest_live).await, rig.read(40).await],
             [Some(bytes(oldest_live)), Some(bytes(40))]
         );
-        let recent = rig.store.deltas_since(state(40).id, state(40).digest, state(32).id.publish).await;
+        let recent = rig.store.deltas_since(state(40), state(32).id.publish).await;
         assert_eq!(recent.unwrap().map(|deltas| deltas.len()), Some(8));
     }
 }
@@ -198,7 +234,7 @@ async fn a_chain_at_the_hard_limit_is_folded_before_it_takes_a_delta() {
     let session = Session::new(Endpoint::new(&url).unwrap(), true, None);
     let link = Link { seal: seal(last + 1), parent: state(last), count: 0, len: 0, sum: 0 };
     let footing = rig.store.footing(&session, &link, &[], Durability::Disk).await.unwrap().unwrap();
-    assert_eq!(footing.deltas.len(), index::RECENT_DELTAS);
+    assert_eq!(footing.deltas.len(), fold::RECENT_DELTAS);
 }
 
 #[tokio::test]
@@ -213,9 +249,10 @@ async fn old_files_stay_if_the_new_base_does_not_read_back() {
 #[tokio::test]
 async fn old_files_outlast_a_new_base_that_a_crash_may_have_torn() {
     let rig = Rig::with_chain(4).await;
-    let torn = [&Header::of_extent(&seal(3)).0[..], &[7; LEN]].concat();
+    let torn = [&Header::of_extent(&seal(3)).0[..], &[7; 3 * LEN]].concat();
     fs::write(rig.dir.path().join("torn.extent"), torn).unwrap();
     let rig = rig.restart();
+    rig.store.note_lacking(Vec::new());
     rig.free(0..3);
     assert_eq!(rig.read(4).await, Some(bytes(4)));
 }
@@ -239,5 +276,24 @@ async fn a_base_that_nothing_reads_is_scrubbed_within_a_quarter_of_an_hour() {
     sleep(Duration::from_secs(4000)).await;
     rig.harm_base();
     sleep(Duration::from_secs(15 * 60 + 5)).await;
-    assert!(!rig.confirms(1));
+    assert!(!rig.confirms(1).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_was_mended_into_memory_replaces_its_damaged_file_once_the_disk_has_room() {
+    let rig = Rig::with_chain(0).await;
+    let base = rig.base_of(0);
+    rig.store.index.lock().quarantine(&base, "the test says so");
+    rig.is_full.store(true, Relaxed);
+    let mut arrival = rig.store.buffer_for(&seal(0)).await.unwrap();
+    arrival.buffer.copy_from_slice(&bytes(0));
+    let copy = ExtentCopy::of_whole(seal(0), arrival.buffer);
+    rig.store.keep_mended(copy, arrival.counted, Durability::Memory, false).await.unwrap();
+    let is_damaged = || rig.store.inventory_since(None).unwrap().damaged.contains(seal(0).id);
+    sleep(Duration::from_secs(60)).await;
+    assert!(is_damaged() && !rig.confirms(0).await);
+
+    rig.is_full.store(false, Relaxed);
+    sleep(Duration::from_secs(60)).await;
+    assert!(!is_damaged() && rig.confirms(0).await);
 }

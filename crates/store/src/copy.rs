@@ -15,14 +15,16 @@ use reshard_memory::Buffer;
 use reshard_proto::{
     Seal,
     chain::{Link, State},
-    salvage::Outline,
+    salvage::{Outline, Scraps},
 };
+use tokio::time::Instant;
 
 use super::{
     fault::Fault,
     file::{ExtentFile, Files},
     header::{DeltaFrame, Header},
     index::Index,
+    parity::Tail,
     read::Reads,
     scrub::Schedule,
 };
@@ -36,9 +38,13 @@ pub(super) struct ExtentCopy {
     /// The whole extent. Beside a delta, it is only what a read has rebuilt.
     pub memory: Mutex<Option<Arc<Buffer>>>,
     pub delta: Mutex<Option<DeltaBuffer>>,
+    /// The tail of a whole extent's file, if that was made as the extent arrived and isn't written yet.
+    pub tail: Mutex<Option<Tail>>,
     pub file: OnceLock<ExtentFile>,
     /// Whether this process has written or verified it. Only then does it count towards a commit.
     pub checked: AtomicBool,
+    /// When it was made, or when the last reading back of its file began.
+    pub proven: Mutex<Instant>,
     pub quarantined: AtomicBool,
     freed: AtomicBool,
     pub scrub: Mutex<Schedule>,
@@ -72,8 +78,10 @@ impl ExtentCopy {
             link,
             memory: Mutex::default(),
             delta: Mutex::default(),
+            tail: Mutex::default(),
             file: OnceLock::new(),
             checked: is_fresh.into(),
+            proven: Instant::now().into(),
             quarantined: false.into(),
             freed: false.into(),
             scrub: Mutex::new(Schedule::new(is_fresh)),
@@ -112,6 +120,12 @@ impl ExtentCopy {
         self.link.as_ref().map(|link| link.parent)
     }
 
+    /// What it takes of the disk, or else of the memory.
+    pub fn bytes(&self) -> u64 {
+        let in_memory = || self.delta.lock().as_ref().map_or(self.seal.len as usize, DeltaBuffer::capacity);
+        self.file.get().map_or_else(|| in_memory() as u64, ExtentFile::bytes)
+    }
+
     pub fn is_on_disk(&self) -> bool {
         self.file.get().is_some()
     }
@@ -128,7 +142,13 @@ impl ExtentCopy {
                 let body = &delta.buffer[..DeltaFrame::of(link).len()];
                 files.write(&Header::of_delta(link), body, credit_bytes).inspect(ExtentFile::never_reuse)?
             }
-            (None, Some(whole), _) => files.write(&Header::of_extent(&self.seal), &whole, credit_bytes)?,
+            (None, Some(whole), _) => {
+                let (header, tail) = (Header::of_extent(&self.seal), self.tail.lock().take());
+                match tail {
+                    Some(tail) => files.write_with(&header, &whole, &tail, credit_bytes)?,
+                    None => files.write(&header, &whole, credit_bytes)?,
+                }
+            }
             _ => return Err(reshard_base::Error::unavailable(format!("{} has left memory", self.seal.id))),
         };
         if let Err(second) = self.file.set(file) {
@@ -157,12 +177,29 @@ impl ExtentCopy {
             return Ok((delta, true));
         }
         let link = self.link.as_ref().expect("the copy is a delta");
-        let bytes = self.with_file(index, |file| file.read_delta(link))?;
-        let is_right = checksum(&bytes) == link.sum;
-        if !is_right {
-            index.lock().quarantine(self, "a delta's checksum is wrong");
+        match self.with_file(index, |file| file.read_delta(link)) {
+            Err(Fault::Damaged(_)) => {
+                let Scraps { bytes, .. } = self.with_file(index, |file| file.read_scraps(link))?;
+                let is_right = checksum(&bytes) == link.sum;
+                Ok((bytes.into(), is_right))
+            }
+            read => Ok((read?.into(), true)),
         }
-        Ok((bytes.into(), is_right))
+    }
+
+    /// Fills `bytes` with a whole copy's chunks from `first_chunk` on, checked, and mended if need be.
+    pub fn read_chunks(
+        self: &Arc<Self>,
+        index: &Mutex<Index>,
+        first_chunk: usize,
+        bytes: &mut [u8],
+    ) -> Result<(), Fault> {
+        match self.with_file(index, |file| file.read(&self.seal, first_chunk, bytes)) {
+            Err(Fault::Damaged(_)) => {
+                self.with_file(index, |file| file.read_mending(&self.seal, first_chunk, bytes))
+            }
+            read => read,
+        }
     }
 
     pub fn cached_delta(&self) -> Option<Bytes> {
@@ -198,21 +235,22 @@ pub(super) struct Nameless {
     pub file: ExtentFile,
     /// What stands in the seal's place.
     pub claim: Option<Seal>,
-    outline: Mutex<Option<Outline>>,
+    outlines: Mutex<Option<Vec<Outline>>>,
 }
 
 impl Nameless {
     pub fn new(file: ExtentFile, claim: Option<Seal>) -> Arc<Self> {
         file.never_reuse();
-        Arc::new(Self { file, claim, outline: Mutex::default() })
+        Arc::new(Self { file, claim, outlines: Mutex::default() })
     }
 
     /// Reads the whole file the first time.
-    pub fn outline(&self) -> Result<Outline> {
-        let mut kept = self.outline.lock();
-        match &*kept {
-            Some(outline) => Ok(outline.clone()),
-            None => Ok(kept.insert(self.file.outline()?).clone()),
+    pub fn outlines(&self) -> Result<Vec<Outline>> {
+        // The lock isn't held while the file is read, since a disk that hangs would keep every asker's thread.
+        if let Some(outlines) = self.outlines.lock().clone() {
+            return Ok(outlines);
         }
+        let outlines = self.file.outlines()?;
+        Ok(self.outlines.lock().insert(outlines).clone())
     }
 }

@@ -3,17 +3,18 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
-use reshard_base::{Error, Hash, Result, checksum};
+use futures::future::OptionFuture;
+use reshard_base::{Error, Result, checksum};
 use reshard_net::Connection;
 use reshard_plan::{CHUNK_BYTES, Delta, Lanes, changes};
 use reshard_proto::{
-    Durability, ExtentId, PublishId, Seal,
+    Durability, PublishId, Seal,
     chain::{Link, State},
-    message::{Body, DataResponse},
+    message::{Body, DataResponse, Hop},
 };
 use reshard_session::{
     Session,
-    serve::{Failure, Served, reply, working},
+    serve::{Failure, Served, reply},
 };
 
 use super::{
@@ -27,18 +28,6 @@ use super::{
     settle::Check,
 };
 
-/// How many deltas are written at a time. Their syncs then share the file system's commits.
-pub(super) const DELTAS_WRITTEN_AT_ONCE: usize = 64;
-
-/// The checked bytes of one hop of a chain.
-#[derive(Clone)]
-pub(crate) struct StoredDelta {
-    pub id: ExtentId,
-    pub parent_digest: Hash,
-    pub digest: Hash,
-    pub bytes: Bytes,
-}
-
 impl Store {
     /// The chain that a delta may be put on: that of exactly its parent, checked, as durable as the delta must be,
     /// and not too long. If this store lacks it or has it damaged, it is taken from one of the `holders`.
@@ -50,6 +39,7 @@ impl Store {
         durability: Durability,
     ) -> Result<Option<Chain>> {
         let find = async {
+            self.look_at_chain(link.parent).await?;
             let chain = match self.settle(link.parent, durability, Check::Unchecked).await {
                 Err(Fault::Absent(_)) => self.take_over(session, link.parent, holders, durability).await?,
                 chain => chain?,
@@ -75,12 +65,15 @@ impl Store {
         link: Link,
         inline: Option<Bytes>,
     ) -> Served {
-        let is_on_the_link = inline.is_none() && !connection.is_local();
+        let transfer = inline.is_none().then(|| offer.transfer(link.len, connection));
         let admitted = async {
-            let permit = if is_on_the_link { Some(self.admission.enter(offer.turn).await) } else { None };
+            if offer.durability == Durability::Memory {
+                Box::pin(self.make_room_in_memory(&link)).await?;
+            }
+            let permit = OptionFuture::from(transfer.map(|transfer| self.admission.enter(transfer))).await;
             Ok((permit, self.buffer_for_delta(&link).await?))
         };
-        let (permit, mut arrival) = working(connection, admitted).await?;
+        let (permit, mut arrival) = self.for_writer(connection, offer, admitted).await?;
         let delta = &mut arrival.buffer[DeltaFrame::of(&link).delta()];
         match inline {
             Some(inline) if inline.len() == delta.len() => delta.copy_from_slice(&inline),
@@ -89,7 +82,7 @@ impl Store {
         }
         drop(permit);
         check_delta(&link, delta)?;
-        working(connection, self.save_delta(link, arrival, offer.durability)).await
+        self.for_writer(connection, offer, self.save_delta(link, arrival, offer.durability)).await
     }
 
     /// Keeps a whole extent as its delta from `parent`, if this store has that and the delta is short.
@@ -103,6 +96,7 @@ impl Store {
         let _anchor = self.index.lock().anchor(parent.id);
         let mut link = Link { seal: seal.clone(), parent, count: 0, len: 0, sum: 0 };
         let find_old = async {
+            self.look_at_chain(parent).await.ok()?;
             let chain = self.settle(parent, durability, Check::Unchecked).await.ok()?;
             let fits = chain.head().seal.len == offer.seal.len && chain.deltas.len() < MAX_CHAIN_LENGTH;
             let count = chain.next_count(&self.index.lock());
@@ -147,9 +141,7 @@ impl Store {
     ) -> Result<()> {
         let (len, copy) = (link.len, ExtentCopy::of_delta(link, arrival.buffer));
         let state = copy.state();
-        let turn = self.delta_writes.acquire().await;
         self.keep_listed(copy, arrival.counted, durability).await?;
-        drop(turn);
         self.counters.stored.fetch_add(len.into(), Relaxed);
         let chain = self.settle(state, durability, Check::Unchecked).await.map_err(|fault| match fault {
             Fault::Failed(error) => error,
@@ -159,36 +151,47 @@ impl Store {
         Ok(())
     }
 
-    /// The deltas that lead from the extent's state in `base` to this one, oldest first, if this store has them all.
+    /// The deltas that lead from the extent's state in `base` to this one, in that order, if this store has them all.
     pub(super) async fn deltas_since(
         self: &Arc<Self>,
-        id: ExtentId,
-        digest: Hash,
+        state: State,
         base: PublishId,
-    ) -> Result<Option<Vec<StoredDelta>>, Fault> {
-        let Some(copies) = self.index.lock().deltas_since(State { id, digest }, base) else {
+    ) -> Result<Option<Vec<(Hop, Bytes)>>, Fault> {
+        let Some(copies) = self.index.lock().deltas_since(state, base) else {
             return Ok(None);
         };
         let mut deltas = Vec::new();
         for copy in copies {
-            let (state, parent) = (copy.state(), copy.parent().expect("the copy is a delta"));
+            let link = copy.link.as_ref().expect("the copy is a delta");
+            let hop = Hop::new(link.parent.digest, copy.state().digest, link.len, link.sum);
             let read = match copy.cached_delta() {
                 Some(bytes) => Ok((bytes, true)),
-                None => self.blocking(move |store| copy.read_delta(&store.index)).await,
+                None => self.on_disk(move |store| copy.read_delta(&store.index)).await,
             };
             match read {
-                Ok((bytes, true)) => deltas.push(StoredDelta {
-                    id: state.id,
-                    parent_digest: parent.digest,
-                    digest: state.digest,
-                    bytes,
-                }),
+                Ok((bytes, true)) if base > state.id.publish => {
+                    let Some(undone) = self.environment.blocking(move || undo(hop, &bytes)).await? else {
+                        return Ok(None);
+                    };
+                    deltas.push(undone);
+                }
+                Ok((bytes, true)) => deltas.push((hop, bytes)),
                 Err(Fault::Failed(error)) => return Err(error.into()),
                 _ => return Ok(None),
             }
         }
         Ok(Some(deltas))
     }
+}
+
+/// The hop in the other direction, for a reader that goes back to an earlier version.
+fn undo(hop: Hop, delta: &[u8]) -> Result<Option<(Hop, Bytes)>> {
+    // The new checksum would vouch for whatever had happened to the delta in memory.
+    if !hop.matches(delta) {
+        return Ok(None);
+    }
+    let inverse = Delta::parse(delta)?.inverse()?;
+    Ok(inverse.map(|it| (Hop::new(hop.to, hop.from, it.len() as u32, checksum(&it)), it.into())))
 }
 
 async fn ask_for_delta(connection: &mut Connection, delta: &mut [u8]) -> Served {

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
@@ -22,10 +22,13 @@ pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<io::Result<PathBuf>>>;
     /// The size of its file system.
     fn space(&self) -> io::Result<Space>;
-    /// Creates or overwrites a file, and returns once it would survive a loss of power.
-    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 2]) -> io::Result<()>;
+    /// Creates or overwrites a file, and returns once it would survive a loss of power. The stamp is from before the
+    /// sync, so that it shows what else writes to the file meanwhile.
+    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp>;
     /// Makes the files' names survive a loss of power.
     fn sync_names(&self) -> io::Result<()>;
+    /// Looks at a file without opening it.
+    fn stamp(&self, path: &Path) -> io::Result<Stamp>;
     /// Opens a file for reading.
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>>;
     /// Deletes a file. A loss of power may bring it back, until the names are synced.
@@ -42,6 +45,24 @@ pub trait FileReader {
     fn sync(&self) -> io::Result<()>;
     /// Makes the next reads come from the disk, and not from the page cache.
     fn forget_cache(&self) -> io::Result<()>;
+}
+
+/// What the file system knows of a file. It changes whenever any program writes to the file or replaces it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// The file's length.
+    pub len: u64,
+    /// The number of its inode.
+    pub inode: u64,
+    /// When it was last written.
+    pub modified_ns: i128,
+}
+
+impl From<fs::Metadata> for Stamp {
+    fn from(file: fs::Metadata) -> Self {
+        let modified_ns = i128::from(file.mtime()) * 1_000_000_000 + i128::from(file.mtime_nsec());
+        Self { len: file.len(), inode: file.ino(), modified_ns }
+    }
 }
 
 /// The size of a file system.
@@ -89,11 +110,12 @@ impl Disk for Folder {
         Ok(Space { total_bytes: disk.f_blocks * disk.f_frsize, free_bytes: disk.f_bavail * disk.f_frsize })
     }
 
-    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 2]) -> io::Result<()> {
+    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {
         let file = File::options().write(true).create_new(new).mode(0o600).open(path)?;
         write_from_start(&file, parts)?;
+        let stamp = file.metadata()?.into();
         file.sync_data()?;
-        if new { self.sync_names() } else { Ok(()) }
+        if new { self.sync_names().map(|()| stamp) } else { Ok(stamp) }
     }
 
     /// Callers that wait share one sync, but only one that begins after their call.
@@ -106,6 +128,10 @@ impl Disk for Folder {
             *synced = number;
         }
         Ok(())
+    }
+
+    fn stamp(&self, path: &Path) -> io::Result<Stamp> {
+        fs::metadata(path).map(Stamp::from)
     }
 
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {

@@ -19,17 +19,21 @@ pub(super) enum Fault {
 
 impl Fault {
     /// Sorts an error from reading one file.
-    ///
-    /// File systems report damage in many ways: ext4 alone has `EIO`, `EBADMSG` and `EUCLEAN`, and a wrong bit in an
-    /// inode can give almost any other. Quarantine destroys nothing, so it is the safe side to err on.
     pub fn of_file(what: String, error: io::Error) -> Self {
-        match Errno::from_io_error(&error) {
-            Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::INTR | Errno::AGAIN) => {
-                Self::Failed(Error::from(error).context(what))
-            }
-            _ => Self::Damaged(format!("{what}: {error}")),
+        match is_damage(&error) {
+            true => Self::Damaged(format!("{what}: {error}")),
+            false => Self::Failed(Error::from(error).context(what)),
         }
     }
+}
+
+/// Whether an error from reading one file says that the file is damaged.
+///
+/// File systems report damage in many ways: ext4 alone has `EIO`, `EBADMSG` and `EUCLEAN`, and a wrong bit in an
+/// inode can give almost any other. Quarantine destroys nothing, so it is the safe side to err on.
+pub(super) fn is_damage(error: &io::Error) -> bool {
+    let of_the_process = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::INTR, Errno::AGAIN];
+    Errno::from_io_error(error).is_none_or(|errno| !of_the_process.contains(&errno))
 }
 
 impl From<Error> for Fault {

@@ -6,6 +6,8 @@
 //! | 8..16 | `RSHDEXT`, `RSHDDLT` for a delta or `RSHDSPR` in a spare, and the format's version, one byte |
 //! | 16..4096 | The extent's [`Seal`] or the delta's [`Link`], then zeros |
 //! | 4096.. | The extent, or the delta in its [`DeltaFrame`] |
+//!
+//! In format 2 a tail follows: see [`super::parity`].
 
 use std::ops::Range;
 
@@ -17,7 +19,11 @@ const EXTENT_MAGIC: &[u8; 7] = b"RSHDEXT";
 const DELTA_MAGIC: &[u8; 7] = b"RSHDDLT";
 /// A spare says that it is one, because a header of zeros may be an extent's that the disk has lost.
 const SPARE_MAGIC: &[u8; 7] = b"RSHDSPR";
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+/// Its files have no tail, and are otherwise the same.
+const FORMAT_WITHOUT_TAIL: u8 = 1;
+/// All of a header after this many bytes is zeros. The longest link has 410.
+pub(super) const HEADER_START_BYTES: usize = 512;
 
 /// Aligned, so that the disk can take it straight from memory.
 #[repr(align(4096))]
@@ -54,6 +60,16 @@ impl Header {
         Self(header)
     }
 
+    /// All that isn't padding.
+    pub fn start(&self) -> &[u8] {
+        &self.0[..HEADER_START_BYTES]
+    }
+
+    /// Whether its file ends with a tail.
+    pub fn has_tail(&self) -> bool {
+        self.0[15] != FORMAT_WITHOUT_TAIL
+    }
+
     /// Fails only for an undamaged header that a later release has written.
     pub fn label(&self) -> Result<Label> {
         let header = &self.0;
@@ -64,12 +80,12 @@ impl Header {
             (magic, _) if !is_intact || magic != EXTENT_MAGIC && magic != DELTA_MAGIC => {
                 Ok(Label::Damaged(seal.ok()))
             }
-            (magic, FORMAT) if magic == DELTA_MAGIC => {
+            (magic, FORMAT | FORMAT_WITHOUT_TAIL) if magic == DELTA_MAGIC => {
                 Ok(read_link(&header[16..]).map_or(Label::Damaged(None), Label::Delta))
             }
-            (_, FORMAT) => seal.map(Label::Extent),
+            (_, FORMAT | FORMAT_WITHOUT_TAIL) => seal.map(Label::Extent),
             (_, format) => {
-                Err(Error::invalid(format!("it has format {format}, and this release reads {FORMAT}")))
+                Err(Error::invalid(format!("it has format {format}, and this release reads up to {FORMAT}")))
             }
         }
     }
@@ -82,7 +98,7 @@ pub(super) fn read_link(bytes: &[u8]) -> Option<Link> {
 
 /// The body of a delta's file: the link again, the delta, and zeros that fill the last block.
 ///
-/// A whole extent's seal follows from its bytes if the header is lost. A link doesn't, so it is there twice.
+/// A whole extent's seal follows from its bytes if the header is lost. A link doesn't, so the body repeats it.
 pub(super) struct DeltaFrame {
     link: Vec<u8>,
     delta_len: usize,
@@ -109,15 +125,19 @@ impl DeltaFrame {
         body[self.delta().end..self.len()].fill(0);
     }
 
-    /// Whether all of the body but the delta is right.
-    pub fn surrounds(&self, body: &[u8]) -> bool {
-        body.starts_with(&self.link) && body[self.delta().end..].iter().all(|byte| *byte == 0)
+    /// The delta's share of a part of the body that begins at `offset`, if the rest of that part is right.
+    pub fn delta_in<'a>(&self, offset: usize, part: &'a [u8]) -> Option<&'a [u8]> {
+        let [start, end] =
+            [self.delta().start, self.delta().end].map(|at| at.saturating_sub(offset).min(part.len()));
+        let has_link = self.link.get(offset..).unwrap_or_default().starts_with(&part[..start]);
+        (has_link && part[end..].iter().all(|byte| *byte == 0)).then_some(&part[start..end])
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use reshard_proto::{ExtentId, PublishId};
+    use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES};
+    use reshard_proto::{ExtentId, PublishId, chain::State};
 
     use super::*;
 
@@ -135,11 +155,19 @@ mod tests {
     }
 
     #[test]
+    fn the_longest_header_fits_its_copy() {
+        let id = ExtentId { publish: PublishId { group: u64::MAX, sequence: u64::MAX }, index: u32::MAX };
+        let seal = Seal { id, len: u32::MAX, sums: vec![u64::MAX; MAX_EXTENT_BYTES / CHUNK_BYTES] };
+        let link = Link { parent: State::of(&seal), seal, count: u32::MAX, len: u32::MAX, sum: u64::MAX };
+        assert!(Header::of_delta(&link).0[HEADER_START_BYTES..].iter().all(|byte| *byte == 0));
+    }
+
+    #[test]
     fn a_later_format_is_refused() {
         let mut header = header();
         header.0[15] = FORMAT + 1;
         let sum = checksum(&header.0[8..]);
         header.0[..8].copy_from_slice(&sum.to_le_bytes());
-        assert!(header.label().unwrap_err().message.contains("format 2"));
+        assert!(header.label().unwrap_err().message.contains("format 3"));
     }
 }

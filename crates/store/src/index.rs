@@ -7,17 +7,20 @@
 //! its good chunks to readers and to repair. It is freed once a synced copy has replaced it, or on the leader's word.
 
 mod ancestry;
+mod heirlooms;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-pub(super) use ancestry::{Anchor, RECENT_DELTAS};
+pub(super) use ancestry::Anchor;
+use heirlooms::Heirlooms;
 use reshard_base::{Error, Result};
 use reshard_proto::{Discard, Durability, ExtentId, Generation, Inventory, Ledger, PublishId, chain::State};
 
 use super::{
+    chain::Chain,
     copy::{ExtentCopy, Nameless},
     file::{ExtentFile, Found},
 };
@@ -31,10 +34,15 @@ pub(super) struct Index {
     damaged: BTreeMap<ExtentId, Vec<Arc<ExtentCopy>>>,
     nameless: Vec<Arc<Nameless>>,
     listed: BTreeSet<ExtentId>,
+    /// The extents of live versions that the leader has had freed, for as long as they stay as ancestors.
+    unlisted: BTreeSet<ExtentId>,
+    heirlooms: Heirlooms,
     /// The extents that work in progress rests on.
     anchors: Vec<std::sync::Weak<ExtentId>>,
     /// The writer groups that may publish again.
     open_groups: BTreeSet<u64>,
+    /// Whether the store is too short of room to keep deltas for readers that skip.
+    is_tight: bool,
     /// Whether any copy may have become needless since the last collection.
     may_have_garbage: bool,
     ledger: Ledger,
@@ -52,8 +60,11 @@ impl Index {
             damaged,
             nameless,
             listed,
+            unlisted: BTreeSet::new(),
+            heirlooms: Heirlooms::default(),
             anchors,
             open_groups: BTreeSet::new(),
+            is_tight: false,
             may_have_garbage: true,
             ledger,
             damage_found: 0,
@@ -68,6 +79,7 @@ impl Index {
                 let copy = ExtentCopy::of_file(seal, link, file, false);
                 let id = copy.seal.id;
                 self.listed.insert(id);
+                self.heirlooms.add(id);
                 flaw.as_ref().inspect(|why| self.report_damage(&id.to_string(), why));
                 // A crash can leave an extent twice, and either may be the torn or damaged one.
                 if flaw.is_some() || self.has_other_bytes(&copy) || self.kind_of(&copy).contains_key(&id) {
@@ -99,8 +111,15 @@ impl Index {
                 sound: self.listed().filter(|id| sound.contains_key(id)).collect(),
                 damaged: self.listed().filter(is_damaged).collect(),
                 nameless: !self.nameless.is_empty(),
+                unlisted: self.unlisted.iter().copied().filter(|id| sound.contains_key(id)).collect(),
+                asks_what_it_lacks: self.heirlooms.awaits_the_leader(),
             }
         })
+    }
+
+    /// Names this start of the store.
+    pub fn process(&self) -> u64 {
+        self.ledger.generation().process()
     }
 
     pub fn listed(&self) -> impl DoubleEndedIterator<Item = ExtentId> {
@@ -148,9 +167,11 @@ impl Index {
         self.nameless.clone()
     }
 
-    /// The bytes of the files in quarantine.
-    pub fn quarantined_bytes(&self) -> u64 {
-        let named = self.damaged.values().flatten().filter_map(|copy| copy.file.get());
+    /// The bytes of the files that stay only until repair is done: those in quarantine, and those that may be a base.
+    pub fn bytes_awaiting_repair(&self) -> u64 {
+        let doubtful = self.heirlooms.below(Vec::new()).filter(|id| !self.is_listed(*id));
+        let copies = self.damaged.values().flatten().chain(doubtful.flat_map(|id| self.sound(id)));
+        let named = copies.filter_map(|copy| copy.file.get());
         named.chain(self.nameless.iter().map(|nameless| &nameless.file)).map(ExtentFile::bytes).sum()
     }
 
@@ -188,6 +209,12 @@ impl Index {
         Ok(())
     }
 
+    /// Adds a copy, and answers for its extent from now on.
+    pub fn insert_listed(&mut self, copy: Arc<ExtentCopy>) -> Result<()> {
+        let id = copy.seal.id;
+        self.insert(copy).map(|()| self.list(id))
+    }
+
     /// Frees a state's files in quarantine, if its chain is checked and on the disk.
     pub fn free_replaced(&mut self, state: State) {
         if self.damaged.contains_key(&state.id)
@@ -196,6 +223,12 @@ impl Index {
             self.damaged.remove(&state.id).iter().flatten().for_each(|replaced| replaced.free());
             self.note_change();
         }
+    }
+
+    /// The sound chains that would free a file in quarantine, if all of them were on the disk.
+    pub fn unsaved_replacements(&self) -> Vec<Chain> {
+        let chains = self.damaged.keys().filter_map(|id| self.chain(self.sound(*id).next()?.state()));
+        chains.filter(|chain| !chain.copies().all(|copy| copy.is_on_disk())).collect()
     }
 
     /// Takes a copy in which damage was found out of the count, and all that rests on it, so that it is repaired.
@@ -234,11 +267,19 @@ impl Index {
         self.ledger.note_change();
     }
 
+    /// Takes the leader's word for which of this store's extents have no sound copy here.
+    pub fn note_lacking(&mut self, lacking: Vec<ExtentId>) {
+        if self.heirlooms.note_lacking(lacking) {
+            self.note_change();
+        }
+    }
+
     /// Frees dead publishes, and carries out the part of the leader's order that no repair has overtaken.
     pub fn free(&mut self, dead: Vec<PublishId>, order: Discard, open_groups: BTreeSet<u64>) {
         self.may_have_garbage |= open_groups != self.open_groups;
         self.open_groups = open_groups;
         let order = self.ledger.admit(order);
+        self.unlisted.extend(&order.extents);
         let of_publish = |publish| ExtentId { publish, index: 0 }..=ExtentId { publish, index: u32::MAX };
         for extents in dead.into_iter().map(of_publish).chain(order.extents.iter().map(|id| *id..=*id)) {
             self.listed.extract_if(extents, |_| true).for_each(drop);

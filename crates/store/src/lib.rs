@@ -3,6 +3,7 @@
 //! It knows nothing of tensors or versions. It takes extents, cuts parcels by the strides that a reader
 //! sends, and frees an extent only on the catalog's word.
 
+#![forbid(unsafe_code)]
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
@@ -12,27 +13,34 @@ mod chain;
 mod chain_tests;
 mod compact;
 mod copy;
-mod cut;
+mod copying;
 mod deltas;
 mod direct;
 mod disk;
 mod fault;
 mod file;
+mod fold;
 mod header;
+mod health;
 mod index;
 mod lineage;
 mod mend;
-mod patches;
+mod parity;
+mod presence;
 mod read;
 mod receive;
 mod remains;
+mod room;
 mod scrub;
+mod serve;
 mod settle;
 mod share;
 mod sources;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod upkeep;
+mod waits;
 
 use std::{
     collections::BTreeSet,
@@ -45,24 +53,21 @@ use std::{
 
 pub use audit::Audit;
 use copy::ExtentCopy;
-pub use disk::{Disk, FileReader, Folder, Space};
+pub use disk::{Disk, FileReader, Folder, Space, Stamp};
 use fault::Fault;
 use file::Files;
 use index::Index;
+pub use parity::file_bytes;
 use parking_lot::Mutex;
 pub use receive::Offer;
 use reshard_base::{Context, Error, Hash, NodeId, Result};
 use reshard_memory::{Budget, Pool};
-use reshard_proto::{
-    Discard, Durability, ExtentId, Generation, Inventory, NodeStats, PublishId, chain::State,
-};
+use reshard_proto::{Discard, ExtentId, Generation, Inventory, NodeStats, PublishId, chain::State};
+use reshard_session::Environment;
 use reshard_session::serve::Failure;
-use reshard_session::{Environment, outlet::Outlet};
+use reshard_source::{Outlet, Workshop};
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::TaskTracker;
-
-/// How many parcels are packed or read from the disk at a time, which bounds their scratch memory.
-const CUTS_AT_ONCE: usize = 32;
 
 impl From<Fault> for Failure {
     fn from(fault: Fault) -> Self {
@@ -87,17 +92,18 @@ pub struct Store {
     watches_the_machine: AtomicBool,
     pool: Arc<Pool>,
     delta_pool: Arc<Pool>,
-    scratch: Arc<Pool>,
     admission: admission::Admission,
     /// Has a token out for each extent that has memory and isn't saved yet.
     arrivals: TaskTracker,
-    cuts: Semaphore,
-    patch_cuts: patches::Cuts,
+    workshop: Arc<Workshop>,
+    lately_cut: serve::LatelyCut,
+    duties: serve::Duties,
     reading: read::Permits,
-    delta_writes: Semaphore,
+    writes: Arc<Semaphore>,
     compaction: compact::Compaction,
+    room: room::Room,
     traffic: share::Traffic,
-    copying: lineage::Copying,
+    copying: copying::Copying,
     scrub_deadline: scrub::Deadline,
     open_groups: watch::Sender<BTreeSet<u64>>,
     stopping: AtomicBool,
@@ -122,24 +128,44 @@ impl Store {
         memory: Arc<Budget>,
         disk_budget: Arc<Budget>,
     ) -> Result<Arc<Self>> {
+        let store = Self::open_idle(environment, disk, id, memory, disk_budget)?;
+        store.environment.spawn(store.clone().keep_spares());
+        store.environment.spawn(store.clone().scrub());
+        store.environment.spawn(store.clone().watch_disk());
+        store.environment.spawn(store.clone().watch_files());
+        store.environment.spawn(store.clone().keep_compacting());
+        store.environment.spawn(store.clone().keep_room());
+        store.environment.spawn(store.clone().keep_replacing());
+        Ok(store)
+    }
+
+    /// Lists the extents on the disk, and starts no background work.
+    fn open_idle(
+        environment: Environment,
+        disk: Box<dyn Disk>,
+        id: NodeId,
+        memory: Arc<Budget>,
+        disk_budget: Arc<Budget>,
+    ) -> Result<Arc<Self>> {
         let (files, found) = Files::open(environment.clone(), disk, disk_budget)?;
-        let store = Arc::new(Self {
+        Ok(Arc::new(Self {
             id,
             index: Mutex::new(Index::new(found, environment.random_u64())),
-            patch_cuts: patches::Cuts::new(environment.threads()),
+            workshop: Workshop::new(&environment),
             environment,
             files,
+            admission: admission::Admission::new(memory.limit()),
             pool: Pool::new(memory.clone(), false),
             delta_pool: Pool::new(memory.clone(), false),
             memory,
             watches_the_machine: false.into(),
-            scratch: cut::scratch_pool(),
-            admission: Default::default(),
             arrivals: TaskTracker::new(),
-            cuts: Semaphore::new(CUTS_AT_ONCE),
+            lately_cut: Default::default(),
+            duties: Default::default(),
             reading: Default::default(),
-            delta_writes: Semaphore::new(deltas::DELTAS_WRITTEN_AT_ONCE),
+            writes: Semaphore::new(receive::WRITES_AT_ONCE).into(),
             compaction: Default::default(),
+            room: Default::default(),
             traffic: share::Traffic::new(),
             copying: Default::default(),
             scrub_deadline: Default::default(),
@@ -147,11 +173,7 @@ impl Store {
             stopping: false.into(),
             outlet: Outlet::of_store(),
             counters: Counters::default(),
-        });
-        store.environment.spawn(store.clone().keep_spares());
-        store.environment.spawn(store.clone().scrub());
-        store.environment.spawn(store.clone().keep_compacting());
-        Ok(store)
+        }))
     }
 
     /// The bytes of memory and of disk in use.
@@ -164,6 +186,7 @@ impl Store {
         stats.stored_bytes = self.counters.stored.load(Relaxed);
         stats.store_sent_bytes = self.outlet.sent_bytes();
         stats.repaired_bytes = self.counters.repaired.load(Relaxed);
+        stats.process = self.index.lock().process();
         stats.damaged_extents = self.index.lock().damage_found();
     }
 
@@ -177,28 +200,20 @@ impl Store {
         self.index.lock().inventory_since(known)
     }
 
+    /// Takes the leader's word for which of its extents it has no sound copy of.
+    pub fn note_lacking(&self, lacking: Vec<ExtentId>) {
+        self.index.lock().note_lacking(lacking);
+    }
+
     /// Frees the publishes that the catalog has ended and the copies that it doesn't need, and notes which groups
     /// may publish again.
     pub fn follow(&self, dead: Vec<PublishId>, surplus: Discard, open_groups: BTreeSet<u64>) {
-        self.trim_scratch();
-        self.patch_cuts.trim(&open_groups);
+        self.workshop.trim();
+        self.lately_cut.trim();
         let frees = !dead.is_empty() || !surplus.extents.is_empty();
         self.index.lock().free(dead, surplus, open_groups.clone());
         frees.then(|| self.compaction.note_frees());
         self.open_groups.send_replace(open_groups);
-    }
-
-    /// Checks that it has these extents and all that they rest on, as durably as asked.
-    pub fn confirm(&self, publish: PublishId, extents: &[(u32, Hash)], durability: Durability) -> Result<()> {
-        self.check_running()?;
-        for (index, digest) in extents {
-            let (id, held) = (ExtentId { publish, index: *index }, self.index.lock());
-            let chain = held.chain(State { id, digest: *digest }).filter(|_| held.is_listed(id));
-            if !chain.ok_or_else(|| self.absent(id))?.is_settled(durability) {
-                return Err(Error::unavailable(format!("store {} can't vouch for {id}", self.id)));
-            }
-        }
-        Ok(())
     }
 
     /// Takes no more extents, and writes those that are only in memory to the disk, so that stopping a node

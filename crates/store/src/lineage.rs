@@ -4,20 +4,17 @@
 //! Each step is a delta's file as it is, or else the state whole: see [`super::mend`]. So the stores may have compacted
 //! at different points, and each may be damaged, and a chain that is already here in part costs only the rest.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use parking_lot::Mutex;
-use reshard_base::{Error, ErrorKind, Result, timing::REPAIR_YIELDS_AT_MOST};
+use futures::FutureExt;
+use reshard_base::{Error, ErrorKind, Result, timing::SOURCE_ANSWERS_WITHIN};
 use reshard_proto::{
     Durability,
     chain::{Ancestor, Condition, Link, State},
     salvage::RepairOrder,
 };
 use reshard_session::Session;
-use tokio::sync::{OwnedMutexGuard, Semaphore};
+use tokio::time::{Instant, timeout};
 
 use super::{
     Store,
@@ -29,49 +26,13 @@ use super::{
     header::DeltaFrame,
     index::Anchor,
     settle::Check,
-    share::Share,
-    sources::{Lineages, Sources},
+    sources::{Lineages, Purpose, Sources},
 };
 
-/// Repair gets one part in this many of a busy store's time.
-const SHARE_ONE_IN: u32 = 4;
-/// How many chains are taken over at a time.
-const TAKEN_OVER_AT_ONCE: usize = 8;
 /// The most holders that a writer's offer can make this store ask.
 const MAX_HOLDERS_ASKED: usize = 4;
 /// A climb can uncover damage that nobody knew of. It is tried this often, as long as that happens.
 const MAX_CLIMBS: usize = 3;
-
-/// Paces the copying of chains.
-pub(super) struct Copying {
-    repair_share: Share,
-    takeovers: Semaphore,
-    /// By the extent's index, so that versions which share a chain fetch it once.
-    turns: Mutex<BTreeMap<u32, Weak<tokio::sync::Mutex<()>>>>,
-}
-
-impl Default for Copying {
-    fn default() -> Self {
-        Self {
-            repair_share: Share::new(SHARE_ONE_IN, REPAIR_YIELDS_AT_MOST),
-            takeovers: Semaphore::new(TAKEN_OVER_AT_ONCE),
-            turns: Mutex::default(),
-        }
-    }
-}
-
-impl Copying {
-    async fn turn(&self, index: u32) -> OwnedMutexGuard<()> {
-        let turn = {
-            let mut turns = self.turns.lock();
-            turns.retain(|_, turn| turn.strong_count() > 0);
-            let turn = turns.get(&index).and_then(Weak::upgrade).unwrap_or_default();
-            turns.insert(index, Arc::downgrade(&turn));
-            turn
-        };
-        turn.lock_owned().await
-    }
-}
 
 /// The state that is wanted, and how.
 #[derive(Clone, Copy)]
@@ -97,6 +58,14 @@ impl Rung<'_> {
     fn link(&self) -> Option<&Link> {
         let sound = self.all().filter(|known| known.delta == Condition::Sound);
         sound.chain(self.all()).find_map(|known| known.link.as_ref())
+    }
+
+    fn has_sound_copy(&self) -> bool {
+        self.all().any(|known| known.whole == Condition::Sound || known.delta == Condition::Sound)
+    }
+
+    fn is_sound_elsewhere(&self) -> bool {
+        self.others.iter().any(|(_, other)| other.is_sound)
     }
 
     /// Whether another store can give it as a base: from a whole file, or the chunks that this store's lacks.
@@ -140,9 +109,16 @@ impl Store {
             index.anchor(order.id)
         };
         let state = State { id: order.id, digest: order.digest };
-        let goal = Goal { state, durability: order.durability, check: Check::All };
-        let work = self.obtain(session, goal, &order.sources);
-        self.copying.repair_share.run(&self.traffic, work).await.map_err(|fault| match fault {
+        let since = Instant::now().checked_sub(order.wanted_for);
+        let goal =
+            Goal { state, durability: order.durability, check: since.map_or(Check::Unchecked, Check::Since) };
+        let sources = Sources::new(session, &self.copying, &order.sources, Purpose::Repair);
+        let work = async {
+            let _turn = self.copying.turn(order.id).await;
+            self.obtain(goal, sources).await
+        };
+        let work = self.copying.repair_share.run(&self.traffic, work).map(Ok);
+        self.unless_disk(|disk| disk.hangs, work).await?.map_err(|fault| match fault {
             // The leader takes these two kinds for news of the sources.
             Fault::Failed(Error { kind: ErrorKind::NotFound | ErrorKind::Conflict, message, .. }) => {
                 Error::unavailable(message)
@@ -154,6 +130,8 @@ impl Store {
     }
 
     /// Takes a state's chain from the first of its holders that can give it. The caller has anchored the state.
+    ///
+    /// A commit waits for this, and the writer can always send the extent whole. So every wait for another has an end.
     pub(super) async fn take_over(
         self: &Arc<Self>,
         session: &Session,
@@ -162,9 +140,11 @@ impl Store {
         durability: Durability,
     ) -> Result<Chain, Fault> {
         let goal = Goal { state, durability, check: Check::Unchecked };
+        let turn = timeout(SOURCE_ANSWERS_WITHIN, self.copying.turn(state.id)).await;
+        let _turn = turn.map_err(|_| self.absent(state.id))?;
         for holder in holders.chunks(1).take(MAX_HOLDERS_ASKED) {
-            let _permit = self.copying.takeovers.acquire().await;
-            match self.obtain(session, goal, holder).await {
+            let Some(_permit) = self.copying.permit_to_take_from(&holder[0]).await else { continue };
+            match self.obtain(goal, Sources::new(session, &self.copying, holder, Purpose::HandOver)).await {
                 Ok(chain) => {
                     // Readers of the next delta don't need the base.
                     chain.base.uncache();
@@ -177,24 +157,19 @@ impl Store {
         Err(self.absent(state.id))
     }
 
-    async fn obtain(
-        self: &Arc<Self>,
-        session: &Session,
-        goal: Goal,
-        sources: &[String],
-    ) -> Result<Chain, Fault> {
-        let _turn = self.copying.turn(goal.state.id.index).await;
+    /// The caller has the chain's turn.
+    async fn obtain(self: &Arc<Self>, goal: Goal, mut sources: Sources<'_>) -> Result<Chain, Fault> {
         if let Some(chain) = self.settled(goal, goal.state).await? {
             return Ok(chain);
         }
-        let (mut sources, mut known, mut result) = (Sources::new(session, sources), None, None);
+        let (mut known, mut result) = (None, None);
         for _ in 0..MAX_CLIMBS {
             let lineages = sources.lineages(goal.state).await;
             let now_known = Some((self.index.lock().lineage(goal.state), lineages.clone()));
             if std::mem::replace(&mut known, now_known) == known {
                 break;
             }
-            let ladder = self.ladder(goal, lineages).await?;
+            let ladder = self.ladder(goal, lineages, &mut sources).await?;
             match self.climb(goal, ladder, &mut sources).await {
                 Err(fault @ (Fault::Absent(_) | Fault::Damaged(_) | Fault::Unreachable(_))) => {
                     result = Some(fault)
@@ -215,7 +190,12 @@ impl Store {
     }
 
     /// Goes back from the goal, until it meets a state that this store has or nobody knows a parent.
-    async fn ladder<'a>(self: &Arc<Self>, goal: Goal, mut lineages: Lineages<'a>) -> Result<Ladder<'a>> {
+    async fn ladder<'a>(
+        self: &Arc<Self>,
+        goal: Goal,
+        mut lineages: Lineages<'a>,
+        sources: &mut Sources<'a>,
+    ) -> Result<Ladder<'a>> {
         let (mut ladder, mut next) = (Ladder { rungs: Vec::new(), ground: None }, Some(goal.state));
         while let Some(state) = next {
             let anchor = self.index.lock().anchor(state.id);
@@ -224,7 +204,15 @@ impl Store {
                 break;
             }
             let (own, others) = (self.index.lock().ancestor(state), lineages.remove(&state));
-            let rung = Rung { own, others: others.unwrap_or_default(), _anchor: anchor };
+            let mut rung = Rung { own, others: others.unwrap_or_default(), _anchor: anchor };
+            // A store's answer ends at the first gap in its chain, and it may have what lies below that. Even where this
+            // store has the delta, another may have a base that it compacted there, and no other may be left.
+            let has_enough =
+                rung.has_sound_copy() && ladder.rungs.iter().chain([&rung]).any(Rung::is_sound_elsewhere);
+            if !has_enough && rung.others.len() < sources.answering().len() {
+                lineages = sources.lineages(state).await;
+                rung.others = lineages.remove(&state).unwrap_or_default();
+            }
             next = rung.link().map(|link| link.parent);
             ladder.rungs.push(rung);
         }
@@ -232,7 +220,7 @@ impl Store {
         Ok(ladder)
     }
 
-    /// A step that fails isn't the end, since a later state may be whole somewhere.
+    /// A step that fails isn't the end, since a later state may be whole somewhere, if only in a file without a header.
     async fn climb(
         self: &Arc<Self>,
         goal: Goal,
@@ -240,25 +228,22 @@ impl Store {
         sources: &mut Sources<'_>,
     ) -> Result<Chain, Fault> {
         let (mut has_parent, mut failure) = (ladder.ground.is_some(), None);
-        for (place, rung) in ladder.rungs.iter().enumerate().rev() {
+        for rung in ladder.rungs.iter().rev() {
             if has_parent && self.copy_delta(goal, rung, sources).await? {
                 continue;
             }
-            let is_an_end = place == 0 || place + 1 == ladder.rungs.len();
-            if has_parent || is_an_end || rung.all().any(|known| known.whole != Condition::Missing) {
-                failure = self.copy_whole(&rung.own, goal.durability, sources).await.err();
-                if let Some(Fault::Failed(error)) = failure {
-                    return Err(error.into());
-                }
-                has_parent = failure.is_none();
+            failure = self.copy_whole(&rung.own, goal.durability, sources).await.err();
+            if let Some(Fault::Failed(error)) = failure {
+                return Err(error.into());
             }
+            has_parent = failure.is_none();
         }
         failure.map_or(Ok(()), Err)?;
         let chain = self.settle(goal.state, goal.durability, Check::Unchecked).await?;
         // A delta with a right checksum may be in quarantine for giving wrong bytes, and then so does its twin.
         if ladder.rungs.iter().any(|rung| rung.own.delta == Condition::Damaged) {
             let (chain, span) = (chain.clone(), 0..chain.head().seal.len as usize);
-            self.blocking(move |store| {
+            self.on_disk(move |store| {
                 chain.read(&store.index, |all| all.scan(&store.files, span, |_, _| {}))
             })
             .await?;
@@ -279,13 +264,17 @@ impl Store {
         }
         let (mut arrival, place) = (self.buffer_for_delta(link).await?, DeltaFrame::of(link).delta());
         let (delta, own_link) = (&mut arrival.buffer[place], link.clone());
-        match self.blocking(move |store| store.find_delta(&own_link)).await {
+        match self.on_disk(move |store| store.find_delta(&own_link)).await {
             Ok(own) => delta.copy_from_slice(&own),
             Err(Fault::Failed(error)) => return Err(error),
             Err(_) => {
                 let holders = rung.others.iter().filter(|(_, other)| other.link.is_some());
-                if !sources.fetch_delta(holders.map(|(source, _)| *source).collect(), link, delta).await {
-                    return Ok(false);
+                let holders = Vec::from_iter(holders.map(|(source, _)| *source));
+                if !sources.fetch_delta(holders.clone(), link, delta).await {
+                    let Some(pieced) = self.piece_delta_together(link, holders, sources).await? else {
+                        return Ok(false);
+                    };
+                    delta.copy_from_slice(&pieced);
                 }
             }
         }

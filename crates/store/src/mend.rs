@@ -1,24 +1,32 @@
-//! Making a whole copy for repair: from a store that can give all of it, or else chunk by chunk from damaged files.
+//! Making a copy for repair: from a store that can give all of it, or else piece by piece from damaged files.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use reshard_base::Result;
 use reshard_plan::CHUNK_BYTES;
 use reshard_proto::{
     Durability, Seal,
-    chain::{Ancestor, Condition, State},
+    chain::{Ancestor, Condition, Link, State},
     message::{DataRequest, DataResponse},
-    salvage::{Remains, recover_seal},
+    salvage::{Remains, recover_delta, recover_seal},
 };
 use reshard_session::expect;
+use tokio::time::sleep;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::{
     ExtentCopy, Store,
+    chain::Chain,
     fault::Fault,
     receive::{Arrival, check_arrival, read_chunks},
     sources::{Sources, of_source},
 };
+
+/// How often the store tries again to replace the files in quarantine whose sound copies are only in memory.
+const REPLACE_EVERY: Duration = Duration::from_secs(5);
 
 impl Store {
     /// Gets a state whole. `own` is what this store has of it. Of a damaged file, only the bad chunks are fetched.
@@ -33,9 +41,12 @@ impl Store {
             match self.fetch_whole(own.state, sources, source).await {
                 Ok(whole) => fetched = Some(whole),
                 Err(Fault::Failed(error)) => return Err(error.into()),
-                Err(_) => continue,
+                Err(fault @ Fault::Unreachable(_)) => sources.drop_source(source, fault),
+                Err(_) => {}
             }
-            break;
+            if fetched.is_some() {
+                break;
+            }
         }
         let is_pieced = fetched.is_none();
         let (seal, arrival) = match fetched {
@@ -60,7 +71,8 @@ impl Store {
             return Err(Fault::Unreachable(format!("{source} sent another extent than {id}")));
         }
         let mut arrival = self.buffer_for(&seal).await?;
-        let sums = read_chunks(&mut connection, &mut arrival.buffer).await.map_err(of_source)?;
+        let read = read_chunks(&mut connection, &mut arrival);
+        let sums = sources.in_time(source, seal.len as usize, read).await?;
         connection.recycle();
         check_arrival(&seal, &sums).map_err(of_source)?;
         Ok((seal, arrival))
@@ -85,7 +97,7 @@ impl Store {
         let mut arrival = self.buffer_for(&seal).await?;
         for (chunk, bytes) in arrival.buffer.chunks_mut(CHUNK_BYTES).enumerate() {
             let own_seal = seal.clone();
-            match self.blocking(move |store| store.find_chunk(&own_seal, chunk)).await {
+            match self.on_disk(move |store| store.find_chunk(&own_seal, chunk)).await {
                 Ok(own) => bytes.copy_from_slice(&own),
                 Err(Fault::Failed(error)) => return Err(error.into()),
                 Err(_) if sources.fetch_chunk(&seal, chunk, bytes).await => {}
@@ -96,7 +108,27 @@ impl Store {
         Ok((seal, arrival))
     }
 
-    /// Keeps a copy that repair has made, without listing it. `is_pieced` tells that no store may have it sound.
+    /// Makes a delta from two damaged files, which may be this store's and those of the `holders`.
+    pub(super) async fn piece_delta_together(
+        self: &Arc<Self>,
+        link: &Link,
+        holders: Vec<&str>,
+        sources: &mut Sources<'_>,
+    ) -> Result<Option<Vec<u8>>> {
+        let (mut scraps, link) = (sources.fetch_scraps(holders, link).await, link.clone());
+        let piece = move |store: &Self| {
+            match store.find_scraps(&link) {
+                Err(failed @ Fault::Failed(_)) => return Err(failed),
+                own => scraps.extend(own),
+            }
+            Ok(recover_delta(link.sum, &scraps))
+        };
+        Ok(self.on_disk(piece).await?)
+    }
+
+    /// Keeps a copy that repair or a hand-over has made. `is_pieced` tells that no store may have it sound.
+    ///
+    /// It is listed even if it was fetched only as an ancestor, since its version may live, and lose its other copies.
     pub(super) async fn keep_mended(
         self: &Arc<Self>,
         copy: Arc<ExtentCopy>,
@@ -104,22 +136,47 @@ impl Store {
         durability: Durability,
         is_pieced: bool,
     ) -> Result<()> {
-        let credit_bytes = self.index.lock().quarantined_bytes();
+        let credit_bytes = self.index.lock().bytes_awaiting_repair();
         // A file in quarantine is freed only for another file, even if the version asks for none.
         if durability == Durability::Memory && credit_bytes == 0 {
-            return self.index.lock().insert(copy);
+            return self.index.lock().insert_listed(copy);
         }
         self.blocking(move |store| {
             let _counted = counted;
-            match copy.save(&store.files, credit_bytes) {
+            match store.save_copied(&copy, credit_bytes) {
                 Err(error) if durability == Durability::Disk => {
                     // Readers get it from memory until a disk has room.
                     is_pieced.then(|| store.index.lock().set_aside(copy));
                     Err(error)
                 }
-                _ => store.index.lock().insert(copy),
+                _ => store.index.lock().insert_listed(copy),
             }
         })
         .await
+    }
+
+    /// Writes the sound chains of damaged files to the disk, where that failed at first or wasn't asked for. The leader
+    /// sees a sound copy, so no repair would come back to them.
+    pub(super) async fn keep_replacing(self: Arc<Self>) {
+        loop {
+            sleep(REPLACE_EVERY).await;
+            let chains = self.index.lock().unsaved_replacements();
+            for chain in chains {
+                if let Err(error) = self.blocking(move |store| store.save_replacement(&chain)).await {
+                    tracing::warn!(%error, "can't replace a damaged file, and will try again");
+                    break;
+                }
+            }
+        }
+    }
+
+    fn save_replacement(&self, chain: &Chain) -> Result<()> {
+        for copy in chain.copies().filter(|copy| !copy.is_on_disk()) {
+            let credit_bytes = self.index.lock().bytes_awaiting_repair();
+            self.save_making_room(copy, credit_bytes)?;
+            self.index.lock().note_change();
+        }
+        self.index.lock().free_replaced(chain.head().state());
+        Ok(())
     }
 }

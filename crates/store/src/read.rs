@@ -25,18 +25,24 @@ use super::{
     fault::Fault,
 };
 
-/// How many whole extents may be in memory beyond the budget, for repair or for readers.
-const EXTENTS_OVER_BUDGET: usize = 2;
+/// How many whole extents are read into memory beyond the budget at a time, for repair or for readers.
+const LOADS_OVER_BUDGET: usize = 2;
+/// How many may be there. Those that are loaded wait for their askers, so a few that are paused hold up no other.
+const EXTENTS_OVER_BUDGET: usize = 16;
 /// How many parcels are read from the disk at a time, each through a buffer of its own.
 const SCANS_AT_ONCE: usize = 16;
+/// The most threads that read files. The node's other roles need the rest, also while the disk hangs.
+const READING_THREADS: usize = 128;
 /// An extent is loaded once reads have touched one in this many of its chunks.
 const LOAD_AT_ONE_IN: usize = 4;
 /// How long reads count towards that, and a loaded extent stays, after the last read.
 const DEMAND_LASTS: Duration = Duration::from_secs(3);
 
-/// Bounds the memory that reading takes beyond the budget.
+/// Bounds the threads that reading takes, and its memory beyond the budget.
 pub(super) struct Permits {
-    scans: Arc<Semaphore>,
+    threads: Arc<Semaphore>,
+    scans: Semaphore,
+    loads: Arc<Semaphore>,
     extents: Arc<Semaphore>,
     /// For those extents, and for the one that is being compacted.
     buffers: Arc<Pool>,
@@ -45,7 +51,9 @@ pub(super) struct Permits {
 impl Default for Permits {
     fn default() -> Self {
         Self {
-            scans: Semaphore::new(SCANS_AT_ONCE).into(),
+            threads: Semaphore::new(READING_THREADS).into(),
+            scans: Semaphore::new(SCANS_AT_ONCE),
+            loads: Semaphore::new(LOADS_OVER_BUDGET).into(),
             extents: Semaphore::new(EXTENTS_OVER_BUDGET).into(),
             buffers: Pool::new(Budget::new("the extents that are being read", u64::MAX), false),
         }
@@ -56,6 +64,16 @@ impl Permits {
     /// A buffer that is at least as long as the extent. There are few sizes, so that buffers are reused.
     pub fn extent_buffer(&self, seal: &Seal) -> Result<Buffer> {
         self.buffers.take((seal.len as usize).next_power_of_two())
+    }
+
+    /// Waits until one more whole extent may be read into memory beyond the budget.
+    pub async fn turn_over_budget(&self) -> OwnedSemaphorePermit {
+        self.loads.clone().acquire_owned().await.expect("it is never closed")
+    }
+
+    /// Waits until one more thread may read files. The thread keeps the permit, even if the disk never answers.
+    pub async fn thread(&self) -> OwnedSemaphorePermit {
+        self.threads.clone().acquire_owned().await.expect("it is never closed")
     }
 
     /// Frees the spare buffers, but for this many.
@@ -110,10 +128,8 @@ impl Store {
         {
             return Ok(Span::Memory(memory));
         }
-        let (gather, permit) = (gather.clone(), self.reading.scans.clone().acquire_owned().await);
-        let copy = copy.clone();
-        self.blocking(move |store| {
-            let _permit = permit;
+        let (copy, gather, _permit) = (copy.clone(), gather.clone(), self.reading.scans.acquire().await);
+        self.on_disk(move |store| {
             let mut parcel = vec![0; gather.check(copy.seal.len.into())? as usize];
             store.rebuild(&copy, |rebuilder| {
                 rebuilder
@@ -138,6 +154,7 @@ impl Store {
             return Ok(Whole::Memory(memory));
         }
         let permit = self.reading.extents.clone().acquire_owned().await.expect("it is never closed");
+        let _turn = self.reading.turn_over_budget().await;
         let buffer = self.load(copy, self.reading.extent_buffer(&copy.seal)?).await?;
         Ok(Whole::OverBudget { buffer, len: copy.seal.len as usize, _permit: permit })
     }
@@ -145,7 +162,7 @@ impl Store {
     /// Puts the whole extent at the start of the buffer.
     async fn load(self: &Arc<Self>, copy: &Arc<ExtentCopy>, mut buffer: Buffer) -> Result<Buffer, Fault> {
         let copy = copy.clone();
-        self.blocking(move |store| {
+        self.on_disk(move |store| {
             store.rebuild(&copy, |rebuilder| rebuilder.fill(0, &mut buffer[..copy.seal.len as usize]))?;
             Ok(buffer)
         })

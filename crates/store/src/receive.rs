@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, Result, checksum, timing::STORE_MEMORY_WAIT};
+use reshard_base::{Error, ErrorKind, Result, checksum, timing::STORE_MEMORY_WAIT};
 use reshard_memory::{Buffer, Pool};
 use reshard_net::Connection;
 use reshard_plan::CHUNK_BYTES;
@@ -21,7 +21,13 @@ use reshard_session::{
 use tokio::time::{Instant, sleep};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::{ExtentCopy, Store, header::DeltaFrame, settle::Check};
+use super::{
+    ExtentCopy, Store,
+    admission::Transfer,
+    header::{DeltaFrame, Header},
+    parity::Tail,
+    settle::Check,
+};
 
 /// How long an extent waits for memory that no arriving extent has. Readers may be about to let go of some.
 const WAIT_FOR_MEMORY: Duration = Duration::from_secs(2);
@@ -30,21 +36,43 @@ const MEMORY_POLL: Duration = Duration::from_millis(5);
 /// How many of a group's publishes stay in memory: the newest, and the one that readers may still be on.
 pub(super) const PUBLISHES_CACHED: u64 = 2;
 
+/// How many files are written at a time. Their syncs share the file system's commits, and each takes a thread.
+pub(super) const WRITES_AT_ONCE: usize = 64;
+
 /// The memory of an extent that isn't saved yet.
 pub(super) struct Arrival {
     pub buffer: Buffer,
     /// Counts it among [`Store::arrivals`].
     pub counted: TaskTrackerToken,
+    /// The tail of its file, if it is a whole extent that goes to the disk.
+    tail: Option<Tail>,
 }
 
 /// An extent that a writer offers.
 pub struct Offer {
     /// Orders the extents that wait.
     pub turn: u32,
+    /// Whether the writer has no other store left, and so waits for a slow disk.
+    pub insists: bool,
     /// What its bytes must be.
     pub seal: Seal,
     /// How it must be kept.
     pub durability: Durability,
+}
+
+impl Offer {
+    /// Whether it needs the disk, and another store's would do.
+    fn may_leave(&self) -> bool {
+        self.durability == Durability::Disk && !self.insists
+    }
+}
+
+impl Offer {
+    /// The sending of so many bytes for it.
+    pub(super) fn transfer(&self, len: u32, connection: &Connection) -> Transfer {
+        let (group, turn) = (self.seal.id.publish.group, self.turn);
+        Transfer { group, turn, bytes: len.into(), is_on_the_link: !connection.is_local() }
+    }
 }
 
 impl Store {
@@ -58,17 +86,39 @@ impl Store {
     ) -> Served {
         self.traffic.note();
         check_seal(&offer.seal)?;
+        // An extent on no chain can go elsewhere for nothing, so it doesn't wait to see whether a late write was a hiccup.
+        if descent.is_none() && offer.may_leave() && self.files.health.is_suspect() {
+            return Err(self.slow_disk().into());
+        }
         let state = State::of(&offer.seal);
         let parent = descent.as_ref().map(|Descent { base, .. }| State {
             id: ExtentId { publish: base.publish, ..state.id },
             digest: base.digest,
         });
-        if !working(connection, self.has(state, offer.durability)).await? {
-            self.take(session, connection, &offer, parent.zip(descent)).await?;
+        if !self.for_writer(connection, &offer, self.has(state, offer.durability)).await? {
+            match self.take(session, connection, &offer, parent.zip(descent)).await {
+                Err(Failure::Refused(error)) if error.kind == ErrorKind::Full => {
+                    return Err(self.refuse(&offer, error).await.into());
+                }
+                taken => taken?,
+            }
             self.traffic.note();
         }
-        let is_delta = self.index.lock().delta(state).is_some_and(|delta| delta.parent() == parent);
-        reply(connection, DataResponse::Kept { is_delta }, &[]).await
+        let link = self.index.lock().delta(state).and_then(|delta| delta.link.clone());
+        let is_delta = link.as_ref().is_some_and(|link| Some(link.parent) == parent);
+        let file_bytes =
+            crate::file_bytes(link.map_or(offer.seal.len as usize, |it| DeltaFrame::of(&it).len()));
+        reply(connection, DataResponse::Kept { is_delta, file_bytes }, &[]).await
+    }
+
+    /// Runs a part of a put. A writer that has other stores to try is sent away as soon as the disk is slow.
+    pub(super) async fn for_writer<T>(
+        &self,
+        connection: &mut Connection,
+        offer: &Offer,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T, Failure> {
+        working(connection, self.unless_disk(|disk| disk.is_slow && offer.may_leave(), Box::pin(work))).await
     }
 
     /// Keeps the extent as a delta if it can, and otherwise whole.
@@ -85,7 +135,7 @@ impl Store {
                 let _anchor = self.index.lock().anchor(parent.id);
                 let footing = self.footing(session, &link, &holders, offer.durability);
                 if link.check().is_ok()
-                    && let Some(chain) = working(connection, footing).await?
+                    && let Some(chain) = self.for_writer(connection, offer, footing).await?
                 {
                     let count = chain.next_count(&self.index.lock());
                     drop(chain);
@@ -95,27 +145,32 @@ impl Store {
             Some((parent, Descent { change: Change::Unknown(lanes), .. })) => {
                 lanes.check(offer.seal.len as usize)?;
                 let whole = self.take_whole(connection, offer).await?;
-                return working(connection, self.save_as_delta(offer, (parent, lanes), whole)).await;
+                return self
+                    .for_writer(connection, offer, self.save_as_delta(offer, (parent, lanes), whole))
+                    .await;
             }
             None => {}
         }
         let whole = self.take_whole(connection, offer).await?;
-        working(connection, self.save(offer.seal.clone(), whole, offer.durability)).await
+        self.for_writer(connection, offer, self.save(offer.seal.clone(), whole, offer.durability)).await
     }
 
     async fn take_whole(&self, connection: &mut Connection, offer: &Offer) -> Result<Arrival, Failure> {
-        // The host's own writers don't use the link.
-        let remote = !connection.is_local();
+        let transfer = offer.transfer(offer.seal.len, connection);
         let admitted = async {
-            let permit = if remote { Some(self.admission.enter(offer.turn).await) } else { None };
+            let permit = self.admission.enter(transfer).await;
             Ok((permit, self.buffer_for(&offer.seal).await?))
         };
-        let (_permit, mut arrival) = working(connection, admitted).await?;
+        let (_permit, mut arrival) = self.for_writer(connection, offer, admitted).await?;
         reply(connection, DataResponse::Admitted { delta: false }, &[]).await?;
         if connection.recv::<Body>().await.map_err(Failure::Broken)? != Body::Full {
             return Err(Failure::Broken(Error::invalid("a delta came unasked")));
         }
-        let sums = read_chunks(connection, &mut arrival.buffer).await.map_err(Failure::Broken)?;
+        if offer.durability == Durability::Disk {
+            // If there is no memory for it now, it is made when the file is written.
+            arrival.tail = self.files.begin_tail(&Header::of_extent(&offer.seal), arrival.buffer.len()).ok();
+        }
+        let sums = read_chunks(connection, &mut arrival).await.map_err(Failure::Broken)?;
         Ok(check_arrival(&offer.seal, &sums).map(|()| arrival)?)
     }
 
@@ -174,7 +229,7 @@ impl Store {
     fn take_memory(&self, pool: &Arc<Pool>, len: usize) -> Result<Arrival> {
         loop {
             let full = match pool.take(len) {
-                Ok(buffer) => return Ok(Arrival { buffer, counted: self.arrivals.token() }),
+                Ok(buffer) => return Ok(Arrival { buffer, counted: self.arrivals.token(), tail: None }),
                 Err(full) => full,
             };
             let has_evicted = self.index.lock().evict_one();
@@ -191,6 +246,7 @@ impl Store {
         durability: Durability,
     ) -> Result<()> {
         let (len, copy) = (seal.len, ExtentCopy::of_whole(seal, arrival.buffer));
+        *copy.tail.lock() = arrival.tail;
         self.keep_listed(copy, arrival.counted, durability).await?;
         self.counters.stored.fetch_add(len.into(), Relaxed);
         Ok(())
@@ -203,19 +259,17 @@ impl Store {
         counted: TaskTrackerToken,
         durability: Durability,
     ) -> Result<()> {
-        let list = |store: &Self, copy: Arc<ExtentCopy>| {
-            let (id, mut index) = (copy.seal.id, store.index.lock());
-            index.insert(copy).map(|()| index.list(id))
-        };
         if durability == Durability::Memory {
-            list(self, copy)?;
+            self.index.lock().insert_listed(copy)?;
             // If the store began to stop meanwhile, this copy may not be saved with the rest.
             return self.check_running();
         }
+        // The thread keeps the turn, so that writers who hang up can't pile threads onto a disk that hangs.
+        let turn = self.writes.clone().acquire_owned().await;
         self.blocking(move |store| {
-            let _counted = counted;
-            copy.save(&store.files, 0)?;
-            list(store, copy)
+            let _held = (counted, turn);
+            store.save_making_room(&copy, 0)?;
+            store.index.lock().insert_listed(copy)
         })
         .await
     }
@@ -226,11 +280,14 @@ fn delta_capacity(link: &Link) -> usize {
     DeltaFrame::of(link).len().next_power_of_two()
 }
 
-/// Fills the buffer, and checksums each chunk while it is still in the cache.
-pub(super) async fn read_chunks(connection: &mut Connection, buffer: &mut [u8]) -> Result<Vec<u64>> {
+/// Fills the buffer, and adds each chunk to the checksums and to the tail while it is still in the cache.
+pub(super) async fn read_chunks(connection: &mut Connection, arrival: &mut Arrival) -> Result<Vec<u64>> {
     let mut sums = Vec::new();
-    for chunk in buffer.chunks_mut(CHUNK_BYTES) {
+    for chunk in arrival.buffer.chunks_mut(CHUNK_BYTES) {
         connection.read_payload(chunk).await?;
+        if let Some(tail) = &mut arrival.tail {
+            tail.add(sums.len() * CHUNK_BYTES, chunk);
+        }
         sums.push(checksum(chunk));
     }
     Ok(sums)

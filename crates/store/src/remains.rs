@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use reshard_base::{Error, Hash, Result};
 use reshard_net::Connection;
 use reshard_plan::CHUNK_BYTES;
@@ -11,11 +12,11 @@ use reshard_proto::{
     ExtentId, Seal,
     chain::{Link, State, check_seal},
     message::DataResponse,
-    salvage::{MAX_OUTLINES, Remains},
+    salvage::{MAX_OUTLINES, Outline, Remains, Scraps},
 };
 use reshard_session::serve::{Served, reply, working};
 
-use super::{Store, fault::Fault};
+use super::{ExtentCopy, Store, fault::Fault};
 
 impl Store {
     /// Sends what this store has of a state and its ancestors.
@@ -26,20 +27,39 @@ impl Store {
 
     /// Sends a delta, from whichever file has it right.
     pub async fn send_delta(self: &Arc<Self>, connection: &mut Connection, link: Link) -> Served {
-        let delta = working(connection, self.blocking(move |store| Ok(store.find_delta(&link)?))).await?;
+        let read = self.on_disk(move |store| store.find_delta(&link));
+        let delta = working(connection, read.err_into()).await?;
         reply(connection, DataResponse::Done, &delta).await
     }
 
-    pub(super) fn find_delta(&self, link: &Link) -> Result<Bytes, Fault> {
+    /// This store's copies of a delta, those in quarantine included.
+    fn copies_of_delta(&self, link: &Link) -> Vec<Arc<ExtentCopy>> {
         let is_same = |own: &Link| (own.parent, own.len, own.sum) == (link.parent, link.len, link.sum);
-        let copies: Vec<_> = self.index.lock().candidates(State::of(&link.seal)).cloned().collect();
-        for copy in copies.iter().filter(|copy| copy.link.as_ref().is_some_and(is_same)) {
+        let index = self.index.lock();
+        let copies = index.candidates(State::of(&link.seal));
+        copies.filter(|copy| copy.link.as_ref().is_some_and(is_same)).cloned().collect()
+    }
+
+    pub(super) fn find_delta(&self, link: &Link) -> Result<Bytes, Fault> {
+        for copy in self.copies_of_delta(link) {
             match copy.read_delta(&self.index) {
                 Ok((delta, true)) => return Ok(delta),
                 other => _ = was_found(other.map(drop))?,
             }
         }
         Err(Fault::Absent(format!("store {} has no good delta of {}", self.id, link.seal.id)))
+    }
+
+    /// Sends what is left of a delta that this store has only damaged.
+    pub async fn send_scraps(self: &Arc<Self>, connection: &mut Connection, link: Link) -> Served {
+        let read = self.on_disk(move |store| store.find_scraps(&link));
+        let Scraps { doubtful, bytes } = working(connection, read.err_into()).await?;
+        reply(connection, DataResponse::Scraps { doubtful }, &bytes).await
+    }
+
+    pub(super) fn find_scraps(&self, link: &Link) -> Result<Scraps, Fault> {
+        let copy = self.copies_of_delta(link).into_iter().next().ok_or_else(|| self.absent(link.seal.id))?;
+        copy.with_file(&self.index, |file| file.read_scraps(copy.link.as_ref().expect("the copy is a delta")))
     }
 
     /// Sends what this store knows of an extent.
@@ -49,7 +69,8 @@ impl Store {
         id: ExtentId,
         digest: Hash,
     ) -> Served {
-        let remains = working(connection, self.blocking(move |store| store.remains(id, digest))).await?;
+        let read = self.on_disk(move |store| Ok(store.remains(id, digest)?));
+        let remains = working(connection, read.err_into()).await?;
         reply(connection, DataResponse::Remains(remains), &[]).await
     }
 
@@ -64,11 +85,11 @@ impl Store {
         }
         let mut outlines = Vec::new();
         for file in files {
-            let outline = file.outline()?;
-            if let Some(seal) = outline.seal(id, digest) {
+            let found = file.outlines()?;
+            if let Some(seal) = found.iter().find_map(|outline| outline.seal(id, digest)) {
                 return Ok(Remains::Seal(seal));
             }
-            outlines.push(outline);
+            outlines.extend(found);
         }
         // Short files are the least likely to help, since an extent of one chunk can't be pieced together.
         outlines.sort_by_key(|outline| std::cmp::Reverse(outline.len));
@@ -82,8 +103,8 @@ impl Store {
         if chunk as usize >= seal.sums.len() {
             return Err(Error::invalid(format!("{} has no chunk {chunk}", seal.id)).into());
         }
-        let read = self.blocking(move |store| Ok(store.find_chunk(&seal, chunk as usize)?));
-        let bytes = working(connection, read).await?;
+        let read = self.on_disk(move |store| store.find_chunk(&seal, chunk as usize));
+        let bytes = working(connection, read.err_into()).await?;
         reply(connection, DataResponse::Done, &bytes).await
     }
 
@@ -97,12 +118,13 @@ impl Store {
         }
         let files = self.index.lock().nameless();
         for nameless in files {
-            let sums = nameless.outline()?.sums;
+            let may_match = |outline: &Outline| {
+                outline.sums.get(chunk).is_some_and(|sum| sum.is_none_or(|sum| sum == seal.sums[chunk]))
+            };
             // A file with bytes added to its end has a wrong checksum for a last chunk that is right.
             let may_have_it =
-                sums.get(chunk).is_some_and(|sum| sum.is_none_or(|sum| sum == seal.sums[chunk]))
-                    || nameless.claim.as_ref() == Some(seal);
-            if may_have_it && was_found(nameless.file.read(seal, chunk, &mut bytes))? {
+                nameless.outlines()?.iter().any(may_match) || nameless.claim.as_ref() == Some(seal);
+            if may_have_it && was_found(nameless.file.read_mending(seal, chunk, &mut bytes))? {
                 return Ok(bytes);
             }
         }

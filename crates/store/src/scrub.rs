@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -81,7 +81,6 @@ impl Store {
     pub(super) async fn scrub(self: Arc<Self>) {
         let share = Share::new(SHARE_ONE_IN, YIELDS_AT_MOST);
         loop {
-            sleep(POLL).await;
             let (due, bytes_per_s) = self.plan_scrub();
             self.scrub_deadline.set_has_work(!due.is_empty());
             let mut failure = None;
@@ -92,6 +91,7 @@ impl Store {
             if let Some(error) = failure {
                 tracing::warn!(%error, "the scrub can't check a file, and will try again");
             }
+            sleep(POLL).await;
         }
     }
 
@@ -116,7 +116,8 @@ impl Store {
         copy: Arc<ExtentCopy>,
         bytes_per_s: f64,
     ) -> reshard_base::Result<()> {
-        let read = copy.clone();
+        // The cluster isn't healthy until the files that were found at the start are checked, so those aren't paced.
+        let (read, is_paced) = (copy.clone(), copy.checked.load(Relaxed));
         // Damage is counted and logged where it is found.
         if let Err(Fault::Failed(error)) = self.blocking(move |store| store.verify(&read)).await {
             return Err(error);
@@ -126,7 +127,9 @@ impl Store {
         let pause = Duration::from_secs_f64(f64::from(len) / bytes_per_s);
         drop(copy);
         self.scrub_deadline.extend(ALLOWANCE_PER_COPY + pause * (SHARE_ONE_IN + 1));
-        sleep(pause).await;
+        if is_paced {
+            sleep(pause).await;
+        }
         Ok(())
     }
 }

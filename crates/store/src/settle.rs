@@ -3,6 +3,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use reshard_proto::{Durability, chain::State};
+use tokio::time::Instant;
 
 use super::{Store, chain::Chain, copy::ExtentCopy, fault::Fault};
 
@@ -11,8 +12,14 @@ use super::{Store, chain::Chain, copy::ExtentCopy, fault::Fault};
 pub(super) enum Check {
     /// Those that this process has neither written nor read back.
     Unchecked,
-    /// All, because they may have been lying around.
-    All,
+    /// Also those that it hasn't since this moment, because they may have been lying around.
+    Since(Instant),
+}
+
+impl Check {
+    fn covers(self, copy: &ExtentCopy) -> bool {
+        !copy.checked.load(Relaxed) || matches!(self, Self::Since(moment) if *copy.proven.lock() <= moment)
+    }
 }
 
 impl Store {
@@ -29,7 +36,7 @@ impl Store {
             if check == Check::Unchecked && chain.is_settled(durability) {
                 return Ok(chain);
             }
-            if self.blocking(move |store| store.check_and_save(&chain, durability, check)).await? {
+            if self.on_disk(move |store| store.check_and_save(&chain, durability, check)).await? {
                 check = Check::Unchecked;
             }
         }
@@ -39,7 +46,7 @@ impl Store {
     fn check_and_save(&self, chain: &Chain, durability: Durability, check: Check) -> Result<bool, Fault> {
         let mut is_sound = true;
         for copy in chain.copies().filter(|copy| copy.is_on_disk()) {
-            if check == Check::All || !copy.checked.load(Relaxed) {
+            if check.covers(copy) {
                 match self.verify(copy) {
                     Err(Fault::Damaged(_)) => is_sound = false,
                     result => result?,
@@ -47,7 +54,7 @@ impl Store {
             }
         }
         for copy in chain.due_on_disk(durability).filter(|copy| is_sound && !copy.is_on_disk()) {
-            copy.save(&self.files, 0)?;
+            self.save_making_room(copy, 0)?;
             self.index.lock().note_change();
         }
         self.index.lock().free_replaced(chain.head().state());
@@ -56,6 +63,7 @@ impl Store {
 
     /// Reads a copy's file back from the disk. One that an earlier process wrote is synced first.
     pub(super) fn verify(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
+        let began = Instant::now();
         if !copy.checked.load(Relaxed) {
             copy.with_file(&self.index, |file| file.sync())?;
         }
@@ -63,6 +71,7 @@ impl Store {
             Some(link) => file.verify_delta(link),
             None => file.verify(&copy.seal),
         })?;
+        *copy.proven.lock() = began;
         let mut index = self.index.lock();
         if !copy.checked.swap(true, Relaxed) {
             index.note_check();

@@ -1,18 +1,34 @@
 //! Asking other stores for what they have of a chain, and checking what they send.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use reshard_base::{Error, ErrorKind, checksum, timing::PATIENCE};
+use reshard_base::{
+    Error, ErrorKind, checksum,
+    timing::{PATIENCE, SOURCE_ANSWERS_WITHIN},
+};
 use reshard_net::Connection;
 use reshard_proto::{
     Seal,
     chain::{Ancestor, Link, State},
     message::{DataRequest, DataResponse},
-    salvage::Remains,
+    salvage::{Remains, Scraps},
 };
-use reshard_session::{Session, exchange};
+use reshard_session::{Session, exchange, expect};
+use tokio::time::timeout;
 
-use super::fault::Fault;
+use super::{copying::Copying, fault::Fault};
+
+/// A source that sends more slowly than this is given up on, if the bytes can be had elsewhere.
+const MIN_BYTES_PER_S: f64 = 2e6;
+
+/// Why a chain is copied.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// The sources are the only way to the bytes, so the last one gets all the time that it needs.
+    Repair,
+    /// A writer waits, and has the bytes too.
+    HandOver,
+}
 
 /// What each store has of each state.
 pub(super) type Lineages<'a> = BTreeMap<State, Vec<(&'a str, Ancestor)>>;
@@ -20,6 +36,8 @@ pub(super) type Lineages<'a> = BTreeMap<State, Vec<(&'a str, Ancestor)>>;
 /// The stores that a repair asks.
 pub(super) struct Sources<'a> {
     session: &'a Session,
+    copying: &'a Copying,
+    purpose: Purpose,
     /// Those that haven't failed to answer, best first.
     answering: Vec<&'a str>,
     /// Why a store that may have had more didn't answer.
@@ -27,8 +45,30 @@ pub(super) struct Sources<'a> {
 }
 
 impl<'a> Sources<'a> {
-    pub fn new(session: &'a Session, addresses: &'a [String]) -> Self {
-        Self { session, answering: addresses.iter().map(String::as_str).collect(), silence: None }
+    pub fn new(
+        session: &'a Session,
+        copying: &'a Copying,
+        addresses: &'a [String],
+        purpose: Purpose,
+    ) -> Self {
+        let mut answering = Vec::from_iter(addresses.iter().map(String::as_str));
+        answering.sort_by_key(|source| copying.is_shunned(source));
+        Self { session, copying, purpose, answering, silence: None }
+    }
+
+    /// Waits for a source to answer or to send this many bytes. A source's keepalives don't put the deadline off.
+    pub async fn in_time<T>(
+        &self,
+        source: &str,
+        bytes: usize,
+        wait: impl Future<Output = reshard_base::Result<T>>,
+    ) -> Result<T, Fault> {
+        if self.purpose == Purpose::Repair && self.answering.last() == Some(&source) {
+            return wait.await.map_err(of_source);
+        }
+        let limit = SOURCE_ANSWERS_WITHIN + Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_S);
+        let late = |_| Fault::Unreachable(format!("{source} didn't answer within {limit:.0?}"));
+        timeout(limit, wait).await.map_err(late)?.map_err(of_source)
     }
 
     pub fn answering(&self) -> Vec<&'a str> {
@@ -42,7 +82,7 @@ impl<'a> Sources<'a> {
     ) -> Result<(Connection, DataResponse), Fault> {
         let connected = self.session.connect(source, 2 * PATIENCE).await;
         let mut connection = connected.map_err(|error| Fault::Unreachable(error.message))?;
-        let response = exchange(&mut connection, request).await.map_err(of_source)?;
+        let response = self.in_time(source, 0, exchange(&mut connection, request)).await?;
         Ok((connection, response))
     }
 
@@ -109,11 +149,35 @@ impl<'a> Sources<'a> {
         self.fetch(holders, DataRequest::ReadDelta(link.clone()), link.sum, bytes).await
     }
 
+    /// What is left of a delta on each of the holders.
+    pub async fn fetch_scraps(&mut self, mut holders: Vec<&str>, link: &Link) -> Vec<Scraps> {
+        holders.retain(|holder| self.answering.contains(holder));
+        let mut found = Vec::new();
+        for source in holders {
+            let read = async {
+                let (mut connection, response) =
+                    self.ask(source, &DataRequest::ReadScraps(link.clone())).await?;
+                let doubtful =
+                    expect!(response, DataResponse::Scraps { doubtful } => doubtful).map_err(of_source)?;
+                let mut bytes = vec![0; link.len as usize];
+                self.in_time(source, bytes.len(), connection.read_payload(&mut bytes)).await?;
+                connection.recycle();
+                Ok(Scraps { doubtful, bytes })
+            };
+            match read.await {
+                Ok(scraps) => found.push(scraps),
+                Err(Fault::Absent(_)) => {}
+                Err(fault) => self.drop_source(source, fault),
+            }
+        }
+        found
+    }
+
     async fn fetch(&mut self, sources: Vec<&str>, request: DataRequest, sum: u64, bytes: &mut [u8]) -> bool {
         for source in sources {
             let read = async {
                 let (mut connection, _) = self.ask(source, &request).await?;
-                connection.read_payload(bytes).await.map_err(of_source)?;
+                self.in_time(source, bytes.len(), connection.read_payload(bytes)).await?;
                 connection.recycle();
                 match checksum(bytes) == sum {
                     true => Ok(()),
@@ -131,7 +195,9 @@ impl<'a> Sources<'a> {
         false
     }
 
-    fn drop_source(&mut self, source: &str, fault: Fault) {
+    /// Asks a source that has failed no more.
+    pub fn drop_source(&mut self, source: &str, fault: Fault) {
+        self.copying.shun(source);
         self.silence = Some(Error::from(fault).message);
         self.answering.retain(|other| *other != source);
     }
@@ -152,5 +218,32 @@ pub(super) fn of_source(error: Error) -> Fault {
     match error.kind {
         ErrorKind::NotFound => Fault::Absent(error.message),
         _ => Fault::Unreachable(error.message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshard_net::{Endpoint, Url};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_last_source_of_a_repair_may_take_for_ever_and_one_that_failed_comes_last() {
+        let url = Url::from_secret(vec!["127.0.0.1:1".into()], true, b"a secret for this test");
+        let session = Session::new(Endpoint::new(&url).unwrap(), true, None);
+        let (copying, addresses) = (Copying::default(), ["a", "b"].map(String::from));
+        let sources = |purpose| Sources::new(&session, &copying, &addresses, purpose);
+        let waits_for = async |purpose, source| {
+            let trickle = async {
+                sleep(Duration::from_secs(100)).await;
+                Ok(())
+            };
+            sources(purpose).in_time(source, 32 << 20, trickle).await.is_ok()
+        };
+        assert!(!waits_for(Purpose::HandOver, "b").await && !waits_for(Purpose::Repair, "a").await);
+        assert!(waits_for(Purpose::Repair, "b").await);
+        sources(Purpose::Repair).drop_source("a", Fault::Unreachable(String::new()));
+        assert_eq!(sources(Purpose::Repair).answering(), ["b", "a"]);
     }
 }

@@ -3,7 +3,7 @@
 use std::{os::unix::fs::symlink, time::Duration};
 
 use reshard_base::ErrorKind;
-use reshard_proto::Seal;
+use reshard_proto::{Durability, Seal};
 use tokio::time::sleep;
 
 use super::*;

@@ -82,6 +82,7 @@ impl Store {
 
     fn match_spares(&self, groups: &BTreeSet<u64>) -> Result<()> {
         self.unload_idle();
+        (self.traffic.quiet_for() > SURPLUS_LASTS).then(|| self.files.trim_buffers());
         let (mut buffers, mut files) = self.wanted_spares(groups);
         let lacking = self.memory_lacking();
         if lacking > 0 {

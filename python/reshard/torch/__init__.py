@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 from ._keys import KeyMismatch
 from ._publisher import Publisher
-from ._state import Part
+from ._state import Part, parts
 from ._subscriber import StagedWeights, Subscriber
 from ._weights import iter_weights
 
@@ -34,4 +34,5 @@ __all__ = [
     "StagedWeights",
     "Subscriber",
     "iter_weights",
+    "parts",
 ]

@@ -2,16 +2,16 @@
 
 from __future__ import annotations
 
+import functools
 import itertools
-import weakref
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
 import torch
 
 from reshard import Shard
 
-from ._boxes import Cut
+from ._boxes import Cut, views
 from ._mirrors import Mirrors
 from ._state import Entry, Scan
 from ._values import assign, is_direct, values_of
@@ -21,7 +21,7 @@ class Binding:
     """The core's shards for some entries of a scan.
 
     They point at host buffers where a tensor is on an accelerator, or its memory is not its values. The
-    shards of `discarded` names point at buffers that nothing reads.
+    shards of `discarded` names point at buffers that nothing reads. `files` are further shards, as they are.
     """
 
     def __init__(
@@ -31,15 +31,21 @@ class Binding:
         options: Callable[[str], dict[str, Any]],
         previous: Binding | None,
         discarded: Collection[str] = (),
+        files: Sequence[Shard] = (),
     ) -> None:
         chosen = [(name, local) for name, entry in entries.items() for local in entry.locals]
         buffers: dict[int, torch.Tensor] = {}
         self._mirrored: list[int] = []
         self._indirect: list[tuple[str, int, torch.Tensor]] = []
-        for name, (position, _) in chosen:
+        self._computed: dict[int, torch.Tensor] = {}
+        # Under a checkpoint's names, one tensor may be in several entries.
+        used = {position: name for name, (position, _) in chosen}
+        for position, name in used.items():
             tensor = scan.tensors[position]
             if name in discarded:
                 buffers[position] = room_like(tensor)
+            elif position in scan.computed:
+                buffers[position] = self._computed[position] = room_like(tensor)
             elif not (scan.all_direct or is_direct(tensor)):
                 buffers[position] = room_like(tensor)
                 self._indirect.append((name, position, buffers[position]))
@@ -51,38 +57,35 @@ class Binding:
         )
         buffers.update(zip(self._mirrored, self._mirrors.buffers, strict=True))
         #: Whether some shards are the caller's own memory.
-        self.borrows = len(buffers) < len(chosen)
-        #: The memory that `let_go` gave back, or None before that.
-        self.returned: list[weakref.ref[torch.UntypedStorage]] | None = None
-        self._borrowed: list[torch.Tensor] = []
+        self.borrows = len(buffers) < len(used)
+        #: The shards that are the caller's memory, with the tensor and the cut that they come from.
+        self._borrowed: list[tuple[int, Cut, list[Shard]]] = []
 
-        self.shards: list[Shard] = []
+        self.shards = list(files)
         self.fingerprint = scan.fingerprint
         self._geometry: list[tuple[str, Cut, torch.dtype, dict[str, Any]]] = []
         for name, (position, cut) in chosen:
-            array = buffers.get(position)
-            if array is None:
-                # Detached, so that the shard stays what it is when a parameter's `.data` is replaced.
-                array = scan.tensors[position].detach()
-                self._borrowed.append(array)
-            keywords = options(name)
+            array, keywords = buffers.get(position, scan.tensors[position]), options(name)
             self._geometry.append((name, cut, array.dtype, keywords))
-            self.shards += shards_of(name, array, cut, keywords)
-
-    def placeholders(self) -> list[Shard]:
-        """Shards with the same boxes that take no memory. They can only be read."""
-        return [
-            shard
-            for name, cut, dtype, keywords in self._geometry
-            for shard in shards_of(
-                name, torch.empty((), dtype=dtype, device="cpu").expand(cut.local_shape), cut, keywords
-            )
-        ]
+            self.shards += (shards := shards_of(name, array, cut, keywords))
+            if position not in buffers:
+                self._borrowed.append((position, cut, shards))
+        self._is_lent = True
 
     def let_go(self) -> None:
-        """Drop the shards, and with them every reference to the caller's memory."""
-        self.returned = [weakref.ref(it.untyped_storage()) for it in self._borrowed if it.numel()]
-        self.shards, self._borrowed = [], []
+        """Drop every reference to the caller's memory, so that offloading frees it. `borrow` undoes this."""
+        if self._is_lent:
+            self._is_lent = False
+            for _, _, shards in self._borrowed:
+                for shard in shards:
+                    shard.array.data = _nothing(shard.array.dtype, shard.array.is_inference())
+
+    def borrow(self, scan: Scan) -> None:
+        """Point the shards at the tensors of a scan that has this binding's fingerprint."""
+        self._is_lent = True
+        for position, cut, shards in self._borrowed:
+            for shard, view in zip(shards, _arrays(scan.tensors[position], cut), strict=True):
+                shard.array.data = view
 
     def differences(self, other: Binding) -> set[str]:
         """The names that keep one writer or reader from serving both bindings."""
@@ -97,6 +100,9 @@ class Binding:
         self._mirrors.download(self._remote(scan))
         for name, position, buffer in self._indirect:
             buffer.copy_(values_of(name, scan.tensors[position]))
+        for position, values in scan.compute():
+            if position in self._computed:
+                self._computed[position].copy_(values)
 
     def upload(self, scan: Scan) -> None:
         """Brings the tensors up to date with the host buffers."""
@@ -107,6 +113,12 @@ class Binding:
             assign(name, tensor, buffer.to(tensor.device, copy=True))
 
 
+@functools.cache
+def _nothing(dtype: torch.dtype, is_inference: bool) -> torch.Tensor:
+    with torch.inference_mode(is_inference):
+        return torch.empty(0, dtype=dtype, device="cpu")
+
+
 def room_like(tensor: torch.Tensor) -> torch.Tensor:
     """A new plain host tensor of the same shape and dtype."""
     # A buffer made in inference mode could not be written outside it.
@@ -115,16 +127,12 @@ def room_like(tensor: torch.Tensor) -> torch.Tensor:
 
 
 def shards_of(name: str, array: torch.Tensor, cut: Cut, keywords: dict[str, Any]) -> list[Shard]:
-    return [Shard(name, view, offset, cut.shape, **keywords) for offset, view in _views(array, cut)]
+    """Their arrays are tensors of their own, which can be pointed elsewhere and then keep nothing alive."""
+    offsets = [box.offset for box in cut.boxes] or [(0,) * array.ndim]
+    boxes = zip(offsets, _arrays(array, cut), strict=True)
+    return [Shard(name, view.detach(), offset, cut.shape, **keywords) for offset, view in boxes]
 
 
-def _views(array: torch.Tensor, cut: Cut) -> Iterator[tuple[tuple[int, ...], torch.Tensor]]:
-    if len(cut.boxes) <= 1:
-        # An empty shard still has its shape and dtype checked.
-        yield (cut.boxes[0].offset if cut.boxes else (0,) * array.ndim), array
-        return
-    for box in cut.boxes:
-        yield (
-            box.offset,
-            array[tuple(slice(at, at + n) for at, n in zip(box.local_offset, box.size, strict=True))],
-        )
+def _arrays(tensor: torch.Tensor, cut: Cut) -> list[torch.Tensor]:
+    # An empty shard still has its shape and dtype checked.
+    return views(tensor, cut) if cut.boxes else [tensor]

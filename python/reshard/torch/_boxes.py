@@ -6,8 +6,9 @@ import itertools
 import math
 from collections.abc import Sequence
 from functools import lru_cache
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
+import torch
 from torch.distributed.tensor import Replicate, Shard
 from torch.distributed.tensor._dtensor_spec import DTensorSpec, ShardOrder
 from torch.distributed.tensor.placement_types import _StridedShard
@@ -19,15 +20,20 @@ CACHED_CUTS = 4096
 
 
 class Box(NamedTuple):
-    """A region that is contiguous both in the whole tensor and in the local one."""
+    """A region that is contiguous in the whole tensor, and where it is in the local one."""
 
     offset: tuple[int, ...]
     local_offset: tuple[int, ...]
     size: tuple[int, ...]
+    #: For each axis, how the local index changes with one step along it. None means along the same axis.
+    local_steps: tuple[tuple[int, ...], ...] | None = None
 
 
 class Cut(NamedTuple):
-    """Where a local tensor lies in the whole one. Its boxes tile it, and are never empty."""
+    """Where a local tensor lies in the whole one. Its boxes are never empty.
+
+    They tile the local tensor, unless a checkpoint keeps the rest of that under other names.
+    """
 
     shape: tuple[int, ...]
     local_shape: tuple[int, ...]
@@ -44,8 +50,39 @@ class _Split(NamedTuple):
     groups: int
 
 
-def cut_of(spec: DTensorSpec) -> Cut | None:
-    """This rank's cut of a DTensor, or None if the rank is not in its mesh."""
+#: The splits of each axis, in the order in which they are made.
+_Splits: TypeAlias = tuple[tuple[_Split, ...], ...]
+
+
+def whole_cut(shape: tuple[int, ...]) -> Cut:
+    origin = (0,) * len(shape)
+    return Cut(shape, shape, (Box(origin, origin, shape),) if math.prod(shape) else ())
+
+
+def views(local: torch.Tensor, cut: Cut) -> list[torch.Tensor]:
+    """The part of a local tensor that each box is."""
+    if len(cut.boxes) == 1 and cut.boxes[0].local_steps is None:
+        return [local]
+    strides = local.stride()
+
+    def distance(index: Sequence[int]) -> int:
+        return sum(at * stride for at, stride in zip(index, strides, strict=True))
+
+    return [
+        local.as_strided(
+            box.size,
+            strides if box.local_steps is None else tuple(map(distance, box.local_steps)),
+            local.storage_offset() + distance(box.local_offset),
+        )
+        for box in cut.boxes
+    ]
+
+
+def cut_of(spec: DTensorSpec, local_shape: tuple[int, ...]) -> Cut | None:
+    """This rank's cut of a DTensor, or None if the rank is not in its mesh.
+
+    If no reading of the placements gives `local_shape`, the cut has another.
+    """
     coordinate = spec.mesh.get_coordinate()
     if coordinate is None:
         return None
@@ -64,7 +101,26 @@ def cut_of(spec: DTensorSpec) -> Cut | None:
             )
         elif not isinstance(placement, Replicate):
             raise InvalidArgument(f"its placement {placement!r} is not supported")
-    return _cut(shape, tuple(map(tuple, _in_order(spec, axes))))
+    ordered, literal = tuple(map(tuple, _in_order(spec, axes))), tuple(map(tuple, axes))
+    cut = _cut(shape, ordered)
+    # `distribute_tensor` takes a `_StridedShard` literally, and nothing but the local shapes shows that.
+    fits_literally = cut.local_shape != local_shape == _cut(shape, literal).local_shape
+    return _cut(shape, literal) if fits_literally and _all_can_tell(shape, ordered, literal) else cut
+
+
+@lru_cache(maxsize=CACHED_CUTS)
+def _all_can_tell(shape: tuple[int, ...], one: _Splits, other: _Splits) -> bool:
+    """Whether every rank that holds other elements under two cuts also has another local shape."""
+    sizes = {split.mesh_dim: split.ranks for splits in one for split in splits}
+    for place in itertools.product(*map(range, sizes.values())):
+        at = dict(zip(sizes, place, strict=True))
+        first, second = (
+            _cut(shape, tuple(tuple(it._replace(coordinate=at[it.mesh_dim]) for it in axis) for axis in axes))
+            for axes in (one, other)
+        )
+        if first != second and first.local_shape == second.local_shape:
+            return False
+    return True
 
 
 def _in_order(spec: DTensorSpec, axes: list[list[_Split]]) -> list[list[_Split]]:
@@ -90,7 +146,7 @@ def _in_order(spec: DTensorSpec, axes: list[list[_Split]]) -> list[list[_Split]]
 
 
 @lru_cache(maxsize=CACHED_CUTS)
-def _cut(shape: tuple[int, ...], axes: tuple[tuple[_Split, ...], ...]) -> Cut:
+def _cut(shape: tuple[int, ...], axes: _Splits) -> Cut:
     runs = [_runs(length, splits) for length, splits in zip(shape, axes, strict=True)]
     local_shape = tuple(sum(map(len, axis)) for axis in runs)
     placed = [list(zip(axis, itertools.accumulate(map(len, axis), initial=0), strict=False)) for axis in runs]

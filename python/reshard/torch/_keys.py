@@ -37,7 +37,7 @@ class Keys(NamedTuple):
     read: dict[str, Entry]
     #: Names in `read` that are stored apart from another, although the target ties them: {name: other}.
     twins: dict[str, str]
-    #: The target's keys that get values.
+    #: The keys of the target's state dict that get values.
     filled: set[str]
     missing: list[str]
     unexpected: list[str]
@@ -67,6 +67,8 @@ def match(scan: Scan, entries: Mapping[str, Entry], info: Info | None, offered: 
 
     `offered` has the stored names of those entries that are read only in case a load hook takes them.
     """
+    if info is not None:
+        entries = _with_declared_ties(scan, entries, info)
     own = _names.unwrapped([key for key in entries if key not in offered], scan.module)
     stored = dict.fromkeys(own.values() if info is None else info.tensors)
     names = own if info is None else pair(own, scan.module, scan.has_module_keys, stored)
@@ -82,7 +84,33 @@ def match(scan: Scan, entries: Mapping[str, Entry], info: Info | None, offered: 
     filled = {key for key, entry in entries.items() if entry.memory in by_memory}
     paired = set(names.values())
     missing = [name for key, name in own.items() if key not in filled]
+    # Under a checkpoint's names, several entries may make up one tensor of the state dict.
+    written = {local.position: key for key in filled for local in entries[key].locals}
+    for position, _ in (local for key in own if key not in filled for local in entries[key].locals):
+        if position in written:
+            raise _partly_filled(scan.fingerprint[position][0], written[position], missing)
+    filled = {key for key in filled if not entries[key].locals} | {scan.fingerprint[at][0] for at in written}
     return Keys(read, twins, filled, missing, [name for name in stored if name not in paired])
+
+
+def _with_declared_ties(scan: Scan, entries: Mapping[str, Entry], info: Info) -> Mapping[str, Entry]:
+    """A pipeline stage or a tensor-parallel layer may have its own copy of a tensor that the config ties."""
+    joined = dict(entries)
+    for key, to in scan.declared_ties().items():
+        if key in joined and key not in info.tensors and to in info.tensors:
+            copy, original = joined.pop(key), joined.get(to, Entry((), to))
+            if copy.memory != original.memory:
+                joined[to] = scan.entry(to, original.locals + copy.locals)
+    return joined
+
+
+def _partly_filled(key: str, present: str, missing: Sequence[str]) -> KeyMismatch:
+    error = KeyMismatch(
+        f"the version has only some of the tensors that make up the target's {key!r}, such as {present!r}; "
+        f"it lacks {_listed(missing)}"
+    )
+    error.missing_keys = list(missing)
+    return error
 
 
 def _tensor_of(info: Info, name: str) -> str:

@@ -17,7 +17,7 @@ from . import _names
 from ._dtypes import dtype_of
 from ._keys import Keys, pair
 from ._modules import may_take_other_keys, state_dict_of
-from ._state import Scan, stem
+from ._state import Scan, Scanner, stem
 from ._values import assign, identity, is_packed
 
 EXTRA_STATE_KEY = "_extra_state"
@@ -26,8 +26,8 @@ EXTRA_STATE_KEY = "_extra_state"
 class Loader:
     """A state dict of new, unwritten tensors for one load into a module."""
 
-    def __init__(self, module: Module, strict: bool) -> None:
-        self._module, self._strict = module, strict
+    def __init__(self, module: Module, strict: bool, scanner: Scanner) -> None:
+        self._module, self._strict, self._scanner = module, strict, scanner
         shown = state_dict_of(module)
         self._metadata = getattr(shown, "_metadata", None)
         known = {key: it for key, it in shown.items() if not is_lazy(it)}
@@ -46,8 +46,9 @@ class Loader:
     def scan(self, info: Info | None) -> tuple[Scan, dict[str, str]]:
         """The tensors to fill for a version, and the stored names of the keys that only hooks may take."""
         self._state = dict(self._shown)
-        offered = {} if info is None else self._fit(info)
-        return Scan(self._state, self._module), offered
+        # Under a checkpoint's names, the version's names and shapes are not the module's.
+        offered = {} if info is None or self._scanner is not Scan else self._fit(info)
+        return self._scanner(self._state, self._module), offered
 
     def load(self, keys: Keys) -> None:
         """Give the module the tensors that were filled. The loader then has new, unwritten ones."""
@@ -57,7 +58,7 @@ class Loader:
         given, self._shown = set(state), _blanks(self._shown)
         try:
             # A replaced `load_state_dict` may take no other arguments.
-            whole = self._strict and not keys.missing
+            whole = self._strict and not keys.missing and given >= self._shown.keys()
             result = self._module.load_state_dict(state, **({} if whole else {"strict": False}))
         except Exception as error:
             raise Error(

@@ -3,21 +3,31 @@
 A collective that has begun can't be taken back, so a rank with a timeout begins one only when all have
 arrived. Arrivals are counted in the group's key-value store, and a meeting that is called off leaves the
 group as if nobody had come.
+
+The store may be older than the group: torchrun keeps it when it restarts a job, with the arrivals of ranks
+that have died. So each rank starts a new count when it first comes, and those that are waiting move to it. A
+count can then be completed only by ranks that are alive.
 """
 
 from __future__ import annotations
 
 import contextlib
+import threading
 import time
+import weakref
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import torch.distributed as dist
+from torch._C._distributed_c10d import Store
 from torch.distributed.distributed_c10d import _get_process_group_store
 
 import reshard
 
-#: It holds a `_Count` as one number, so that every change to it is atomic.
-KEY = "reshard/meeting"
+#: How many ranks have ever come to a first meeting in this store. It names the count that is in use.
+NEWCOMERS_KEY = "reshard/newcomers"
+#: A key that starts with this holds a `_Count` as one number, so that every change to it is atomic.
+COUNT_KEY = "reshard/meeting"
 #: Ranks in step still arrive a little apart, so even the shortest timeout waits this long.
 MIN_WAIT_S = 2.0
 #: The pause between two looks at the count is this share of the time waited, within these bounds.
@@ -33,41 +43,95 @@ class _Count(NamedTuple):
     arrived: int
 
 
+class _Arrival(NamedTuple):
+    """Where a rank was counted, and the count that included it."""
+
+    key: str
+    seen: _Count
+
+
 class Meetings:
-    """One rank's part in the meetings of a group."""
+    """One rank's part in the meetings of a group. Get it from `meetings_of`."""
 
     def __init__(self, group: dist.ProcessGroup) -> None:
         self._store = _get_process_group_store(group)
         self._size = dist.get_world_size(group)
+        self._is_newcomer = True
+        #: Whether a collective has shown that every rank has come, so that none will start another count.
+        self._all_have_come = False
+        self._lasting_key: str | None = None
 
-    def meet(self, timeout: float | None) -> None:
-        """Return when this rank should begin the collective. After a `Timeout` the group is still in step."""
-        # If the store's host is gone, the collective finds out whether the ranks are too.
-        with contextlib.suppress(dist.DistError):
-            arrival = _Count(0, int(timeout is None), 1)
-            count = self._decode(self._store.add(KEY, self._encode(arrival)))
-            if count.arrived == self._size:
-                self._store.set(KEY, str(self._encode(_Count(count.meeting + 1, 0, 0))))
-            elif timeout is not None:
-                self._wait(count, max(timeout, MIN_WAIT_S))
+    @contextlib.contextmanager
+    def meet(self, timeout: float | None) -> Iterator[None]:
+        """Enter when this rank should begin the collective. After a `Timeout` the group is still in step."""
+        with contextlib.ExitStack() as during_the_collective:
+            # If the store's host is gone, the collective finds out whether the ranks are too.
+            with contextlib.suppress(dist.DistError):
+                if self._is_newcomer:
+                    self._store.add(NEWCOMERS_KEY, 1)
+                    self._is_newcomer = False
+                arrival = self._arrive(self._store, self._key(self._store), inside=timeout is None)
+                if timeout is not None:
+                    self._wait(arrival, max(timeout, MIN_WAIT_S))
+                elif not self._all_have_come and arrival.seen.arrived < self._size:
+                    during_the_collective.enter_context(self._following_newcomers(arrival.key))
+            yield
+        self._all_have_come = True
 
-    def _wait(self, mine: _Count, seconds: float) -> None:
+    def _key(self, store: Store) -> str:
+        if not self._all_have_come:
+            return f"{COUNT_KEY}/{store.add(NEWCOMERS_KEY, 0)}/first"
+        # The first meeting's count may be left incomplete, by ranks that went in before it was started.
+        self._lasting_key = self._lasting_key or f"{COUNT_KEY}/{store.add(NEWCOMERS_KEY, 0)}/later"
+        return self._lasting_key
+
+    def _arrive(self, store: Store, key: str, *, inside: bool) -> _Arrival:
+        count = self._decode(store.add(key, self._encode(_Count(0, int(inside), 1))))
+        if count.arrived == self._size:
+            store.set(key, str(self._encode(_Count(count.meeting + 1, 0, 0))))
+        return _Arrival(key, count)
+
+    def _wait(self, arrival: _Arrival, seconds: float) -> None:
+        key, mine = arrival
         began, count, arrived = time.monotonic(), mine, mine.arrived
         # Giving up would strand a rank that is inside the collective.
         while count.meeting == mine.meeting and count.arrived < self._size and not count.inside:
             waited, arrived = time.monotonic() - began, count.arrived
-            if waited < seconds:
-                time.sleep(min(max(waited * POLL_SHARE, MIN_POLL_S), MAX_POLL_S))
-                count = self._decode(int(self._store.get(KEY)))
+            if (current := self._key(self._store)) != key:
+                key, mine = self._arrive(self._store, current, inside=False)
+                count = mine
+            elif waited < seconds:
+                time.sleep(_pause(waited))
+                count = self._decode(int(self._store.get(key)))
             else:
                 called_off = self._encode(_Count(mine.meeting + 2, 0, 0))
-                now = self._store.compare_set(KEY, str(self._encode(count)), str(called_off))
+                now = self._store.compare_set(key, str(self._encode(count)), str(called_off))
                 count = self._decode(int(now))
         if count.meeting > mine.meeting + 1:
             raise reshard.Timeout(
                 f"only {arrived} of the group's {self._size} ranks made this call in time, so none went on; "
                 "make it on every rank, or pass as group= only the ranks that do"
             )
+
+    @contextlib.contextmanager
+    def _following_newcomers(self, key: str) -> Iterator[None]:
+        """Tell each new count that this rank is inside the collective, for as long as it is."""
+        # A collective's first use of a back end waits in the store, and blocks other calls on its connection.
+        store, ended, began = self._store.clone(), threading.Event(), time.monotonic()
+
+        def follow(key: str) -> None:
+            with contextlib.suppress(dist.DistError):
+                while not ended.wait(_pause(time.monotonic() - began)):
+                    if (current := self._key(store)) != key:
+                        key = self._arrive(store, current, inside=True).key
+
+        follower = threading.Thread(target=follow, args=(key,), name="reshard.meeting", daemon=True)
+        follower.start()
+        try:
+            yield
+        finally:
+            ended.set()
+            follower.join()
 
     def _encode(self, count: _Count) -> int:
         base = self._size + 1
@@ -76,3 +140,15 @@ class Meetings:
     def _decode(self, number: int) -> _Count:
         rest, arrived = divmod(number, self._size + 1)
         return _Count(*divmod(rest, self._size + 1), arrived)
+
+
+_by_group: weakref.WeakKeyDictionary[dist.ProcessGroup, Meetings] = weakref.WeakKeyDictionary()
+
+
+def meetings_of(group: dist.ProcessGroup) -> Meetings:
+    """All users of a group share one, since a rank is a newcomer only once."""
+    return _by_group.setdefault(group, Meetings(group))
+
+
+def _pause(waited: float) -> float:
+    return min(max(waited * POLL_SHARE, MIN_POLL_S), MAX_POLL_S)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Collection, Iterable
 from typing import TypeAlias
 
@@ -14,6 +15,8 @@ HIDDEN_CHILDREN = frozenset({"_checkpoint_wrapped_module", "_fsdp_wrapped_module
 WRAPPED_CHILDREN = HIDDEN_CHILDREN | {"_orig_mod"}
 #: DDP's child. Other modules may have one of this name too.
 PARALLEL_CHILD = "module"
+#: More than the modules of any model on one rank. `merge_lora` asks for all their prefixes on every publish.
+CACHED_PATHS = 1 << 16
 
 #: For each name as it was given, the name to compare it by.
 Spelling: TypeAlias = dict[str, str]
@@ -49,6 +52,7 @@ def guesses(names: Collection[str]) -> list[Spelling]:
     return [as_given(names), _without(names, set()), _without(names, parallel)]
 
 
+@functools.lru_cache(CACHED_PATHS)
 def key_prefix(path: str) -> str:
     """What the state dict keys of the submodule at `path` start with."""
     return "".join(f"{part}." for part in path.split(".") if part and part not in HIDDEN_CHILDREN)

@@ -2,25 +2,30 @@
 
 from __future__ import annotations
 
+import math
 import os
 import secrets
-from collections.abc import Callable, Hashable, Iterable
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
 
-from reshard import Commit, InvalidArgument, Store, Writer
+from reshard import Commit, InvalidArgument, Shard, Store, Writer
 from reshard._arguments import refuse, text
 from reshard._closing import ClosingAfterCommits
+from reshard._files import file_shards
 
 from . import _names
 from ._binding import Binding
 from ._dtypes import CASTABLE
-from ._modules import plain_state_dict
-from ._state import Entry, Scan, State, resolve
+from ._naming import Names, scanner
+from ._offloading import named, refuse_offloaded, with_elements
+from ._state import Entry, Scan, Source, resolve_source, scan_of
 from ._team import Team
 from ._ties import agree_on_aliases
+from ._yielded import Copies, Survey
 
 
 class _Agreed(NamedTuple):
@@ -28,6 +33,8 @@ class _Agreed(NamedTuple):
 
     run: str
     aliases: dict[str, str]
+    #: What the source yields, if it is of that kind.
+    survey: Survey | None
 
 
 # By process id and model. A new Publisher keeps the run's name, so that the ranks' steps are compared.
@@ -43,11 +50,15 @@ class Publisher(ClosingAfterCommits):
     Args:
         store: From `reshard.connect`.
         name: The model's name.
-        source: A module, a state dict, or a function that returns one. It is looked at on every publish.
+        source: A module, a state dict, or a function that returns one or yields (name, tensor). It is
+            looked at here, and on every publish.
         group: The ranks that hold the model between them. The default is all ranks, or this process if
             torch.distributed isn't initialised.
         store_as: A dtype to cast every f32, bf16 and f16 tensor to, or a function that gives a tensor's name
             a dtype or None.
+        names: "checkpoint" publishes the names, shapes and config that the model's `save_pretrained` would.
+        merge_lora: Publish a PEFT model as its base model with the LoRA merged in. The model doesn't change.
+        files: Small files by name, such as a tokenizer's, for `reshard export` to write. Rank 0's count.
         timeout: Seconds to wait for the other ranks.
     """
 
@@ -55,54 +66,63 @@ class Publisher(ClosingAfterCommits):
         self,
         store: Store,
         name: str,
-        source: State,
+        source: Source,
         *,
         group: dist.ProcessGroup | None = None,
         store_as: torch.dtype | Callable[[str], torch.dtype | None] | None = None,
+        names: Names = "module",
+        merge_lora: bool = False,
+        files: Mapping[str, bytes | str] | None = None,
         timeout: float | None = None,
     ) -> None:
         self._source, self._store_as = source, store_as
         self._binding: Binding | None = None
+        self._copies: Copies | None = None
         team = Team(dist.group.WORLD if group is None and dist.is_initialized() else group)
 
         key = (os.getpid(), text("the model's name", name))
         last = _agreed.get(key)
-        looks: list[tuple[Scan, dict[str, Entry]]] = []
+        looks: list[Survey | tuple[Scan, dict[str, Entry]]] = []
 
-        def prepare() -> str:
+        def prepare(survey: Survey | None = None) -> tuple[str, str | None]:
             if not (store_as is None or store_as in CASTABLE or callable(store_as)):
                 raise refuse(
                     "store_as", "torch.float32, bfloat16 or float16, or a function of a name", store_as
                 )
-            scan = Scan.of(resolve(source))
-            looks.append((scan, self._entries(scan)))
-            return secrets.token_hex(8) if last is None else last.run
+            self._scanner = scanner(names, publishes=True, merge_lora=merge_lora)
+            look = self._first_look(survey)
+            looks.append(look)
+            own = {} if isinstance(look, Survey) or team.rank else look[0].files(self._main_dtype(*look))
+            self._files: list[Shard] = [] if team.rank else file_shards(own, files)
+            run = secrets.token_hex(8) if last is None else last.run
+            return run, look.wholes() if isinstance(look, Survey) else None
 
         if last is not None and store._native.writer_would_continue(name, team.rank, team.size):
             # Only this rank has had an error, for a skipped publish. The others are in no collective.
-            run, self._aliases = prepare(), last.aliases
-            scan, entries = looks.pop()
+            (run, _), self._aliases, survey = prepare(last.survey), last.aliases, last.survey
+            scan, entries = self._settle(looks.pop())
         else:
-            run = team.agree(prepare, timeout)[0]
-            scan, entries = looks.pop()
+            runs, wholes = zip(*team.agree(prepare, timeout), strict=True)
+            run, look = runs[0], looks.pop()
+            survey = look.shared_with(wholes, team.rank) if isinstance(look, Survey) else None
+            scan, entries = self._settle(survey or look)
             self._aliases = agree_on_aliases(
                 team, {it: self._memory(it, entry) for it, entry in entries.items()}
             )
-        _agreed[key] = _Agreed(run, self._aliases)
+        _agreed[key] = _Agreed(run, self._aliases, survey)
         self._stored = [it for it in entries if it not in self._aliases]
         self._binding = binding = self._bind(scan, entries)
-        self._placeholders = binding.placeholders()
-        if binding.borrows and _may_copy(source):
-            binding.let_go()
+        self._had_elements = with_elements(named(scan))
         self._writer: Writer = store.writer(
             name,
-            binding.shards or self._placeholders,
+            binding.shards,
             rank=team.rank,
             world_size=team.size,
             run=run,
             aliases=self._aliases,
             timeout=timeout,
         )
+        binding.let_go()
 
     def publish(
         self,
@@ -114,49 +134,80 @@ class Publisher(ClosingAfterCommits):
         move_pin: bool = False,
         timeout: float | None = None,
     ) -> Commit:
-        """Copy this rank's tensors and return; they may then change again. It makes no collective call.
+        """Copy this rank's tensors and return; they may then change again.
 
-        The arguments are those of `reshard.Writer.publish`.
+        It makes no collective call, unless `merge_lora` has sharded LoRA tensors to gather. The arguments
+        are those of `reshard.Writer.publish`.
         """
         if self._binding is None:
             raise InvalidArgument("the publisher is closed")
         try:
-            scan = Scan.of(resolve(self._source))
-            binding, lasts = self._follow(scan, self._binding)
-            self._binding = binding
+            scan = self._look()
+            self._binding = binding = self._follow(scan, self._binding)
             binding.download(scan)
-            shards = None if lasts else binding.shards
-            if not lasts:
-                binding.let_go()
         except BaseException as error:
             self._writer._fail_publish(error)
             raise
-        return self._writer.publish(
-            shards, step=step, version=version, meta=meta, pin=pin, move_pin=move_pin, timeout=timeout
-        )
+        try:
+            return self._writer.publish(
+                step=step, version=version, meta=meta, pin=pin, move_pin=move_pin, timeout=timeout
+            )
+        finally:
+            binding.let_go()
 
     def close(self, timeout: float | None = None) -> None:
         """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet."""
-        self._binding = None
+        self._binding = self._copies = None
         self._writer.close(timeout)
 
-    def _follow(self, scan: Scan, old: Binding) -> tuple[Binding, bool]:
-        """The binding for a scan, and whether the writer keeps its shards for the next publish.
+    def _first_look(self, survey: Survey | None) -> Survey | tuple[Scan, dict[str, Entry]]:
+        """A source that yields may make collective calls, so it isn't run if there is a survey of it."""
+        found = survey or resolve_source(self._source)
+        if isinstance(found, torch.nn.Module | Mapping):
+            scan = scan_of(found, self._scanner)
+            return scan, self._entries(scan)
+        # This refuses the options that need a module.
+        self._scanner({}, None)
+        return survey or Survey.of(found)
 
-        It keeps the caller's memory only once that has outlived a call by itself, and so is no copy.
-        """
-        same = scan.fingerprint == old.fingerprint
-        if same and old.returned is None:
-            return old, True
-        lasts = same and all(storage() is not None for storage in old.returned or ())
+    def _settle(self, look: Survey | tuple[Scan, dict[str, Entry]]) -> tuple[Scan, dict[str, Entry]]:
+        if not isinstance(look, Survey):
+            return look
+        self._copies = Copies(look)
+        scan = Scan(self._copies.state)
+        return scan, self._entries(scan)
+
+    def _look(self) -> Scan:
+        found = resolve_source(self._source)
+        if isinstance(found, torch.nn.Module | Mapping) == (self._copies is not None):
+            raise InvalidArgument(
+                "the source yields its tensors only at times; make a new Publisher for each"
+            )
+        if isinstance(found, torch.nn.Module | Mapping):
+            return scan_of(found, self._scanner)
+        assert self._copies is not None
+        _refuse_changes(self._copies.fill(found))
+        return Scan(self._copies.state)
+
+    def _main_dtype(self, scan: Scan, entries: dict[str, Entry]) -> torch.dtype | None:
+        """The dtype that most of this rank's floating-point elements are stored in."""
+        elements: Counter[torch.dtype] = Counter()
+        for name, entry in entries.items():
+            for position, cut in entry.locals:
+                dtype = self._dtypes[name] or scan.tensors[position].dtype
+                elements[dtype] += sum(math.prod(box.size) for box in cut.boxes)
+        return next((dtype for dtype, _ in elements.most_common() if dtype in CASTABLE), None)
+
+    def _follow(self, scan: Scan, old: Binding) -> Binding:
+        """The binding for a scan. The writer has its shards."""
+        if scan.fingerprint == old.fingerprint:
+            old.borrow(scan)
+            return old
+        refuse_offloaded(named(scan), self._had_elements)
         binding = self._bind(scan, self._entries(scan))
         _refuse_changes(binding.differences(old))
-        if lasts or not binding.borrows:
-            self._writer.rebind(binding.shards)
-            return binding, True
-        if old.returned is None:
-            self._writer.rebind(self._placeholders)
-        return binding, False
+        self._writer.rebind(binding.shards)
+        return binding
 
     def _entries(self, scan: Scan) -> dict[str, Entry]:
         """The entries that this rank speaks for, by their stored names. It also works out their dtypes."""
@@ -183,19 +234,14 @@ class Publisher(ClosingAfterCommits):
             if self._memory(alias, entries[alias]) != self._memory(name, entries[name])
         )
         stored = {name: entries[name] for name in self._stored}
-        return Binding(scan, stored, lambda name: {"store_as": self._dtypes[name]}, self._binding)
+        return Binding(
+            scan, stored, lambda name: {"store_as": self._dtypes[name]}, self._binding, files=self._files
+        )
 
     def _stored_dtype(self, name: str, dtype: torch.dtype) -> torch.dtype | None:
         if callable(self._store_as):
             return self._store_as(name)
         return self._store_as if dtype in CASTABLE else None
-
-
-def _may_copy(source: State) -> bool:
-    """Whether looking at the source runs code that could make tensors."""
-    if isinstance(source, torch.nn.Module):
-        return plain_state_dict(source) is None
-    return not isinstance(source, dict)
 
 
 def _refuse_changes(names: Iterable[str]) -> None:

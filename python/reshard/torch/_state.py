@@ -5,7 +5,7 @@ from __future__ import annotations
 import hashlib
 import inspect
 import math
-from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeAlias
@@ -18,7 +18,7 @@ from torch.distributed.tensor._dtensor_spec import DTensorSpec
 
 from reshard import InvalidArgument
 
-from ._boxes import Box, Cut, cut_of
+from ._boxes import Box, Cut, cut_of, views
 from ._modules import plain_state_dict, state_dict_of
 from ._values import backing, identity, is_direct, is_packed, is_wrapper
 
@@ -41,6 +41,10 @@ class Part:
 
 StateDict: TypeAlias = Mapping[str, torch.Tensor | Part | Sequence[Part]]
 State: TypeAlias = torch.nn.Module | StateDict | Callable[[], torch.nn.Module | StateDict]
+#: A publisher also takes a function that yields the items of a state dict.
+Source: TypeAlias = State | Callable[[], Iterable[tuple[str, torch.Tensor | Part | Sequence[Part]]]]
+#: It looks at a state dict, which is that of the module if one is given.
+Scanner: TypeAlias = Callable[[Mapping[str, Any], torch.nn.Module | None], "Scan"]
 Found: TypeAlias = torch.nn.Module | Mapping[str, Any]
 #: How a local tensor lies in the whole: as a DTensor's, at (offset, shape), or as all of it.
 _Place: TypeAlias = DTensorSpec | tuple[tuple[int, ...], tuple[int, ...]] | None
@@ -72,6 +76,8 @@ class Scan:
         #: Whether every tensor's memory is its values.
         self.all_direct = True
         self.tensors: list[torch.Tensor] = []
+        #: The positions of the tensors that are published with the values from `compute`, not their own.
+        self.computed: Collection[int] = ()
         #: The tensors as they were given. Of a DTensor or a quantised one, `tensors` has what is inside.
         self.given: list[torch.Tensor] = []
         #: Equal for two scans only if every tensor is the same memory, cut the same way.
@@ -93,11 +99,17 @@ class Scan:
                     self.given.append(part.tensor)
                     self._add(name, part.tensor, (tuple(part.offset), tuple(part.shape)))
 
-    @classmethod
-    def of(cls, found: Found) -> Scan:
-        if not isinstance(found, torch.nn.Module):
-            return cls(found)
-        return cls(plain_state_dict(found) or state_dict_of(found), found)
+    def compute(self) -> Iterable[tuple[int, torch.Tensor]]:
+        """The values for the positions in `computed`."""
+        return ()
+
+    def declared_ties(self) -> Mapping[str, str]:
+        """For keys that a checkpoint may leave out, the tensor that loading takes their values from."""
+        return {}
+
+    def files(self, dtype: torch.dtype | None) -> dict[str, str]:
+        """The files that belong with these tensors, if they are stored as `dtype`."""
+        return {}
 
     def _add_subclass(self, name: str, tensor: Any) -> None:
         if isinstance(tensor, ShardedTensor):
@@ -158,26 +170,64 @@ class Scan:
                     _check_memory(self.tensors[position])
                     _check_gathered(name, self.tensors[position], place)
                     locals_.append(Local(position, cut))
-        return {
-            name: Entry(tuple(locals_), tuple(map(self._memory, locals_)) or name)
-            for name, locals_ in found.items()
-        }
+        return {name: self.entry(name, locals_) for name, locals_ in found.items()}
+
+    def entry(self, name: str, locals_: Sequence[Local]) -> Entry:
+        return Entry(tuple(locals_), tuple(map(self._memory, locals_)) or name)
 
     def _memory(self, local: Local) -> Hashable:
+        if local.position in self.computed:
+            return local
         tensor = self.tensors[local.position]
         # Empty tensors have no address to tell them apart.
         address = self.fingerprint[local.position][2] if tensor.numel() else tensor.untyped_storage()._cdata
         return (tensor.device, address, tensor.stride(), tensor.dtype, local.cut)
 
 
+def scan_of(found: Found, scanner: Scanner) -> Scan:
+    if not isinstance(found, torch.nn.Module):
+        return scanner(found, None)
+    return scanner(plain_state_dict(found) or state_dict_of(found), found)
+
+
+def parts(tensor: torch.Tensor) -> list[Part]:
+    """This rank's boxes of a DTensor, as views of its local tensor. A plain tensor is one box.
+
+    It makes no collective call. A rank that has no element gets an empty list.
+    """
+    if not isinstance(tensor, torch.Tensor):
+        raise InvalidArgument(f"parts() takes a tensor, not {type(tensor).__name__}")
+    local, place = (tensor._local_tensor, tensor._spec) if isinstance(tensor, DTensor) else (tensor, None)
+    local = (local.wait() if type(local) is AsyncCollectiveTensor else local).detach()
+    if (cut := _cut(local, place)) is None:
+        return []
+    return [Part(it, box.offset, cut.shape) for box, it in zip(cut.boxes, views(local, cut), strict=True)]
+
+
 def resolve(state: State) -> Found:
-    """The module or the state dict that a source or target stands for at the moment."""
-    owner = getattr(state, "__self__", None) if inspect.ismethod(state) else None
+    """The module or the state dict that a target stands for at the moment."""
+    found = resolve_source(state)
+    if not isinstance(found, torch.nn.Module | Mapping):
+        raise InvalidArgument(
+            f"a target's function must return a module or a state dict, not {type(found).__name__}; "
+            "wrap what it yields in dict()"
+        )
+    return found
+
+
+def resolve_source(source: Source) -> Found | Iterable[Any]:
+    """What a source stands for at the moment: a module, a state dict, or its items."""
+    owner = getattr(source, "__self__", None) if inspect.ismethod(source) else None
     # Given `model.state_dict`, the model itself can be loaded.
-    if isinstance(owner, torch.nn.Module) and state == owner.state_dict:
+    if isinstance(owner, torch.nn.Module) and source == owner.state_dict:
         return owner
-    found = state() if callable(state) and not isinstance(state, torch.nn.Module | Mapping) else state
-    if isinstance(found, torch.nn.Module | Mapping):
+    if isinstance(source, torch.nn.Module | Mapping):
+        return source
+    if isinstance(source, Iterator):
+        raise InvalidArgument("an iterator can be read only once; pass a function that returns a new one")
+    found = source() if callable(source) else source
+    is_items = callable(source) and isinstance(found, Iterable) and not isinstance(found, str | torch.Tensor)
+    if is_items or isinstance(found, torch.nn.Module | Mapping):
         return found
     raise InvalidArgument(
         f"expected a module, a state dict or a function that returns one, not {type(found).__name__}"
@@ -199,8 +249,8 @@ def _portable(context: object) -> object:
 
 
 def _parts(name: str, value: object) -> Sequence[Part]:
-    parts: Sequence[Any] = value if isinstance(value, list | tuple) else [value]
-    for part in parts:
+    given: Sequence[Any] = value if isinstance(value, list | tuple) else [value]
+    for part in given:
         if not isinstance(part, Part):
             raise InvalidArgument(
                 f"{name!r} is of type {type(value).__name__}, not a tensor or Part; leave it out of the "
@@ -212,7 +262,7 @@ def _parts(name: str, value: object) -> Sequence[Part]:
             )
         if not (isinstance(part.offset, Sequence) and isinstance(part.shape, Sequence)):
             raise InvalidArgument(f"the offset and shape of a Part of {name!r} must be sequences of integers")
-    return parts
+    return given
 
 
 def _cut(tensor: torch.Tensor, place: _Place) -> Cut | None:
@@ -220,7 +270,7 @@ def _cut(tensor: torch.Tensor, place: _Place) -> Cut | None:
     if not isinstance(place, DTensorSpec):
         offset, shape = place or (origin, size)
         return Cut(shape, size, (Box(offset, origin, size),) if math.prod(size) else ())
-    cut = cut_of(place)
+    cut = cut_of(place, size)
     if cut is None or cut.local_shape == size:
         return cut
     if not cut.boxes and not tensor.numel() and tensor.ndim == len(cut.shape):

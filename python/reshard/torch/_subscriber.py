@@ -2,17 +2,20 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from typing import NamedTuple
 
 import torch.distributed as dist
 
-from reshard import InvalidArgument, Staged, Store, _native
-from reshard._arguments import Deadline, read_timeout, refuse
+from reshard import InvalidArgument, LastRead, Staged, Store, Timeout, _native
+from reshard._arguments import Choice, Deadline, flag, read_timeout, refuse, selector
 from reshard._closing import Closing
+from reshard._threads import Turns
 
 from . import _keys
+from ._naming import Names, scanner
 from ._signals import finish
 from ._state import State
 from ._target import Look, Target
@@ -27,6 +30,8 @@ class _Vote(NamedTuple):
     keys: int
     #: Whether the rank applies through code that may fail.
     may_fail: bool
+    #: What the rank is listed as.
+    name: str
 
 
 class _Attempt(NamedTuple):
@@ -38,17 +43,29 @@ class _Attempt(NamedTuple):
     checked: _native.Checked | None
 
 
+def _give_up(staged: Staged, _kind: object, error: BaseException | None, _traceback: object) -> None:
+    """Ranks that poll would never all have a version in the same call if the first to have it let it go."""
+    if isinstance(error, Timeout):
+        staged._native.set_aside()
+    staged.close()
+
+
 class Subscriber(Closing):
-    """Fills a module or a state dict with versions of a model. Use it from one thread at a time.
+    """Fills a module or a state dict with versions of a model. Calls from several threads take turns.
 
     Args:
         store: From `reshard.connect`.
-        name: The model's name. It needn't exist yet.
+        model: The model's name. It needn't exist yet.
         target: A module, a state dict, or a function that returns one. It is looked at on every call.
+        name: What `Store.readers` lists it as. A group is one reader, so all its ranks give the same. The
+            default has the host and the process of the rank that came first.
         group: The ranks of one replica. `fetch`, `stage` and `apply` are then collective: all ranks stage the
             same version, and apply it only if all have it. Without it, every rank goes its own way.
         strict: Whether missing or unexpected keys raise `KeyMismatch`. It is always raised if no key matches.
         cast: Allow casts between f32, bf16 and f16: for all tensors, or as a function of a tensor's name.
+        names: "checkpoint" reads the names and shapes that the model's `save_pretrained` would write.
+        mirror: Keep a private copy of the tensors, for an engine that frees or overwrites them. `stage`
+            then works while they are offloaded, and only deltas are pulled.
 
     Attributes:
         missing_keys: Keys of any rank's target that the last staged version lacks.
@@ -58,29 +75,52 @@ class Subscriber(Closing):
     def __init__(
         self,
         store: Store,
-        name: str,
+        model: str,
         target: State,
         *,
+        name: str | None = None,
         group: dist.ProcessGroup | None = None,
         strict: bool = True,
         cast: bool | Callable[[str], bool] = False,
+        names: Names = "module",
+        mirror: bool = False,
     ) -> None:
         if not (isinstance(cast, bool) or callable(cast)):
             raise refuse("cast", "True, False or a function of a name", cast)
         self.missing_keys: list[str] = []
         self.unexpected_keys: list[str] = []
-        self._name, self._strict, self._team = name, strict, Team(group)
+        self._model, self._strict, self._team = model, strict, Team(group)
         self._compared_keys: list[int] = []
         self._reads = False
-        self._target = Target(store, name, target, cast if callable(cast) else lambda _: cast, strict)
+        self._turns = Turns()
+        may_cast = cast if callable(cast) else lambda _: cast
+        scan = scanner(names, publishes=False)
+        self._target = Target(store, model, target, may_cast, strict, scan, flag("mirror", mirror))
+        try:
+            name = self._team.first_given("reader", store._reader_name()) if name is None else name
+            # The target's reader isn't listed, since it may fill only host buffers.
+            self._listing = store._listing(model, name, self._team.rank, self._team.size)
+        except BaseException:
+            self._target.close()
+            raise
 
     @property
     def version(self) -> int | None:
         """The version that the target holds. It is None at first, and after a load that failed halfway."""
         return self._target.version
 
+    @property
+    def last_read(self) -> LastRead | None:
+        """What the version that was last applied has cost this rank. It is None before the first."""
+        return self._target.last_read
+
     def fetch(
-        self, version: int | str | None = None, *, after: int | None = None, timeout: float | None = None
+        self,
+        version: int | str | None = None,
+        *,
+        after: int | None = None,
+        changed_from: int | None = None,
+        timeout: float | None = None,
     ) -> int:
         """Fill the target with one version, and return its number.
 
@@ -89,29 +129,47 @@ class Subscriber(Closing):
 
         The arguments are those of `reshard.Reader.fetch`.
         """
-        attempt, may_fail = self._stage(version, after, timeout, applies=True)
-        with attempt.staged:
-            return self._apply(attempt, may_fail)
+        choice = Choice(version=version, after=after, changed_from=changed_from)
+        with self._call(timeout) as left:
+            attempt, may_fail = self._stage(choice, left, applies=True)
+            with attempt.staged:
+                return self._apply(attempt, may_fail)
 
     def stage(
-        self, version: int | str | None = None, *, after: int | None = None, timeout: float | None = None
+        self,
+        version: int | str | None = None,
+        *,
+        after: int | None = None,
+        changed_from: int | None = None,
+        timeout: float | None = None,
     ) -> StagedWeights:
         """Bring a version to this host without touching the target. It takes the arguments of `fetch`."""
-        return StagedWeights(self, self._stage(version, after, timeout, applies=False)[0].staged)
+        choice = Choice(version=version, after=after, changed_from=changed_from)
+        with self._call(timeout) as left:
+            return StagedWeights(self, self._stage(choice, left, applies=False)[0].staged)
 
     def close(self) -> None:
         """Release the staged versions, and end a wait in another thread."""
+        self._listing.close()
         self._target.close()
 
-    def _stage(
-        self, version: int | str | None, after: int | None, timeout: float | None, *, applies: bool
-    ) -> tuple[_Attempt, bool]:
+    @contextmanager
+    def _call(self, timeout: float | None) -> Iterator[float | None]:
+        """One call's turn at the target. It gives what is left of `timeout`."""
+        with self._turns.take(timeout) as left:
+            try:
+                yield left
+            finally:
+                self._target.let_go()
+
+    def _stage(self, choice: Choice, timeout: float | None, *, applies: bool) -> tuple[_Attempt, bool]:
         attempts: list[_Attempt] = []
         with ExitStack() as unless_returned:
 
-            def attempt(look: Look, version: int | str | None, after: int | None) -> _Vote:
-                deadline = Deadline(read_timeout(timeout, after), 0)
-                staged = unless_returned.enter_context(self._target.stage(look, version, after, deadline))
+            def attempt(look: Look, choice: Choice) -> _Vote:
+                deadline = Deadline(read_timeout(timeout, selector(**choice)), 0)
+                staged = self._target.stage(look, choice, deadline)
+                unless_returned.push(partial(_give_up, staged))
                 self._target.check_ties(look, staged, deadline.left())
                 self._target.preload(staged, deadline.left())
                 checked = self._target.check_tensors(staged, deadline.left()) if applies else None
@@ -121,15 +179,19 @@ class Subscriber(Closing):
             def catch_up(mine: _Vote, newest: int) -> _Vote:
                 if mine.version == newest:
                     return mine
+                version = choice["version"]
                 if not (version is None or isinstance(version, str)):
                     raise InvalidArgument(f"this rank asked for version {version}, and another for {newest}")
                 # A second look could be a collective call of the module's, which the ranks ahead don't make.
                 look, staged, _ = attempts[-1]
                 staged.close()
-                return attempt(look, newest, None)
+                return attempt(look, Choice(version=newest, after=None, changed_from=None))
 
             # Every rank resolves the version itself, so that none waits for another before it pulls.
-            votes = self._team.agree(lambda: attempt(self._target.look(), version, after), timeout)
+            look = self._target.look if applies else self._target.look_to_stage
+            votes = self._team.agree(lambda: attempt(look(), choice), timeout)
+            if len(given := {vote.name for vote in votes}) > 1:
+                raise InvalidArgument(f"a group is one reader, but its ranks have the names {sorted(given)}")
             newest = max(vote.version for vote in votes)
             if any(vote.version != newest for vote in votes):
                 # The ranks that have the newest hold it, so it can't be deleted meanwhile.
@@ -144,7 +206,8 @@ class Subscriber(Closing):
         keys = self._target.keys
         token = hash((tuple(keys.missing), tuple(keys.unexpected), bool(keys.read)))
         runs_targets_code = look.loader is not None or not look.scan.all_direct
-        return _Vote(staged.version, token, runs_targets_code or (checked is not None and checked.may_fail))
+        may_fail = runs_targets_code or (checked is not None and checked.may_fail)
+        return _Vote(staged.version, token, may_fail, self._listing.name)
 
     def _check_keys(self, votes: list[_Vote]) -> None:
         """Pipeline stages hold different tensors, so a key is unexpected only if it is on every rank."""
@@ -158,11 +221,18 @@ class Subscriber(Closing):
             self.unexpected_keys = [name for name in keys.unexpected if name in everywhere]
             self._compared_keys, self._reads = tokens, any(reads)
         lists = (self.missing_keys, self.unexpected_keys)
-        _keys.check(self._name, votes[0].version, *lists, strict=self._strict, reads=self._reads)
+        _keys.check(self._model, votes[0].version, *lists, strict=self._strict, reads=self._reads)
 
     def _apply(self, attempt: _Attempt, may_fail: bool) -> int:
+        def write() -> None:
+            self._listing.set(None)
+            try:
+                self._target.apply(*attempt)
+            finally:
+                self._listing.set(self._target.version)
+
         def apply() -> None:
-            finish(lambda: self._target.apply(*attempt))
+            finish(write)
 
         if may_fail:
             self._team.agree(apply, outcome="the ranks hold different weights until a fetch succeeds")
@@ -206,7 +276,8 @@ class StagedWeights(Closing):
         `timeout` is the seconds to wait for the other ranks of the group, and to pull what the target lacks
         if it isn't as the subscriber left it.
         """
-        return self._subscriber._apply_later(self._staged, timeout)
+        with self._subscriber._call(timeout) as left:
+            return self._subscriber._apply_later(self._staged, left)
 
     def close(self) -> None:
         """Release the version."""

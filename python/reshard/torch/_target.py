@@ -2,38 +2,60 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+import copy
+import time
+from collections.abc import Callable, Iterable
 
 import torch
 
-from reshard import Info, InvalidArgument, NotFound, Reader, Staged, Store, _native
-from reshard._arguments import Deadline
+from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Staged, Store, _native
+from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline
 
-from ._binding import Binding, room_like, shards_of
+from ._binding import Binding, shards_of
 from ._keys import Keys, match
 from ._loading import Loader
 from ._modules import plain_state_dict
+from ._offloading import named, refuse_offloaded, with_elements
 from ._ownership import lasting, refuse_orphans
-from ._state import Found, Scan, State, resolve
+from ._state import Found, Scan, Scanner, State, resolve
+
+#: The least seconds for holding a version that staging has just found, or a loop of short calls would stall.
+HOLD_PATIENCE = 0.5
 
 
 class Look:
     """The tensors that one call fills: the target's own, or a loader's, which depend on the version."""
 
-    def __init__(self, found: Found, strict: bool, info: Info | None) -> None:
+    def __init__(self, found: Found, strict: bool, scanner: Scanner, info: Info | None) -> None:
         self.loader: Loader | None = None
+        self._module = found if isinstance(found, torch.nn.Module) else None
         self.offered: dict[str, str] = {}
+        #: Why the target can't be filled now, if this is only the memory of an earlier look.
+        self.asleep: str | None = None
         if not isinstance(found, torch.nn.Module):
-            self.scan = Scan(found)
-        elif (own := plain_state_dict(found)) is not None and (scan := Scan(own, found)).all_direct:
+            self.scan = scanner(found, None)
+        elif (own := plain_state_dict(found)) is not None and (scan := scanner(own, found)).all_direct:
             self.scan = scan
         else:
-            self.loader = Loader(found, strict)
+            self.loader = Loader(found, strict, scanner)
             self.fit(info)
 
     def fit(self, info: Info | None) -> None:
         if self.loader is not None:
             self.scan, self.offered = self.loader.scan(info)
+
+    def own_tensors(self) -> Iterable[tuple[str, torch.Tensor]]:
+        """The target's tensors, and not those that a loader fills in their place."""
+        if self.loader is None or self._module is None:
+            return named(self.scan)
+        return self._module.named_parameters()
+
+    def remembered(self) -> Look:
+        """The names and shapes alone, which keep no tensor alive."""
+        look = copy.copy(self)
+        look.loader, look.scan = None, Scan({}, self.scan.module)
+        look.scan.fingerprint, look.scan.has_module_keys = self.scan.fingerprint, self.scan.has_module_keys
+        return look
 
 
 class Target:
@@ -42,9 +64,20 @@ class Target:
     keys: Keys
 
     def __init__(
-        self, store: Store, model: str, state: State, cast: Callable[[str], bool], strict: bool
+        self,
+        store: Store,
+        model: str,
+        state: State,
+        cast: Callable[[str], bool],
+        strict: bool,
+        scanner: Scanner,
+        mirror: bool,
     ) -> None:
         self._store, self._model, self._cast, self._strict = store, model, cast, strict
+        self._scanner, self._mirror = scanner, mirror
+        self.last_read: LastRead | None = None
+        #: The seconds that the last staged version has spent in `preload`, and in `check_tensors`.
+        self._preload_s = self._check_s = 0.0
         #: The one reference to the target. Until the constructor has returned, its caller has another.
         self._holder = [state]
         self._owner_checked = False
@@ -55,7 +88,8 @@ class Target:
         self._matched: Info | None = None
         #: The version that is already in the host buffers.
         self._preloaded: Staged | None = None
-        self._bind(Look(lasting(state, resolve(state)), strict, None), None)
+        self._bind(Look(lasting(state, resolve(state)), strict, scanner, None), None)
+        self.let_go()
 
     def look(self) -> Look:
         """Notice tensors that were replaced. If their boxes changed too, this closes staged versions."""
@@ -64,20 +98,40 @@ class Target:
             refuse_orphans(self._holder, (shard.array for shard in binding.shards))
             self._owner_checked = True
         found = resolve(self._holder[0])
-        look = Look(found, self._strict, self._matched)
+        look = Look(found, self._strict, self._scanner, self._matched)
         if look.loader is not None or look.scan.fingerprint != binding.fingerprint:
+            refuse_offloaded(look.own_tensors(), self._had_elements)
             if (kept := lasting(self._holder[0], found)) is not found:
-                look = Look(kept, self._strict, self._matched)
+                look = Look(kept, self._strict, self._scanner, self._matched)
             self._bind(look, self._matched)
+        else:
+            binding.borrow(look.scan)
         return look
 
-    def stage(self, look: Look, version: int | str | None, after: int | None, deadline: Deadline) -> Staged:
+    def look_to_stage(self) -> Look:
+        """Like `look`. With a mirror, a target whose tensors are offloaded is taken to be as it last was."""
+        self._opened()
+        try:
+            return self.look()
+        except InvalidArgument as error:
+            if not self._mirror:
+                raise
+            look = copy.copy(self._remembered)
+            look.asleep = str(error)
+            return look
+
+    def let_go(self) -> None:
+        """Drop all references to the target's memory until the next look."""
+        if self._open is not None:
+            self._open[1].let_go()
+
+    def stage(self, look: Look, choice: Choice, deadline: Deadline) -> Staged:
         """Stage the target's boxes of those tensors that the version has."""
         try:
-            staged = self._opened()[0].stage(version, after=after, timeout=deadline.left())
+            staged = self._opened()[0].stage(**choice, timeout=deadline.left())
         except (NotFound, InvalidArgument):
             # A hold tells a missing version from one that the reader must be opened for in another way.
-            return self._stage_matched(look, version, after, deadline)
+            return self._stage_matched(look, choice, deadline)
         if self._matched is not None and staged.info.layout == self._matched.layout:
             return staged
         if look.loader is None:
@@ -86,13 +140,16 @@ class Target:
                 self.keys, self._matched = keys, staged.info
                 return staged
         with staged:
-            return self._stage_matched(look, staged.version, None, deadline)
+            return self._stage_matched(
+                look, Choice(version=staged.version, after=None, changed_from=None), deadline
+            )
 
     def check_ties(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version that gives one tensor of the target two different values."""
         for names in self.keys.twins.items():
             for position, cut in self.keys.read[names[0]].locals:
-                rooms = [room_like(look.scan.tensors[position]) for _ in names]
+                _, _, _, shape, _, dtype, _ = look.scan.fingerprint[position]
+                rooms = [torch.zeros(shape, dtype=dtype, device="cpu") for _ in names]
                 for name, room in zip(names, rooms, strict=True):
                     staged.copy(shards_of(name, room, cut, self._options(name)), timeout)
                 if not torch.equal(*(room.view(-1).view(torch.uint8) for room in rooms)):
@@ -104,10 +161,11 @@ class Target:
 
     def preload(self, staged: Staged, timeout: float | None) -> None:
         """Do the part of applying that the target's tensors don't notice."""
+        self._preload_s = 0.0
         if not self._opened()[1].borrows:
-            self._preloaded = None
+            self._preloaded, began = None, time.monotonic()
             staged.apply(timeout)
-            self._preloaded = staged
+            self._preloaded, self._preload_s = staged, time.monotonic() - began
 
     def check(self, staged: Staged) -> Look:
         """Do every check that applying `staged` could fail."""
@@ -123,14 +181,17 @@ class Target:
 
     def check_tensors(self, staged: Staged, timeout: float | None) -> _native.Checked | None:
         """Pull whatever the tensors lack, so that `apply` needs no network. It is None if none is written."""
-        return None if self._preloaded is staged else staged._check(timeout)
+        began = time.monotonic()
+        checked = None if self._preloaded is staged else staged._check(timeout)
+        self._check_s = time.monotonic() - began
+        return checked
 
     def apply(self, look: Look, staged: Staged, checked: _native.Checked | None) -> None:
-        _, binding = self._opened()
+        (reader, binding), began = self._opened(), time.monotonic()
         try:
             if checked is not None:
                 self._preloaded = None
-                checked.write()
+                checked.write(TRANSFER_TIMEOUT)
             binding.upload(look.scan)
             if look.loader is None:
                 # Autograd, and caches of derived weights, go by this count to notice a change.
@@ -142,6 +203,9 @@ class Target:
             if checked is None or checked.wrote:
                 self.version = None
             raise
+        if (read := reader.last_read) is not None:
+            pause_s = self._check_s + time.monotonic() - began
+            self.last_read = read._replace(stage_s=read.stage_s + self._preload_s, pause_s=pause_s)
         if look.loader is not None:
             # The module may have kept the filled tensors, and otherwise their memory can go.
             look.fit(self._matched)
@@ -160,11 +224,15 @@ class Target:
     def _options(self, name: str) -> dict[str, bool]:
         return {"cast": bool(self._cast(name))}
 
-    def _stage_matched(
-        self, look: Look, version: int | str | None, after: int | None, deadline: Deadline
-    ) -> Staged:
+    def _stage_matched(self, look: Look, choice: Choice, deadline: Deadline) -> Staged:
         self._opened()
-        with self._store.hold(self._model, version, after=after, timeout=deadline.left()) as held:
+        patience = max(deadline.left(), HOLD_PATIENCE)
+        with self._store.hold(self._model, **choice, timeout=patience) as held:
+            if look.asleep is not None:
+                raise InvalidArgument(
+                    f"version {held.version} doesn't fit the target as it last was, so the target is "
+                    f"needed to stage it: {look.asleep}"
+                )
             look.fit(held.info)
             self._bind(look, held.info)
             return self._opened()[0].stage(held.version, timeout=deadline.left())
@@ -177,10 +245,14 @@ class Target:
         if reader is not None and old is not None and not binding.differences(old):
             reader.rebind(binding.shards)
         else:
-            reader = self._store.reader(self._model, binding.shards)
+            reader = self._store._unlisted_reader(self._model, binding.shards)
             self.close()
-        if look.loader is not None:
-            # A loader's tensors are new for every version, so they are never the base of patches.
+        # The binding's own buffers are pinned, which the kernel lists as shared.
+        reader._native.set_arrays_private(not binding.borrows)
+        # A loader's tensors are new for every version, so they are never the base of patches. The binding's
+        # own buffers are as good as a mirror.
+        if look.loader is not None or (self._mirror and binding.borrows):
             reader._native.keep_mirror()
         self._open, self._preloaded = (reader, binding), None
-        self._entries, self.keys, self._matched = entries, keys, info
+        self._had_elements = with_elements(look.own_tensors())
+        self._entries, self.keys, self._matched, self._remembered = entries, keys, info, look.remembered()

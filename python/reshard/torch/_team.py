@@ -7,12 +7,14 @@ import math
 from collections.abc import Callable
 from typing import Any, NamedTuple, TypeVar
 
+import torch
 import torch.distributed as dist
+from torch.distributed.distributed_c10d import _get_object_coll_device, _get_process_group_store
 
 import reshard
 from reshard._arguments import Deadline
 
-from ._meeting import Meetings
+from ._meeting import meetings_of
 
 T = TypeVar("T")
 
@@ -32,7 +34,14 @@ class Team:
         self.size = 1 if group is None else dist.get_world_size(group)
         if self.rank < 0:
             raise reshard.InvalidArgument("this rank is not a member of `group`")
-        self._meetings = Meetings(group) if group is not None and self.size > 1 else None
+        self._meetings = meetings_of(group) if group is not None and self.size > 1 else None
+        self._device = None if group is None else _device_of(group)
+
+    def first_given(self, key: str, value: str) -> str:
+        """The value of the first rank that ever gave one for this key. It waits for no other rank."""
+        if self._group is None or self.size == 1:
+            return value
+        return _get_process_group_store(self._group).compare_set(f"reshard/{key}", "", value).decode()
 
     def agree(
         self, step: Callable[[], T], timeout: float | None = None, *, outcome: str = "no rank went on"
@@ -68,8 +77,9 @@ class Team:
                 "stop serving, and start again with a new process group"
             )
             try:
-                self._meetings.meet(None if deadline is None else deadline.left())
-                dist.all_gather_object(values, value, group=self._group)
+                timeout = None if deadline is None else deadline.left()
+                with self._meetings.meet(timeout), torch.accelerator.device_index(self._device):
+                    dist.all_gather_object(values, value, group=self._group)
             except reshard.Timeout:
                 self._broken = None
                 raise
@@ -77,6 +87,17 @@ class Team:
                 raise reshard.Unavailable(f"{self._broken}: {error}") from error
             self._broken = None
         return values
+
+
+def _device_of(group: dist.ProcessGroup) -> int | None:
+    """The accelerator through which this rank votes, or None if the group can vote on the host.
+
+    torch would take the current device of the thread that votes, and that is device 0 on a new thread.
+    """
+    if _get_object_coll_device(group) == "cpu":
+        return None
+    bound = group.bound_device_id
+    return torch.accelerator.current_device_index() if bound is None else bound.index
 
 
 def describe(error: BaseException) -> str:

@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 import math
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
 import torch
 
-from reshard import Shard, Store, TensorInfo
+from reshard import Held, Shard, Store, TensorInfo, _native
 from reshard._arguments import natural
 
 from ._dtypes import dtype_of
@@ -16,12 +17,18 @@ from ._dtypes import dtype_of
 #: Large enough to move in bulk, and small beside a host's memory.
 BATCH_BYTES = 256 << 20
 
+# The engines that `iter_weights` feeds, by model and name. They stay listed until their store is closed.
+_listings: weakref.WeakKeyDictionary[Store, dict[tuple[str, str], _native.Listing]] = (
+    weakref.WeakKeyDictionary()
+)
+
 
 def iter_weights(
     store: Store,
-    name: str,
+    model: str,
     version: int | str | None = None,
     *,
+    name: str | None = None,
     keep: Callable[[str], bool] | None = None,
     batch_bytes: int = BATCH_BYTES,
     timeout: float | None = None,
@@ -32,22 +39,40 @@ def iter_weights(
 
     Args:
         store: From `reshard.connect`.
-        name: The model's name.
+        model: The model's name.
         version: A number or a pin's name. The default is the latest when the iteration starts.
+        name: What `Store.readers` lists the engine as, until the store is closed. It has no version from the
+            first tensor on, and this one once the iterator has ended. The default is `HOSTNAME:PID`.
         keep: Says by name which tensors to read. The default is all, tied ones under each of their names.
         batch_bytes: How much to read at once. It needs twice this, or twice the largest tensor, in memory.
         timeout: Seconds for each batch.
     """
     limit = natural("batch_bytes", batch_bytes)
-    with store.hold(name, version, timeout=timeout) as held:
-        wanted = (tensor for tensor in held.info.tensors.values() if keep is None or keep(tensor.name))
-        for batch in _batches(wanted, limit):
-            shards = deque(
-                Shard(it.name, torch.empty(it.shape, dtype=dtype_of(it), device="cpu")) for it in batch
-            )
-            held.read(shards, timeout=timeout)
-            while shards:
-                yield shards[0].name, shards.popleft().array
+    with store.hold(model, version, timeout=timeout) as held:
+        listings, key = _listings.setdefault(store, {}), (model, store._reader_name(name))
+        listing = listings.get(key) or listings.setdefault(key, store._listing(*key))
+
+        def handed_over(item: tuple[str, torch.Tensor]) -> tuple[str, torch.Tensor]:
+            listing.set(None)
+            return item
+
+        # A loop's variable would keep each tensor alive after the caller has dropped it.
+        yield from map(handed_over, whole_tensors(held, keep, limit, timeout))
+        listing.set(held.version)
+
+
+def whole_tensors(
+    held: Held, keep: Callable[[str], bool] | None, batch_bytes: int, timeout: float | None
+) -> Iterator[tuple[str, torch.Tensor]]:
+    """What `iter_weights` yields, for an adapter that has the version held and lists itself."""
+    wanted = (tensor for tensor in held.info.tensors.values() if keep is None or keep(tensor.name))
+    for batch in _batches(wanted, batch_bytes):
+        shards = deque(
+            Shard(it.name, torch.empty(it.shape, dtype=dtype_of(it), device="cpu")) for it in batch
+        )
+        held.read(shards, timeout=timeout)
+        while shards:
+            yield shards[0].name, shards.popleft().array
 
 
 def _batches(tensors: Iterable[TensorInfo], limit: int) -> Iterator[list[TensorInfo]]:

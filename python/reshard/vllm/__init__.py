@@ -1,4 +1,7 @@
-"""A weight-transfer back end named "reshard" for vLLM 0.36, which finds it through an entry point."""
+"""A weight-transfer back end named "reshard" for vLLM 0.34 to 0.36, which finds it through an entry point.
+
+The workers' side is in `reshard.vllm.engine`, and the trainer's in `reshard.vllm.trainer`.
+"""
 
 
 def register() -> None:

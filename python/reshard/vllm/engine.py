@@ -1,134 +1,215 @@
-"""vLLM's load plan says which boxes a rank needs and where they go. This pulls just those."""
+"""The back end in each of vLLM's workers.
+
+A thread brings each new version to host memory while the engine serves. `update_weights` makes sure that
+every rank has the version and leaves the model alone, and `finish_weight_update` copies it in.
+"""
 
 from __future__ import annotations
 
-from dataclasses import dataclass, field
+import contextlib
+import os
+import socket
+from dataclasses import dataclass, field, replace
 
 import torch
+import torch.distributed as dist
+from vllm.config import set_current_vllm_config
 from vllm.distributed.weight_transfer.base import (
-    ParamMeta,
     WeightTransferEngine,
     WeightTransferInitInfo,
     WeightTransferUpdateInfo,
 )
-from vllm.logger import init_logger
-from vllm.model_executor.model_loader.reload import check_plannable, finish_reload, plan_loads, start_reload
-from vllm.model_executor.model_loader.reload.direct import mark_loaded
+from vllm.model_executor.model_loader.reload import finish_reload, start_reload
 
 import reshard
-from reshard._arguments import natural
-from reshard.torch import Part, Subscriber, iter_weights
-from reshard.torch._dtypes import CASTABLE, dtype_of
+from reshard import _native
+from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
+from reshard.torch._team import describe
+from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
-# vLLM only shows the logs of names under its own.
-logger = init_logger("vllm.reshard")
+from . import _reload
+from ._follower import Follower
+from ._load import Load
+from ._worker import extend_worker, of_all_ranks
 
 
 @dataclass
 class InitInfo(WeightTransferInitInfo):
-    """The model's name, the cluster's URL (by default `$RESHARD_URL`), and seconds per update."""
+    """Giving the same model and URL again keeps the connection and the staged weights.
+
+    Attributes:
+        model: The model's name.
+        url: The cluster's URL. The default is the worker's `$RESHARD_URL`.
+        timeout: The seconds that an update may wait for its version.
+        version: Start to stage versions with this one's tensors now, and not only after the first update.
+    """
 
     model: str
     url: str | None = field(default=None, repr=False)
-    timeout: float | None = None
+    timeout: float | None = field(default=None, compare=False)
+    version: int | None = field(default=None, compare=False)
 
 
 @dataclass
 class UpdateInfo(WeightTransferUpdateInfo):
-    """A number and never "the latest", since the ranks don't confer and must all load the same version."""
+    """A number and never "the latest", since replicas don't confer and must all load the same version.
+
+    With `model`, the update fails if the engine has meanwhile been told to read another.
+    """
 
     version: int
-
-
-class _PlannedLoad:
-    """One rank's load plan for one layout, as a subscriber's target."""
-
-    def __init__(self, store: reshard.Store, name: str, model: torch.nn.Module, info: reshard.Info) -> None:
-        self.layout, self._model = info.layout, model
-        #: (live tensor, host tensor) where the store can't write directly: a split axis, or an unusual cast.
-        self._copies: list[tuple[torch.Tensor, torch.Tensor]] = []
-        #: Whole tensors for loaders that do more than copy.
-        self._whole: dict[str, torch.Tensor] = {}
-        metas = [ParamMeta(it.name, dtype_of(it), it.shape) for it in info.tensors.values()]
-        plan = plan_loads(model, metas)
-        parts: dict[str, list[Part]] = {}
-        for meta in metas:
-            destinations = plan.get_dest(meta.name)
-            if destinations is None:
-                self._whole[meta.name] = torch.empty(meta.shape, dtype=meta.dtype, device="cpu")
-            else:
-                parts[meta.name] = [self._part(meta, box, tensor) for box, tensor in destinations]
-        writes = (write for entry in plan.entries.values() for write in entry.writes or ())
-        self._written = {f"{write.module}.{write.tensor}".removeprefix(".") for write in writes}
-        self.subscriber = Subscriber(store, name, {**parts, **self._whole}, strict=False, cast=True)
-
-    def _part(self, meta: ParamMeta, box: tuple[tuple[int, int], ...], tensor: torch.Tensor) -> Part:
-        size = tuple(stop - start for start, stop in box)
-        castable = tensor.dtype == meta.dtype or {tensor.dtype, meta.dtype} <= set(CASTABLE)
-        if tensor.shape != size or not castable:
-            live, tensor = tensor, torch.empty(size, dtype=meta.dtype, device="cpu")
-            self._copies.append((live, tensor))
-        return Part(tensor, [start for start, _ in box], meta.shape)
-
-    def run(self, version: int, timeout: float | None) -> None:
-        self.subscriber.fetch(version, timeout=timeout)
-        for live, host in self._copies:
-            live.copy_(host.view(live.shape))
-        for name in self._written:
-            mark_loaded(self._model, name)
-        if self._whole:
-            # A loader may keep or change what it is given.
-            self._model.load_weights((name, it.clone()) for name, it in self._whole.items())  # type: ignore[operator]
+    model: str | None = None
 
 
 class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
-    """Each `update_weights({"version": N})` loads all of that version."""
+    """Each update with `{"version": N}` loads all of that version."""
 
     init_info_cls = InitInfo
     update_info_cls = UpdateInfo
     supports_draft_weight_update = False
 
+    #: Whether a load has failed halfway, so that the model holds no version.
+    torn = False
     _session: tuple[reshard.Store, InitInfo] | None = None
-    _load: _PlannedLoad | None = None
+    #: The replica is listed as one reader, with the version that the model holds, and not the buffers.
+    _listing: _native.Listing | None = None
+    _loaded: int | None = None
+    _load: Load | None = None
+    _follower: Follower | None = None
+    #: The version that `finish_weight_update` loads, and its hold unless it was staged already.
+    _pending: tuple[int, reshard.Held | None] | None = None
 
     def init_transfer_engine(self, init_info: InitInfo) -> None:
-        self.shutdown()
-        self._session = reshard.connect(init_info.url), init_info
+        # This comes first, since what follows may fail on one rank alone.
+        names = dict(sorted(of_all_ranks((dist.get_rank(), f"{socket.gethostname()}:{os.getpid()}"))))
+        if self._session is not None and self._session[1] == init_info:
+            store = self._session[0]
+        else:
+            store = reshard.connect(init_info.url)
+            rank = list(names).index(dist.get_rank())
+            listing = store._listing(init_info.model, names[min(names)], rank, len(names))
+            self.shutdown()
+            self._listing = listing
+        self._session = store, replace(init_info, version=None)
+        # An update that was left open keeps its buffers until it is finished.
+        if init_info.version is not None and self._pending is None:
+            self._prepare(store.info(init_info.model, natural("version", init_info.version)))
+            self._release()
 
     def start_weight_update(self) -> None:
-        self._connected()
-        start_reload(self.model)
+        """It can't fail on one rank alone, so the ranks are always all in an update, or none is."""
+
+    def receive_weights(self, update_info: UpdateInfo) -> None:
+        self._release()
+        try:
+            self._receive(natural("version", update_info.version), update_info.model)
+        except BaseException as error:
+            self._release()
+            of_all_ranks(describe(error))
+            raise
+        outcomes: set[int | str] = set(of_all_ranks(update_info.version))
+        if len(outcomes) > 1:
+            self._release()
+            if failure := next((it for it in outcomes if isinstance(it, str)), None):
+                raise reshard.Unavailable(f"another rank failed, so all keep their weights: {failure}")
+            raise reshard.InvalidArgument(f"the ranks were given different versions: {sorted(outcomes)}")
 
     @torch.no_grad()
-    def receive_weights(self, update_info: UpdateInfo) -> None:
-        store, init = self._connected()
-        with store.hold(init.model, natural("version", update_info.version), timeout=init.timeout) as held:
-            try:
-                check_plannable(self.model)
-            except RuntimeError as reason:
-                logger.warning_once("reshard reads whole tensors on every rank: %s", str(reason))
-                self.model.load_weights(iter_weights(store, init.model, held.version, timeout=init.timeout))
-                return
-            if self._load is None or self._load.layout != held.info.layout:
-                self._drop_load()
-                self._load = _PlannedLoad(store, init.model, self.model, held.info)
-            self._load.run(held.version, init.timeout)
-
     def finish_weight_update(self) -> None:
-        finish_reload(self.model, self.model_config, self.device)
+        if self._pending is None or self._load is None:
+            if self.torn:
+                raise reshard.InvalidArgument("the last load failed halfway, so this update needs a version")
+            return
+        self._list(None)
+        try:
+            self._write(self._load, self._pending[1])
+            finish_reload(self.model, self.model_config, self.device)
+            self.torn, self._load.proven, self._loaded = False, True, self._pending[0]
+        finally:
+            self._list(None if self.torn else self._loaded)
+            self._release()
 
     def shutdown(self) -> None:
+        self._release()
         self._drop_load()
-        session, self._session = self._session, None
+        session, self._session, self._listing, self._loaded = self._session, None, None, None
         if session:
             session[0].close()
+
+    def progress(self, version: int) -> dict[str, str | bool | None]:
+        """The model that is planned for, and whether an update to this version would be shorter later."""
+        return {
+            "model": self._session[1].model if self._session and self._load else None,
+            "staging": self._follower is not None and self._follower.is_pulling(version),
+        }
 
     def _connected(self) -> tuple[reshard.Store, InitInfo]:
         if self._session is None:
             raise reshard.InvalidArgument("call init_weight_transfer_engine with the model's name first")
         return self._session
 
+    def _receive(self, version: int, model: str | None) -> None:
+        store, init = self._connected()
+        if model not in (None, init.model):
+            raise reshard.Conflict(f"the update is of model {model!r}, but this engine reads {init.model!r}")
+        staged = self._follower.freeze(version) if self._follower else None
+        load = self._load
+        if staged is not None and load is not None and load.fits(staged) and not load.streamed:
+            self._pending = version, None
+            return
+        deadline = Deadline(init.timeout, TRANSFER_TIMEOUT)
+        held = store.hold(init.model, version, timeout=deadline.left())
+        with contextlib.ExitStack() as unless_kept:
+            unless_kept.enter_context(held)
+            self._prepare(held.info)
+            if self._follower is not None:
+                self._follower.fetch(held.info, deadline)
+            self._pending = version, held
+            unless_kept.pop_all()
+
+    @torch.no_grad()
+    def _prepare(self, info: reshard.Info) -> None:
+        """Have a load and a follower for versions with these tensors."""
+        if self._load is not None and self._load.fits(info):
+            return
+        store, init = self._connected()
+        self._drop_load()
+        with set_current_vllm_config(self.vllm_config):
+            load = Load(self.model, self.device, info)
+        if load.shards:
+            self._follower = Follower(store._unlisted_reader(init.model, load.shards), info.version)
+        self._load = load
+
+    def _write(self, load: Load, held: reshard.Held | None) -> None:
+        # Only a load can show that these tensors are the model's, so the first is made to be taken back.
+        guarded = not load.proven and _reload.is_direct(self.model)
+        self.torn = self.torn or not guarded
+        with _reload.undone(self.model, only_on_failure=True) if guarded else contextlib.nullcontext():
+            start_reload(self.model)
+            # A version with streamed tensors is always held.
+            keep, timeout = load.streamed.__contains__, self._connected()[1].timeout
+            loaded = load.write(() if held is None else whole_tensors(held, keep, BATCH_BYTES, timeout))
+            if guarded:
+                _reload.check_complete(self.model, self.model_config, loaded)
+        self.torn = True
+
+    def _list(self, version: int | None) -> None:
+        if self._listing is not None:
+            self._listing.set(version)
+
+    def _release(self) -> None:
+        """Forget the pending version, and let the follower go on."""
+        pending, self._pending = self._pending, None
+        if pending and pending[1]:
+            pending[1].close()
+        if self._follower:
+            self._follower.thaw()
+
     def _drop_load(self) -> None:
-        load, self._load = self._load, None
-        if load:
-            load.subscriber.close()
+        follower, self._follower, self._load = self._follower, None, None
+        if follower:
+            follower.close()
+
+
+# vLLM imports this module only in workers that use this back end.
+extend_worker(Engine)

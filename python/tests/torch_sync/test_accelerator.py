@@ -13,6 +13,7 @@ from reshard.torch import CheckpointReader, CheckpointWriter, Part, Publisher, S
 
 from . import simulated_device
 from .ranks import noise, same_bits
+from .test_patching import step
 
 #: Keeps a stream busy for about half a second, so that a copy which doesn't wait for it goes wrong.
 BUSY_CYCLES = 1_000_000_000
@@ -73,6 +74,41 @@ def test_host_buffers_are_reused_and_device_memory_is_let_go(store, model, to_de
         assert same_bits(target["w"].cpu(), source["w"].bfloat16().cpu())
         if subscriber.version <= 2:
             assert [it.data_ptr() for it in buffers()] == [it.data_ptr() for it in first]
+
+
+def follow_changes(store, model: str, target: dict, to_device) -> None:
+    """Each version but the first must come as a patch, and give every bit."""
+    weights = {name: noise(it.shape, it.dtype, seed) for seed, (name, it) in enumerate(target.items())}
+    source = {name: to_device(it) for name, it in weights.items()}
+    with Publisher(store, model, source) as publisher, Subscriber(store, model, target) as subscriber:
+        for version in range(1, 6):
+            step(weights.values(), version)
+            source.update({name: to_device(it) for name, it in weights.items()})
+            before = {name: it.cpu().clone() for name, it in target.items()}
+            with subscriber.stage(publisher.publish().wait()) as staged:
+                assert all(same_bits(target[name].cpu(), it) for name, it in before.items())
+                if version > 3:
+                    target["device"].zero_()
+                staged.apply()
+            assert all(same_bits(target[name].cpu(), it) for name, it in weights.items())
+            share = subscriber.last_read.received_bytes / sum(it.nbytes for it in weights.values())
+            assert share >= 1 if version == 1 else share < 0.04
+
+
+@pytest.mark.parametrize("with_a_host_tensor", [False, True])
+def test_host_buffers_are_patched_whatever_is_written_on_the_device(
+    store, model, to_device, with_a_host_tensor
+):
+    target = {"device": to_device(torch.zeros(1024, 1024).bfloat16())}
+    if with_a_host_tensor:
+        target["host"] = torch.zeros(1024, 1024).bfloat16()
+    follow_changes(store, model, target, to_device)
+
+
+@pytest.mark.gpu
+def test_the_callers_own_pinned_tensors_are_patched(store, model):
+    zeros = torch.zeros(1024, 1024).bfloat16()
+    follow_changes(store, model, {"device": zeros.cuda(), "host": zeros.pin_memory()}, torch.Tensor.cuda)
 
 
 def test_two_staged_versions_share_the_host_buffers(store, model, to_device):

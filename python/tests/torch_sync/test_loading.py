@@ -35,6 +35,8 @@ def test_plain_layers_are_filled_in_place(store, model, kind):
     worker = traits.PLAIN[kind]()
     subscriber = Subscriber(store, model, worker)
     own = {it.data_ptr() for it in worker.state_dict().values()}
+    # Between calls the shards point at nothing.
+    subscriber._target.look()
     assert {shard.array.data_ptr() for shard in subscriber._target._open[1].shards} == own
 
 
@@ -235,3 +237,13 @@ def test_a_cancelled_fetch_changes_nothing_or_finishes(store, model):
     publish(store, model, trainer)
     asyncio.run(cancel(loading))
     assert subscriber.version == 1 and same_bits(worker(X), trainer(X))
+
+
+def test_a_subscriber_follows_a_pin_backwards(store, model):
+    worker, *trainers = (nn.Linear(traits.WIDTH, 2) for _ in range(3))
+    versions = [publish(store, model, it) for it in trainers]
+    subscriber, version = Subscriber(store, model, worker), 0
+    for pinned in reversed(versions):
+        store.pin(model, pinned, "prod", move=True)
+        version = subscriber.fetch("prod", changed_from=version)
+        assert version == pinned and same_bits(worker(X), trainers[versions.index(pinned)](X))

@@ -68,6 +68,10 @@ pub enum Event {
     Rot,
     /// A fault is about to hit a store that has just begun or finished a new base.
     Compacting,
+    /// A fault is about to hit a stager that has just sent bytes to another.
+    Relaying,
+    /// A client was paused just after it had begun to send or to pull a version.
+    Transferring,
     /// All that was harmed has two copies again.
     Repaired,
     /// A majority was forced. The survivor had every change that was made before this entry began. From then
@@ -151,6 +155,15 @@ pub enum Call {
     Unpinned(String),
     Removing(u64),
     Removed(u64),
+    /// The pin that moves is to go to this version, has gone there, or was refused.
+    Moving(u64),
+    Moved(u64),
+    Unmoved(u64),
+    Reverting(u64),
+    Reverted {
+        to: u64,
+        result: Result<u64>,
+    },
 }
 
 /// How a version reached a reader's arrays.
@@ -166,6 +179,10 @@ pub enum Way {
     Mended,
     /// As patches for the reader's mirror.
     Mirrored,
+    /// As patches for two readers that wrote the same memory at once.
+    Shared,
+    /// As patches, through calls with a short timeout.
+    Polled,
 }
 
 /// The version that a call resolved to. `get` doesn't tell its origin.
@@ -182,6 +199,8 @@ pub struct Origin {
     pub stamp: Option<Stamp>,
     pub publish: Publish,
     pub durability: Durability,
+    #[serde(default)]
+    pub is_revert: bool,
 }
 
 /// The kinds of fault.
@@ -207,6 +226,11 @@ pub enum FaultKind {
     KillReader,
     PauseReader,
     CutLink,
+    SlowDisk,
+    HangDisk,
+    HalfCpu,
+    Trickle,
+    PauseTransfer,
     // The kinds from here on are drills.
     BrokenLink,
     CutHolders,

@@ -71,24 +71,37 @@ pub struct Reached {
     /// Those whose base a survey found.
     pub compactions: u64,
     pub faults_in_compaction: u64,
+    pub faults_in_relay: u64,
+    pub pauses_in_transfer: u64,
     /// These count reads.
     pub patches: u64,
     pub patches_of_changed_arrays: u64,
     pub patches_of_mirrors: u64,
+    pub patches_of_shared_memory: u64,
+    pub patches_by_polling: u64,
     pub spills: u64,
+    pub reverts: u64,
+    /// The versions that readers got by waiting for a pin to move.
+    pub moves_followed: u64,
 }
 
 impl Reached {
-    fn counts(&self) -> [(&'static str, u64); 8] {
+    fn counts(&self) -> [(&'static str, u64); 14] {
         [
             ("deltas in one chain", self.longest_chain),
             ("chains across launches", self.chains_across_launches),
             ("compactions", self.compactions),
             ("faults in a compaction", self.faults_in_compaction),
+            ("faults on a relaying host", self.faults_in_relay),
+            ("pauses in a transfer", self.pauses_in_transfer),
             ("patches in place", self.patches),
             ("patches of changed arrays", self.patches_of_changed_arrays),
             ("patches of mirrors", self.patches_of_mirrors),
+            ("patches of shared memory", self.patches_of_shared_memory),
+            ("patches by polling", self.patches_by_polling),
             ("spills", self.spills),
+            ("reverts", self.reverts),
+            ("moves of a pin followed", self.moves_followed),
         ]
     }
 

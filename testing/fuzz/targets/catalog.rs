@@ -23,7 +23,7 @@ fn conversation(group: u64) -> Vec<u8> {
     let mut requests = Vec::new();
     for id in 1..=3 {
         let (peer, host) = (Peer { id: NodeId(id), address: format!("a:{id}") }, id.to_string());
-        let (inventory, cohorts) = (Some(Default::default()), [(Hash::of(&[]), None)].into());
+        let (inventory, readings) = (Some(Default::default()), [Default::default()].into());
         let staging = (PublishId { group, sequence: 0 }, 0, Default::default());
         let (usage, condition) =
             (Default::default(), Condition { stagings: vec![staging], ..Default::default() });
@@ -32,7 +32,8 @@ fn conversation(group: u64) -> Vec<u8> {
             host,
             store: true,
             inventory,
-            cohorts,
+            standing: Default::default(),
+            readings,
             revoked: 0,
             usage,
             condition,
@@ -59,7 +60,7 @@ fn conversation(group: u64) -> Vec<u8> {
         let closing = Closing::default();
         let extents = layout.extents_of(rank).map(|index| (index, placed)).collect();
         let publish = PublishId { group, sequence: 0 };
-        requests.push(Request::Attend { group, rank, stores: Hash::of(&[]) });
+        requests.push(Request::Attend { group, rank, stores: Hash::of(&[]), own_store: None });
         requests.push(Request::Align { publish, rank, step: 1 });
         requests.push(Request::Receipt(Receipt { publish, rank, extents, closing: Some(closing) }));
     }
@@ -106,7 +107,7 @@ libfuzzer_sys::fuzz_target!(init: seed([conversation(0), conversation(1)]), |dat
     while let Ok(((pause, request), after)) = postcard::take_from_bytes::<(u8, Request)>(rest) {
         rest = after;
         clock.now += Duration::from_millis(100) * pause.into();
-        let mut events = VecDeque::from([Event::Request(Call(rest.len() as u64), request), Event::Tick]);
+        let mut events = VecDeque::from([Event::Request(Call(rest.len() as u64), request, reshard_base::Scope::ALL), Event::Tick]);
         for count in 0.. {
             assert!(count < MAX_EVENTS, "the leader doesn't come to rest");
             let Some(event) = events.pop_front() else { break };

@@ -4,20 +4,31 @@
 
 use std::sync::LazyLock;
 
-use reshard_fuzz::{LAYOUT, demand, seed};
-use reshard_plan::{Cutter, Delta, Destinations, PatchPlan, Plan, changes};
+use reshard_fuzz::seed;
+use reshard_plan::{
+    Cutter, DType, Declaration, Delta, Demand, Destinations, Layout, PatchPlan, Plan, Shard, changes,
+};
 
 const OLD_BYTE: u8 = 0x80;
 
-static PLAN: LazyLock<Plan> = LazyLock::new(|| Plan::new(&LAYOUT, &demand()));
+/// Some columns of a matrix of each width. A piece has enough lanes for its marks to get a ladder.
+fn columns(start: u64, count: u64) -> [Shard; 3] {
+    [DType::F32, DType::BF16, DType::U8]
+        .map(|it| Shard::part(it.to_string(), it, &[16, 100], &[0, start], &[16, count]))
+}
+
+static LAYOUT: LazyLock<Layout> = LazyLock::new(|| {
+    Layout::seal_with_extent_bytes(&[Declaration::new(&columns(0, 100), &[], 1).unwrap()], 4096).unwrap()
+});
+static PLAN: LazyLock<Plan> = LazyLock::new(|| Plan::new(&LAYOUT, &Demand::of(&columns(3, 77)).unwrap()));
 static PATCHING: LazyLock<PatchPlan> = LazyLock::new(|| PatchPlan::in_mirror(&LAYOUT, &PLAN));
 
-/// A piece's number, and then a true cut for it.
-fn example(piece: usize) -> Vec<u8> {
+/// A piece's number, and then a true cut for it, in which one byte in `period` changes.
+fn example(piece: usize, period: usize) -> Vec<u8> {
     let extent = PATCHING.extents()[piece];
     let old = vec![OLD_BYTE; LAYOUT.extent(extent).len as usize];
     let mut new = old.clone();
-    new.iter_mut().step_by(17).for_each(|byte| *byte += 1);
+    new.iter_mut().step_by(period).for_each(|byte| *byte += 1);
     let (mut cutter, mut input) = (Cutter::default(), vec![piece as u8]);
     cutter
         .load(&Delta::parse(&changes::encode(&LAYOUT.lanes(extent), &old, &new).unwrap()).unwrap())
@@ -26,7 +37,12 @@ fn example(piece: usize) -> Vec<u8> {
     input
 }
 
-libfuzzer_sys::fuzz_target!(init: seed((0..PATCHING.extents().len()).map(example)), |data: &[u8]| {
+/// These periods give lists, a layer, a layer with a list, and several layers.
+fn examples() -> impl Iterator<Item = Vec<u8>> {
+    (0..PATCHING.extents().len()).flat_map(|piece| [201, 20, 17, 3].map(|period| example(piece, period)))
+}
+
+libfuzzer_sys::fuzz_target!(init: seed(examples()), |data: &[u8]| {
     let Some((&piece, cut)) = data.split_first() else { return };
     let piece = usize::from(piece) % PATCHING.extents().len();
     // A fuzzer can't guess the sum, so cuts that have only a wrong one are patched too.

@@ -4,10 +4,10 @@
 
 use reshard_base::{Hash, NodeId, decode, encode};
 use reshard_fuzz::{LAYOUT, check_plan, demand, seed};
-use reshard_plan::Plan;
+use reshard_plan::{Plan, Profile};
 use reshard_proto::{
-    ExtentId, Seal, Selector,
-    message::{DataRequest, DataResponse, ParcelName},
+    ExtentId, Located, Seal, Selector,
+    message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, ParcelName, Tier},
 };
 
 fn requests() -> [DataRequest; 5] {
@@ -20,22 +20,42 @@ fn requests() -> [DataRequest; 5] {
             durability: Default::default(),
             base: None,
             turn: Default::default(),
+            insists: false,
         },
-        DataRequest::Cut { id, name, gather: Plan::new(&LAYOUT, &demand()).gather(0) },
+        DataRequest::Ask(Ask {
+            tier: Tier::Store,
+            is_optional: false,
+            goal: Goal { model: "m".into(), layout: hash, publish: id.publish, base: None },
+            orders: vec![Order {
+                extent: Located { index: 0, digest: hash, holders: Default::default(), is_delta: false }
+                    .into(),
+                form: Form::Packed(name, Plan::new(&LAYOUT, &demand()).gather(0)),
+            }],
+        }),
         DataRequest::Answer(hash),
         DataRequest::Register { model: "m".into(), view: demand() },
-        DataRequest::Hold { model: "m".into(), selector: Selector::Pin("p".into()), basis: None },
+        DataRequest::Hold { model: "m".into(), selector: Selector::Pin("p".into()), waiter: None },
     ]
 }
 
 libfuzzer_sys::fuzz_target!(init: seed(requests().iter().map(encode)), |data: &[u8]| {
-    _ = decode::<reshard_base::Result<DataResponse>>(data, "an answer");
+    if let Ok(Ok(DataResponse::Parcel { head: Head::Patches(head), .. })) =
+        decode::<reshard_base::Result<DataResponse>>(data, "an answer")
+    {
+        let hash = Hash::default();
+        _ = head.split(ParcelName { digest: hash, demand: hash, order: hash, index: 0 }, None, &data.to_vec().into());
+    }
+    _ = Profile::decode(data, &LAYOUT);
     let Ok(request) = decode::<DataRequest>(data, "a request") else { return };
     let again: DataRequest = decode(&encode(&request), "a request").unwrap();
     assert_eq!(encode(&again), encode(&request));
     match request {
         DataRequest::Put { seal, .. } => _ = (seal.digest(), seal.matches(0, data)),
-        DataRequest::Cut { gather, .. } => _ = gather.check(1 << 20),
+        DataRequest::Ask(ask) => ask.orders.iter().for_each(|order| match &order.form {
+            Form::Uncut => {}
+            Form::Packed(_, gather) => _ = gather.check(1 << 20),
+            Form::Patches(_, stencils) => stencils.iter().for_each(|stencil| _ = stencil.check(1 << 20)),
+        }),
         DataRequest::Register { view, .. } => check_plan(&LAYOUT, &view),
         _ => {}
     }

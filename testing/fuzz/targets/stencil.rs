@@ -18,16 +18,17 @@ const RUN_BYTES: usize = 100_000;
 /// A stencil's fields: for each width, each piece's offset, run, and counts with strides, innermost first.
 type Fields = [Vec<(u32, u32, Vec<(u32, u32)>)>; 3];
 
-static STATES: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
+/// The old state, and new ones whose changes are cut as a list and as layers.
+static STATES: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
     let noise = |at: u32| (at.wrapping_mul(2_654_435_761) >> 24) as u8;
     let state = |changed: u8| {
         (0..3 * RUN_BYTES as u32).map(move |at| noise(at) ^ u8::from(noise(at ^ at << 7) < changed))
     };
-    [state(0).collect(), state(6).collect()]
+    [0, 3, 45].map(|changed| state(changed).collect())
 });
-static DELTA: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    changes::encode(&Lanes::from_runs(WIDTHS.map(|width| (width, RUN_BYTES))), &STATES[0], &STATES[1])
-        .unwrap()
+static DELTAS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
+    let lanes = Lanes::from_runs(WIDTHS.map(|width| (width, RUN_BYTES)));
+    [1, 2].map(|state| changes::encode(&lanes, &STATES[0], &STATES[state]).unwrap())
 });
 
 fn example() -> Fields {
@@ -41,13 +42,13 @@ fn example() -> Fields {
 libfuzzer_sys::fuzz_target!(init: seed([encode(&example())]), |data: &[u8]| {
     let Ok(stencil) = decode::<Stencil>(data, "a stencil") else { return };
     let Ok(len) = stencil.check(3 * RUN_BYTES as u64) else { return };
-    let [old, new] = STATES.each_ref().map(|state| {
+    let [old, new, dense] = STATES.each_ref().map(|state| {
         let mut packed = vec![0; len as usize];
         stencil.pack_window(state, 0, &mut packed);
         packed
     });
     let (mut cutter, mut cut, sum) = (Cutter::default(), Vec::new(), stencil.sum(&new) - stencil.sum(&old));
-    cutter.load(&Delta::parse(&DELTA).unwrap()).unwrap();
+    cutter.load(&Delta::parse(&DELTAS[0]).unwrap()).unwrap();
     if cutter.cut(&stencil, &mut cut).is_err() {
         return;
     }
@@ -67,4 +68,10 @@ libfuzzer_sys::fuzz_target!(init: seed([encode(&example())]), |data: &[u8]| {
     ListCodec::default().decode(&mut rest, lane, &mut found).unwrap();
     assert!(found == expected);
     assert_eq!(rest.try_into().map_or(0, u64::from_le_bytes), u64::from(sum));
+
+    // The layers' sum is the last field of their cut too.
+    let (sum, mut cut) = (u64::from(stencil.sum(&dense) - stencil.sum(&old)), Vec::new());
+    cutter.load(&Delta::parse(&DELTAS[1]).unwrap()).unwrap();
+    cutter.cut(&stencil, &mut cut).unwrap();
+    assert!(sum == 0 || cut.ends_with(&sum.to_le_bytes()));
 });

@@ -3,6 +3,8 @@
 //! Nobody lists the samples: they are made from the types' own `Deserialize`. So a variant or a field that is added,
 //! removed or moved, at any depth, changes the file.
 
+#![forbid(unsafe_code)]
+
 mod sampler;
 
 use std::{

@@ -38,11 +38,19 @@ const MIN_BURST_BYTES: f64 = 136.0 * 1024.0;
 /// Room for 32 flows with 2 MiB each in flight.
 const QUEUE_BYTES: u64 = 64 << 20;
 
+/// More than a veth pair carries. A bucket is given this rate, since removing it would drop what it has queued.
+const UNCAPPED_MBIT: f64 = 1e6;
+
 /// A network namespace.
 #[derive(Clone, Debug)]
 pub struct Namespace(Arc<File>);
 
 impl Namespace {
+    /// One that has no link to any other.
+    pub fn isolated() -> Result<Self> {
+        Self::create(false)
+    }
+
     fn create(forwards: bool) -> Result<Self> {
         let create = move || {
             // SAFETY: only unsharing the descriptor table is unsafe, and this unshares the network alone.
@@ -153,6 +161,11 @@ impl Fabric {
     pub fn throttle(&self, host: usize, share: f64) -> Result<()> {
         let mbit = self.link_mbit.ok_or_else(|| Error::invalid("only a capped link can be slowed"))?;
         self.cap(host..host + 1, mbit * share)
+    }
+
+    /// Caps the link of a host at `mbit` both ways, or gives it the fabric's own rate again.
+    pub fn limit(&self, host: usize, mbit: Option<f64>) -> Result<()> {
+        self.cap(host..host + 1, mbit.or(self.link_mbit).unwrap_or(UNCAPPED_MBIT))
     }
 
     fn cap(&self, hosts: std::ops::Range<usize>, mbit: f64) -> Result<()> {

@@ -5,14 +5,17 @@
 //! Dropping the cluster, or the death of this process, ends every node and removes every folder and
 //! namespace.
 
+mod brake;
 mod fabric;
 mod network;
 mod probe;
 mod process;
 mod scratch;
+mod signals;
 mod skip;
 
 use std::{
+    collections::BTreeMap,
     env,
     ffi::OsString,
     fs::{self, File},
@@ -23,6 +26,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub use brake::{Brake, DiskPace};
 pub use fabric::{Fabric, Namespace};
 use network::Addresses;
 pub use network::{Machine, Network};
@@ -36,6 +40,7 @@ use reshard_net::{Address, Role};
 use rustix::process::Signal;
 pub use scratch::Scratch;
 pub use scratch::{default_parent, is_in_memory};
+pub use signals::Signals;
 pub use skip::skip;
 use tokio::time::sleep;
 
@@ -89,6 +94,8 @@ pub struct ClusterSpec {
     pub keep: bool,
     /// More arguments for every `reshard node`.
     pub node_args: Vec<OsString>,
+    /// The hosts on which [`Cluster::pace_disk`] works. Each of their calls on a file takes some microseconds longer.
+    pub braked_hosts: Vec<usize>,
 }
 
 /// This machine's hosts of a cluster. A fault that is already in place, or already undone, is not an error.
@@ -102,6 +109,7 @@ pub struct Cluster {
     roles: Mutex<Vec<Option<Roles>>>,
     /// For each host, its node while that is meant to be running or paused.
     nodes: Mutex<Vec<Option<Process>>>,
+    brakes: BTreeMap<usize, Brake>,
     probe: Probe,
     fabric: Option<Fabric>,
     folder: Scratch,
@@ -127,7 +135,9 @@ impl Cluster {
         };
         let folder = Scratch::new(&spec.parent.clone().unwrap_or_else(default_parent), spec.keep)?;
         fs::create_dir(folder.path().join("logs"))?;
+        let braked = spec.braked_hosts.iter().copied().filter(|&host| spec.network.is_local(host));
         Ok(Self {
+            brakes: braked.map(|host| Ok((host, Brake::new()?))).collect::<Result<_>>()?,
             addresses: spec.network.addresses(spec.hosts.len())?,
             url: OnceLock::new(),
             listed: Mutex::default(),
@@ -297,6 +307,11 @@ impl Cluster {
         self.nodes.lock()[host].as_ref().map(Process::usage).unwrap_or_default()
     }
 
+    /// The id of a node's present process.
+    pub fn pid(&self, host: usize) -> Option<u32> {
+        self.nodes.lock()[host].as_ref().map(Process::id)
+    }
+
     /// Starts a node, on whatever its folder holds.
     pub fn start(&self, host: usize) -> Result<()> {
         let (name, mut nodes) = (&self.spec.hosts[host].name, self.nodes.lock());
@@ -315,7 +330,11 @@ impl Cluster {
             .args(roles.store.then_some("--store"))
             .args(&self.spec.node_args);
         command.stdin(Stdio::null()).stdout(File::options().create(true).append(true).open(&log)?);
-        nodes[host] = Some(Process::spawn(format!("the node on {name}"), command, &log)?);
+        let name = format!("the node on {name}");
+        nodes[host] = Some(match self.brakes.get(&host) {
+            Some(brake) => Process::spawn_from(&brake.forker, name, command, &log)?,
+            None => Process::spawn(name, command, &log)?,
+        });
         Ok(())
     }
 
@@ -335,6 +354,12 @@ impl Cluster {
     pub fn kill(&self, host: usize) {
         let node = self.nodes.lock()[host].take();
         drop(node);
+    }
+
+    /// Kills a node for good: [`Cluster::wait_ready`] no longer waits for it.
+    pub fn retire(&self, host: usize) {
+        self.kill(host);
+        self.roles.lock()[host] = None;
     }
 
     /// Kills a node and empties its disk.
@@ -362,6 +387,17 @@ impl Cluster {
     /// Undoes [`Cluster::pause`].
     pub fn resume(&self, host: usize) {
         self.nodes.lock()[host].iter_mut().for_each(|node| node.signal(Signal::CONT));
+    }
+
+    /// Lets a node's present process run only half of the time, or undoes that.
+    pub fn starve(&self, host: usize, is_starved: bool) {
+        self.nodes.lock()[host].iter().for_each(|node| node.signals().starve(is_starved));
+    }
+
+    /// Sets how a node's disk answers, also after a restart. It must be among [`ClusterSpec::braked_hosts`].
+    pub fn pace_disk(&self, host: usize, pace: DiskPace) -> Result<()> {
+        let brake = self.brakes.get(&host).map(|brake| brake.set(pace));
+        brake.ok_or_else(|| Error::invalid(format!("the disk of host {host} has no brake")))
     }
 
     /// Fails, with the end of its log, if a node has ended that nobody stopped.

@@ -13,8 +13,10 @@ use std::{
 };
 
 use reshard_base::{Context, Error, Result};
-use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
+use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
+
+use crate::Signals;
 
 const EXIT_POLL: Duration = Duration::from_millis(5);
 const LOG_TAIL_BYTES: u64 = 4096;
@@ -26,6 +28,7 @@ pub struct Process {
     name: String,
     log: PathBuf,
     child: Child,
+    signals: Signals,
 }
 
 /// What a process has used since it started.
@@ -43,7 +46,17 @@ pub struct Usage {
 
 impl Process {
     /// Starts `command`, with its standard error appended to `log`. Errors call it `name`.
-    pub fn spawn(name: String, mut command: Command, log: &Path) -> Result<Self> {
+    pub fn spawn(name: String, command: Command, log: &Path) -> Result<Self> {
+        static LASTING: LazyLock<Forker> = LazyLock::new(|| Forker::new(|| ()));
+        Self::spawn_from(&LASTING, name, command, log)
+    }
+
+    pub(crate) fn spawn_from(
+        forker: &Forker,
+        name: String,
+        mut command: Command,
+        log: &Path,
+    ) -> Result<Self> {
         let file = File::options().create(true).append(true).open(log);
         command.stderr(file.context(|| format!("cannot open the log {log:?}"))?);
         // In a group of its own, it doesn't see Ctrl-C and is not reported as having crashed.
@@ -56,9 +69,8 @@ impl Process {
         // SAFETY: between fork and exec the closure makes two system calls, and neither allocates nor locks.
         unsafe { command.pre_exec(die_with_parent) };
         let program = command.get_program().to_owned();
-        let child =
-            spawn_from_lasting_thread(command).context(|| format!("cannot run {program:?} as {name}"))?;
-        Ok(Self { name, log: log.to_owned(), child })
+        let child = forker.spawn(command).context(|| format!("cannot run {program:?} as {name}"))?;
+        Ok(Self { name, log: log.to_owned(), signals: Signals::new(&child), child })
     }
 
     /// The process's id.
@@ -73,7 +85,7 @@ impl Process {
 
     /// How the process ended, if it has.
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
-        self.child.try_wait().ok().flatten()
+        self.signals.reap(|| self.child.try_wait().ok().flatten())
     }
 
     /// Waits until the process ends.
@@ -88,10 +100,12 @@ impl Process {
 
     /// Sends a signal, unless the process has ended.
     pub fn signal(&mut self, signal: Signal) {
-        // Once it has been waited for, its id may belong to another process. Until then this can't fail.
-        if self.exit_status().is_none() {
-            let _ = kill_process(Pid::from_child(&self.child), signal);
-        }
+        self.signals.send(signal);
+    }
+
+    /// The means to pause or starve it from elsewhere.
+    pub fn signals(&self) -> Signals {
+        self.signals.clone()
     }
 
     /// What the process has used; nothing once it has ended.
@@ -124,24 +138,31 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.signal(Signal::KILL);
-        let _ = self.child.wait();
+        self.signals.reap(|| self.child.wait().ok());
     }
 }
 
-/// The kernel sends the death signal when the *thread* that forked ends, so all forks are made on one that
-/// never does.
-fn spawn_from_lasting_thread(command: Command) -> io::Result<Child> {
-    type Request = (Command, mpsc::SyncSender<io::Result<Child>>);
-    static REQUESTS: LazyLock<mpsc::SyncSender<Request>> = LazyLock::new(|| {
-        let (requests, incoming) = mpsc::sync_channel::<Request>(0);
+/// A thread that starts processes, which inherit what was done to it. The kernel sends the death signal when the
+/// *thread* that forked ends, so they are killed when this is dropped.
+pub(crate) struct Forker(mpsc::SyncSender<(Command, mpsc::SyncSender<io::Result<Child>>)>);
+
+impl Forker {
+    /// The thread runs `prepare` first.
+    pub fn new(prepare: impl FnOnce() + Send + 'static) -> Self {
+        let (requests, incoming) = mpsc::sync_channel(0);
+        let forker = Self(requests);
         thread::spawn(move || {
+            prepare();
             incoming.iter().for_each(|(mut command, reply)| drop(reply.send(command.spawn())))
         });
-        requests
-    });
-    let (reply, outcome) = mpsc::sync_channel(1);
-    REQUESTS.send((command, reply)).expect("the forking thread never ends");
-    outcome.recv().expect("the forking thread answers every request")
+        forker
+    }
+
+    fn spawn(&self, command: Command) -> io::Result<Child> {
+        let (reply, outcome) = mpsc::sync_channel(1);
+        self.0.send((command, reply)).expect("the forking thread lasts as long as its sender");
+        outcome.recv().expect("the forking thread answers every request")
+    }
 }
 
 /// A command that runs `program`, which is a path followed by its first arguments.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use reshard_base::NodeId;
-use reshard_store::{FileReader, Space};
+use reshard_store::{FileReader, Space, Stamp};
 use send_wrapper::SendWrapper;
 
 use crate::{
@@ -22,6 +22,10 @@ const DISK_BYTES: u64 = 1 << 40;
 const HEADER_BYTES: usize = 4096;
 /// How many of those are in use, at least.
 const HEADER_FIELDS_BYTES: usize = 24;
+/// The unit in which a disk loses bytes.
+const BLOCK_BYTES: usize = 4096;
+/// The end of a file's last whole block, which repeats its header.
+const SECOND_HEADER_BYTES: usize = 512;
 /// The chance that the machine fails during one write.
 const INTERRUPTION: f64 = 0.001;
 
@@ -34,6 +38,33 @@ struct File {
     is_name_synced: bool,
     /// The start of its header before a fault damaged that.
     sound_header: Option<Vec<u8>>,
+    /// Whether a fault has changed any of it since it was written.
+    is_harmed: bool,
+}
+
+/// Which files a fault may hit.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Any,
+    Wholes,
+    Deltas,
+}
+
+impl File {
+    fn is(&self, kind: Kind) -> bool {
+        let magic = self.synced.get(8..15);
+        self.cached == self.synced
+            && match kind {
+                Kind::Any => true,
+                Kind::Wholes => magic == Some(b"RSHDEXT"),
+                Kind::Deltas => magic == Some(b"RSHDDLT"),
+            }
+    }
+
+    fn harm(&mut self, change: impl FnOnce(&mut Vec<u8>)) {
+        change(Rc::make_mut(&mut self.synced));
+        (self.cached, self.is_harmed) = (self.synced.clone(), true);
+    }
 }
 
 /// All that a machine keeps.
@@ -63,6 +94,11 @@ impl Disk {
         let files =
             synced.map(|(path, file)| (path.clone(), File { cached: file.synced.clone(), ..file.clone() }));
         Self { files: files.collect(), ..Self::new(self.id) }
+    }
+
+    /// The synced files of several disks together.
+    pub fn pooled(disks: impl Iterator<Item = Self>) -> Self {
+        Self { files: disks.flat_map(|disk| disk.synced_part().files).collect(), ..Self::default() }
     }
 
     /// The synced part as it would be had no header been damaged, if any was.
@@ -98,29 +134,52 @@ impl Disk {
         }
     }
 
-    /// Flips a bit after the header in this share of the files.
-    pub fn damage_bodies(&mut self, share: f64) {
-        self.damage(share, |bytes| bytes.get_mut(HEADER_BYTES..));
-    }
-
-    /// Flips a bit in the header of this share of the files.
-    pub fn damage_headers(&mut self, share: f64) {
-        self.damage(share, |bytes| bytes.get_mut(..HEADER_FIELDS_BYTES));
-    }
-
-    fn damage(&mut self, share: f64, part: impl Fn(&mut [u8]) -> Option<&mut [u8]>) {
-        self.changes += 1;
-        for file in self.files.values_mut().filter(|file| file.cached == file.synced && chance(share)) {
-            let header = file.synced.get(..HEADER_FIELDS_BYTES).map(<[u8]>::to_vec);
-            if let Some(part) = part(&mut Rc::make_mut(&mut file.synced)[..]).filter(|part| !part.is_empty())
-            {
-                flip_a_bit(part);
-            }
-            if let Some(header) = header.filter(|header| !file.synced.starts_with(header)) {
-                file.sound_header.get_or_insert(header);
-            }
-            file.cached = file.synced.clone();
+    /// Flips a bit in every block after the header, which is more than parity can mend, in this share of the files.
+    pub fn damage_bodies(&mut self, kind: Kind, share: f64) {
+        for file in self.pick(kind, share) {
+            file.harm(|bytes| bytes.chunks_mut(BLOCK_BYTES).skip(1).for_each(flip_a_bit));
         }
+    }
+
+    /// Spoils one block after the header, in this share of the files that are still as they were written.
+    pub fn rot(&mut self, share: f64) {
+        for file in
+            self.pick(Kind::Any, share).filter(|file| !file.is_harmed && file.synced.len() > HEADER_BYTES)
+        {
+            file.harm(|bytes| {
+                let place = 1 + below(bytes.len().div_ceil(BLOCK_BYTES) - 1);
+                let block = bytes.chunks_mut(BLOCK_BYTES).nth(place).expect("it is below their number");
+                if chance(0.5) { flip_a_bit(block) } else { block.fill(0) }
+            });
+        }
+    }
+
+    /// Flips a bit in the header of this share of the files. Most that are otherwise sound lose its copy too.
+    pub fn damage_headers(&mut self, share: f64) {
+        for file in self.pick(Kind::Any, share).filter(|file| file.synced.len() > HEADER_BYTES) {
+            let loses_both = !file.is_harmed && chance(0.8);
+            file.sound_header.get_or_insert(file.synced[..HEADER_FIELDS_BYTES].to_vec());
+            file.harm(|bytes| {
+                flip_a_bit(&mut bytes[..HEADER_FIELDS_BYTES]);
+                let second = bytes.len() - bytes.len() % BLOCK_BYTES - SECOND_HEADER_BYTES;
+                loses_both.then(|| flip_a_bit(&mut bytes[second..][..HEADER_FIELDS_BYTES]));
+            });
+        }
+    }
+
+    /// Deletes or empties this share of the files.
+    pub fn lose_files(&mut self, kind: Kind, share: f64) {
+        self.pick(kind, share).for_each(|file| file.harm(Vec::clear));
+        self.files.retain(|_, file| !file.is_harmed || !file.synced.is_empty() || chance(0.5));
+        self.files
+            .values_mut()
+            .filter(|file| file.synced.is_empty())
+            .for_each(|file| file.sound_header = None);
+    }
+
+    fn pick(&mut self, kind: Kind, share: f64) -> impl Iterator<Item = &mut File> {
+        self.changes += 1;
+        self.files.values_mut().filter(move |file| file.is(kind) && chance(share))
     }
 
     fn file(&mut self, path: &Path) -> io::Result<&mut File> {
@@ -142,7 +201,7 @@ impl Disk {
             self.interrupted = Some(Box::new(midway));
         }
         let file = self.file(path)?;
-        (file.cached, file.sound_header) = (overlay(&file.cached, bytes), None);
+        (file.cached, file.sound_header, file.is_harmed) = (overlay(&file.cached, bytes), None, false);
         self.sync(path)?;
         if new {
             self.sync_names();
@@ -195,8 +254,9 @@ impl reshard_store::Disk for Mounted {
         Ok(Space { total_bytes: DISK_BYTES, free_bytes: if self.0.borrow().full { 0 } else { DISK_BYTES } })
     }
 
-    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 2]) -> io::Result<()> {
-        self.0.borrow_mut().write(path, new, &parts.concat())
+    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {
+        self.0.borrow_mut().write(path, new, &parts.concat())?;
+        self.stamp(path)
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -204,8 +264,13 @@ impl reshard_store::Disk for Mounted {
         Ok(())
     }
 
+    /// Only the store writes to its files, so their times tell it nothing.
+    fn stamp(&self, path: &Path) -> io::Result<Stamp> {
+        Ok(Stamp { len: self.0.borrow_mut().file(path)?.cached.len() as u64, inode: 0, modified_ns: 0 })
+    }
+
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
-        let bytes = self.0.borrow_mut().file(path)?.cached.clone();
+        let bytes = self.0.borrow().files.get(path).ok_or(ErrorKind::NotFound)?.cached.clone();
         Ok(Box::new(OpenFile { disk: self.clone(), path: path.into(), bytes }))
     }
 

@@ -7,8 +7,8 @@ use reshard_proto::Durability;
 use tokio::time::sleep;
 
 use crate::{
-    disk::Disk,
-    judge::{copies, saving},
+    disk::{Disk, Kind},
+    judge::{copies, deletion, saving},
     log, node,
     process::Process,
     reader,
@@ -30,7 +30,7 @@ pub async fn inject() {
             backups[store] = disk.borrow().clone();
         }
         let may_destroy = || saving::allow_loss(reckless);
-        match below(21) {
+        match below(24) {
             0..3 if !has_memory_copies(machine) || may_destroy() => crash(machine, chance(0.5)),
             3..5 => pause_machine(machine, chance(0.5), some_ms(duration_ms())),
             5..8 => partition(machine),
@@ -44,7 +44,12 @@ pub async fn inject() {
             17 if chance(0.5) => cut_all_power(),
             17 if may_destroy() => lose_headers(),
             18 => upset_reader(),
-            19.. => world.background.spawn(upset_leader()),
+            19 => rot(store),
+            20 if may_destroy() => lose_files(store),
+            21 if may_destroy() => {
+                split_chains(store, (store + 1 + below(world.store_count() - 1)) % world.store_count())
+            }
+            22.. => world.background.spawn(upset_leader()),
             _ => {}
         }
     }
@@ -92,6 +97,7 @@ fn stop(index: usize, loses_power: bool, aftermath: impl FnOnce(&mut Disk)) {
     let world = world();
     let machine = &world.machines[index];
     note("crash", (index, loses_power));
+    deletion::node_dies(index);
     saving::count_losses(index, || {
         machine.node.take().inspect(|node| node.process.kill());
         aftermath(&mut machine.disk.borrow_mut());
@@ -104,7 +110,7 @@ fn stop(index: usize, loses_power: bool, aftermath: impl FnOnce(&mut Disk)) {
     undo_later(move || node::start(index));
 }
 
-fn crash(index: usize, loses_power: bool) {
+pub fn crash(index: usize, loses_power: bool) {
     stop(index, loses_power, |_| {});
 }
 
@@ -121,8 +127,9 @@ pub fn maybe_crash_in_write(index: usize) {
     }
 }
 
-fn replace_disk(what: &'static str, index: usize, other: Disk) {
+pub fn replace_disk(what: &'static str, index: usize, other: Disk) {
     note(what, index);
+    saving::disk_goes(index);
     stop(index, true, |disk| {
         *disk = other;
         disk.full = false;
@@ -145,11 +152,38 @@ fn lose_headers() {
 
 fn damage(index: usize) {
     note("damage", index);
-    saving::count_losses(index, || world().machines[index].disk.borrow_mut().damage_bodies(0.3));
+    saving::count_silent_losses(index, || {
+        world().machines[index].disk.borrow_mut().damage_bodies(Kind::Any, 0.3)
+    });
+}
+
+/// One bad block in a file is no loss. It may come at any time, and excuses nothing.
+fn rot(index: usize) {
+    note("rot", index);
+    world().machines[index].disk.borrow_mut().rot(0.5);
+}
+
+fn lose_files(index: usize) {
+    note("files lost", index);
+    saving::count_losses(index, || world().machines[index].disk.borrow_mut().lose_files(Kind::Any, 0.3));
+}
+
+/// One store comes back from a loss of power without some deltas, and another with bad bases. Neither may have a whole
+/// chain then, but each has what the other lacks.
+pub fn split_chains(first: usize, second: usize) {
+    let world = world();
+    note("chains split", (first, second));
+    cut_all_power();
+    saving::count_losses(first, || world.machines[first].disk.borrow_mut().lose_files(Kind::Deltas, 0.4));
+    saving::count_losses(second, || {
+        world.machines[second].disk.borrow_mut().damage_bodies(Kind::Wholes, 1.0)
+    });
+    saving::note_split();
 }
 
 fn fill(index: usize) {
     note("disk full", index);
+    deletion::room_runs_short();
     world().machines[index].disk.borrow_mut().full = true;
     undo_later(move || world().machines[index].disk.borrow_mut().full = false);
 }

@@ -6,15 +6,18 @@
 //! | The node: its stager, store, heartbeat, catalog and leader | Raft's log and elections |
 //! | Connections: frames, keepalives, patience and pools | Links, disks, processes and the clock |
 //!
-//! A run is [`FAULTS_FOR`] of load and faults, then calm, in which the cluster must recover. Checkers that
-//! share no code with the catalog judge each [`Promise`] throughout.
+//! A run is [`FAULTS_FOR`] of load and faults, then calm, in which the cluster must recover, and then one
+//! drill of an operator's. Checkers that share no code with the catalog judge each [`Promise`] throughout.
 //!
 //! ```sh
 //! RESHARD_SIM_SEEDS=5000 cargo test --release -p reshard-sim -- --nocapture
 //! RESHARD_SIM_SEEDS=1 RESHARD_SIM_FIRST=17 RESHARD_SIM_TRACE=1 cargo test -p reshard-sim promise -- --nocapture
 //! ```
 
+#![forbid(unsafe_code)]
+
 mod disk;
+mod drills;
 mod faults;
 mod judge;
 mod link;
@@ -90,9 +93,11 @@ async fn story() {
     for model in tensor::MODELS {
         world.background.spawn(trainer::keep_launching(model));
         world.background.spawn(operator::manage(model));
+        world.background.spawn(operator::promote(model));
     }
     world.background.spawn(operator::drain_stores());
     _ = timeout(FAULTS_FOR, faults::inject()).await;
     faults::calm_down().await;
     judge::progress::check().await;
+    drills::run_one().await;
 }

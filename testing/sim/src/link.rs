@@ -20,6 +20,7 @@ use tokio::{
 use crate::{
     network::{self, MAX_DELAY_MS},
     process::Process,
+    tap::note_ask,
     world::{chance, mishap, note, sleep_ms, some_ms, world},
 };
 
@@ -130,9 +131,11 @@ impl Wire {
         if let Some(message) = bytes.get(HEADER_BYTES..payload_start).filter(|message| !message.is_empty()) {
             let tap = &self.owners[CLIENT].tap;
             match (side, self.lane) {
+                (CLIENT, Lane::Data) if self.owners[CLIENT].is_node && !self.is_unix => note_ask(message),
                 _ if self.owners[CLIENT].is_node => {}
                 (CLIENT, Lane::Catalog) => tap.calls_catalog(message),
-                (1, Lane::Data) if self.is_unix => tap.hears_node(message),
+                (1, Lane::Data) if self.is_unix => tap.hears_node(Rc::as_ptr(self).addr(), message),
+                (CLIENT, Lane::Data) if self.is_unix => tap.asks_node(Rc::as_ptr(self).addr(), message),
                 _ => {}
             }
             if side == CLIENT

@@ -39,7 +39,10 @@ pub fn start(index: usize) {
     let (process, id) = (Process::of_node(index), machine.disk.borrow().id);
     let session = process.session(Some((address(index), socket())));
     let store = matches!(machine.job, Job::Store).then(|| {
-        let (memory, disk) = (Budget::new("its memory", MEMORY_BYTES), Budget::new("its disk", u64::MAX));
+        let (memory, disk) = (
+            Budget::new("its memory", MEMORY_BYTES),
+            Budget::new("its disk", machine.disk_limit_bytes.get()),
+        );
         let store =
             Store::open_on(process.environment(), Mounted::new(machine.disk.clone()), id, memory, disk);
         store.expect("no damage keeps a store from starting")

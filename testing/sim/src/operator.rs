@@ -1,8 +1,14 @@
-//! Users who look at a model, pin, remove and configure, and an operator who drains stores.
+//! Users who look at a model, pin, revert, remove and configure, and an operator who drains stores.
 
-use reshard_base::{ErrorKind, Result};
+use std::pin::pin;
+
+use futures::future::select;
+use reshard_base::{
+    ErrorKind, Result,
+    timing::{HOLD_LEASE, HOLD_RENEWAL},
+};
 use reshard_proto::{
-    Durability,
+    Durability, Selector,
     catalog::Change,
     message::{CatalogRequest, CatalogResponse},
 };
@@ -11,8 +17,11 @@ use reshard_session::Session;
 use crate::{
     judge::{self, Question},
     process::Process,
-    world::{VOTERS, below, chance, note, random, sleep_ms, world},
+    world::{DEADLINE, VOTERS, below, chance, note, random, sleep_ms, until, world},
 };
+
+/// The pin that is moved, by users and by trainers, and that some workers follow.
+pub const SERVED: &str = "served";
 
 /// Every machine takes a turn at asking, so that some are always on the wrong side of a partition.
 pub async fn manage(model: &'static str) {
@@ -32,6 +41,27 @@ pub async fn manage(model: &'static str) {
         }
     };
     futures::join!(look, edit);
+}
+
+/// Moves a pin among the last versions and reverts to them, until the faults end.
+pub async fn promote(model: &'static str) {
+    let process = Process::new(below(world().machines.len()));
+    let promote = async {
+        let store = process.connect(false).await;
+        loop {
+            sleep_ms(0..4000).await;
+            let version = judge::order::newest_seen(model).saturating_sub(below(4) as u64);
+            if chance(0.5) {
+                _ = store.move_pin(model, version, SERVED, DEADLINE).await;
+                continue;
+            }
+            let question = judge::reverting::asked(model, version);
+            let answer = store.revert(model, Selector::Number(version), DEADLINE).await;
+            judge::reverting::answered(question, version, answer);
+        }
+    };
+    select(pin!(promote), pin!(until(100, || world().calm.get()))).await;
+    process.kill();
 }
 
 async fn look(session: &Session, model: &'static str) {
@@ -79,7 +109,22 @@ pub async fn drain_stores() {
     }
 }
 
-async fn change(session: &Session, change: Change) -> Result<CatalogResponse> {
+/// Gives up on a reader that has just been paused, as soon as its hold has fallen silent, and removes its version.
+pub async fn give_up_on_a_reader(model: &'static str, version: u64) {
+    tokio::time::sleep(HOLD_LEASE + HOLD_RENEWAL).await;
+    let session = Process::new(0).session(None);
+    release_silent(&session, model).await;
+    // Once the faults are over, the newest version must stay for every reader to reach.
+    if version < judge::order::newest_seen(model) || !world().calm.get() {
+        _ = change(&session, Change::Remove { model: model.into(), version: Some(version) }).await;
+    }
+}
+
+pub async fn release_silent(session: &Session, model: &str) {
+    _ = session.call(&CatalogRequest::ReleaseSilent { model: model.into() }).await;
+}
+
+pub async fn change(session: &Session, change: Change) -> Result<CatalogResponse> {
     note("change", &change);
     session.call(&CatalogRequest::Change { request: random(|random| random.u64(..)), change }).await
 }

@@ -182,6 +182,10 @@ impl reshard_session::Process for Surroundings {
         None
     }
 
+    fn name(&self) -> String {
+        format!("machine-{}", self.0.machine)
+    }
+
     fn host_id(&self) -> Result<String> {
         let world = world();
         let machine = world.machines.get(self.0.machine);

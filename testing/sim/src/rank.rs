@@ -6,7 +6,8 @@ use reshard_client::{Commit, Error, FOREVER, PublishOptions, Result, Sources, Wr
 use reshard_proto::PublishId;
 
 use crate::{
-    judge,
+    drills, judge,
+    operator::SERVED,
     process::Process,
     tensor::Content,
     trainer::Launch,
@@ -71,9 +72,13 @@ impl Rank<'_> {
             array.truncate(array.len() / 2);
         }
         // Only one rank gives `meta`, so that comparing it can't hide a mix of launches.
+        let may_pin = self.rank == 0 && self.launch.model != drills::MODEL;
+        let move_pin = may_pin && chance(0.1);
+        let kept = || (may_pin && chance(0.03)).then(|| format!("kept{}-{}", content.launch, content.step));
         let options = PublishOptions {
             meta: (self.rank == 0).then(|| content.meta()),
-            pin: (self.rank == 0 && chance(0.03)).then(|| format!("kept{}-{}", content.launch, content.step)),
+            pin: if move_pin { Some(SERVED.into()) } else { kept() },
+            move_pin,
             step: self.launch.gives_steps.then_some(content.step as i64),
             ..Default::default()
         };

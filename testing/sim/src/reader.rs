@@ -9,6 +9,7 @@ use crate::{
     faults,
     judge::{self, Question},
     network::flip_a_bit,
+    operator::{self, SERVED},
     process::Process,
     tensor::{Part, ROWS},
     world::{DEADLINE, Job, below, chance, mishap, note, random, sleep_ms, some_ms, world},
@@ -21,6 +22,8 @@ enum Habit {
     Follows,
     /// It reads or holds any version, of half of them.
     Browses,
+    /// It reads half of them whenever a pin has moved.
+    FollowsPin,
 }
 
 struct Worker {
@@ -43,15 +46,19 @@ impl Drop for Holding {
     }
 }
 
+/// Whether the machine's second worker follows a pin. One of the twins' does, and one of an owner's.
+pub fn follows_the_pin(machine: usize) -> bool {
+    matches!(machine.checked_sub(world().store_count()), Some(2 | 4))
+}
+
 /// Starts those of a machine's workers that aren't alive.
 pub fn start(machine: usize) {
     let world = world();
     let Job::Stager(model, columns) = world.machines[machine].job.clone() else { return };
     let half = columns.start..columns.start.midpoint(columns.end);
+    let second = if follows_the_pin(machine) { Habit::FollowsPin } else { Habit::Browses };
     let mut workers = world.machines[machine].workers.borrow_mut();
-    for (place, (habit, columns)) in
-        workers.iter_mut().zip([(Habit::Follows, columns), (Habit::Browses, half)])
-    {
+    for (place, (habit, columns)) in workers.iter_mut().zip([(Habit::Follows, columns), (second, half)]) {
         if place.as_ref().is_none_or(|process| process.has_ended()) {
             let process = place.insert(Process::new(machine));
             process.spawn(run(process.clone(), habit, model, Part { rows: 0..ROWS, columns }));
@@ -59,15 +66,32 @@ pub fn start(machine: usize) {
     }
 }
 
+/// Holds a version without a node, pauses its own process, and reads the version once that is let go on.
+pub async fn hold_through_a_pause(process: Rc<Process>, model: &'static str, version: u64) {
+    let mut worker = Worker::open(process.clone(), model, Part { rows: 0..ROWS, columns: 0..8 }, false).await;
+    let pause = async |worker: &Worker, _: &VersionInfo| {
+        worker.process.set_paused(true);
+        sleep_ms(1..2).await;
+    };
+    worker.hold_and_read(Selector::Number(version), pause).await;
+    process.kill();
+}
+
 async fn run(process: Rc<Process>, habit: Habit, model: &'static str, view: Part) {
-    let store = process.connect(true).await;
-    let reader = store.reader(model, view.shards(), DEADLINE).await.expect("a reader opens without its node");
-    let array = vec![0xA5; view.shards()[0].bytes() as usize];
-    let mut worker = Worker { process, model, view, store, reader, earlier: array.clone(), array };
-    let mut newest = 0;
+    let mut worker = Worker::open(process, model, view, true).await;
+    let mut last = 0;
     while !world().closing.get() {
         if habit == Habit::Follows {
-            newest = worker.read(Selector::After(newest)).await.unwrap_or(newest);
+            last = worker.read(Selector::After(last)).await.unwrap_or(last);
+            sleep_ms(1..100).await;
+            continue;
+        }
+        if habit == Habit::FollowsPin {
+            if let Some(read) = worker.read(Selector::Changed(SERVED.into(), last)).await {
+                note("pin followed", (worker.process.machine, read));
+                judge::progress::followed(worker.process.machine, read);
+                last = read;
+            }
             sleep_ms(1..100).await;
             continue;
         }
@@ -78,7 +102,7 @@ async fn run(process: Rc<Process>, habit: Habit, model: &'static str, view: Part
         if chance(0.6) {
             worker.read(selector).await
         } else {
-            worker.hold_and_read(selector).await
+            worker.hold_and_read(selector, Worker::lag).await
         };
     }
     // It exits without a goodbye, but only once its releases are on their way.
@@ -89,6 +113,19 @@ async fn run(process: Rc<Process>, habit: Habit, model: &'static str, view: Part
 }
 
 impl Worker {
+    async fn open(process: Rc<Process>, model: &'static str, view: Part, by_node: bool) -> Self {
+        let store = process.connect(by_node).await;
+        let reader = loop {
+            match store.reader(model, view.shards(), DEADLINE).await {
+                // Its machine was paused for longer than that.
+                Err(error) if error.kind == ErrorKind::Timeout => {}
+                opened => break opened.expect("a reader opens without its node"),
+            }
+        };
+        let array = vec![0xA5; view.shards()[0].bytes() as usize];
+        Self { process, model, view, store, reader, earlier: array.clone(), array }
+    }
+
     /// Gives the version, if it was read.
     async fn read(&mut self, selector: Selector) -> Option<u64> {
         let question = self.begin();
@@ -105,20 +142,24 @@ impl Worker {
         self.judge(holding, staged.version(), before, applied)
     }
 
-    /// Reads straight from the stores, some time after taking a hold.
-    async fn hold_and_read(&mut self, selector: Selector) -> Option<u64> {
+    /// Reads straight from the stores, with a `delay` after taking the hold.
+    async fn hold_and_read(
+        &mut self,
+        selector: Selector,
+        delay: impl AsyncFnOnce(&Self, &VersionInfo),
+    ) -> Option<u64> {
         let question = self.begin();
         let held = self.store.hold(self.model, selector.clone(), DEADLINE).await;
         let holding = self.held(question, &selector, held.as_ref().map(|held| held.version()))?;
         let held = held.ok()?;
-        self.lag(held.version()).await;
+        delay(self, held.version()).await;
         let (before, shards) = (self.array.clone(), self.view.shards());
         let read = held.read(&shards, &mut Destinations::contiguous([&mut self.array[..]]), DEADLINE).await;
         self.judge(holding, held.version(), before, read)
     }
 
     fn begin(&self) -> Question {
-        self.process.tap.hold.set(None);
+        self.process.tap.watch_call();
         Question::new(self.model)
     }
 
@@ -135,7 +176,7 @@ impl Worker {
             (Ok(version), _) => {
                 let hold = hold.expect("a version comes with a hold");
                 question.resolved(selector, Ok(version.number));
-                judge::deletion::hold_taken(hold, version);
+                judge::deletion::hold_taken(hold, version, self.process.machine);
                 return Some(Holding(hold));
             }
             (Err(error), _) if error.kind == ErrorKind::Timeout => {}
@@ -151,6 +192,9 @@ impl Worker {
             // A hold lapses far more often here than at a moment picked by the clock.
             if chance(0.3) {
                 faults::pause_machine(self.process.machine, true, some_ms(30_000..70_000));
+                if chance(0.4) {
+                    world().background.spawn(operator::give_up_on_a_reader(self.model, version.number));
+                }
             }
             sleep_ms(0..45_000).await;
         }

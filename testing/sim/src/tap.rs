@@ -5,19 +5,37 @@ use std::cell::Cell;
 use reshard_base::{Result, decode};
 use reshard_proto::{
     HoldId, PublishId,
-    message::{CatalogRequest, DataResponse},
+    message::{Ask, CatalogRequest, DataRequest, DataResponse, Tier},
 };
 use reshard_session::{CatalogCall, Errand};
+use tokio::task;
+
+use crate::world::note;
 
 #[derive(Default)]
 pub struct Tap {
-    /// The hold that the process last asked the catalog for, or was given by its node.
+    /// The hold that the watched call last asked the catalog for, or was given by its node.
     pub hold: Cell<Option<HoldId>>,
+    /// That call's task. What an earlier call has left running asks for holds too, from other tasks.
+    caller: Cell<Option<task::Id>>,
+    /// The link on which that call last asked its node for a hold.
+    link: Cell<Option<usize>>,
     /// The newest publish for which it has sent a receipt.
     pub publish: Cell<Option<PublishId>>,
 }
 
 impl Tap {
+    /// Watches the call that the current task is about to make.
+    pub fn watch_call(&self) {
+        self.hold.set(None);
+        self.link.set(None);
+        self.caller.set(Some(task::id()));
+    }
+
+    fn is_in_call(&self) -> bool {
+        self.caller.get().is_some() && self.caller.get() == task::try_id()
+    }
+
     pub fn calls_catalog(&self, message: &[u8]) {
         match decode::<CatalogCall>(message, "a call").expect("the catalog's lane has only calls").errand {
             Errand::Ask(request) => self.asks(&request),
@@ -33,16 +51,36 @@ impl Tap {
     fn asks(&self, request: &CatalogRequest) {
         match request {
             CatalogRequest::ByHash(request) => self.asks_encoded(request),
-            CatalogRequest::Resolve { hold, .. } => self.hold.set(Some(*hold)),
+            CatalogRequest::Resolve { hold, .. } if self.is_in_call() => self.hold.set(Some(*hold)),
             CatalogRequest::Receipt(receipt) => self.publish.update(|last| last.max(Some(receipt.publish))),
             _ => {}
         }
     }
 
-    pub fn hears_node(&self, message: &[u8]) {
-        if let Ok(Ok(DataResponse::Held { hold, .. })) = decode::<Result<DataResponse>>(message, "an answer")
+    pub fn asks_node(&self, link: usize, message: &[u8]) {
+        if self.is_in_call() && matches!(decode(message, "a request"), Ok(DataRequest::Hold { .. })) {
+            self.hold.set(None);
+            self.link.set(Some(link));
+        }
+    }
+
+    pub fn hears_node(&self, link: usize, message: &[u8]) {
+        if self.link.get() == Some(link)
+            && let Ok(Ok(DataResponse::Held { hold, .. })) =
+                decode::<Result<DataResponse>>(message, "an answer")
         {
             self.hold.set(Some(hold));
+            self.link.set(None);
         }
+    }
+}
+
+/// Counts the requests that reach owners, so that a run without any is noticed.
+pub fn note_ask(message: &[u8]) {
+    if let Ok(DataRequest::Ask(Ask { tier: Tier::Owner, goal, .. })) = decode(message, "a request") {
+        note(
+            if goal.base.is_some() { "owner asked for patches" } else { "owner asked for bytes" },
+            goal.publish,
+        );
     }
 }

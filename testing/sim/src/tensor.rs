@@ -9,9 +9,16 @@ pub const MODELS: [&str; 2] = ["policy", "critic"];
 pub const ROWS: u64 = 48;
 pub const COLUMNS: u64 = 64;
 const ELEMENTS: usize = (ROWS * COLUMNS) as usize;
-/// The kinds of launch: every how many steps all elements change, and how many do in each other step.
-const REGIMES: [(u64, usize); 4] =
-    [(5, ELEMENTS / 32), (5, ELEMENTS / 100), (50, ELEMENTS / 32), (50, ELEMENTS / 7)];
+/// The kinds of launch: every how many steps all elements are redrawn, how many change in each other step, and the most
+/// by which they usually do. Their deltas are lists, then masks, and in the last kind layers.
+const REGIMES: [(u64, usize, i16); 6] = [
+    (5, ELEMENTS / 32, 2),
+    (5, ELEMENTS / 100, 2),
+    (50, ELEMENTS / 32, 2),
+    (50, ELEMENTS / 7, 2),
+    (12, ELEMENTS, 2),
+    (12, ELEMENTS / 2, 900),
+];
 
 /// A box of the matrix.
 #[derive(Clone, Debug)]
@@ -36,6 +43,11 @@ pub struct Content {
 }
 
 impl Content {
+    /// A launch near this one, of the kind that is sparse for its first 50 steps.
+    pub fn sparse_launch(near: u64) -> u64 {
+        near.next_multiple_of(REGIMES.len() as u64) + 2
+    }
+
     pub fn meta(self) -> String {
         format!("[{},{}]", self.launch, self.step)
     }
@@ -46,12 +58,12 @@ impl Content {
     }
 
     pub fn bytes(self, part: &Part) -> Vec<u8> {
-        let (dense_every, changes_per_step) = REGIMES[self.launch as usize % REGIMES.len()];
+        let (dense_every, changes_per_step, most) = REGIMES[self.launch as usize % REGIMES.len()];
         let mut random = Rng::with_seed(self.launch.wrapping_add(self.step / dense_every));
         let mut matrix: Vec<u16> = (0..ELEMENTS).map(|_| random.u16(..)).collect();
         for _ in 0..(self.step % dense_every) as usize * changes_per_step {
             // As in training, most elements move to a neighbouring value.
-            let change = if random.u8(..8) == 0 { random.i16(..) } else { random.i16(-2..=2) };
+            let change = if random.u8(..8) == 0 { random.i16(..) } else { random.i16(-most..=most) };
             let element = &mut matrix[random.usize(..ELEMENTS)];
             *element = element.wrapping_add_signed(change);
         }

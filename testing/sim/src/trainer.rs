@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use crate::{
     process::Process,
     rank,
-    tensor::{COLUMNS, Part, ROWS},
+    tensor::{COLUMNS, Content, Part, ROWS},
     world::{below, chance, note, random, sleep_ms, some_ms, until, world},
 };
 
@@ -43,6 +43,13 @@ impl Launch {
             retries: chance(0.3),
             acknowledgements: Cell::new(0),
         })
+    }
+
+    /// A launch whose ranks split the rows, change few elements in each step, and never open again.
+    pub fn sparse(model: &'static str, world_size: u32, steps: u64) -> Rc<Self> {
+        let usual = Rc::into_inner(Self::new(model, None)).expect("it isn't shared yet");
+        let id = Content::sparse_launch(usual.id);
+        Rc::new(Self { id, world_size, steps, by_rows: true, recoveries: 0, ..usual })
     }
 
     pub fn part(&self, rank: u32) -> Part {

@@ -38,7 +38,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// The most looks for which a leader carries on without a quorum.
 const MAX_LOOKS_UNAWARE: usize = 20;
 /// Small, so that a rank has several.
-const EXTENT_BYTES: usize = 1024;
+pub const EXTENT_BYTES: usize = 1024;
 
 pub struct Voter {
     pub process: Rc<Process>,
@@ -147,7 +147,7 @@ impl Consensus for Seat {
     }
 
     fn decide(&self, leader: &mut Leader, clock: Clock, event: Event) -> Vec<Action> {
-        if let Event::Request(call, request) = &event {
+        if let Event::Request(call, request, _) = &event {
             self.0.hears(*call, request);
         }
         let actions = leader.handle(clock, &self.0.replica.borrow().catalog, event);

@@ -52,6 +52,8 @@ pub struct Machine {
     pub host: String,
     pub job: Job,
     pub disk: Rc<RefCell<Disk>>,
+    /// The `--disk` of its node's next start.
+    pub disk_limit_bytes: Cell<u64>,
     /// `None` while it is down.
     pub node: RefCell<Option<Rc<Node>>>,
     /// The processes of its readers.
@@ -88,13 +90,16 @@ impl World {
         let stores = random.usize(VOTERS..=6);
         // Two stores on one host must never hold both copies.
         let hosts = stores - usize::from(stores > VOTERS && random.bool());
-        let views = [(MODELS[0], 8..40), (MODELS[0], 8..40), (MODELS[0], 8..40), (MODELS[1], 0..64)];
-        let stagers = views.into_iter().map(|(model, columns)| Job::Stager(model, columns));
+        // Three hosts are twins. Two others want more, so that they own extents for the rest.
+        let views = [8..40, 8..40, 8..40, 0..64, 4..64].map(|columns| (MODELS[0], columns));
+        let views = views.into_iter().chain([(MODELS[1], 0..64)]);
+        let stagers = views.map(|(model, columns)| Job::Stager(model, columns));
         let jobs = std::iter::repeat_n(Job::Store, stores).chain(stagers);
         let machines = jobs.enumerate().map(|(index, job)| Machine {
             host: format!("host{}", if index < stores { index % hosts } else { index }),
             job,
             disk: Rc::new(RefCell::new(Disk::new(NodeId(random.u64(..))))),
+            disk_limit_bytes: Cell::new(u64::MAX),
             workers: RefCell::default(),
             node: RefCell::default(),
         });

@@ -1,10 +1,11 @@
 //! `reshard ls`.
 
 use reshard_base::{Error, Result};
-use reshard_proto::ModelSummary;
+use reshard_client::Store;
+use reshard_proto::{ModelSummary, message::Subject};
 use serde_json::{Value, json};
 
-use super::version_json;
+use super::{footprint_cells, version_json};
 use crate::{client::Client, output};
 
 #[derive(clap::Args)]
@@ -16,10 +17,11 @@ pub struct LsArgs {
 }
 
 pub async fn ls(args: LsArgs) -> Result<()> {
-    let models = args.client.connect().await?.models(args.client.timeout()).await?;
+    let store = args.client.connect().await?;
+    let models = store.models(args.client.timeout()).await?;
     match args.model {
         Some(name) => {
-            let model = find_model(models, &name)?;
+            let model = find_model(&store, models, &name)?;
             args.client.format.print(model_json(&model), || versions_table(&model))
         }
         None => args
@@ -29,7 +31,9 @@ pub async fn ls(args: LsArgs) -> Result<()> {
     }
 }
 
-pub fn find_model(models: Vec<ModelSummary>, name: &str) -> Result<ModelSummary> {
+pub fn find_model(store: &Store, models: Vec<ModelSummary>, name: &str) -> Result<ModelSummary> {
+    // The list leaves out the models that the credential isn't for, whether or not they exist.
+    Subject::Model(name.to_owned()).check_alone(store.url().scope())?;
     let model = models.into_iter().find(|model| model.name == name);
     model.ok_or_else(|| Error::not_found(format!("there is no model {name:?}; `reshard ls` lists them")))
 }
@@ -62,14 +66,17 @@ fn models_table(models: &[ModelSummary]) -> String {
 
 fn versions_table(model: &ModelSummary) -> String {
     let rows = model.versions.iter().map(|version| {
+        let [changed, stored] = footprint_cells(version.footprint);
         [
             version.number.to_string(),
             output::time(version.time_ms),
             output::size(version.bytes),
+            changed,
+            stored,
             version.durability.to_string(),
             version.run.clone(),
             output::list(&version.pins),
         ]
     });
-    output::headed(["VERSION", "COMMITTED", "SIZE", "DURABILITY", "RUN", "PINS"], rows)
+    output::headed(["VERSION", "COMMITTED", "SIZE", "CHANGED", "STORED", "DURABILITY", "RUN", "PINS"], rows)
 }

@@ -1,11 +1,13 @@
-//! The commands that only look: `ls`, `show` and `status`.
+//! The commands that only look: `ls`, `readers`, `show` and `status`.
 
 mod ls;
+mod readers;
 mod show;
 mod status;
 
 pub use ls::{LsArgs, find_model, ls};
-use reshard_proto::VersionInfo;
+pub use readers::{ReadersArgs, readers};
+use reshard_proto::{Footprint, VersionInfo, percent};
 use serde_json::{Value, json};
 pub use show::{ShowArgs, show};
 pub use status::{StatusArgs, status};
@@ -18,9 +20,17 @@ fn version_json(version: &VersionInfo) -> Value {
         "time": crate::output::time(version.time_ms),
         "time_ms": version.time_ms,
         "bytes": version.bytes,
+        "changed_fraction": version.changed_fraction(),
+        "stored_bytes": version.stored_bytes(),
         "run": version.run,
         "pins": version.pins,
         "durability": version.durability,
         "layout": version.layout.to_string(),
     })
+}
+
+/// How much of a version has changed, and what one copy of it added to the disks.
+fn footprint_cells(footprint: Option<Footprint>) -> [String; 2] {
+    let changed = footprint.and_then(Footprint::changed_fraction).map(percent);
+    [changed, footprint.map(|it| crate::output::size(it.stored_bytes))].map(crate::output::list)
 }

@@ -1,7 +1,7 @@
 //! `reshard show`.
 
 use reshard_base::Result;
-use reshard_client::{Info, Selector};
+use reshard_client::{Info, Layout, Selector, TensorInfo};
 use reshard_proto::{ClusterStatus, HostReport, SyncReport};
 use serde::Serialize;
 use serde_json::{
@@ -9,16 +9,19 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 
-use super::version_json;
+use super::{footprint_cells, version_json};
 use crate::{
     client::{Client, VersionArg},
     output,
+    safetensors::file_in,
 };
 
 /// How many tensors the text lists without `--all`.
 const SHOWN_TENSORS: usize = 20;
 /// How many of the slowest hosts it lists.
 const SHOWN_HOSTS: usize = 5;
+/// How many of the model's last syncs it lists.
+const SHOWN_SYNCS: usize = 5;
 
 #[derive(clap::Args)]
 #[command(mut_arg("version", |arg| arg.help("A version's number or a pin's name [default: the latest]")))]
@@ -27,7 +30,7 @@ pub struct ShowArgs {
     model: String,
     #[command(flatten)]
     version: VersionArg,
-    /// List every tensor and more hosts, as --json does
+    /// List every tensor, and more hosts and syncs, as --json does
     #[arg(long)]
     all: bool,
     #[command(flatten)]
@@ -58,10 +61,14 @@ pub async fn show(args: ShowArgs) -> Result<()> {
     let (store, timeout) = (args.client.connect().await?, args.client.timeout());
     let selector = args.version.selector().unwrap_or(Selector::Latest);
     let info = store.info(&args.model, selector, timeout).await?;
-    let (status, sync) = tokio::try_join!(store.status(timeout), store.sync_report(&info.version, timeout))?;
+    let (status, sync, history) = tokio::try_join!(
+        store.status(timeout),
+        store.sync_report(&info.version, timeout),
+        store.sync_history(&args.model, timeout)
+    )?;
     let holders = holders(&info, &status);
 
-    let tensors = info.layout.tensors().map(|tensor| {
+    let tensors = weights(&info.layout).map(|tensor| {
         json!({ "name": tensor.name, "dtype": tensor.dtype.name(), "shape": tensor.shape, "alias_of": tensor.alias_of })
     });
     let mut json = version_json(&info.version);
@@ -70,14 +77,18 @@ pub async fn show(args: ShowArgs) -> Result<()> {
     json["extents"] = json!(info.layout.extent_count());
     json["stores"] = json!(holders);
     json["sync"] = json!(sync.as_ref().map(|sync| sync_json(sync, &status)));
+    json["history"] = history.iter().map(history_json).collect::<Value>();
     json["tensors"] = tensors.collect::<Value>();
+    json["files"] = json!(files(&info.layout));
     let meta = info.version.meta.as_ref().map(|text| {
         RawValue::from_string(text.clone()).unwrap_or_else(|_| to_raw_value(text).expect("it is a string"))
     });
     args.client.format.print(Shown { json, meta }, || {
-        let (hosts, tensors) = if args.all { (usize::MAX, usize::MAX) } else { (SHOWN_HOSTS, SHOWN_TENSORS) };
+        let [hosts, syncs, tensors] =
+            if args.all { [usize::MAX; 3] } else { [SHOWN_HOSTS, SHOWN_SYNCS, SHOWN_TENSORS] };
         let mut parts = vec![summary(&args.model, &info, sync.as_ref())];
         parts.extend(sync.filter(|sync| sync.host_count > 0).map(|sync| hosts_table(&sync, &status, hosts)));
+        parts.extend((history.len() > 1).then(|| history_table(&history, syncs)));
         parts.extend([holders_table(&holders), tensors_table(&info, tensors)]);
         parts.join("\n")
     })
@@ -111,7 +122,8 @@ fn holders(Info { layout, manifest, .. }: &Info, status: &ClusterStatus) -> Vec<
 }
 
 fn summary(model: &str, Info { version, layout, .. }: &Info, sync: Option<&SyncReport>) -> String {
-    let (tensors, ranks, extents) = (layout.tensor_count(), layout.world_size(), layout.extent_count());
+    let (tensors, ranks, extents) = (weights(layout).count(), layout.world_size(), layout.extent_count());
+    let [changed, stored] = footprint_cells(version.footprint);
     let fields = [
         ("model", model.to_owned()),
         ("version", version.number.to_string()),
@@ -120,7 +132,10 @@ fn summary(model: &str, Info { version, layout, .. }: &Info, sync: Option<&SyncR
         ("run", version.run.clone()),
         ("pins", output::list(&version.pins)),
         ("meta", output::list(&version.meta)),
+        ("files", output::list(files(layout))),
         ("size", format!("{}, twice, durability {}", output::size(version.bytes), version.durability)),
+        ("changed", changed),
+        ("stored", stored),
         (
             "layout",
             format!("{} (tensors: {tensors}, writer ranks: {ranks}, extents: {extents})", version.layout),
@@ -158,15 +173,41 @@ fn sync_json(sync: &SyncReport, status: &ClusterStatus) -> Value {
     json
 }
 
+fn history_json(sync: &SyncReport) -> Value {
+    json!({
+        "version": sync.version,
+        "changed_fraction": sync.footprint.and_then(|it| it.changed_fraction()),
+        "stored_bytes": sync.footprint.map(|it| it.stored_bytes),
+        "hosts": sync.host_count,
+        "received_bytes": sync.store_bytes.saturating_add(sync.relay_bytes),
+        "whole_hosts": sync.whole_hosts,
+    })
+}
+
+fn history_table(history: &[SyncReport], shown: usize) -> String {
+    let rows = history.iter().take(shown).map(|sync| {
+        let [changed, stored] = footprint_cells(sync.footprint);
+        let received = output::size(sync.store_bytes.saturating_add(sync.relay_bytes));
+        let whole = output::list(Some(sync.explain_whole_reads()).filter(|it| !it.is_empty()));
+        [sync.version.to_string(), changed, stored, sync.host_count.to_string(), received, whole]
+    });
+    output::headed(["LAST SYNCS", "CHANGED", "STORED", "HOSTS", "RECEIVED", "HOSTS THAT READ IT WHOLE"], rows)
+}
+
 fn hosts_table(sync: &SyncReport, status: &ClusterStatus, shown: usize) -> String {
-    let rows = sync.slowest.iter().take(shown).map(|HostReport { host, staging, .. }| {
+    let rows = sync.slowest.iter().take(shown).map(|HostReport { host, staging, whole_reason, .. }| {
         [
             host.clone(),
             seconds(staging.wait_ms),
             output::size(staging.needed_bytes),
             output::size(staging.store_bytes),
             output::size(staging.relay_bytes),
-            output::list(status.explain(staging)),
+            output::list(
+                status
+                    .explain(staging)
+                    .into_iter()
+                    .chain(whole_reason.as_ref().map(|it| format!("whole: {it}"))),
+            ),
         ]
     });
     output::headed(["SLOWEST HOST", "WAITED", "NEEDED", "FROM STORES", "FROM RELAYS", "NOTES"], rows)
@@ -186,13 +227,21 @@ fn holders_table(holders: &[Holder]) -> String {
     output::headed(["STORE", "ADDRESS", "HOST", "STATE", "EXTENTS", "SIZE"], rows)
 }
 
+fn weights(layout: &Layout) -> impl Iterator<Item = TensorInfo<'_>> {
+    layout.tensors().filter(|tensor| file_in(tensor.name).is_none())
+}
+
+fn files(layout: &Layout) -> Vec<&str> {
+    layout.tensors().filter_map(|tensor| file_in(tensor.name)).collect()
+}
+
 fn tensors_table(info: &Info, shown: usize) -> String {
-    let rows = info.layout.tensors().take(shown).map(|tensor| {
+    let rows = weights(&info.layout).take(shown).map(|tensor| {
         let alias = tensor.alias_of.map(|target| format!(", alias of {target}")).unwrap_or_default();
         [tensor.name.to_owned(), tensor.dtype.to_string(), format!("{:?}{alias}", tensor.shape)]
     });
     let table = output::headed(["TENSOR", "DTYPE", "SHAPE"], rows);
-    match info.layout.tensor_count().saturating_sub(shown) {
+    match weights(&info.layout).count().saturating_sub(shown) {
         0 => table,
         more => format!("{table}and {more} more, which --all lists\n"),
     }

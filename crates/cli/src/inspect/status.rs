@@ -1,7 +1,7 @@
 //! `reshard status`.
 
 use reshard_base::{Error, NodeId, Result};
-use reshard_proto::{ClusterStatus, list_ranks};
+use reshard_proto::{ClusterStatus, limits::MAX_CATALOG_BYTES, list_ranks};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -54,8 +54,18 @@ fn summary(status: &ClusterStatus, health: &str, problems: &[String]) -> String 
     let mut fields = vec![("health", health.to_owned())];
     fields.extend(problems.iter().map(|problem| ("problem", problem.clone())));
     fields.push(("catalog", format!("{} voters, led by {}", status.voters.len(), output::list(leader))));
+    // A credential for some models isn't told the size.
+    if status.catalog_bytes > 0 {
+        fields.push((
+            "its size",
+            format!("{} of {}", output::size(status.catalog_bytes), output::size(MAX_CATALOG_BYTES)),
+        ));
+    }
     fields.push(("extents", format!("{two} with two copies, {one} with one, {none} with none")));
     fields.push(("repair", format!("{} copies under way", status.repairs_running)));
+    if status.copies_moving > 0 {
+        fields.push(("levelling", format!("{} copies to move or to free", status.copies_moving)));
+    }
     if !status.revoked.is_empty() {
         fields.push(("revoked", output::list(status.revoked.iter().copied().map(output::id))));
     }
@@ -101,9 +111,11 @@ fn groups_table(status: &ClusterStatus) -> String {
 
 fn holds_table(status: &ClusterStatus) -> String {
     let rows = status.holds.iter().map(|hold| {
-        [hold.model.clone(), hold.version.to_string(), hold.holds.to_string(), hold.without_node.to_string()]
+        let [version, holds, without_node, silent] =
+            [hold.version, hold.holds, hold.without_node, hold.silent].map(|number| number.to_string());
+        [hold.model.clone(), version, holds, without_node, silent]
     });
-    output::headed(["HELD MODEL", "VERSION", "HOLDS", "WITHOUT A NODE"], rows)
+    output::headed(["HELD MODEL", "VERSION", "HOLDS", "WITHOUT A NODE", "SILENT"], rows)
 }
 
 fn whole_table(status: &ClusterStatus) -> String {

@@ -10,9 +10,10 @@ use memmap2::{Advice, Mmap};
 use reshard_base::{Context, Error, Result};
 
 use super::{
+    extras::{Extras, file_in},
     header::{Entry, Header, Metadata},
     index::Index,
-    source::{INDEX_FILE, Source, WHOLE_FILE},
+    source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, INDEX_FILE, Source, WHOLE_FILE},
 };
 use crate::files::{is_at, path_error};
 
@@ -21,6 +22,8 @@ pub struct Checkpoint {
     parts: Vec<Part>,
     /// Each tensor's place in `parts`.
     homes: BTreeMap<String, usize>,
+    /// The other files of the folder, if a folder was named.
+    pub extras: Extras,
 }
 
 struct Part {
@@ -57,7 +60,8 @@ impl Checkpoint {
     pub fn open(path: &Path) -> Result<Self> {
         reshard_net::raise_file_limit();
         let source = Source::find(path)?;
-        let checkpoint = match &source {
+        let (extras, left_out) = if path.is_dir() { Extras::in_folder(path)? } else { Default::default() };
+        let mut checkpoint = match &source {
             Source::Files(paths) => Self::from_files(paths)?,
             Source::Indexed(index) => Self::from_index(index)?,
         };
@@ -66,11 +70,24 @@ impl Checkpoint {
             Source::find(path).is_ok_and(|now| now == source)
                 && checkpoint.parts.iter().all(Part::is_in_place)
         };
-        if source.has_several_files() && !is_unchanged() {
+        if (source.has_several_files() && !is_unchanged()) || !extras.config_is_in(path) {
             return Err(Error::conflict(format!("{path:?} changed while it was opened; import it again")));
         }
         if checkpoint.homes.is_empty() {
             return Err(Error::invalid(format!("{path:?} holds no tensor")));
+        }
+        if let Some(name) = checkpoint.homes.keys().find(|name| file_in(name).is_some()) {
+            return Err(Error::invalid(format!(
+                "{path:?} has tensor {name:?}, whose name is kept for files"
+            )));
+        }
+        checkpoint.extras = extras;
+        // An export takes this file to mean that the tensors are an adapter.
+        if source != Source::Files(vec![path.join(ADAPTER_FILE)]) {
+            checkpoint.extras.remove(ADAPTER_CONFIG_FILE);
+        }
+        if let Some(reason) = left_out.first() {
+            tracing::warn!("leaving out a file: {reason} (files like it: {})", left_out.len());
         }
         warn_of_unused_index(path, &source);
         Ok(checkpoint)
@@ -87,7 +104,7 @@ impl Checkpoint {
                 )));
             }
         }
-        Ok(Self { parts, homes })
+        Ok(Self { parts, homes, extras: Extras::default() })
     }
 
     /// transformers uses an index only as a list of files. It takes every tensor in them, listed or not, and
@@ -128,7 +145,7 @@ impl Checkpoint {
                 overruled.len()
             );
         }
-        Ok(Self { parts, homes })
+        Ok(Self { parts, homes, extras: Extras::default() })
     }
 
     /// Every tensor with its bytes, in the order of the files.

@@ -24,10 +24,11 @@ use serde_json::json;
 
 use super::{
     batches::{Batch, batches},
+    extras::{Extras, file_in},
     header::{Entry, Header, Metadata},
     index, meta,
     replace::Replacement,
-    source::FILE_SUFFIX,
+    source::{ADAPTER_CONFIG_FILE, FILE_SUFFIX},
 };
 use crate::{
     client::{Client, parse_selector},
@@ -68,9 +69,16 @@ pub async fn export(args: ExportArgs) -> Result<()> {
     let held = store.hold(&args.model, args.version.unwrap_or(Selector::Latest), timeout).await?;
     let (version, held) = (held.version().number, Arc::new(held));
 
-    let file_bytes = if one_file { u64::MAX } else { args.shard_size.unwrap_or(DEFAULT_SHARD_SIZE).as_u64() };
+    // PEFT reads no index, so an adapter is one file whatever its size.
+    let is_adapter = held.layout().tensors().any(|tensor| file_in(tensor.name) == Some(ADAPTER_CONFIG_FILE));
+    let file_bytes = if one_file || is_adapter {
+        u64::MAX
+    } else {
+        args.shard_size.unwrap_or(DEFAULT_SHARD_SIZE).as_u64()
+    };
     let headers = lay_out(held.layout(), &meta::for_export(held.version().meta.as_deref()), file_bytes);
-    let (tensors, bytes) = (held.layout().tensor_count(), headers.iter().map(Header::data_bytes).sum());
+    let tensors: usize = headers.iter().map(|header| header.entries.len()).sum();
+    let bytes = headers.iter().map(Header::data_bytes).sum();
     let export =
         Export { held: held.clone(), timeout, bar: output::progress("exporting", bytes, output::IN_BYTES) };
     let written = if one_file {
@@ -92,7 +100,7 @@ pub async fn export(args: ExportArgs) -> Result<()> {
 
 /// Deals the tensors out to one file or more. An alias becomes a tensor of its own.
 fn lay_out(layout: &Layout, metadata: &Metadata, file_bytes: u64) -> Vec<Header> {
-    let mut tensors: Vec<_> = layout.tensors().collect();
+    let mut tensors: Vec<_> = layout.tensors().filter(|tensor| file_in(tensor.name).is_none()).collect();
     // With the widest elements first, every tensor is aligned.
     tensors.sort_by_key(|tensor| (Reverse(tensor.dtype.size()), tensor.name));
     let empty = || Header { metadata: metadata.clone(), entries: Vec::new() };
@@ -139,7 +147,8 @@ impl Export {
     }
 
     async fn to_folder(&self, folder: &Path, headers: &[Header]) -> Result<Vec<PathBuf>> {
-        let replacement = Replacement::plan(folder, headers.len())?;
+        let extras = Extras::in_version(&self.held, self.timeout).await?;
+        let replacement = Replacement::plan(folder, headers.len(), extras)?;
         fs::create_dir_all(folder).map_err(|error| path_error("create", folder, error))?;
         reshard_net::raise_file_limit();
         Draft::remove_abandoned(folder);

@@ -75,10 +75,15 @@ pub async fn import(args: ImportArgs) -> Result<()> {
     import.bar.finish_and_clear();
     let version = versions?[0];
 
-    let json = json!({ "model": args.model, "version": version, "tensors": tensors, "bytes": bytes });
+    let files: Vec<&str> = import.checkpoint.extras.names().collect();
+    let mut json = json!({ "model": args.model, "version": version, "tensors": tensors, "bytes": bytes });
+    if !files.is_empty() {
+        json["files"] = json!(files);
+    }
+    let and_files = if files.is_empty() { String::new() } else { format!(" It has the files {files:?}.") };
     args.client.format.print(json, || {
         format!(
-            "Imported {tensors} tensors ({}) as version {version} of {:?}.",
+            "Imported {tensors} tensors ({}) as version {version} of {:?}.{and_files}",
             output::size(bytes),
             args.model
         )
@@ -87,11 +92,15 @@ pub async fn import(args: ImportArgs) -> Result<()> {
 
 impl Import {
     async fn publish(self: Arc<Self>, rank: u32, share: Range<usize>) -> Result<u64> {
-        let (shards, arrays): (Vec<_>, Vec<_>) =
+        let (mut shards, mut arrays): (Vec<_>, Vec<_>) =
             (self.checkpoint.tensors().take(share.end).skip(share.start))
                 .map(|(entry, bytes)| (Shard::whole(&entry.name, entry.dtype, &entry.shape), bytes))
                 .unzip();
         let bytes = shards.iter().map(Shard::bytes).sum();
+        for (shard, array) in self.checkpoint.extras.tensors().filter(|_| rank == 0) {
+            shards.push(shard);
+            arrays.push(array);
+        }
         let group = WriterOptions { rank, ..self.group.clone() };
         let mut writer = self.store.writer(&self.model, shards, group, self.timeout).await?;
         let commit = writer.publish(&Sources::contiguous(arrays), self.options.clone(), self.timeout).await?;

@@ -3,6 +3,7 @@
 mod batches;
 mod checkpoint;
 mod export;
+mod extras;
 mod header;
 mod import;
 mod index;
@@ -12,4 +13,5 @@ mod replace;
 mod source;
 
 pub use export::{ExportArgs, export};
+pub use extras::file_in;
 pub use import::{ImportArgs, import};

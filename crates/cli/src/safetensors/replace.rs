@@ -6,9 +6,11 @@
 //! 1. The index is replaced by one that can't be loaded. With no index at all, loaders would turn to other
 //!    files, such as an old `pytorch_model.bin`.
 //! 2. The old files are removed, so that a loader that ignores indexes never sees two versions either.
-//! 3. The new files get their names, after a pause if the old ones were shards.
-//! 4. The new index gets its name.
+//! 3. The version's config and other small files get their names.
+//! 4. The new weights get theirs, after a pause if a loader could otherwise mix them with what it has read.
+//! 5. The new index gets its name.
 //!
+//! An adapter has no index, so it takes only steps 2 to 4.
 //! The folder is synced between the steps, so that they reach the disk in this order.
 
 use std::{
@@ -22,10 +24,14 @@ use std::{
 use reshard_base::{Context, Error, Result};
 
 use super::{
+    extras::Extras,
     index::{self, Index},
-    source::{ADAPTER_CONFIG_FILE, CONFIG_FILE, FILE_SUFFIX, INDEX_FILE, WHOLE_FILE, configured_weights},
+    source::{
+        ADAPTER_CONFIG_FILE, ADAPTER_FILE, ADAPTER_PICKLE_FILE, CONFIG_FILE, FILE_SUFFIX, INDEX_FILE,
+        WHOLE_FILE, configured_weights,
+    },
 };
-use crate::files::{Draft, ExportLock, ORDINARY, sync_folder};
+use crate::files::{self, Draft, ExportLock, ORDINARY, sync_folder};
 
 /// How long the old shards are gone before the new ones come. A loader that is opening one shard after another
 /// then fails on a missing one, where it would otherwise go on with the other version's.
@@ -34,27 +40,58 @@ const PAUSE_FOR_LOADERS: Duration = Duration::from_millis(200);
 /// The files that an export is to put in a folder.
 pub struct Replacement<'a> {
     folder: &'a Path,
-    /// The new files, without the index.
+    /// The new files of weights.
     pub names: Vec<String>,
+    extras: Extras,
 }
 
 impl<'a> Replacement<'a> {
     /// Names the files, and checks that loaders will take them.
-    pub fn plan(folder: &'a Path, count: usize) -> Result<Self> {
+    pub fn plan(folder: &'a Path, count: usize, extras: Extras) -> Result<Self> {
         let numbered = |number| format!("model-{number:05}-of-{count:05}{FILE_SUFFIX}");
-        let names = if count == 1 { vec![WHOLE_FILE.into()] } else { (1..=count).map(numbered).collect() };
-        let replacement = Self { folder, names };
+        let whole = if extras.are_an_adapters() { ADAPTER_FILE } else { WHOLE_FILE };
+        let names = if count == 1 { vec![whole.into()] } else { (1..=count).map(numbered).collect() };
+        let replacement = Self { folder, names, extras };
         replacement.old_files()?;
         Ok(replacement)
     }
 
-    /// The new files, and last the index.
+    /// The new files: the weights, their index, and the others.
     pub fn paths(&self) -> Vec<PathBuf> {
-        self.names.iter().map(String::as_str).chain([INDEX_FILE]).map(|name| self.folder.join(name)).collect()
+        let index = (!self.extras.are_an_adapters()).then_some(INDEX_FILE);
+        let names = self.names.iter().map(String::as_str).chain(index).chain(self.extras.names());
+        names.map(|name| self.folder.join(name)).collect()
     }
 
     /// The files of the checkpoint that is there now. It fails if the new one wouldn't take its place.
     fn old_files(&self) -> Result<BTreeSet<String>> {
+        let old = if self.extras.are_an_adapters() { self.old_adapter()? } else { self.old_model()? };
+        let mut replaced = self.paths().into_iter().chain(old.iter().map(|name| self.folder.join(name)));
+        match replaced.find(|path| path.symlink_metadata().is_ok_and(|found| found.is_dir())) {
+            Some(path) => Err(Error::invalid(format!("{path:?} is a folder, so it can't be replaced"))),
+            None => Ok(old),
+        }
+    }
+
+    fn old_adapter(&self) -> Result<BTreeSet<String>> {
+        let pickle = self.folder.join(ADAPTER_PICKLE_FILE);
+        if pickle.exists() {
+            return Err(Error::invalid(format!(
+                "PEFT could take {pickle:?} in place of the exported adapter; remove it, or choose another folder"
+            )));
+        }
+        // Exporting here would change what the folder's model loads as, and replace its small files.
+        if let Some(model) =
+            [WHOLE_FILE, INDEX_FILE].iter().map(|name| self.folder.join(name)).find(|it| it.exists())
+        {
+            return Err(Error::invalid(format!(
+                "the version is an adapter, which transformers would load on top of {model:?}; choose another folder"
+            )));
+        }
+        Ok(BTreeSet::new())
+    }
+
+    fn old_model(&self) -> Result<BTreeSet<String>> {
         let (folder, paths) = (self.folder, self.paths());
         let whole = folder.join(WHOLE_FILE);
         // Asked both before and after the index is read, since another export may be adding or removing it.
@@ -71,7 +108,8 @@ impl<'a> Replacement<'a> {
         // A single shard is among the paths too, but it is only a part of the model.
         let is_exported =
             |path: &PathBuf| paths.contains(path) && (*path == whole || path.ends_with(INDEX_FILE));
-        if let Some(named) = configured_weights(folder)?.filter(|named| !is_exported(named)) {
+        let configured = if self.extras.has(CONFIG_FILE) { None } else { configured_weights(folder)? };
+        if let Some(named) = configured.filter(|named| !is_exported(named)) {
             return Err(Error::invalid(format!(
                 "{:?} tells transformers to take {named:?} in place of the exported files; remove its \
                  \"transformers_weights\", or choose another folder",
@@ -85,46 +123,42 @@ impl<'a> Replacement<'a> {
                  write, or choose another folder"
             )));
         }
-        let mut replaced = paths.into_iter().chain(old.iter().map(|name| folder.join(name)));
-        match replaced.find(|path| path.symlink_metadata().is_ok_and(|found| found.is_dir())) {
-            Some(path) => Err(Error::invalid(format!("{path:?} is a folder, so it can't be replaced"))),
-            None => Ok(old),
-        }
+        Ok(old)
     }
 
-    /// Puts the drafts of [`Self::names`] in place, with this index.
-    pub async fn commit(&self, drafts: Vec<Draft>, index: &str, timeout: Duration) -> Result<()> {
-        let index_path = self.folder.join(INDEX_FILE);
-        let index = Draft::with_bytes(&index_path, ORDINARY, index.as_bytes())?;
-        for draft in drafts.iter().chain([&index]) {
-            draft.sync()?;
-        }
+    /// Puts the drafts of [`Self::names`] in place, with this index and the small files.
+    pub async fn commit(&self, weights: Vec<Draft>, index: &str, timeout: Duration) -> Result<()> {
+        let index_draft = |text: &str| {
+            let draft = || Draft::with_bytes(&self.folder.join(INDEX_FILE), ORDINARY, text.as_bytes());
+            (!self.extras.are_an_adapters()).then(draft).transpose()
+        };
+        let index = index_draft(index)?;
+        weights.iter().chain(&index).try_for_each(Draft::sync)?;
+        let mut extras = self.extras.drafts(self.folder)?;
         // Nothing is awaited after this, so Ctrl-C can't stop the steps halfway.
         let _lock = ExportLock::take(self.folder, timeout).await?;
         let old = self.old_files()?;
         let mut doomed: BTreeSet<String> = old.iter().chain(&self.names).cloned().collect();
-        let unfinished = index::encode_unfinished(&doomed);
-        let unfinished = Draft::with_bytes(&index_path, ORDINARY, unfinished.as_bytes())?;
-        unfinished.sync()?;
+        let unfinished = index_draft(&index::encode_unfinished(&doomed))?;
+        unfinished.iter().try_for_each(Draft::sync)?;
         // A folder that fails to sync should do so while it still has its old checkpoint.
         sync_folder(self.folder)?;
-        // One whole file replaces another in a single rename, so such a folder loads throughout.
-        if self.names == [WHOLE_FILE] {
-            doomed.remove(WHOLE_FILE);
+        if self.extras.are_in(self.folder) {
+            extras.clear();
         }
-        let pause = if old.len() > 1 { PAUSE_FOR_LOADERS } else { Duration::ZERO };
-        unfinished.place()?;
-        self.swap(&doomed, pause, drafts, index)
+        let had_weights = doomed.iter().any(|name| self.folder.join(name).exists());
+        let could_mix = old.len() > 1 || (had_weights && !extras.is_empty());
+        // One whole file replaces another in a single rename, so such a folder loads throughout.
+        if let ([whole], true) = (&self.names[..], extras.is_empty()) {
+            doomed.remove(whole);
+        }
+        let pause = if could_mix { PAUSE_FOR_LOADERS } else { Duration::ZERO };
+        unfinished.into_iter().try_for_each(Draft::place)?;
+        self.swap(&doomed, pause, [extras, weights, Vec::from_iter(index)])
             .context(|| format!("{:?} may not load until an export to it succeeds", self.folder))
     }
 
-    fn swap(
-        &self,
-        doomed: &BTreeSet<String>,
-        pause: Duration,
-        drafts: Vec<Draft>,
-        index: Draft,
-    ) -> Result<()> {
+    fn swap(&self, doomed: &BTreeSet<String>, pause: Duration, steps: [Vec<Draft>; 3]) -> Result<()> {
         sync_folder(self.folder)?;
         for path in doomed.iter().map(|name| self.folder.join(name)) {
             match fs::remove_file(&path) {
@@ -133,12 +167,18 @@ impl<'a> Replacement<'a> {
             }
         }
         sync_folder(self.folder)?;
+        let [extras, weights, index] = steps;
+        place_together(extras)?;
         thread::sleep(pause);
-        for draft in drafts {
-            draft.place()?;
-        }
-        sync_folder(self.folder)?;
-        index.place()?;
-        sync_folder(self.folder)
+        place_together(weights)?;
+        place_together(index)
     }
+}
+
+/// Gives the drafts their names, and syncs the folders that they are in.
+fn place_together(drafts: Vec<Draft>) -> Result<()> {
+    let folders: BTreeSet<PathBuf> =
+        drafts.iter().map(|draft| files::parent(draft.path()).to_owned()).collect();
+    drafts.into_iter().try_for_each(Draft::place)?;
+    folders.iter().try_for_each(|folder| sync_folder(folder))
 }

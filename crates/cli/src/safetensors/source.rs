@@ -19,7 +19,11 @@ pub const INDEX_FILE: &str = "model.safetensors.index.json";
 pub const CONFIG_FILE: &str = "config.json";
 /// With this file in a folder, transformers loads an adapter on top of the model.
 pub const ADAPTER_CONFIG_FILE: &str = "adapter_config.json";
-const ADAPTER_FILES: [&str; 2] = ["adapter_model.safetensors", "adapter_model.bin"];
+pub const ADAPTER_FILE: &str = "adapter_model.safetensors";
+/// PEFT takes this file if a folder lacks the other.
+pub const ADAPTER_PICKLE_FILE: &str = "adapter_model.bin";
+/// The key with which a config names the file of its weights.
+pub const WEIGHTS_KEY: &str = "transformers_weights";
 /// transformers takes these if a folder has neither the whole file nor the index.
 const PICKLE_FILES: [&str; 2] = ["pytorch_model.bin", "pytorch_model.bin.index.json"];
 /// A file whose name starts with one of these and a dot holds a whole model or adapter, never a part.
@@ -57,7 +61,8 @@ impl Source {
             Some(path) => Some(path),
             None => first_of(&[WHOLE_FILE, INDEX_FILE]).or_else(|| first_of(&PICKLE_FILES)),
         };
-        let adapter = first_of(&[ADAPTER_CONFIG_FILE]).and_then(|_| first_of(&ADAPTER_FILES));
+        let adapter =
+            first_of(&[ADAPTER_CONFIG_FILE]).and_then(|_| first_of(&[ADAPTER_FILE, ADAPTER_PICKLE_FILE]));
         match (model, adapter) {
             (Some(model), Some(adapter)) if model != adapter => Err(Error::invalid(format!(
                 "transformers would load the adapter {adapter:?} on top of {model:?}; name one of the two, \
@@ -131,7 +136,7 @@ pub fn configured_weights(folder: &Path) -> Result<Option<PathBuf>> {
     }
     let text = files::read_text(&path)?;
     // Many configs aren't strict JSON, since Python writes `Infinity`, and few have this key.
-    if !text.contains("\"transformers_weights\"") {
+    if !text.contains(&format!("{WEIGHTS_KEY:?}")) {
         return Ok(None);
     }
     let config: Config = serde_json::from_str(&text).map_err(|error| {
@@ -148,16 +153,21 @@ pub fn configured_weights(folder: &Path) -> Result<Option<PathBuf>> {
 }
 
 /// A variant's index is named like `model.safetensors.index.fp16.json`.
-fn is_index(name: &str) -> bool {
+pub fn is_index(name: &str) -> bool {
     name.contains(".safetensors.index.") && name.ends_with(".json")
 }
 
 /// The names of a folder's safetensors files and indexes, apart from hidden ones.
 fn list(folder: &Path) -> Result<BTreeSet<String>> {
+    Ok(visible(folder)?.into_iter().filter(|name| name.ends_with(FILE_SUFFIX) || is_index(name)).collect())
+}
+
+/// The names in a folder that are text and not hidden.
+pub fn visible(folder: &Path) -> Result<BTreeSet<String>> {
     let entries = fs::read_dir(folder).and_then(Iterator::collect::<Result<Vec<_>, _>>);
     Ok((entries.map_err(|error| path_error("list", folder, error))?.iter())
         .filter_map(|entry| entry.file_name().into_string().ok())
-        .filter(|name| !name.starts_with('.') && (name.ends_with(FILE_SUFFIX) || is_index(name)))
+        .filter(|name| !name.starts_with('.'))
         .collect())
 }
 

@@ -1,6 +1,6 @@
 //! Memory and disk: when they run out, and that they don't creep up.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use reshard_client::{Address, Durability, ErrorKind::Full, Selector};
 
@@ -168,9 +168,17 @@ async fn a_store_with_little_memory_serves_from_its_disk() {
     }
 }
 
-/// The most that any node has.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_gives_back_the_memory_of_a_crowd_of_holds() {
+    a_crowd_of_holds_leaves(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_gives_back_the_memory_of_holds_whose_releases_are_answered_late() {
+    a_crowd_of_holds_leaves(true).await;
+}
+
+async fn a_crowd_of_holds_leaves(leader_stalls: bool) {
     const HOLDS: usize = 1500;
     let rig = Rig::launch(&[BOTH, STORE, STAGER], &[]).await;
     rig.publish(&weights(1)).await.unwrap();
@@ -187,12 +195,20 @@ async fn a_node_gives_back_the_memory_of_a_crowd_of_holds() {
     let staying: Vec<_> = (0..10).map(|tenth| crowd.remove(HOLDS - 1 - tenth * HOLDS / 10)).collect();
     let growth = resident() - before;
     assert!(growth > 8 * MIB, "the holds took only {growth} bytes, too few to judge by");
-    drop(crowd);
+    if leader_stalls {
+        rig.pause(0);
+        drop(crowd);
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        rig.resume(0);
+    } else {
+        drop(crowd);
+    }
     until("most of the holds' memory is back", async || resident() < before + growth / 4).await;
     println!("{before} bytes before, {growth} more with the holds, and {} after", resident());
     drop(staying);
 }
 
+/// The most that any node has.
 #[derive(Debug, Default)]
 struct Footprint {
     buffer_bytes: u64,

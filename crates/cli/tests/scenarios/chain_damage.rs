@@ -56,13 +56,113 @@ async fn one_delta_that_is_damaged_twice_in_different_chunks_is_mended() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn one_delta_that_is_damaged_twice_is_mended_wherever_the_damage_is() {
+    survives(|first, second| {
+        // The first bytes of a delta say how to read all the rest.
+        for (delta, places) in [(1, [0, 3]), (2, [8, 5000]), (3, [6000, 9]), (4, [10, 100])] {
+            first[delta].harm_beyond_parity(places[0]);
+            second[delta].harm_beyond_parity(places[1]);
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_same_block_of_every_file_is_mended_on_both_stores() {
+    survives(|first, second| first.iter().chain(second).for_each(|file| file.rot(1))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_good_base_is_kept_below_a_gap() {
+    let below = |lose: fn(&[File])| {
+        survives(move |first, second| {
+            lose(first);
+            first[7].compacted().harm_chunk(0);
+            second[0].harm_chunk(1);
+        })
+    };
+    let remove = |files: &[File]| files[1..].iter().for_each(|file| fs::remove_file(&file.path).unwrap());
+    tokio::join!(
+        below(|files| files[1].cut_to(0)),
+        below(|files| fs::remove_file(&files[2].path).unwrap()),
+        below(remove)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gaps_in_different_places_are_filled_from_both_stores() {
+    survives(|first, second| {
+        [&second[0], &first[1], &second[2], &first[3], &second[4]].iter().for_each(|file| file.cut_to(0))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_good_base_is_found_on_a_store_that_compacted_later_and_lost_its_newest_deltas() {
+    // The stores' ids decide which of them is told to repair first, so both orders are tried.
+    let with = |lower_id_has_the_base: bool| {
+        survives(move |first, second| {
+            let is_first = (first[0].store_id() < second[0].store_id()) == lower_id_has_the_base;
+            let (with_base, with_deltas) = if is_first { (first, second) } else { (second, first) };
+            with_base[2].compacted();
+            with_base[..=2].iter().for_each(|file| fs::remove_file(&file.path).unwrap());
+            with_base[4..].iter().for_each(|file| file.cut_to(0));
+            with_deltas[0].harm_chunk(0);
+        })
+    };
+    tokio::join!(with(true), with(false));
+}
+
+/// Harms the files of a running store. The version that is acknowledged next must survive the loss of the other store.
+async fn acknowledged_after(harm: impl FnOnce(&[File])) {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &[]).await;
+    let mut trainer = Trainer::launch(&rig, 0).await;
+    trainer.run_to(5).await;
+    harm(&files(&rig, 1));
+    trainer.run_to(6).await;
+    rig.wipe(2).unwrap();
+    rig.kill(1);
+    STORES.into_iter().for_each(|host| rig.start(host).unwrap());
+    check(&rig, [6]).await;
+    until("the cluster is healthy", async || rig.status().await.problems().is_empty()).await;
+    check_each_store(&rig, STORES, &[6]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_version_is_acknowledged_on_a_file_that_is_gone_or_was_written_to() {
+    tokio::join!(
+        acknowledged_after(|files| fs::remove_file(&files[0].path).unwrap()),
+        acknowledged_after(|files| fs::remove_file(&files[2].path).unwrap()),
+        acknowledged_after(|files| files[0].cut_to(MIB)),
+        acknowledged_after(|files| files[0].harm_chunk(1)),
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_of_each_file_may_rot_unnoticed_before_the_other_store_is_lost() {
+    let rot = |block| acknowledged_after(move |files| files.iter().for_each(|file| file.rot(block)));
+    tokio::join!(rot(0), rot(1), rot(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_chain_survives_the_loss_of_headers_and_files() {
     survives(|first, second| {
         for file in [&first[0], &second[0], &first[3], &second[3]] {
             file.zero_header();
         }
         fs::remove_file(&first[1].path).unwrap();
-        fs::File::options().write(true).open(&second[5].path).unwrap().set_len(5000).unwrap();
+        second[5].cut_to(5000);
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_base_without_a_header_is_found_among_the_deltas_that_it_replaced() {
+    survives(|first, second| {
+        for files in [first, second] {
+            files[2].compacted().zero_header();
+            fs::remove_file(&files[0].path).unwrap();
+        }
     })
     .await;
 }

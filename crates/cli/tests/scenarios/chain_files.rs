@@ -1,13 +1,13 @@
 //! A trainer whose versions make a chain, and the files of that chain as the tests read and harm them.
 
-use std::{fs, path::PathBuf};
+use std::{fs, ops::Range, os::unix::fs::FileExt, path::PathBuf};
 
 use reshard_base::{checksum, decode, encode};
 use reshard_proto::{Seal, chain::Link};
 
 use crate::{
     common::{WAIT, tensors::Model},
-    damage::extent_files,
+    damage::{BLOCK_BYTES, extent_files, spoil_parity},
     rig::*,
 };
 
@@ -90,10 +90,42 @@ impl File {
         self.seal.id.publish.sequence + 1
     }
 
-    /// Flips a bit in the middle of what belongs to one of the two chunks.
+    /// The id of the store that has it.
+    pub fn store_id(&self) -> u64 {
+        let record = fs::read(self.path.parent().unwrap().with_file_name("node.json")).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&record).unwrap()["id"].as_u64().unwrap()
+    }
+
+    /// Flips a bit in the middle of what belongs to one of the two chunks, and spoils the file's parity.
     pub fn harm_chunk(&self, chunk: usize) {
-        let len = self.link.as_ref().map_or(self.seal.len, |link| link.len) as usize;
-        self.rewrite(|bytes| bytes[HEADER_BYTES + len * (2 * chunk + 1) / 4] ^= 4);
+        self.harm_beyond_parity(self.contents().len() * (2 * chunk + 1) / 4);
+    }
+
+    /// Flips a bit of this byte of the extent or the delta, and spoils the file's parity.
+    pub fn harm_beyond_parity(&self, at: usize) {
+        self.rewrite(|bytes| {
+            bytes[self.contents().start + at] ^= 4;
+            spoil_parity(bytes, self.contents().end - HEADER_BYTES);
+        });
+    }
+
+    /// Zeroes one block, as a disk would: nothing that the file system knows of the file changes.
+    pub fn rot(&self, block: usize) {
+        let file = fs::File::options().write(true).open(&self.path).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        file.write_all_at(&[0; BLOCK_BYTES], (block * BLOCK_BYTES) as u64).unwrap();
+        file.set_modified(modified).unwrap();
+    }
+
+    /// Where the extent or the delta is in the file.
+    pub fn contents(&self) -> Range<usize> {
+        let (skipped, len) =
+            self.link.as_ref().map_or((0, self.seal.len), |link| (encode(link).len(), link.len));
+        HEADER_BYTES + skipped..HEADER_BYTES + skipped + len as usize
+    }
+
+    pub fn cut_to(&self, len: u64) {
+        fs::File::options().write(true).open(&self.path).unwrap().set_len(len).unwrap();
     }
 
     pub fn zero_header(&self) {

@@ -1,5 +1,7 @@
 //! Chains of deltas on the stores: their length, what they keep, and where they go.
 
+use std::fs;
+
 use reshard_client::{Durability, ErrorKind};
 
 use crate::{
@@ -107,11 +109,12 @@ async fn a_disk_without_room_for_two_bases_still_compacts() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_disk_that_is_full_refuses_a_delta_and_loses_nothing() {
-    let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "2150KiB"]).await;
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "2300KiB"]).await;
     rig.configure(100, Durability::Disk).await;
-    let mut last = 0;
+    // With two ranks, the first error might be that of a rank which only hears that the other has failed.
+    let (mut last, mut rank) = (0, Rank::open(&rig.store, &model(1), 0, 1).await);
     let refusal = loop {
-        match rig.publish(&model(last + 1)).await {
+        match rank.publish(&model(last + 1), None).await.wait(WAIT).await {
             Ok(version) => last = version,
             Err(error) => break error,
         }
@@ -143,6 +146,38 @@ async fn the_survivor_hands_a_chain_over_and_repair_copies_only_what_is_missing(
     }
     rig.kill(survivor);
     check(&rig, 4..=7).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_versions_in_a_chain_that_was_handed_over_outlive_both_of_their_holders() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE, STORE, STORE], &[]).await;
+    let mut trainer = Trainer::launch(&rig, 0).await;
+    trainer.run_to(3).await;
+    rig.store.pin(MODEL, 1, "first", WAIT).await.unwrap();
+    let holders = Vec::from_iter((1..=4).filter(|host| !files(&rig, *host).is_empty()));
+    rig.kill(holders[0]);
+    trainer.run_to(4).await;
+    holders.iter().for_each(|host| rig.wipe(*host).unwrap());
+    // By then the chain has been compacted, which would free a base that nobody answers for.
+    trainer.run_to(50).await;
+    holders.iter().for_each(|host| rig.start(*host).unwrap());
+    until("the cluster is healthy", async || rig.status().await.problems().is_empty()).await;
+    check(&rig, [1, 50]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_reads_a_chain_about_once_however_many_versions_rest_on_it() {
+    const KEPT: u64 = 30;
+    let (rig, mut trainer) = two_stores(Durability::Disk, &[]).await;
+    rig.configure(KEPT as u32, Durability::Disk).await;
+    trainer.run_to(KEPT).await;
+    rig.wipe(2).unwrap();
+    rig.start(2).unwrap();
+    until("the cluster is healthy", async || rig.status().await.problems().is_empty()).await;
+    let io = fs::read_to_string(format!("/proc/{}/io", rig.pid(2).unwrap())).unwrap();
+    let read: u64 = io.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap();
+    assert!(read < 6 * BYTES, "the new store read {read} bytes");
+    check_each_store(&rig, STORES, &[1, KEPT]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,7 +19,7 @@ async fn open_ranks(rig: &Rig) -> Vec<Rank> {
     join_all((0..RANKS).map(|rank| Rank::open(&rig.store, &like, rank, RANKS))).await
 }
 
-/// Holds the newest version from a new host, whose cohort is three times `courier`, or nobody.
+/// Holds the newest version from a new host, whose couriers are three times `courier`, or nobody.
 async fn hold_latest(rig: &Rig, courier: Option<&str>) -> Lease {
     let session = Session::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
     session.set_couriers(courier.into_iter().flat_map(|courier| vec![courier.to_owned(); 3]).collect());

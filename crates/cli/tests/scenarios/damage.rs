@@ -18,14 +18,21 @@ use crate::{
 
 const STORES: [usize; 2] = [1, 2];
 const CHUNK_BYTES: usize = MIB as usize;
+pub const BLOCK_BYTES: usize = 4096;
+/// Two chunks, of which the last is short.
+const EXTENT_BYTES: usize = 2 * CHUNK_BYTES - BLOCK_BYTES;
 
 #[derive(Clone, Copy, Debug)]
 enum Harm {
     /// Flips a bit of this byte of the header.
     Header(usize),
-    /// Flips a bit in this chunk.
+    /// Flips a bit in this chunk, and spoils the parity that would mend it.
     Chunk(usize),
+    /// Zeroes this block of the file.
+    Block(usize),
     ZeroHeader,
+    /// Zeroes the copy of the header at the file's end.
+    ZeroSecondHeader,
     /// Leaves this many bytes of the file.
     Truncate(usize),
     /// Makes every read fail with `EIO`.
@@ -40,7 +47,7 @@ const GROUP: Harm = Header(16);
 const SUMS: Harm = Header(30);
 const PADDING: Harm = Header(4000);
 
-/// What happens to each of the two copies of an extent of two chunks. Every chunk survives somewhere.
+/// What happens to each of the two copies of an extent of two chunks. Every chunk survives somewhere, or can be mended.
 const SURVIVABLE: &[[&[Harm]; 2]] = &[
     [&[Chunk(0)], &[Chunk(1)]],
     [&[Chunk(1)], &[PADDING, Chunk(0)]],
@@ -55,6 +62,13 @@ const SURVIVABLE: &[[&[Harm]; 2]] = &[
     [&[Truncate(HEADER_BYTES + CHUNK_BYTES + 9)], &[Chunk(0)]],
     [&[Truncate(0)], &[SUMS]],
     [&[Unreadable], &[ZeroHeader]],
+    [&[GROUP, ZeroSecondHeader], &[SUMS, ZeroSecondHeader]],
+    [&[ZeroHeader, ZeroSecondHeader], &[ZeroHeader, ZeroSecondHeader]],
+    [&[ZeroHeader, ZeroSecondHeader, Chunk(0)], &[Chunk(1)]],
+    [&[GROUP, ZeroSecondHeader, Chunk(0)], &[ZeroHeader, ZeroSecondHeader, Chunk(1)]],
+    [&[Block(7)], &[Block(7)]],
+    [&[Block(300), ZeroHeader], &[Truncate(0)]],
+    [&[Block(515)], &[Unreadable]],
 ];
 
 impl Harm {
@@ -62,7 +76,12 @@ impl Harm {
         let mut bytes = fs::read(path).unwrap();
         match self {
             Header(at) => bytes[at] ^= 1,
-            Chunk(chunk) => bytes[HEADER_BYTES + chunk * CHUNK_BYTES + 1000] ^= 1,
+            Chunk(chunk) => {
+                bytes[HEADER_BYTES + chunk * CHUNK_BYTES + 1000] ^= 1;
+                spoil_parity(&mut bytes, EXTENT_BYTES);
+            }
+            Block(block) => bytes[block * BLOCK_BYTES..][..BLOCK_BYTES].fill(0),
+            ZeroSecondHeader => bytes.iter_mut().rev().take(512).for_each(|byte| *byte = 0),
             ZeroHeader => bytes[..HEADER_BYTES].fill(0),
             Truncate(len) => bytes.truncate(len),
             Unreadable => {
@@ -74,9 +93,14 @@ impl Harm {
     }
 }
 
-/// Its one extent has two chunks, of which the last is short.
+/// Zeroes all between a body of this length and the file's last block, so that the file can't mend itself.
+pub fn spoil_parity(file: &mut [u8], body_len: usize) {
+    let parity = HEADER_BYTES + body_len.next_multiple_of(BLOCK_BYTES)..file.len() - BLOCK_BYTES;
+    file.get_mut(parity).unwrap_or_default().fill(0);
+}
+
 fn model(version: u64) -> Model {
-    sized(version, 2 * MIB - 4096)
+    sized(version, EXTENT_BYTES as u64)
 }
 
 pub fn extent_files(rig: &Rig, host: usize) -> Vec<PathBuf> {
@@ -87,7 +111,9 @@ pub fn extent_files(rig: &Rig, host: usize) -> Vec<PathBuf> {
 pub fn files_of(rig: &Rig, host: usize, model: &Model) -> Vec<PathBuf> {
     let has_it = |path: &PathBuf| {
         !path.is_symlink()
-            && fs::read(path).is_ok_and(|bytes| bytes.get(HEADER_BYTES..) == Some(&model["w"].bytes))
+            && fs::read(path).is_ok_and(|bytes| {
+                bytes.get(HEADER_BYTES..).is_some_and(|body| body.starts_with(&model["w"].bytes))
+            })
     };
     extent_files(rig, host).into_iter().filter(has_it).collect()
 }
@@ -142,9 +168,11 @@ pub async fn damage_found(rig: &Rig, host: usize) -> u64 {
 async fn two_copies_that_are_damaged_in_different_places_mend_each_other() {
     let count = SURVIVABLE.len() as u64;
     let rig = with_versions(count, &[]).await;
+    // A running store would find the first files, and have them repaired, while the last are still being harmed.
+    STORES.into_iter().for_each(|host| rig.kill(host));
     let originals: Vec<_> =
         (1..).zip(SURVIVABLE).map(|(version, harms)| harm(&rig, version, *harms)).collect();
-    restart_stores(&rig);
+    STORES.into_iter().for_each(|host| rig.start(host).unwrap());
     // Half are read at once, and the rest are left to the scrub.
     for version in (1..=count).step_by(2) {
         rig.check(version, &model(version)).await;

@@ -121,7 +121,7 @@ async fn two_damaged_copies_on_full_disks_are_read_and_then_mended_once_there_is
         rig.kill(host);
         let path = files_of(&rig, host, &model).remove(0);
         let file = File::options().write(true).open(&path).unwrap();
-        file.write_all_at(&[0; 64], HEADER_BYTES as u64 + chunk * MIB).unwrap();
+        file.write_all_at(&[0; 256 << 10], HEADER_BYTES as u64 + chunk * MIB).unwrap();
         let is_spare = |other: &PathBuf| *other != path && other.is_file();
         extent_files(&rig, host)
             .into_iter()

@@ -26,19 +26,19 @@ use crate::{
 const REFUSAL_TIME: Duration = Duration::from_secs(2);
 
 /// Stops a node cleanly, and copies its folder.
-async fn back_up(rig: &Rig, host: usize) -> PathBuf {
+pub async fn back_up(rig: &Rig, host: usize) -> PathBuf {
     let backup = rig.folder().join(format!("backup-{host}"));
     rig.stop(host, WAIT).await.unwrap();
     assert!(Command::new("cp").arg("-a").args([&rig.data_dir(host), &backup]).status().unwrap().success());
     backup
 }
 
-fn restore(rig: &Rig, host: usize, backup: &PathBuf) {
+pub fn restore(rig: &Rig, host: usize, backup: &PathBuf) {
     rig.wipe(host).unwrap();
     assert!(Command::new("cp").arg("-a").args([backup, &rig.data_dir(host)]).status().unwrap().success());
 }
 
-fn force(rig: &Rig, host: usize) {
+pub fn force(rig: &Rig, host: usize) {
     reshard_node::force_majority(&rig.data_dir(host)).unwrap();
     rig.start(host).unwrap();
 }
@@ -104,7 +104,7 @@ async fn stop_as_witness(rig: &Rig, host: usize) {
 }
 
 /// A client that has seen nothing.
-async fn newcomer(rig: &Rig, host: usize) -> Store {
+pub async fn newcomer(rig: &Rig, host: usize) -> Store {
     rig.counters(host).await;
     let url = rig.url().unwrap().with_addresses(vec![rig.address(host).into()]);
     let options = ConnectOptions { url: Some(url.reveal()), no_node: true, ..Default::default() };
@@ -311,4 +311,18 @@ async fn nodes_and_idle_clients_outlive_every_voter_in_their_url() {
     let before = rig.counters(stager).await.staged_bytes;
     check_fetch(&idle_by_node, MODEL, Selector::Latest, &cut(&weights(2), &[])).await;
     assert!(rig.counters(stager).await.staged_bytes > before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revert_to_before_a_force_leaves_the_versions_since_then_readable() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &[]).await;
+    assert_eq!(rig.publish(&weights(1)).await, Ok(1));
+    rig.stop(0, WAIT).await.unwrap();
+    force(&rig, 0);
+    assert_eq!(rig.publish(&weights(2)).await, Ok(BAND + 1));
+    assert_eq!(rig.store.revert(MODEL, Selector::Number(1), WAIT).await, Ok(BAND + 2));
+    for client in [rig.store.clone(), newcomer(&rig, 0).await, rig.client_on(1).await] {
+        check_fetch(&client, MODEL, Selector::Latest, &cut(&weights(1), &[])).await;
+        check_fetch(&client, MODEL, Selector::Number(BAND + 1), &cut(&weights(2), &[])).await;
+    }
 }

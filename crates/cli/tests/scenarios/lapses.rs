@@ -30,6 +30,55 @@ async fn held_versions(rig: &Rig) -> Vec<u64> {
     rig.status().await.holds.iter().map(|hold| hold.version).collect()
 }
 
+async fn silent_versions(rig: &Rig) -> Vec<u64> {
+    rig.status().await.holds.iter().filter(|hold| hold.silent > 0).map(|hold| hold.version).collect()
+}
+
+async fn hold_latest(store: reshard_client::Store) -> Held {
+    store.hold(MODEL, Selector::Latest, WAIT).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_silent_holder_keeps_its_version_and_a_dead_one_does_not() {
+    let rig = Rig::launch(&[BOTH, STORE, STAGER, STAGER], &[]).await;
+    rig.configure(1, Durability::Disk).await;
+    let mut holders = Vec::new();
+    for (version, host) in [(1, None), (2, Some(2)), (3, None), (4, Some(3))] {
+        rig.publish(&weights(version)).await.unwrap();
+        holders.push(rig.frozen_after(host, hold_latest).await);
+    }
+    rig.publish(&weights(5)).await.unwrap();
+    rig.store.remove(MODEL, Some(2), WAIT).await.unwrap();
+    rig.pause(2);
+    // The holders of 3 and 4 die without a release, and so does the node of 4.
+    rig.kill(3);
+    for (runtime, held) in holders.split_off(2) {
+        runtime.shutdown_background();
+        drop(held);
+    }
+    until("the dead holders' versions go", async || held_versions(&rig).await == [1, 2]).await;
+    assert_eq!(silent_versions(&rig).await, [1, 2]);
+
+    rig.resume(2);
+    for (runtime, held) in holders {
+        let _running = thaw(runtime);
+        read(&held).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_silent_hold_gives_way_to_a_publish_that_needs_its_room() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "5MiB"]).await;
+    rig.configure(1, Durability::Disk).await;
+    rig.publish(&sized(1, 2 * MIB)).await.unwrap();
+    let (runtime, _held) = rig.frozen_after(None, hold_latest).await;
+    rig.publish(&sized(2, 2 * MIB)).await.unwrap();
+    until("the hold falls silent", async || silent_versions(&rig).await == [1]).await;
+    rig.publish(&sized(3, 2 * MIB)).await.unwrap();
+    assert!(held_versions(&rig).await.is_empty());
+    runtime.shutdown_background();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lapsed_hold_is_taken_again_or_says_that_its_version_is_gone() {
     let rig = Rig::launch(&[BOTH, STORE, STAGER], &[]).await;
@@ -45,7 +94,9 @@ async fn a_lapsed_hold_is_taken_again_or_says_that_its_version_is_gone() {
         holders.push(rig.frozen_after(host, hold).await);
     }
     rig.pause(2);
-    until("the holds lapse", async || held_versions(&rig).await.is_empty()).await;
+    until("the holds fall silent", async || silent_versions(&rig).await == [1, 2, 3, 4]).await;
+    assert_eq!(rig.store.release_silent(MODEL, WAIT).await.unwrap(), [1, 2, 3, 4]);
+    assert!(held_versions(&rig).await.is_empty());
     rig.configure(2, Durability::Disk).await;
     assert_eq!(rig.versions().await, [3, 4]);
 
@@ -72,4 +123,27 @@ async fn a_lapsed_hold_is_taken_again_or_says_that_its_version_is_gone() {
     }
     drop(holds);
     until("the released versions go", async || rig.versions().await == [5, 6]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lapsed_hold_says_that_its_version_is_gone_although_a_chain_still_has_the_bytes() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    rig.configure(1, Durability::Disk).await;
+    let mut model = weights(1);
+    let mut ranks = Rank::open_two([&rig.store; 2], &model).await;
+    commit(&mut ranks, &model).await;
+    let hold = async |store| {
+        let held = hold_latest(store).await;
+        read(&held).await.unwrap();
+        held
+    };
+    let (runtime, held) = rig.frozen_after(None, hold).await;
+    crate::worker::step(&mut model, 2);
+    commit(&mut ranks, &model).await;
+    until("the hold falls silent", async || silent_versions(&rig).await == [1]).await;
+    rig.store.release_silent(MODEL, WAIT).await.unwrap();
+    let _running = thaw(runtime);
+    until("the read is refused", async || read(&held).await.is_err_and(|it| it.kind == ErrorKind::NotFound))
+        .await;
+    assert!(rig.is_on_two_disks(&weights(1)));
 }

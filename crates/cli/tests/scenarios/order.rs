@@ -7,7 +7,7 @@ use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::{Demand, Plan};
 use reshard_proto::{
     HoldId,
-    message::{DataRequest, DataResponse, ParcelName, Relay},
+    message::{Ask, DataRequest, DataResponse, Form, Goal, Head, Order, ParcelName, Tier},
 };
 
 use crate::{
@@ -35,6 +35,7 @@ async fn stage_in_another_order(mut connection: Connection, version: VersionInfo
                     digests: Vec::new(),
                     spilled: None,
                     is_dense: true,
+                    reason: String::new(),
                 }
             }
             _ => DataResponse::Done,
@@ -80,18 +81,26 @@ async fn a_relay_gives_no_parcel_to_a_host_with_another_order() {
 
     let endpoint = Endpoint::new(rig.url().unwrap()).unwrap();
     let ask = async |order: Hash| -> Result<DataResponse> {
-        let request = DataRequest::Relay(Relay {
-            model: MODEL.into(),
-            layout: info.version.layout,
-            publish: info.version.publish,
-            name: ParcelName { digest: extent.digest, demand: demand.hash(), order, index: 0 },
-            extent: extent.clone(),
+        let name = ParcelName { digest: extent.digest, demand: demand.hash(), order, index: 0 };
+        let request = DataRequest::Ask(Ask {
+            tier: Tier::Relay,
+            is_optional: false,
+            goal: Goal {
+                model: MODEL.into(),
+                layout: info.version.layout,
+                publish: info.version.publish,
+                base: None,
+            },
+            orders: vec![Order {
+                extent: extent.clone().into(),
+                form: Form::Packed(name, Default::default()),
+            }],
         });
         let address = Address::Tcp(rig.address(2).into());
         endpoint.connect(&address, Lane::Data, WAIT).await.unwrap().call(&request).await.unwrap()
     };
     let same = ask(Plan::new(&info.layout, &demand).order()).await;
-    assert!(matches!(same, Ok(DataResponse::Parcel { .. })), "{same:?}");
+    assert!(matches!(same, Ok(DataResponse::Parcel { head: Head::Packed { .. }, .. })), "{same:?}");
     let refusal = ask(Hash::of(b"another order")).await.unwrap_err();
     assert!(refusal.is_transient() && refusal.message.contains("order the staged bytes"), "{refusal}");
 }

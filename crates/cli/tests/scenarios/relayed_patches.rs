@@ -46,27 +46,29 @@ impl Fleet {
         self.version = version;
     }
 
-    /// The bytes that stores and relays have sent to readers.
-    async fn sent(&self) -> (u64, u64) {
+    /// The bytes that stores and stagers have sent to readers' hosts, and those of one copy of all that is stored.
+    async fn sent(&self) -> (u64, u64, u64) {
         let counters = join_all((1..=5).map(|host| self.rig.counters(host))).await;
         (
             counters.iter().map(|it| it.store_sent_bytes).sum(),
             counters.iter().map(|it| it.relay_sent_bytes).sum(),
+            counters.iter().map(|it| it.stored_bytes).sum::<u64>() / 2,
         )
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cohort_takes_each_patch_from_the_stores_once_and_keeps_no_model() {
+async fn twins_take_each_delta_from_the_stores_once_and_keep_no_model() {
     let mut fleet = Fleet::launch().await;
-    // A host that is slow, or hasn't heard of its cohort yet, goes to the stores.
+    // A host that is slow, or hasn't heard of its twins yet, goes to the stores.
     until("a sync is relayed in full", async || {
         let before = fleet.sent().await;
         fleet.sync().await;
         let after = fleet.sent().await;
         let (from_stores, relayed) = (after.0 - before.0, after.1 - before.1);
         assert!(from_stores + relayed < 3 * BYTES / 10, "{from_stores} and {relayed}");
-        relayed == 2 * from_stores
+        // Cuts are about as long as the delta that they are cut from.
+        from_stores == after.2 - before.2 && relayed.abs_diff(2 * from_stores) < from_stores / 10
     })
     .await;
     for host in READER_HOSTS {

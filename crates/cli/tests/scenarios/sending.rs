@@ -50,6 +50,11 @@ async fn holders(rig: &Rig) -> Vec<BTreeSet<usize>> {
     manifest(rig).await.located().map(|extent| extent.holders.iter().map(host).collect()).collect()
 }
 
+/// The bytes that each store has kept of what writers sent it. Levelling may change the holders at any time, but not this.
+async fn taken_from_writers(rig: &Rig) -> Vec<u64> {
+    futures::future::join_all((1..=4).map(async |host| rig.counters(host).await.stored_bytes)).await
+}
+
 /// Which extents of the newest version are deltas.
 async fn deltas(rig: &Rig) -> Vec<bool> {
     manifest(rig).await.extents.iter().map(|entry| entry.is_delta).collect()
@@ -60,8 +65,9 @@ fn files(rig: &Rig, host: usize) -> impl Iterator<Item = Vec<u8>> {
     entries.filter_map(|entry| fs::read(entry.path()).ok())
 }
 
+/// Spares are left out, since a store makes them at a time of its own.
 fn disk_bytes(rig: &Rig, host: usize) -> u64 {
-    files(rig, host).map(|file| file.len() as u64).sum()
+    files(rig, host).filter(|file| file.get(8..15) != Some(b"RSHDSPR")).map(|file| file.len() as u64).sum()
 }
 
 /// A spare keeps its old bytes, but not its header.
@@ -119,7 +125,7 @@ async fn a_dense_extent_goes_whole_beside_sparse_ones() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_chain_moves_without_the_writers_link_and_stays_when_its_store_returns() {
+async fn a_chain_moves_without_the_writers_link_and_drifts_back_when_its_store_returns() {
     let mut model = sized(0, BYTES);
     let (rig, client, mut ranks) = with_one_rank(&model).await;
     let (first, local_bytes) = (holders(&rig).await, disk_bytes(&rig, 1));
@@ -136,14 +142,16 @@ async fn a_chain_moves_without_the_writers_link_and_stays_when_its_store_returns
     assert!(survivors_stay, "{first:?} became {moved:?}");
     assert_eq!(deltas(&rig).await, [true; EXTENTS]);
 
-    // A new writer has no memory of the store's failure, so only the chains can keep it from going back.
     rig.start(1).unwrap();
-    rig.wait_ready(WAIT).await.unwrap();
-    let mut ranks = [Rank::open(&client, &model, 0, 1).await];
+    let has_its_share =
+        async || holders(&rig).await.iter().filter(|holders| holders.contains(&1)).count() == 2;
+    until("the store has its share again", has_its_share).await;
+    // A new writer would put whole extents on its host's own store, so only the chains can keep these level.
+    let (level, mut ranks) = (holders(&rig).await, [Rank::open(&client, &model, 0, 1).await]);
     for seed in [3, 4] {
         train(&mut model, seed);
         step(&rig, &client, &mut ranks, &model).await;
-        assert_eq!((holders(&rig).await, deltas(&rig).await), (moved.clone(), vec![true; EXTENTS]));
+        assert_eq!((holders(&rig).await, deltas(&rig).await), (level.clone(), vec![true; EXTENTS]));
     }
 }
 
@@ -155,27 +163,29 @@ async fn a_writer_goes_on_where_a_drain_has_put_its_chains() {
     rig.store.drain(drained, WAIT).await.unwrap();
     until("the chains have moved", async || holders(&rig).await.iter().all(|hosts| !hosts.contains(&1)))
         .await;
-    let moved = holders(&rig).await;
     until("the old copies are freed", async || !has_a_base(&rig, 1)).await;
     // Once the store is open again, only the leader's word keeps the writer from it.
     rig.store.undrain(drained, WAIT).await.unwrap();
+    let before = taken_from_writers(&rig).await;
     train(&mut model, 1);
     assert!(step(&rig, &client, &mut ranks, &model).await < SPARSE);
-    assert_eq!((holders(&rig).await, deltas(&rig).await), (moved, vec![true; EXTENTS]));
+    assert_eq!((taken_from_writers(&rig).await[0], deltas(&rig).await), (before[0], vec![true; EXTENTS]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_trainer_that_is_relaunched_on_another_host_continues_the_chains() {
     let mut model = sized(0, BYTES);
     let (rig, _client, _fenced) = with_one_rank(&model).await;
-    let (first, client) = (holders(&rig).await, rig.client_on(0).await);
+    let (before, client) = (taken_from_writers(&rig).await, rig.client_on(0).await);
     let mut ranks = [Rank::open(&client, &model, 0, 1).await];
     for (seed, expected) in [(1, 2 * BYTES..2 * BYTES + SPARSE), (2, 0..SPARSE)] {
         train(&mut model, seed);
         let sent = step(&rig, &client, &mut ranks, &model).await;
         assert!(expected.contains(&sent), "{sent}");
-        assert_eq!((holders(&rig).await, deltas(&rig).await), (first.clone(), vec![true; EXTENTS]));
+        assert_eq!(deltas(&rig).await, [true; EXTENTS]);
     }
+    let grown = taken_from_writers(&rig).await.into_iter().zip(before).map(|(now, before)| now - before);
+    assert!(grown.sum::<u64>() < 2 * SPARSE, "every copy went to a store that had its base");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
 //! Views that don't fit in a stager's memory.
 
-use std::{fs, os::unix::fs::FileExt, path::PathBuf};
+use std::{fs, os::unix::fs::FileExt, path::PathBuf, time::Duration};
 
 use reshard_client::{ErrorKind, Selector};
 
@@ -61,8 +61,40 @@ async fn a_large_read_of_another_model_costs_a_worker_nothing() {
     assert!(rig.counters(2).await.received_bytes - before < 4 * MIB / 10);
 }
 
+/// Spoils the one spill file that this process has: a few bytes near its end, or all from its first MiB on.
+fn damage(rig: &Rig, is_cut_short: bool) {
+    let [file] = &spill_files(rig, 2)[..] else { panic!("it isn't in one file") };
+    let file = fs::File::options().write(true).open(file).unwrap();
+    if is_cut_short { file.set_len(MIB) } else { file.write_all_at(b"damage", 47 * MIB) }.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn a_damaged_spill_file_gives_an_error_and_no_wrong_version() {
+async fn the_damaged_part_of_a_spill_file_is_pulled_again() {
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "1MiB"]).await;
+    let (store, view) = (rig.client_on(2).await, tensors::shards(&cut(&sized(0, 48 * MIB), &[])));
+    let received = async || rig.counters(2).await.received_bytes + store.traffic().received;
+    let mut arrays = tensors::poisoned(&view);
+    for (seed, (is_cut_short, has_mirror)) in
+        (1..).zip([(false, false), (false, true), (true, false), (true, true)])
+    {
+        let model = sized(seed, 48 * MIB);
+        let version = rig.publish(&model).await.unwrap();
+        let reader = store.reader(MODEL, view.clone(), WAIT).await.unwrap();
+        until("the last file is closed", async || spill_files(&rig, 2).is_empty()).await;
+        let (staged, before) = (reader.stage(Selector::Latest, WAIT).await.unwrap(), received().await);
+        damage(&rig, is_cut_short);
+        if has_mirror {
+            reader.keep_mirror();
+        }
+        staged.apply(&mut destinations(&mut arrays)).unwrap();
+        tensors::assert_filled(&arrays, &cut(&model, &[]));
+        assert_eq!((reader.version(), reader.has_mirror()), (Some(version), has_mirror));
+        assert!(received().await - before < if is_cut_short { 50 * MIB } else { 3 * MIB });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_spill_file_with_no_store_in_reach_leaves_the_arrays_alone() {
     let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "1MiB"]).await;
     let models = [1, 2].map(|seed| sized(seed, 48 * MIB));
     let mut worker = Worker::open(&rig, 2, &models[0], &[]).await;
@@ -70,13 +102,40 @@ async fn a_damaged_spill_file_gives_an_error_and_no_wrong_version() {
     worker.fetch(Selector::Latest, &models[0]).await.unwrap();
     rig.publish(&models[1]).await.unwrap();
 
-    let staged = worker.reader.stage(Selector::Latest, WAIT).await.unwrap();
-    let [file] = &spill_files(&rig, 2)[..] else { panic!("it isn't in one file") };
-    fs::File::options().write(true).open(file).unwrap().write_all_at(b"damage", 47 * MIB).unwrap();
+    let mut staged = worker.reader.stage(Selector::Latest, WAIT).await.unwrap();
+    staged.set_timeout(Duration::from_millis(300));
+    damage(&rig, false);
+    (0..2).for_each(|store| rig.pause(store));
     let error = staged.apply(&mut destinations(&mut worker.arrays)).unwrap_err();
-    assert!(error.kind == ErrorKind::Unavailable && error.message.contains("in mid-write"), "{error}");
-    assert_eq!(worker.reader.version(), None);
+    assert_eq!((error.kind, worker.reader.version()), (ErrorKind::Timeout, Some(1)), "{error}");
+    tensors::assert_filled(&worker.arrays, &cut(&models[0], &[]));
 
+    (0..2).for_each(|store| rig.resume(store));
     drop(staged);
     assert_eq!(worker.fetch(Selector::Latest, &models[1]).await, Ok(2));
+}
+
+/// The bytes that this thread has had from `read` and its like.
+fn bytes_read() -> u64 {
+    let io = fs::read_to_string("/proc/thread-self/io").unwrap();
+    io.lines().find_map(|line| line.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_spill_file_is_read_once_and_mended_in_mid_write() {
+    const BYTES: u64 = 260 * MIB;
+    let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "1MiB"]).await;
+    let model = sized(1, BYTES);
+    rig.publish(&model).await.unwrap();
+    let mut worker = Worker::open(&rig, 2, &model, &[]).await;
+    let staged = worker.reader.stage(Selector::Latest, WAIT).await.unwrap();
+    let before = bytes_read();
+    staged.apply(&mut destinations(&mut worker.arrays)).unwrap();
+    assert!((BYTES..BYTES + 10 * MIB).contains(&(bytes_read() - before)));
+
+    worker.arrays[0].fill(0);
+    damage(&rig, false);
+    staged.apply(&mut destinations(&mut worker.arrays)).unwrap();
+    assert!(worker.arrays[0] == model["w"].bytes && worker.reader.version() == Some(1));
+    assert!(worker.reader.last_read().unwrap().received_bytes < BYTES + 33 * MIB);
 }

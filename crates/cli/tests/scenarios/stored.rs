@@ -11,7 +11,7 @@ use reshard_client::{Durability, PublishOptions, Selector, Url};
 use reshard_kit::Cluster;
 
 use crate::{
-    chain_files::versions_on,
+    chain_files::{File, files, versions_on},
     common::{
         WAIT, assert_mentions,
         tensors::{Model, cut, publish_ranks},
@@ -24,6 +24,8 @@ const HOSTS: usize = 2;
 const FORMAT: u32 = 2;
 /// The fixture of format 2 that has files of deltas.
 const CHAINS: &str = "2-chains";
+/// The fixture whose newest deltas and bases have parity.
+const PARITY: &str = "3-parity";
 
 /// Its bytes don't depend on a random number generator's version.
 fn model(version: u64) -> Model {
@@ -102,10 +104,36 @@ async fn stored_bases_and_chains_take_more_deltas() {
         rig.check(last, &stepped(steps)).await;
         assert_eq!(rig.publish(&stepped(steps + 1)).await, Ok(last + 1));
         for host in 0..HOSTS {
-            assert_eq!(versions_on(&rig, host).1.len(), 2 * (steps + 1), "each rank's extent is a delta");
+            let deltas = files(&rig, host).into_iter().filter(|file| file.link.is_some());
+            let extents = std::collections::BTreeSet::from_iter(deltas.map(|file| file.seal.id));
+            assert_eq!(extents.len(), 2 * (steps + 1), "each rank's extent is a delta");
+            // The files that were written again with parity are deleted in the background.
+            until("each has one file", async || versions_on(&rig, host).1.len() == extents.len()).await;
             rig.restart(host).unwrap();
         }
         rig.check(last + 1, &stepped(steps + 1)).await;
+    };
+    tokio::join!(carry_on(unpacked(1), 3), carry_on(unpacked(CHAINS), 5), carry_on(unpacked(PARITY), 6));
+}
+
+async fn until_chains_have_parity(rig: &Rig) {
+    let has_parity = |file: &File| fs::read(&file.path).is_ok_and(|bytes| bytes[15] == 2);
+    // The pinned version is in no chain.
+    let lacking = |host| files(rig, host).iter().filter(|file| !has_parity(file)).count();
+    until("the chains have parity", async || [0, 1].map(lacking) == [2, 2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_chains_of_an_earlier_release_get_parity() {
+    let carry_on = async |cluster: Cluster, last: u64| {
+        let (rig, next) = (running(cluster).await, stepped(last as usize - 2));
+        assert_eq!(rig.publish(&next).await, Ok(last + 1));
+        until_chains_have_parity(&rig).await;
+        rig.wipe(1).unwrap();
+        rig.kill(0);
+        files(&rig, 0).iter().for_each(|file| file.rot(1));
+        rig.start(0).unwrap();
+        rig.check(last + 1, &next).await;
     };
     tokio::join!(carry_on(unpacked(1), 3), carry_on(unpacked(CHAINS), 5));
 }
@@ -113,15 +141,14 @@ async fn stored_bases_and_chains_take_more_deltas() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "writes the fixture of a new format"]
 async fn write_fixture_of_chains() {
-    assert!(!fixture(CHAINS).exists(), "a format's fixture is never rewritten");
-    let rig = running(unpacked(FORMAT)).await;
-    for steps in [1, 2] {
-        rig.publish(&stepped(steps)).await.unwrap();
-    }
+    assert!(!fixture(PARITY).exists(), "a format's fixture is never rewritten");
+    let rig = running(unpacked(CHAINS)).await;
+    rig.publish(&stepped(3)).await.unwrap();
+    until_chains_have_parity(&rig).await;
     for host in 0..HOSTS {
         rig.stop(host, WAIT).await.unwrap();
     }
-    tar(&rig, "-czf", CHAINS);
+    tar(&rig, "-czf", PARITY);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -133,7 +160,7 @@ async fn a_log_of_two_formats_opens_and_its_folder_has_the_newer_number() {
         rig.stop(host, WAIT).await.unwrap();
         assert_mentions(
             &fs::read_to_string(rig.data_dir(host).join("node.json")).unwrap(),
-            &["\"format\":2"],
+            &["\"format\":3"],
         );
     }
     (0..HOSTS).for_each(|host| rig.start(host).unwrap());

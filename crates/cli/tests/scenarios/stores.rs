@@ -103,3 +103,29 @@ async fn memory_durability_survives_a_clean_stop_and_admits_a_loss() {
     rig.check(1, &weights(1)).await;
     assert_eq!(rig.publish(&weights(3)).await, Ok(3));
 }
+
+/// An operator removes what `status` calls unreadable, so it must never say that of a sound version.
+#[tokio::test(flavor = "multi_thread")]
+async fn status_never_misses_the_copies_of_a_version_that_is_just_committing() {
+    let (rig, model) = (Rig::launch(&[BOTH; 3], &[]).await, sized(1, 4096));
+    until("the stores have reported", async || rig.status().await.nodes.iter().all(|node| node.ready)).await;
+    let mut ranks = [Rank::open(&rig.store, &model, 0, 1).await];
+    let train = async {
+        for _ in 0..300 {
+            commit(&mut ranks, &model).await;
+        }
+    };
+    let watch = async || {
+        loop {
+            let status = rig.status().await;
+            // A busy machine may make a store seem silent, and its copies are then rightly missed.
+            if status.nodes.iter().all(|node| node.alive && node.disk_trouble.is_none()) {
+                assert_eq!(status.unreadable, []);
+            }
+        }
+    };
+    tokio::select! {
+        () = train => {}
+        _ = futures::future::join_all([(); 8].map(|()| watch())) => {}
+    }
+}

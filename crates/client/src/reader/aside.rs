@@ -1,33 +1,53 @@
 //! The network, for calls that block.
 
-use std::{panic::resume_unwind, thread, time::Duration};
+use std::{panic::resume_unwind, sync::Arc, thread, time::Duration};
 
 use reshard_base::{Context, Result};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 
-use crate::Store;
+use super::source::Source;
 
 /// How long the catalog and the node get to hear that the work's holds are released. Leases cover the rest.
 const GOODBYES_WITHIN: Duration = Duration::from_secs(1);
 
-/// Runs `work` with a twin of the store, on a thread and a runtime of their own.
+/// A twin of a source, with a runtime of its own that goes on pulling between calls.
 ///
 /// The caller may be blocking the only thread of the store's runtime, whose connections then stand still.
-pub(super) fn run(store: &Store, work: impl AsyncFnOnce(Store) -> Result<()> + Send) -> Result<()> {
-    let run = || {
+pub(super) struct Aside {
+    pub source: Arc<Source>,
+    /// It is taken only to be shut down.
+    runtime: Option<Runtime>,
+}
+
+impl Aside {
+    pub fn new(source: &Source) -> Result<Self> {
         let runtime =
-            Builder::new_current_thread().enable_all().build().context(|| "cannot start a runtime")?;
-        let result = runtime.block_on(async {
-            let twin = store.twin();
-            let result = work(twin.clone()).await;
-            twin.close(GOODBYES_WITHIN).await;
-            result
+            Builder::new_multi_thread().worker_threads(1).thread_name("reshard-apply").enable_all().build();
+        let runtime = runtime.context(|| "cannot start a runtime")?;
+        let twin = {
+            let _context = runtime.enter();
+            source.store.twin()
+        };
+        Ok(Self { source: Arc::new(Source::new(twin, source.wanted.clone())), runtime: Some(runtime) })
+    }
+
+    /// Runs `work` on a thread of its own, since the caller's may belong to a runtime.
+    pub fn run(&self, work: impl Future<Output = Result<()>> + Send) -> Result<()> {
+        let runtime = self.runtime.as_ref().expect("it hasn't been dropped");
+        thread::scope(|scope| {
+            let thread = thread::Builder::new().name("reshard-apply".into());
+            let thread = thread.spawn_scoped(scope, || runtime.block_on(work));
+            thread.context(|| "cannot start a thread")?.join().unwrap_or_else(|panic| resume_unwind(panic))
+        })
+    }
+}
+
+impl Drop for Aside {
+    fn drop(&mut self) {
+        _ = self.run(async {
+            self.source.store.close(GOODBYES_WITHIN).await;
+            Ok(())
         });
-        runtime.shutdown_background();
-        result
-    };
-    thread::scope(|scope| {
-        let thread = thread::Builder::new().name("reshard-apply".into()).spawn_scoped(scope, run);
-        thread.context(|| "cannot start a thread")?.join().unwrap_or_else(|panic| resume_unwind(panic))
-    })
+        self.runtime.take().expect("it is dropped once").shutdown_background();
+    }
 }

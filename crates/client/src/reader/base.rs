@@ -1,16 +1,25 @@
 //! What a reader has, from which the next version is patched.
 
 use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64},
+    Arc, Weak,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
 use reshard_base::Hash;
-use reshard_plan::Sum;
+use reshard_memory::Sharing;
+use reshard_plan::{Destinations, Sum};
 use reshard_proto::{PublishId, VersionInfo, message::Basis};
+use reshard_session::Session;
 
-use super::mirror::Mirror;
+use super::{
+    last_read::Meter,
+    mirror::Mirror,
+    plans::Bound,
+    supply::Supply,
+    whole::{Missing, Whole},
+};
+use crate::{BeingWritten, Listing, turns::Turns};
 
 /// A reader whose arrays are overwritten again within this many versions gets a mirror.
 const OVERWRITES_REMEMBERED_FOR: u32 = 8;
@@ -65,8 +74,14 @@ pub(super) struct Standing {
     dense_in_a_row: Mutex<(u32, Option<PublishId>)>,
     /// The number of the version that was applied last, or 0.
     pub version: AtomicU64,
+    pub listing: Mutex<Weak<Listing>>,
     /// Whether the caller has said that it gives other arrays each time.
     pub wants_mirror: AtomicBool,
+    /// Whether the caller has said that nothing else reaches its arrays, however they are mapped.
+    pub has_private_arrays: AtomicBool,
+    pub turns: Arc<Turns>,
+    /// That of the staged version which was written last.
+    pub last_read: Mutex<Option<Arc<Meter>>>,
     /// It is locked while a mirror is changed.
     pub base: Mutex<Base>,
     /// For how many more versions the last overwrite of the arrays counts.
@@ -74,14 +89,37 @@ pub(super) struct Standing {
 }
 
 impl Standing {
-    pub fn new(has_deltas: bool) -> Self {
+    pub fn new(session: &Session) -> Self {
         Self {
-            has_deltas,
+            has_deltas: session.delta,
+            has_private_arrays: AtomicBool::new(false),
+            turns: Turns::of(&session.environment),
             dense_in_a_row: Mutex::default(),
             version: AtomicU64::new(0),
+            listing: Mutex::default(),
             wants_mirror: AtomicBool::new(false),
+            last_read: Mutex::default(),
             base: Mutex::default(),
             overwrite_counts_for: Mutex::default(),
+        }
+    }
+
+    /// Has the reader listed with no version until the result is dropped.
+    pub fn begin_write(&self) -> Option<BeingWritten> {
+        self.listing.lock().upgrade().map(|listing| listing.begin_write())
+    }
+
+    /// Records which version the arrays hold, if any.
+    pub fn set_version(&self, version: Option<u64>) {
+        self.version.store(version.unwrap_or(0), Relaxed);
+        self.begin_write().inspect(|write| write.leaves(version));
+    }
+
+    pub fn sharing_of(&self, destinations: &Destinations<'_>) -> Sharing {
+        if self.has_private_arrays.load(Relaxed) {
+            Sharing::Private
+        } else {
+            Sharing::of(destinations.spans())
         }
     }
 
@@ -107,6 +145,53 @@ impl Standing {
         let mut base = self.base.lock();
         if !matches!(*base, Base::Mirror(_)) {
             *base = Base::Arrays(state);
+        }
+    }
+
+    /// Makes a whole version the mirror. A reader that has no memory for a mirror goes on without.
+    pub fn fill_mirror(&self, whole: &Whole) -> Missing {
+        let mut base = self.base.lock();
+        let (old, otherwise) = match std::mem::take(&mut *base) {
+            Base::Mirror(mirror) if mirror.holds(&whole.contents) => {
+                *base = Base::Mirror(mirror);
+                return Missing::new();
+            }
+            Base::Mirror(mirror) => (Some(mirror), Base::Nowhere),
+            other => (None, other),
+        };
+        *base = otherwise;
+        match Mirror::of(&whole.hold.bound, whole, old) {
+            Ok(Ok(mirror)) => *base = Base::Mirror(Arc::new(mirror)),
+            Ok(Err(missing)) => return missing,
+            Err(error) => {
+                tracing::warn!(
+                    "this reader can keep no mirror of its view, so it pulls whole versions: {error}"
+                );
+            }
+        }
+        Missing::new()
+    }
+
+    /// Brings the mirror to a version that has just been staged, if that takes no pulling. Otherwise its check does.
+    pub fn advance_mirror(&self, bound: &Bound, supply: &Supply) {
+        match supply {
+            Supply::Whole(whole) if self.keeps_base() => _ = self.fill_mirror(whole),
+            Supply::Whole(_) => {}
+            Supply::Patches(patches) => {
+                if let Base::Mirror(mirror) = &mut *self.base.lock()
+                    && mirror.holds(&patches.base.contents)
+                {
+                    _ = Mirror::patch(mirror, bound, patches);
+                }
+            }
+        }
+    }
+
+    /// The mirror, if it has these contents.
+    pub fn mirror_of(&self, contents: &Contents) -> Option<Arc<Mirror>> {
+        match &*self.base.lock() {
+            Base::Mirror(mirror) if mirror.holds(contents) => Some(mirror.clone()),
+            _ => None,
         }
     }
 

@@ -3,15 +3,20 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use reshard_base::Result;
-use reshard_plan::{ApplyPlan, Destinations, Plan, Shard, Sum, View};
+use reshard_memory::Sharing;
+use reshard_plan::{ApplyPlan, Demand, Destinations, PatchPlan, Plan, Shard, View};
+use reshard_proto::Relapse;
 
 use super::{
     base::{Base, Standing, State},
-    checked::{Checked, Work},
+    checked::{Checked, Found, Work},
     mirror::Mirror,
     patches::Patches,
     plans::Bound,
-    source::{Hold, Source, Supply},
+    shared,
+    source::Source,
+    stage::{Lack, Progress, Runner, Stage},
+    supply::Supply,
     whole::Whole,
 };
 
@@ -21,96 +26,124 @@ const OVERWRITTEN_FROM_ONE_IN: u64 = 16;
 /// What is to be filled.
 pub(super) enum Goal<'a> {
     /// These arrays, with all of the view.
-    Arrays(&'a Destinations<'a>),
+    Arrays(&'a Destinations<'a>, Sharing),
     /// Any arrays, with a part of it.
-    Part { view: Arc<View>, is_empty: bool },
+    Part { view: Arc<View>, shards: &'a [Shard] },
 }
 
-impl Goal<'_> {
-    pub fn part(bound: &Bound, shards: &[Shard]) -> Result<Self> {
-        let view = Arc::new(View::bind(&bound.layout, shards)?);
-        Ok(Self::Part { view, is_empty: shards.iter().all(|shard| shard.bytes() == 0) })
+impl<'a> Goal<'a> {
+    pub fn part(bound: &Bound, shards: &'a [Shard]) -> Result<Self> {
+        Ok(Self::Part { view: Arc::new(View::bind(&bound.layout, shards)?), shards })
     }
-}
 
-/// What has to be pulled before anything can be written.
-pub(super) enum Lack {
-    /// These pieces, which the patches don't fit.
-    Pieces(Arc<Patches>, Vec<usize>),
-    /// Patches from this state, to which the reader has moved since the version was staged.
-    PatchesFrom(Arc<State>),
-    Everything,
+    fn is_empty_part(&self) -> bool {
+        matches!(self, Self::Part { shards, .. } if shards.iter().all(|shard| shard.bytes() == 0))
+    }
 }
 
 /// One check. It writes nothing but the reader's mirror.
 pub(super) struct Check<'a> {
     standing: &'a Arc<Standing>,
-    hold: &'a Arc<Hold>,
+    stage: &'a Arc<Stage>,
     goal: Goal<'a>,
-    supply: Supply,
+    progress: Progress,
     /// The sums of the arrays, once they have been read.
-    found: Option<Arc<[Sum]>>,
-    was_overwritten: bool,
-    has_rebased: bool,
+    found: Option<Found>,
 }
 
 impl<'a> Check<'a> {
-    pub fn new(standing: &'a Arc<Standing>, hold: &'a Arc<Hold>, supply: Supply, goal: Goal<'a>) -> Self {
-        Self { standing, hold, goal, supply, found: None, was_overwritten: false, has_rebased: false }
+    pub fn new(standing: &'a Arc<Standing>, stage: &'a Arc<Stage>, goal: Goal<'a>) -> Self {
+        Self { standing, stage, goal, progress: stage.progress(), found: None }
     }
 
     /// Does all that needs no network.
     pub fn assess(&mut self) -> Result<Result<Checked, Lack>> {
-        let work = match self.supply.clone() {
-            Supply::Whole(whole) => Ok(self.assess_whole(whole)?),
-            Supply::Patches(patches) => self.assess_patches(patches)?,
+        let own_mirror = self.stage.mirror.lock().clone().filter(|_| matches!(self.goal, Goal::Part { .. }));
+        let work = match (own_mirror, self.progress.supply.clone()) {
+            (Some(mirror), _) => Ok(self.copy_from(mirror)?),
+            (None, Supply::Whole(whole)) => self.assess_whole(whole)?,
+            (None, Supply::Patches(patches)) => self.assess_patches(patches)?,
         };
         Ok(work.map(|work| Checked {
             standing: self.standing.clone(),
-            bound: self.hold.bound.clone(),
+            stage: self.stage.clone(),
             work,
-            applies: matches!(self.goal, Goal::Arrays(_)).then_some(self.hold.version.number),
-            was_overwritten: self.was_overwritten,
+            sharing: if let Goal::Arrays(_, sharing) = self.goal { Some(sharing) } else { None },
+            was_overwritten: self.progress.was_overwritten,
+            is_empty: self.goal.is_empty_part(),
         }))
     }
 
     /// Pulls until nothing is lacking.
-    pub async fn finish(mut self, source: &Source) -> Result<Checked> {
+    pub async fn finish(mut self, source: &Arc<Source>, runner: Runner) -> Result<Checked> {
         loop {
-            let lack = match self.assess()? {
+            match self.assess()? {
                 Ok(checked) => return Ok(checked),
-                Err(lack) => lack,
-            };
-            self.supply = match lack {
-                Lack::Pieces(patches, pieces) => source.mend(self.hold, patches.reopen(), &pieces).await?,
-                Lack::PatchesFrom(base) => source.stage_again(self.hold, Some(base)).await?,
-                Lack::Everything => source.stage_again(self.hold, None).await?,
-            };
+                Err(lack) => {
+                    self.progress = self.stage.pull(source, runner, self.progress.clone(), lack).await?
+                }
+            }
         }
     }
 
     fn bound(&self) -> &'a Bound {
-        &self.hold.bound
+        &self.stage.hold.bound
     }
 
-    fn assess_whole(&self, whole: Arc<Whole>) -> Result<Work> {
+    /// It is `None` if the goal can't be patched in place.
+    fn in_place(&self) -> Option<&'a PatchPlan> {
+        let is_one_to_one = matches!(self.goal, Goal::Arrays(_, Sharing::Private | Sharing::Shared));
+        is_one_to_one.then(|| self.bound().in_arrays()).flatten()
+    }
+
+    fn assess_whole(&self, whole: Arc<Whole>) -> Result<Result<Work, Lack>> {
         let apply = self.way_from(&whole.planned.plan, || whole.planned.apply.clone())?;
         if !self.standing.keeps_base() {
             *self.standing.base.lock() = Base::Nowhere;
         } else if self.needs_mirror() {
-            self.fill_mirror(&whole);
+            let missing = self.standing.fill_mirror(&whole);
+            if !missing.is_empty() {
+                return Ok(Err(Lack::Damaged(whole, missing)));
+            }
+            let is_better = whole.is_spilled() || matches!(self.goal, Goal::Part { .. });
+            if let Some(mirror) = self.standing.mirror_of(&whole.contents).filter(|_| is_better) {
+                return self.copy_from(mirror).map(Ok);
+            }
+        }
+        let pieces = if whole.is_spilled() { self.pieces()? } else { Vec::new() };
+        let missing = whole.missing(&pieces)?;
+        if !missing.is_empty() {
+            return Ok(Err(Lack::Damaged(whole, missing)));
         }
         let view = match &self.goal {
-            Goal::Arrays(_) => &self.bound().view,
-            Goal::Part { view, .. } => view,
+            Goal::Arrays(..) => self.bound().view.clone(),
+            Goal::Part { view, .. } => view.clone(),
         };
-        Ok(Work::FromWhole(whole, view.clone(), apply))
+        Ok(Ok(Work::FromWhole { whole, view, pieces, apply }))
+    }
+
+    /// The pieces that the goal takes of.
+    fn pieces(&self) -> Result<Vec<usize>> {
+        let bound = self.bound();
+        let Goal::Part { view, shards } = &self.goal else { return Ok(bound.all_pieces()) };
+        // The file may have its neighbours' bytes too, but only the view's own can be pulled again.
+        ApplyPlan::new(&bound.layout, bound.own_plan(), view)?;
+        let plan = Plan::new(&bound.layout, &Demand::of(shards)?);
+        Ok(plan
+            .extents()
+            .filter_map(|(extent, _)| bound.pieces().extents().binary_search(&extent).ok())
+            .collect())
+    }
+
+    fn copy_from(&self, mirror: Arc<Mirror>) -> Result<Work> {
+        let apply = self.way_from(self.bound().own_plan(), || self.bound().mirror_to_arrays().clone())?;
+        Ok(Work::FromMirror(mirror, apply))
     }
 
     /// The way to the goal from a buffer with this plan. `to_arrays` gives the one for all of the view.
     fn way_from(&self, plan: &Plan, to_arrays: impl FnOnce() -> Arc<ApplyPlan>) -> Result<Arc<ApplyPlan>> {
         match &self.goal {
-            Goal::Arrays(destinations) => {
+            Goal::Arrays(destinations, _) => {
                 let apply = to_arrays();
                 apply.check(destinations).map(|()| apply)
             }
@@ -120,72 +153,59 @@ impl<'a> Check<'a> {
 
     fn needs_mirror(&self) -> bool {
         match self.goal {
-            Goal::Part { is_empty, .. } => !is_empty,
-            Goal::Arrays(_) => {
+            Goal::Part { .. } => !self.goal.is_empty_part(),
+            Goal::Arrays(..) => {
                 self.standing.has_mirror()
                     || self.standing.wants_mirror.load(Relaxed)
-                    || self.bound().in_arrays().is_none()
+                    || self.in_place().is_none()
                     || self.is_overwritten_again()
             }
         }
     }
 
     fn is_overwritten_again(&self) -> bool {
-        self.was_overwritten && self.standing.was_overwritten_lately()
-    }
-
-    /// A reader that has no memory for a mirror goes on without.
-    fn fill_mirror(&self, whole: &Whole) {
-        let mut base = self.standing.base.lock();
-        let (old, otherwise) = match std::mem::take(&mut *base) {
-            Base::Mirror(mirror) if mirror.holds(&whole.contents) => {
-                *base = Base::Mirror(mirror);
-                return;
-            }
-            Base::Mirror(mirror) => (Some(mirror), Base::Nowhere),
-            other => (None, other),
-        };
-        *base = match Mirror::of(self.bound(), whole, old) {
-            Ok(mirror) => Base::Mirror(Arc::new(mirror)),
-            Err(error) => {
-                tracing::warn!(
-                    "this reader can keep no mirror of its view, so it pulls whole versions: {error}"
-                );
-                otherwise
-            }
-        };
+        self.progress.was_overwritten && self.standing.was_overwritten_lately()
     }
 
     fn assess_patches(&mut self, patches: Arc<Patches>) -> Result<Result<Work, Lack>> {
-        let bound = self.bound();
-        match (&self.goal, bound.in_arrays()) {
-            (Goal::Part { view, is_empty: true }, _) => {
+        let (bound, turns) = (self.bound(), &self.standing.turns);
+        match (&self.goal, self.in_place()) {
+            (Goal::Part { view, .. }, _) if self.goal.is_empty_part() => {
                 Ok(Ok(Work::Nothing(ApplyPlan::new(&bound.layout, bound.own_plan(), view)?)))
             }
-            (Goal::Arrays(destinations), Some(plan)) if !self.standing.has_mirror() => {
+            (&Goal::Arrays(destinations, sharing), Some(plan)) if !self.standing.has_mirror() => {
                 plan.check(destinations)?;
-                let found = self.found.get_or_insert_with(|| bound.sums(plan, destinations).into()).clone();
+                let found = self.found.get_or_insert_with(|| {
+                    let turn = turns.to_read(destinations);
+                    let sums = match sharing {
+                        Sharing::Private => bound.sums(plan, destinations),
+                        _ => shared::sums(&patches, bound, plan, destinations),
+                    };
+                    Found { sums: sums.into(), watch: turn.watch() }
+                });
+                let found = found.clone();
                 Ok(self.assess_arrays(patches, found))
             }
             _ => self.assess_mirror(patches),
         }
     }
 
-    fn assess_arrays(&mut self, patches: Arc<Patches>, found: Arc<[Sum]>) -> Result<Work, Lack> {
-        let lacking = patches.lacking(&found);
+    fn assess_arrays(&mut self, patches: Arc<Patches>, found: Found) -> Result<Work, Lack> {
+        let lacking = patches.lacking(&found.sums);
         if lacking.is_empty() {
             return Ok(Work::Patch(patches, found));
         }
         let Some(left_as) = self.standing.base().filter(|state| self.has_layout_of(state)) else {
-            return Err(Lack::Pieces(patches, lacking));
+            return Err(Lack::Pieces(patches, lacking, Relapse::MovedOn));
         };
-        let changed = lacking.iter().copied().filter(|&piece| found[piece] != left_as.sums[piece]);
+        let changed = lacking.iter().copied().filter(|&piece| found.sums[piece] != left_as.sums[piece]);
         let view_bytes = self.bound().own_plan().bytes();
-        self.was_overwritten |= self.bound().bytes_of(changed) > view_bytes / OVERWRITTEN_FROM_ONE_IN;
-        match self.was_overwritten {
+        self.progress.was_overwritten |=
+            self.bound().bytes_of(changed) > view_bytes / OVERWRITTEN_FROM_ONE_IN;
+        match self.progress.was_overwritten {
             // A mirror is filled from a whole version.
-            true if self.is_overwritten_again() => Err(Lack::Everything),
-            true => Err(Lack::Pieces(patches, lacking)),
+            true if self.is_overwritten_again() => Err(Lack::Everything(Relapse::Overwritten)),
+            true => Err(Lack::Pieces(patches, lacking, Relapse::Overwritten)),
             false => Err(self.rebase_or_mend(left_as, patches, lacking)),
         }
     }
@@ -196,7 +216,7 @@ impl<'a> Check<'a> {
         let mut base = self.standing.base.lock();
         let mirror = match &mut *base {
             Base::Mirror(mirror) if self.has_layout_of(&mirror.state) => mirror,
-            _ => return Ok(Err(Lack::Everything)),
+            _ => return Ok(Err(Lack::Everything(Relapse::NeedsMirror))),
         };
         if !mirror.holds(&patches.target.contents) {
             let lacking = patches.lacking(&mirror.state.sums);
@@ -209,14 +229,17 @@ impl<'a> Check<'a> {
     }
 
     fn has_layout_of(&self, state: &State) -> bool {
-        state.contents.basis.layout == self.hold.version.layout
+        state.contents.basis.layout == self.stage.hold.version.layout
     }
 
     fn rebase_or_mend(&mut self, current: Arc<State>, patches: Arc<Patches>, lacking: Vec<usize>) -> Lack {
-        if self.has_rebased || current.contents == patches.base.contents {
-            return Lack::Pieces(patches, lacking);
+        if current.contents == patches.base.contents {
+            return Lack::Pieces(patches, lacking, Relapse::Overwritten);
         }
-        self.has_rebased = true;
+        if self.progress.has_rebased {
+            return Lack::Pieces(patches, lacking, Relapse::MovedOn);
+        }
+        self.progress.has_rebased = true;
         Lack::PatchesFrom(current)
     }
 }

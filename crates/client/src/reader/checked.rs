@@ -1,88 +1,212 @@
 //! The last step of a read, which needs no network.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::{Arc, atomic::AtomicBool};
 
-use reshard_base::Result;
+use reshard_base::{Error, Result};
+use reshard_memory::Sharing;
 use reshard_plan::{ApplyPlan, Destinations, Sum, View};
-use reshard_stager::SpillFailure;
 
 use super::{
     base::{Standing, State},
     mirror::Mirror,
     patches::Patches,
     plans::Bound,
+    shared,
+    stage::Stage,
     whole::Whole,
 };
+use crate::turns::Watch;
+
+/// The sums that arrays had when they were checked.
+#[derive(Clone)]
+pub(super) struct Found {
+    pub sums: Arc<[Sum]>,
+    pub watch: Arc<Watch>,
+}
 
 /// How the destinations are filled.
 pub(super) enum Work {
     /// They have no element.
     Nothing(ApplyPlan),
-    /// They are patched in place. They were found to have these sums.
-    Patch(Arc<Patches>, Arc<[Sum]>),
-    FromWhole(Arc<Whole>, Arc<View>, Arc<ApplyPlan>),
+    /// They are patched in place.
+    Patch(Arc<Patches>, Found),
+    /// `pieces` are those that the view takes of, if the version is in a spill file.
+    FromWhole {
+        whole: Arc<Whole>,
+        view: Arc<View>,
+        pieces: Vec<usize>,
+        apply: Arc<ApplyPlan>,
+    },
     FromMirror(Arc<Mirror>, Arc<ApplyPlan>),
+}
+
+/// How a write ended.
+pub(super) enum Written {
+    All,
+    /// Something is lacking after all, which another check will pull.
+    Lacking {
+        cause: &'static str,
+        is_torn: bool,
+    },
+    /// The arrays can't hold this version, and now hold none.
+    Contradictory,
+}
+
+const CHANGED: &str = "something else has written the arrays since they were checked";
+const SPILL_FAILED: &str = "the node's spill file failed in mid-write";
+
+impl Written {
+    /// Whether the arrays were left with part of the version.
+    pub fn is_torn(&self) -> bool {
+        matches!(self, Self::Lacking { is_torn: true, .. } | Self::Contradictory)
+    }
+
+    pub fn into_result(self) -> Result<()> {
+        match self {
+            Self::All => Ok(()),
+            Self::Lacking { cause, .. } => {
+                Err(Error::unavailable(format!("{cause}; apply the version again")))
+            }
+            Self::Contradictory => Err(Error::invalid(
+                "some arrays are one memory that is mapped twice, but the version gives them different values",
+            )),
+        }
+    }
 }
 
 /// All that it takes to write a version into the destinations that were checked.
 #[must_use = "nothing has been written yet"]
 pub struct Checked {
     pub(super) standing: Arc<Standing>,
-    pub(super) bound: Arc<Bound>,
+    pub(super) stage: Arc<Stage>,
     pub(super) work: Work,
-    /// The version's number, if the destinations are all of the view.
-    pub(super) applies: Option<u64>,
+    /// Who else can reach the destinations, if they are all of the view.
+    pub(super) sharing: Option<Sharing>,
     pub(super) was_overwritten: bool,
+    /// Whether the destinations are a part with no element.
+    pub(super) is_empty: bool,
 }
 
 impl Checked {
-    /// Writes, and blocks meanwhile. The destinations must be those that were checked, unchanged since.
+    /// Writes, and blocks meanwhile. The destinations must be those that were checked, and only reads may have
+    /// written them since.
     ///
-    /// It fails before it writes if they don't fit the shards. Any other failure is that of a spill file, after
-    /// which they hold part of the version and [`Reader::version`](crate::Reader::version) is `None`.
+    /// It fails before it writes if they don't fit the shards, or if another read has left something in them that the
+    /// patches don't fit. If it [fails later](Self::may_fail), they hold part of the version and
+    /// [`Reader::version`](crate::Reader::version) is `None`. [`Staged::write`](crate::Staged::write) instead pulls
+    /// what is lacking, and finishes.
     pub fn write(self, destinations: &mut Destinations<'_>) -> Result<()> {
-        self.write_reporting(destinations).map_err(|failure| failure.error)
+        let _pause = self.stage.meter.pause();
+        self.try_write(destinations)?.into_result()
     }
 
-    /// Whether [`Self::write`] reads a spill file, and so may fail in mid-write.
+    /// Whether [`Self::write`] may fail in mid-write, because it reads a spill file or writes shared memory.
     pub fn may_fail(&self) -> bool {
-        matches!(&self.work, Work::FromWhole(whole, ..) if whole.is_spilled())
+        matches!(&self.work, Work::FromWhole { whole, .. } if whole.is_spilled())
+            || matches!(self.sharing, Some(Sharing::Shared | Sharing::Aliased))
     }
 
-    /// [`Self::write`], whose failure also tells whether anything was written.
-    pub fn write_reporting(self, destinations: &mut Destinations<'_>) -> Result<(), SpillFailure> {
-        let unwritten = |error| SpillFailure { error, wrote: false };
-        match &self.work {
-            Work::Nothing(apply) => apply.check(destinations).map_err(unwritten)?,
-            Work::Patch(patches, found) => {
-                let plan = self.bound.in_arrays().expect("the arrays were checked by this plan");
-                patches.write(&self.bound, plan, found, destinations).map_err(unwritten)?;
-                self.standing.note_written(patches.target.clone(), self.was_overwritten);
+    /// An error means that nothing was written.
+    pub(super) fn try_write(self, destinations: &mut Destinations<'_>) -> Result<Written> {
+        let turn = self.standing.turns.to_read(destinations);
+        let is_as_found = matches!(&self.work, Work::Patch(_, found) if turn.finds_unwritten(&found.watch));
+        turn.begin_writing();
+        let _write = self.sharing.and_then(|_| self.standing.begin_write());
+        let written = match &self.work {
+            Work::Nothing(apply) => apply.check(destinations).map(|()| Written::All)?,
+            Work::Patch(patches, found) => self.patch(patches, is_as_found.then_some(found), destinations)?,
+            Work::FromWhole { whole, view, pieces, apply } => {
+                self.copy(whole, (view, pieces), apply, destinations)?
             }
-            Work::FromWhole(whole, view, apply) => {
-                whole.copy(view, apply, destinations).inspect_err(|failure| self.note_failure(failure))?;
-                self.take_as_base(whole, destinations);
+            Work::FromMirror(mirror, apply) => {
+                apply.run(mirror.bytes(), destinations)?;
+                self.compare_aliases(&mirror.state.sums, destinations)
             }
-            Work::FromMirror(mirror, apply) => apply.run(mirror.bytes(), destinations).map_err(unwritten)?,
-        }
-        if let Some(number) = self.applies {
-            self.standing.version.store(number, Relaxed);
-        }
-        Ok(())
+        };
+        self.note(&written);
+        Ok(written)
     }
 
-    fn note_failure(&self, failure: &SpillFailure) {
-        if failure.wrote && self.applies.is_some() {
-            self.standing.version.store(0, Relaxed);
+    fn bound(&self) -> &Bound {
+        &self.stage.hold.bound
+    }
+
+    fn note(&self, written: &Written) {
+        if matches!(written, Written::All) && !self.is_empty {
+            *self.standing.last_read.lock() = Some(self.stage.meter.clone());
+        }
+        match (written, self.sharing, &self.work) {
+            (Written::All, Some(_), _) => {
+                self.standing.set_version(Some(self.stage.hold.version.number));
+                self.stage.forget_progress();
+            }
+            (Written::All, None, Work::FromMirror(mirror, _)) => {
+                *self.stage.mirror.lock() = Some(mirror.clone());
+                self.stage.forget_progress();
+            }
+            (_, Some(_), _) if written.is_torn() => self.standing.set_version(None),
+            _ => {}
         }
     }
 
-    /// Sums the arrays that a whole version has just filled, if the next one can be patched into them.
-    fn take_as_base(&self, whole: &Whole, destinations: &Destinations<'_>) {
-        let is_base = self.applies.is_some() && self.standing.keeps_base() && !self.standing.has_mirror();
-        if is_base && let Some(plan) = self.bound.in_arrays() {
-            let state = State { contents: whole.contents.clone(), sums: self.bound.sums(plan, destinations) };
+    /// `found` is given if no read of this process has written the arrays since the check.
+    fn patch(
+        &self,
+        patches: &Patches,
+        found: Option<&Found>,
+        arrays: &mut Destinations<'_>,
+    ) -> Result<Written> {
+        let (bound, wrote) = (self.bound(), AtomicBool::new(false));
+        let plan = bound.in_arrays().expect("the arrays were checked by this plan");
+        // Other arrays than those that were checked may be mapped in another way.
+        let sharing = found.and(self.sharing).unwrap_or_else(|| self.standing.sharing_of(arrays));
+        let is_patched = match (sharing, found) {
+            (Sharing::Private, Some(found)) => patches.write(bound, plan, &found.sums, arrays).map(|()| true),
+            (Sharing::Private, None) => patches.try_write(bound, plan, arrays),
+            _ => shared::write(patches, (bound, plan), arrays, &wrote),
+        };
+        if !is_patched? {
+            return Ok(Written::Lacking { cause: CHANGED, is_torn: wrote.into_inner() });
+        }
+        self.standing.note_written(patches.target.clone(), self.was_overwritten);
+        Ok(Written::All)
+    }
+
+    /// Copies a whole version, and notes its sums if the next one can be patched into the arrays.
+    fn copy(
+        &self,
+        whole: &Whole,
+        wanted: (&View, &[usize]),
+        apply: &ApplyPlan,
+        arrays: &mut Destinations<'_>,
+    ) -> Result<Written> {
+        let is_base = self.standing.keeps_base() && !self.standing.has_mirror();
+        let is_summed = self.sharing.is_some_and(|sharing| is_base || sharing == Sharing::Aliased);
+        let plan = is_summed.then(|| self.bound().in_arrays()).flatten();
+        // Another process may write the next version to shared memory at any time, and its sums would pass for this
+        // one's. So those are taken from the staged bytes.
+        let mut staged_sums = plan
+            .filter(|_| self.sharing != Some(Sharing::Private))
+            .map(|plan| vec![Sum::default(); plan.extents().len()]);
+        if !whole.copy(wanted, apply, arrays, staged_sums.as_deref_mut())?.is_empty() {
+            return Ok(Written::Lacking { cause: SPILL_FAILED, is_torn: true });
+        }
+        let Some(plan) = plan else { return Ok(Written::All) };
+        let sums = staged_sums.unwrap_or_else(|| self.bound().sums(plan, arrays));
+        let written = self.compare_aliases(&sums, arrays);
+        if is_base {
+            let state = State { contents: whole.contents.clone(), sums };
             self.standing.note_written(Arc::new(state), self.was_overwritten);
+        }
+        Ok(written)
+    }
+
+    /// Where two arrays are one memory, the later write has replaced the earlier, so they must have been equal.
+    fn compare_aliases(&self, expected: &[Sum], arrays: &Destinations<'_>) -> Written {
+        let plan = (self.sharing == Some(Sharing::Aliased)).then(|| self.bound().in_arrays()).flatten();
+        match plan.is_some_and(|plan| self.bound().sums(plan, arrays) != expected) {
+            true => Written::Contradictory,
+            false => Written::All,
         }
     }
 }

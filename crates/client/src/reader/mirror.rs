@@ -10,7 +10,7 @@ use super::{
     base::{Contents, State},
     patches::Patches,
     plans::Bound,
-    whole::Whole,
+    whole::{Missing, Whole},
 };
 
 /// The view's bytes in the order of its own plan. Nothing else writes them, so their sums are trusted.
@@ -23,13 +23,16 @@ pub(super) struct Mirror {
 
 impl Mirror {
     /// A mirror of a whole version, in the memory of the `old` one if that fits.
-    pub fn of(bound: &Bound, whole: &Whole, old: Option<Arc<Self>>) -> Result<Self> {
+    pub fn of(bound: &Bound, whole: &Whole, old: Option<Arc<Self>>) -> Result<Result<Self, Missing>> {
         let len = bound.own_plan().bytes() as usize;
         let reused = old.and_then(Arc::into_inner).map(|old| old.memory).filter(|memory| memory.len() == len);
         let mut memory = reused.map_or_else(|| Memory::private(len), Ok)?;
-        whole.repack(bound, &mut memory)?;
+        let missing = whole.repack(&mut memory)?;
+        if !missing.is_empty() {
+            return Ok(Err(missing));
+        }
         let sums = bound.sums(bound.in_mirror(), &Destinations::contiguous([&mut memory[..]]));
-        Ok(Self { state: Arc::new(State { contents: whole.contents.clone(), sums }), memory })
+        Ok(Ok(Self { state: Arc::new(State { contents: whole.contents.clone(), sums }), memory }))
     }
 
     /// Brings it to the patches' target. It must lack no piece for that.

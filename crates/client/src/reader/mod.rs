@@ -4,16 +4,23 @@
 //! those can't be patched. Staging brings the patches from that base and verifies them. Applying checks the arrays
 //! and pulls what they lack, and leaves them as they were if it can't. See `journal/patching-in-place.md`.
 
+mod alone;
 mod aside;
+mod attempts;
 mod base;
+mod by_node;
 mod check;
 mod checked;
+mod last_read;
 mod mirror;
 mod patches;
 mod plans;
 mod registration;
+mod shared;
 mod source;
+mod stage;
 mod staged;
+mod supply;
 mod threads;
 mod whole;
 
@@ -26,27 +33,26 @@ use reshard_base::Result;
 use reshard_plan::{Destinations, Shard};
 use reshard_proto::{Selector, limits::check_name};
 
-use self::{
-    base::Standing,
-    plans::Wanted,
-    registration::Registration,
-    source::{Source, Supply},
+use self::{attempts::Attempts, base::Standing, plans::Wanted, registration::Registration, source::Source};
+pub use self::{
+    checked::Checked,
+    last_read::LastRead,
+    staged::{Staged, Writing},
 };
-pub use self::{checked::Checked, staged::Staged};
-use crate::{Store, local::NodeError};
+use crate::{Listing, Store, local::NodeError};
 
 /// One worker's view of a model. Dropping it takes the view out of its host's demand.
 pub struct Reader {
-    source: Arc<Source>,
-    standing: Arc<Standing>,
-    registration: Registration,
+    attempts: Arc<Attempts>,
+    /// Staged versions may outlive the reader, and don't keep it listed.
+    listing: Option<Arc<Listing>>,
 }
 
 impl Reader {
     pub(crate) async fn open(store: &Store, model: &str, shards: Vec<Shard>) -> Result<Self> {
         check_name("model", model)?;
         let wanted = Wanted::new(model, shards, store.session().environment.threads())?;
-        let standing = Arc::new(Standing::new(store.session().delta));
+        let standing = Standing::new(store.session());
         let (source, registration) = (Source::new(store.clone(), Arc::new(wanted)), Registration::default());
         if let Some(node) = store.node()
             && let Err(NodeError::Refused(error)) =
@@ -54,33 +60,59 @@ impl Reader {
         {
             return Err(error);
         }
-        Ok(Self { source: Arc::new(source), standing, registration })
+        Ok(Self { attempts: Arc::new(Attempts::new(source, standing, registration)), listing: None })
+    }
+
+    pub(crate) fn listed_by(self, listing: Option<Listing>) -> Self {
+        let listing = listing.map(Arc::new);
+        *self.attempts.standing.listing.lock() = listing.as_ref().map(Arc::downgrade).unwrap_or_default();
+        Self { listing, ..self }
+    }
+
+    /// The name that it is listed under.
+    pub fn name(&self) -> Option<&str> {
+        self.listing.as_deref().map(Listing::name)
     }
 
     /// The version that [`Self::fetch`] or [`Staged::apply`] wrote last. A call that fails or is dropped before it
     /// has returned leaves this as it was, like the destinations.
     pub fn version(&self) -> Option<u64> {
-        Some(self.standing.version.load(Relaxed)).filter(|number| *number > 0)
+        Some(self.attempts.standing.version.load(Relaxed)).filter(|number| *number > 0)
     }
 
-    /// Keeps a mirror of the view from the next whole version on, for a caller that gives fresh arrays each time.
-    /// Otherwise the reader pulls two more whole versions before it has learnt that.
+    /// What the last read that wrote anything has cost.
+    pub fn last_read(&self) -> Option<LastRead> {
+        self.attempts.standing.last_read.lock().as_ref().map(|meter| meter.read())
+    }
+
+    /// Keeps a mirror of the view from the next whole version on, for a caller whose arrays are freed or overwritten
+    /// between reads. Otherwise the reader pulls two more whole versions before it has learnt that.
     pub fn keep_mirror(&self) {
-        self.standing.wants_mirror.store(true, Relaxed);
+        self.attempts.standing.wants_mirror.store(true, Relaxed);
     }
 
     /// Whether it patches a private copy of the view, and not the arrays themselves.
     pub fn has_mirror(&self) -> bool {
-        self.standing.has_mirror()
+        self.attempts.standing.has_mirror()
+    }
+
+    /// Says whether nothing but this process reaches the arrays, and only by their addresses. The reader otherwise asks
+    /// the kernel, and patches more slowly where they are mapped as shared, as a GPU's pinned host memory is.
+    pub fn set_arrays_private(&self, are_private: bool) {
+        self.attempts.standing.has_private_arrays.store(are_private, Relaxed);
     }
 
     /// Brings the view of a version to this host and verifies it, without touching the caller's arrays.
+    ///
+    /// If it times out or is dropped, staging goes on for a while, and the next call with this selector continues it.
+    /// That call may overrun a short timeout to confirm that the version is still the one that is meant.
     pub async fn stage(&self, selector: Selector, timeout: Duration) -> Result<Staged> {
-        let what = || self.describe(&selector);
-        self.source.session().within(timeout, what, self.stage_untimed(&selector, timeout)).await
+        let late = || Err(self.attempts.source.session().timed_out(timeout, &self.describe(&selector)));
+        let staged = self.attempts.stage(&selector, timeout).await.unwrap_or_else(late)?;
+        Ok(Staged::new(&self.attempts, selector, staged, timeout))
     }
 
-    /// Stages and applies, and returns the version's number. If it fails, the destinations are as they were.
+    /// Stages and applies, and returns the version's number. It fails like [`Self::stage`] and [`Staged::write`].
     pub async fn fetch(
         &self,
         selector: Selector,
@@ -89,25 +121,17 @@ impl Reader {
     ) -> Result<u64> {
         let began = tokio::time::Instant::now();
         let staged = self.stage(selector, timeout).await?;
-        if !staged.try_patch(destinations)? {
-            staged.check(destinations, timeout.saturating_sub(began.elapsed())).await?.write(destinations)?;
-        }
+        staged.write(Writing::View, destinations, timeout.saturating_sub(began.elapsed()), || {}).await?;
         Ok(staged.version().number)
     }
 
-    async fn stage_untimed(&self, selector: &Selector, timeout: Duration) -> Result<Staged> {
-        let base = || self.standing.base();
-        // Boxed, or every caller's future would take its many kilobytes on the stack.
-        let (hold, supply) = Box::pin(self.source.stage(&self.registration, selector, &base)).await?;
-        let is_dense = matches!(&supply, Supply::Whole(whole) if whole.is_dense);
-        self.standing.note_staged(hold.version.publish, is_dense);
-        Ok(Staged::new(&self.source, self.standing.clone(), hold, supply, timeout))
-    }
-
     fn describe(&self, selector: &Selector) -> String {
-        let model = &self.source.wanted.model;
+        let model = &self.attempts.source.wanted.model;
         match selector {
             Selector::After(after) => format!("waiting for a version of model {model:?} after {after}"),
+            Selector::Changed(pin, from) => {
+                format!("waiting for pin {pin:?} of model {model:?} to name another version than {from}")
+            }
             _ => format!("staging model {model:?}"),
         }
     }

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use bytes::Bytes;
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Hash, Result};
 use reshard_plan::{Destinations, PatchPlan, Sum};
 use reshard_proto::message::Patch;
 
@@ -19,10 +19,18 @@ use super::{
 pub(super) struct Patches {
     pub base: Arc<State>,
     pub target: Arc<State>,
-    pieces: Vec<Patch>,
+    pub pieces: Vec<Patch>,
 }
 
-/// Patches as they arrived, with the sum that each leads to if it could be verified.
+/// Patches as they arrived, perhaps before the commit. Each has the digest that it is said to lead to, and the sum that
+/// it leads to if it could be verified.
+pub(super) struct Received {
+    base: Arc<State>,
+    pieces: Vec<Patch>,
+    ends: Vec<Option<(Hash, Sum)>>,
+}
+
+/// The patches to a committed version, with the sum that each leads to unless it was refused.
 pub(super) struct Draft {
     base: Arc<State>,
     contents: Contents,
@@ -30,33 +38,50 @@ pub(super) struct Draft {
     sums: Vec<Option<Sum>>,
 }
 
-impl Draft {
-    /// A draft in which every piece counts as refused.
-    pub fn new(base: Arc<State>, contents: Contents) -> Self {
+impl Received {
+    /// Continues the `earlier` ones if they have this base.
+    pub fn new(base: Arc<State>, earlier: Option<Self>) -> Self {
         let count = base.sums.len();
-        Self { base, contents, pieces: vec![Patch::Cuts(Vec::new()); count], sums: vec![None; count] }
+        let earlier = earlier.filter(|earlier| earlier.base.contents == base.contents);
+        earlier.unwrap_or_else(|| Self {
+            base,
+            pieces: vec![Patch::Cuts(Vec::new()); count],
+            ends: vec![None; count],
+        })
     }
 
-    /// Verifies and takes the patches of some extents.
-    pub fn add(&mut self, bound: &Bound, patches: Vec<(u32, Patch)>) -> Result<()> {
+    /// Verifies and takes patches, each with its extent and the digest that it leads to.
+    pub fn add(&mut self, bound: &Bound, patches: Vec<((u32, Hash), Patch)>) -> Result<()> {
         let plan = bound.pieces();
         let pieces: Result<Vec<_>, _> =
-            patches.iter().map(|(extent, _)| plan.extents().binary_search(extent)).collect();
+            patches.iter().map(|((extent, _), _)| plan.extents().binary_search(extent)).collect();
         let pieces = pieces.map_err(|_| Error::unavailable("a patch arrived for no piece of the view"))?;
-        let sums = bound.threads.map(patches.len(), |at| match (pieces[at], &patches[at]) {
+        let threads = bound.threads.for_patches(patches.iter().map(|(_, patch)| patch.bytes()).sum());
+        let sums = threads.map(patches.len(), |at| match (pieces[at], &patches[at]) {
             (piece, (_, Patch::Whole(bytes))) => sum_of(plan, piece, bytes),
-            (piece, (extent, Patch::Cuts(cuts))) => {
-                let digest = |of: &Contents| of.digests.get(*extent as usize).copied();
-                let (old, new) = (digest(&self.base.contents)?, digest(&self.contents)?);
-                Some(self.base.sums[piece] + plan.verify_between(piece, cuts, old, new).ok()?)
+            (piece, ((extent, new), Patch::Cuts(cuts))) => {
+                let old = *self.base.contents.digests.get(*extent as usize)?;
+                Some(self.base.sums[piece] + plan.verify_between(piece, cuts, old, *new).ok()?)
             }
         });
-        for ((piece, (_, patch)), sum) in pieces.into_iter().zip(patches).zip(sums) {
-            (self.pieces[piece], self.sums[piece]) = (patch, sum);
+        for ((piece, ((_, digest), patch)), sum) in pieces.into_iter().zip(patches).zip(sums) {
+            (self.pieces[piece], self.ends[piece]) = (patch, sum.map(|sum| (digest, sum)));
         }
         Ok(())
     }
 
+    /// Refuses the patches that lead elsewhere than to what was committed.
+    pub fn into_draft(self, bound: &Bound, contents: Contents) -> Draft {
+        let committed = |(end, extent): (Option<(Hash, Sum)>, &u32)| {
+            end.filter(|(digest, _)| contents.digests.get(*extent as usize) == Some(digest))
+                .map(|(_, sum)| sum)
+        };
+        let sums = self.ends.into_iter().zip(bound.pieces().extents()).map(committed).collect();
+        Draft { base: self.base, contents, pieces: self.pieces, sums }
+    }
+}
+
+impl Draft {
     /// The pieces whose patches were refused.
     pub fn refused(&self) -> Vec<usize> {
         (0..self.sums.len()).filter(|&piece| self.sums[piece].is_none()).collect()
@@ -103,7 +128,7 @@ impl Patches {
         }
     }
 
-    /// Brings memory to the target in one pass, which patches each piece while its sum has it in cache. If a piece
+    /// Brings private memory to the target in one pass, which patches each piece while its sum has it in cache. If a piece
     /// is lacking, it undoes what it has done and gives `false`. It fails only before it writes.
     pub fn try_write(
         &self,
@@ -114,7 +139,7 @@ impl Patches {
         let mut writers: Vec<_> =
             plan.writers(destinations)?.into_iter().map(|writer| (writer, false)).collect();
         let is_lacking = AtomicBool::new(false);
-        bound.threads.for_each(writers.iter_mut().enumerate(), |(piece, (writer, is_patched))| {
+        bound.threads.for_each_piece(plan, &mut writers, |piece, (writer, is_patched)| {
             let Patch::Cuts(cuts) = &self.pieces[piece] else { return };
             if is_lacking.load(Relaxed) {
                 return;
@@ -142,7 +167,7 @@ impl Patches {
         Ok(!is_lacking)
     }
 
-    /// Brings memory that has the sums `found`, and lacks no piece, to the target. It fails only before it writes.
+    /// Brings private memory that has the sums `found`, and lacks no piece, to the target. It fails only before it writes.
     pub fn write(
         &self,
         bound: &Bound,
@@ -150,11 +175,12 @@ impl Patches {
         found: &[Sum],
         destinations: &mut Destinations<'_>,
     ) -> Result<()> {
-        let writers = plan.writers(destinations)?.into_iter().enumerate();
-        let outdated = writers.filter(|&(piece, _)| found[piece] != self.target.sums[piece]);
-        bound.threads.for_each(outdated, |(piece, mut writer)| match &self.pieces[piece] {
-            Patch::Cuts(cuts) => cuts.iter().for_each(|cut| writer.patch(cut)),
-            Patch::Whole(bytes) => writer.write(bytes),
+        bound.threads.for_each_piece(plan, &mut plan.writers(destinations)?, |piece, writer| {
+            match &self.pieces[piece] {
+                _ if found[piece] == self.target.sums[piece] => {}
+                Patch::Cuts(cuts) => cuts.iter().for_each(|cut| writer.patch(cut)),
+                Patch::Whole(bytes) => writer.write(bytes),
+            }
         });
         Ok(())
     }

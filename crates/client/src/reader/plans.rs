@@ -33,7 +33,10 @@ impl Wanted {
         let layout = store.layout(layout).await?;
         let view = View::bind(&layout, &self.shards)
             .map_err(|error| error.context(format!("model {:?}", self.model)))?;
+        let is_narrower =
+            |shard: &Shard| layout.tensor(&shard.name).is_some_and(|it| shard.dtype.size() < it.dtype.size());
         let bound = Bound {
+            narrows: self.shards.iter().filter(|shard| shard.cast).any(is_narrower),
             layout,
             view: Arc::new(view),
             demand: self.demand.clone(),
@@ -54,6 +57,8 @@ pub(super) struct Bound {
     pub layout: Arc<Layout>,
     pub threads: Threads,
     pub view: Arc<View>,
+    /// Whether some shard casts to a smaller dtype than the stored one.
+    pub narrows: bool,
     /// The last spill file that couldn't be read. The node is told, or it would hand out the same one again.
     pub damaged_spill: Mutex<Option<u64>>,
     demand: Demand,
@@ -116,6 +121,10 @@ impl Bound {
         })
     }
 
+    pub fn all_pieces(&self) -> Vec<usize> {
+        (0..self.own_plan().extents().len()).collect()
+    }
+
     /// The bytes of some pieces together.
     pub fn bytes_of(&self, pieces: impl IntoIterator<Item = usize>) -> u64 {
         pieces
@@ -127,6 +136,8 @@ impl Bound {
 
     /// The sum of each piece. The destinations must fit the plan.
     pub fn sums(&self, plan: &PatchPlan, destinations: &Destinations<'_>) -> Vec<Sum> {
-        self.threads.map(plan.extents().len(), |piece| plan.sum(piece, destinations))
+        let mut sums = vec![Sum::default(); plan.extents().len()];
+        self.threads.for_each_piece(plan, &mut sums, |piece, sum| *sum = plan.sum(piece, destinations));
+        sums
     }
 }

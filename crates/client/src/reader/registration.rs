@@ -41,7 +41,7 @@ impl Registration {
         if task.as_ref().is_some_and(|task| !task.is_finished()) {
             return Ok(());
         }
-        let mut connection = node.connect().await?;
+        let mut connection = node.connect().await?.trusted_with(Some(&source.wanted.model))?;
         let (model, view) = (source.wanted.model.clone(), source.wanted.demand.clone());
         node.exchange(&mut connection, &DataRequest::Register { model, view }).await?;
         let mappings = source.mappings.clone();

@@ -1,45 +1,73 @@
 //! A staged version, and the ways to apply it.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use reshard_base::Result;
+use reshard_memory::Sharing;
 use reshard_plan::{Destinations, Layout, Shard};
-use reshard_proto::VersionInfo;
+use reshard_proto::{Selector, VersionInfo};
 
 use super::{
-    aside,
+    aside::Aside,
+    attempts::Attempts,
     base::Standing,
     check::{Check, Goal},
-    checked::Checked,
-    source::{Hold, Source, Supply},
+    checked::{Checked, Written},
+    source::Source,
+    stage::{Runner, Stage},
+    supply::Supply,
 };
+use crate::Held;
 
 /// The least time that a blocking call gets for pulling. A `stage` that polls for a version has a far shorter one.
 const MIN_PULL_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// What [`Staged::write`] writes.
+pub enum Writing<'a> {
+    /// All of the view.
+    View,
+    /// All of the view, into arrays that have been checked.
+    Checked(Checked),
+    /// Any part of the view.
+    Part(&'a [Shard]),
+}
+
 /// A version that is held, and whose view, or the changes to it, are on this host and verified. Dropping it releases
-/// both.
+/// both, unless its last call timed out: it is then [set aside](Self::set_aside).
 pub struct Staged {
     source: Arc<Source>,
     standing: Arc<Standing>,
-    hold: Arc<Hold>,
-    supply: Supply,
+    stage: Arc<Stage>,
+    /// The hold of the call that returned it, if an earlier call staged it.
+    confirmation: Option<Held>,
+    /// The reader's attempts, and what this one asked for.
+    origin: (Weak<Attempts>, Selector),
     /// How long a blocking call may pull.
     timeout: Duration,
+    /// What a blocking call that failed has left running.
+    aside: Mutex<Option<Aside>>,
 }
 
 impl Staged {
     pub(super) fn new(
-        source: &Arc<Source>,
-        standing: Arc<Standing>,
-        hold: Arc<Hold>,
-        supply: Supply,
+        attempts: &Arc<Attempts>,
+        selector: Selector,
+        (stage, confirmation): (Arc<Stage>, Option<Held>),
         timeout: Duration,
     ) -> Self {
-        Self { source: source.clone(), standing, hold, supply, timeout: timeout.max(MIN_PULL_TIMEOUT) }
+        Self {
+            source: attempts.source.clone(),
+            standing: attempts.standing.clone(),
+            stage,
+            confirmation,
+            origin: (Arc::downgrade(attempts), selector),
+            timeout: timeout.max(MIN_PULL_TIMEOUT),
+            aside: Mutex::default(),
+        }
     }
 
     /// Sets how long [`Self::apply`] and [`Self::copy`] may pull what the destinations lack. The default is the
@@ -50,80 +78,177 @@ impl Staged {
 
     /// The version.
     pub fn version(&self) -> &VersionInfo {
-        &self.hold.version
+        self.confirmation.as_ref().map_or(&self.stage.hold.version, Held::version)
     }
 
     /// Its tensors.
     pub fn layout(&self) -> &Arc<Layout> {
-        &self.hold.bound.layout
+        &self.stage.hold.bound.layout
     }
 
     /// Whether only the changes since the reader's last version were staged.
     pub fn is_patches(&self) -> bool {
-        matches!(self.supply, Supply::Patches(_))
+        matches!(self.stage.supply, Supply::Patches(_))
     }
 
     /// Whether it was staged whole in a file, because the host had no memory for it.
     pub fn is_spilled(&self) -> bool {
-        matches!(&self.supply, Supply::Whole(whole) if whole.is_spilled())
+        matches!(&self.stage.supply, Supply::Whole(whole) if whole.is_spilled())
     }
 
-    /// Brings the caller's arrays to this version, and blocks meanwhile. It has the effect of [`Self::check`] and
-    /// then [`Checked::write`]. It works on any runtime, and outside of one.
+    /// Has the reader keep this version for its next `stage` or `fetch` with the same selector, as it does when a call
+    /// times out. It is for a replica's rank whose vote has failed because another rank was slower.
+    pub fn set_aside(&self) {
+        if let Some(attempts) = self.origin.0.upgrade() {
+            attempts.set_aside(&self.origin.1, self.stage.clone());
+        }
+    }
+
+    /// Brings the caller's arrays to this version, and blocks meanwhile. It has the effect of [`Self::write`]. It works
+    /// on any runtime, and outside of one.
     pub fn apply(&self, destinations: &mut Destinations<'_>) -> Result<()> {
-        if self.try_patch(destinations)? { Ok(()) } else { self.fill(None, destinations) }
+        if self.try_patch(destinations)? { Ok(()) } else { self.write_blocking(None, destinations) }
     }
 
     /// Applies this version if that takes only its patches, and tells whether it has. Otherwise the arrays are as they
     /// were when it returns. It needs no network, and passes over the arrays once where a check and a write do twice.
     pub fn try_patch(&self, destinations: &mut Destinations<'_>) -> Result<bool> {
-        let (Supply::Patches(patches), bound) = (&self.supply, &self.hold.bound) else { return Ok(false) };
+        let (Supply::Patches(patches), bound) = (&self.stage.supply, &self.stage.hold.bound) else {
+            return Ok(false);
+        };
+        let _pause = self.stage.meter.pause();
         let Some(plan) = bound.in_arrays().filter(|_| !self.standing.has_mirror()) else { return Ok(false) };
+        if self.stage.is_pulling() || self.standing.sharing_of(destinations) != Sharing::Private {
+            return Ok(false);
+        }
+        let _turn = self.standing.turns.to_write(destinations);
+        let _write = self.standing.begin_write();
         let is_applied = patches.try_write(bound, plan, destinations)?;
         if is_applied {
             self.standing.note_written(patches.target.clone(), false);
-            self.standing.version.store(self.version().number, Relaxed);
+            self.standing.set_version(Some(self.version().number));
+            *self.standing.last_read.lock() = Some(self.stage.meter.clone());
         }
         Ok(is_applied)
     }
 
     /// Copies any part of the view. It blocks like [`Self::apply`].
     pub fn copy(&self, part: &[Shard], destinations: &mut Destinations<'_>) -> Result<()> {
-        self.fill(Some(part), destinations)
+        self.write_blocking(Some(part), destinations)
     }
 
     /// The first step of [`Self::apply`], after which the ranks of a replica can vote. It reads the arrays, on the
     /// calling thread, and leaves them as they are. If they aren't as the reader left them, it pulls what they lack.
     pub async fn check(&self, destinations: &Destinations<'_>, timeout: Duration) -> Result<Checked> {
-        self.finish(&self.source, self.begin(None, destinations)?, timeout).await
+        let _pause = self.stage.meter.pause();
+        let check = self.begin(None, destinations)?;
+        self.within(&self.source, timeout, check.finish(&self.source, Runner::Callers)).await
     }
 
     /// The first step of [`Self::copy`].
     pub async fn check_part(&self, part: &[Shard], timeout: Duration) -> Result<Checked> {
-        let goal = Goal::part(&self.hold.bound, part)?;
-        let check = Check::new(&self.standing, &self.hold, self.supply.clone(), goal);
-        self.finish(&self.source, check, timeout).await
+        let _pause = self.stage.meter.pause();
+        let check = Check::new(&self.standing, &self.stage, Goal::part(&self.stage.hold.bound, part)?);
+        self.within(&self.source, timeout, check.finish(&self.source, Runner::Callers)).await
     }
 
-    fn begin<'a>(&'a self, part: Option<&[Shard]>, destinations: &'a Destinations<'_>) -> Result<Check<'a>> {
-        let goal = part.map_or(Ok(Goal::Arrays(destinations)), |part| Goal::part(&self.hold.bound, part))?;
-        Ok(Check::new(&self.standing, &self.hold, self.supply.clone(), goal))
+    /// Fills the destinations, on the calling thread, and pulls whatever they turn out to lack.
+    ///
+    /// If it fails they are as they were, unless it has called `on_torn`. That takes a spill file which fails in
+    /// mid-write, or another process that writes something else to them meanwhile, and then no store in reach.
+    pub async fn write(
+        &self,
+        writing: Writing<'_>,
+        destinations: &mut Destinations<'_>,
+        timeout: Duration,
+        on_torn: impl Fn() + Sync,
+    ) -> Result<()> {
+        let (part, checked) = match writing {
+            Writing::View if self.try_patch(destinations)? => return Ok(()),
+            Writing::View => (None, None),
+            Writing::Checked(checked) => (None, Some(checked)),
+            Writing::Part(part) => (Some(part), None),
+        };
+        let _pause = self.stage.meter.pause();
+        let write =
+            self.check_and_write((&self.source, Runner::Callers), part, checked, destinations, &on_torn);
+        self.within(&self.source, timeout, write).await
     }
 
-    async fn finish(&self, source: &Source, check: Check<'_>, timeout: Duration) -> Result<Checked> {
+    fn begin<'a>(
+        &'a self,
+        part: Option<&'a [Shard]>,
+        destinations: &'a Destinations<'_>,
+    ) -> Result<Check<'a>> {
+        let goal = match part {
+            Some(part) => Goal::part(&self.stage.hold.bound, part)?,
+            None => Goal::Arrays(destinations, self.standing.sharing_of(destinations)),
+        };
+        Ok(Check::new(&self.standing, &self.stage, goal))
+    }
+
+    async fn within<T>(
+        &self,
+        source: &Source,
+        timeout: Duration,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let (number, model) = (self.version().number, &source.wanted.model);
         let what = || format!("pulling what the arrays lack of version {number} of model {model:?}");
-        source.session().within(timeout, what, check.finish(source)).await
+        source.session().within(timeout, what, work).await
     }
 
-    fn fill(&self, part: Option<&[Shard]>, destinations: &mut Destinations<'_>) -> Result<()> {
-        if let Ok(checked) = self.begin(part, destinations)?.assess()? {
-            return checked.write(destinations);
+    async fn check_and_write(
+        &self,
+        (source, runner): (&Arc<Source>, Runner),
+        part: Option<&[Shard]>,
+        mut checked: Option<Checked>,
+        destinations: &mut Destinations<'_>,
+        on_torn: &(dyn Fn() + Sync),
+    ) -> Result<()> {
+        loop {
+            let checked = match checked.take() {
+                Some(checked) => checked,
+                None => self.begin(part, destinations)?.finish(source, runner).await?,
+            };
+            let written = checked.try_write(destinations)?;
+            if written.is_torn() {
+                on_torn();
+            }
+            match written {
+                // The next check may need no network, and the timeout must get its chance all the same.
+                Written::Lacking { .. } => tokio::task::yield_now().await,
+                ended => return ended.into_result(),
+            }
         }
-        // The node lends a buffer for only as long as that runtime lives, so the writing happens there too.
-        aside::run(&self.source.store, async |store| {
-            let source = Source::new(store, self.source.wanted.clone());
-            self.finish(&source, self.begin(part, destinations)?, self.timeout).await?.write(destinations)
-        })
+    }
+
+    fn write_blocking(&self, part: Option<&[Shard]>, destinations: &mut Destinations<'_>) -> Result<()> {
+        let _pause = self.stage.meter.pause();
+        if let Ok(checked) = self.begin(part, destinations)?.assess()? {
+            match checked.try_write(destinations)? {
+                Written::Lacking { .. } => {}
+                ended => return ended.into_result(),
+            }
+        }
+        let left = self.aside.lock().take();
+        let aside = left.map_or_else(|| Aside::new(&self.source), Ok)?;
+        let write = self.check_and_write((&aside.source, Runner::Aside), part, None, destinations, &|| {});
+        let outcome = aside.run(self.within(&aside.source, self.timeout, write));
+        if outcome.is_err() {
+            *self.aside.lock() = Some(aside);
+        }
+        outcome
+    }
+}
+
+impl Drop for Staged {
+    fn drop(&mut self) {
+        if self.aside.get_mut().is_some() {
+            // What was pulled there can't outlast its runtime.
+            self.stage.forget_progress();
+        } else if self.stage.is_pulling() {
+            self.set_aside();
+        }
     }
 }

@@ -3,9 +3,14 @@
 use std::thread;
 
 use parking_lot::Mutex;
+use reshard_plan::PatchPlan;
 
 /// A view gets a thread for each this many bytes, which take far longer to sum than a thread takes to start.
 const BYTES_PER_THREAD: u64 = 32 << 20;
+/// Patches are verified on a thread for each this many of their bytes. A new thread must first make its tables of keys.
+const PATCH_BYTES_PER_THREAD: u64 = 1 << 20;
+/// A view's pieces are shared out in about this many stretches for each thread, so that the threads finish together.
+const STRETCHES_PER_THREAD: usize = 32;
 /// Several readers usually share a host, and a few threads each use up its memory's bandwidth.
 const MAX_THREADS: usize = 4;
 
@@ -18,6 +23,11 @@ impl Threads {
         Self(((bytes / BYTES_PER_THREAD) as usize).min(available).clamp(1, MAX_THREADS))
     }
 
+    /// Those of them that are worth starting for so many bytes of patches.
+    pub fn for_patches(self, bytes: u64) -> Self {
+        Self(((bytes / PATCH_BYTES_PER_THREAD) as usize).clamp(1, self.0))
+    }
+
     pub fn for_each<T>(self, items: impl Iterator<Item = T> + Send, work: impl Fn(T) + Sync) {
         let items = Mutex::new(items);
         let take_turns = || std::iter::from_fn(|| items.lock().next()).for_each(&work);
@@ -25,6 +35,23 @@ impl Threads {
             // Where a thread can't be started, the others do its share.
             (1..self.0).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, take_turns)));
             take_turns();
+        });
+    }
+
+    /// Works on one item for each piece. A thread takes pieces that lie side by side in memory, so that what the
+    /// processor fetches beyond the ends of one piece's short runs is of use to the next.
+    pub fn for_each_piece<T: Send>(
+        self,
+        plan: &PatchPlan,
+        items: &mut [T],
+        work: impl Fn(usize, &mut T) + Sync,
+    ) {
+        let mut items: Vec<_> = items.iter_mut().map(Some).collect();
+        let take = |&piece: &usize| (piece, items[piece].take().expect("each piece comes once"));
+        let mut ordered: Vec<_> = plan.memory_order().iter().map(take).collect();
+        let len = ordered.len() / (STRETCHES_PER_THREAD * self.0) + 1;
+        self.for_each(ordered.chunks_mut(len), |stretch| {
+            stretch.iter_mut().for_each(|(piece, item)| work(*piece, item))
         });
     }
 

@@ -1,24 +1,42 @@
 //! A version that was staged whole.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use reshard_base::{Error, ErrorKind, Result};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reshard_base::{Error, Result};
 use reshard_memory::Mapping;
-use reshard_plan::{ApplyPlan, Destinations, View};
-use reshard_stager::{Loan, SpillFailure, Spilled};
+use reshard_plan::{ApplyPlan, Destinations, Plan, Sum, View};
+use reshard_stager::{Loan, Spilled};
 
-use super::{
-    base::Contents,
-    plans::{Bound, Planned},
-    source::Hold,
-};
+use super::{base::Contents, plans::Planned, supply::Hold};
+
+/// A window takes extents of the buffer until it has this many bytes.
+const WINDOW_BYTES: u64 = 32 << 20;
+/// Up to this much of a spill file is read and checked before any array is written, which takes a fraction of a second.
+/// More may not fit in the page cache, and reading it twice tripled the real job's first pause. See
+/// `journal/shared-memory.md`.
+const MAX_VERIFIED_BYTES: u64 = 256 << 20;
 
 /// Where the bytes are.
 pub(super) enum Buffer {
     Shared(Arc<Mapping>),
     Own(Loan),
-    /// With the node's name for it.
-    Spilled(Spilled, u64),
+    Spilled(Spill),
+}
+
+pub(super) struct Spill {
+    file: Spilled,
+    /// The node's name for it.
+    id: u64,
+    /// The pieces that the file has failed to give, with their bytes once they have been pulled again.
+    damaged: Mutex<BTreeMap<usize, Option<Bytes>>>,
+}
+
+impl Buffer {
+    pub fn spilled(file: Spilled, id: u64) -> Self {
+        Self::Spilled(Spill { file, id, damaged: Mutex::default() })
+    }
 }
 
 /// A buffer that has all of the view, among other bytes.
@@ -28,50 +46,188 @@ pub(super) struct Whole {
     pub buffer: Buffer,
     /// Whether its writers sent all of it, so that no reader could have patched it.
     pub is_dense: bool,
+    /// Why it didn't come as patches.
+    pub reason: String,
     /// The node lends its buffer for as long as this lasts.
     pub hold: Arc<Hold>,
 }
+
+/// The bytes at `range` in the order of `plan`, which have all of some pieces.
+struct Window<'a> {
+    plan: &'a Plan,
+    range: Range<u64>,
+    bytes: &'a [u8],
+    pieces: &'a [usize],
+}
+
+/// The pieces that a spill file couldn't give, and that haven't been pulled again. It is empty if all went well.
+pub(super) type Missing = Vec<usize>;
 
 impl Whole {
     pub fn is_spilled(&self) -> bool {
         matches!(self.buffer, Buffer::Spilled(..))
     }
 
-    /// Fills the destinations of `view`, for which `apply` was planned.
+    /// Those of these pieces that a spill file is known to lack. It reads them first if that is cheap.
+    pub fn missing(&self, pieces: &[usize]) -> Result<Missing> {
+        let Buffer::Spilled(spill) = &self.buffer else { return Ok(Missing::new()) };
+        let bytes: u64 = self.places(pieces)?.iter().map(|place| place.end - place.start).sum();
+        if bytes <= MAX_VERIFIED_BYTES {
+            return self.for_windows(pieces, |_| Ok(()));
+        }
+        let damaged = spill.damaged.lock();
+        Ok(pieces.iter().copied().filter(|piece| damaged.get(piece) == Some(&None)).collect())
+    }
+
+    /// Fills the destinations of `view`, for which `apply` was planned. From a spill file it reads only `pieces`, and
+    /// each once. If `sums` has a place for each of the reader's pieces, it gets their sums.
     pub fn copy(
         &self,
-        view: &View,
+        (view, pieces): (&View, &[usize]),
         apply: &ApplyPlan,
         destinations: &mut Destinations<'_>,
-    ) -> Result<(), SpillFailure> {
-        let bytes: &[u8] = match &self.buffer {
-            Buffer::Shared(mapping) => mapping,
-            Buffer::Own(staging) => staging.buffer(),
-            Buffer::Spilled(file, id) => {
-                let copied = file.copy(&self.hold.bound.layout, view, destinations);
-                return copied.inspect_err(|failure| self.note_failure(*id, &failure.error));
+        mut sums: Option<&mut [Sum]>,
+    ) -> Result<Missing> {
+        let (bound, mut packed, is_summed) = (&self.hold.bound, Vec::new(), sums.is_some());
+        let mut sum =
+            |window: &Window<'_>| sums.as_mut().map_or(Ok(()), |sums| self.sum(window, &mut packed, sums));
+        if let Some(bytes) = self.in_memory() {
+            if is_summed {
+                self.for_windows(&bound.all_pieces(), |window| sum(&window))?;
             }
-        };
-        apply.run(bytes, destinations).map_err(|error| SpillFailure { error, wrote: false })
+            return apply.run(bytes, destinations).map(|()| Missing::new());
+        }
+        apply.check(destinations)?;
+        self.for_windows(pieces, |window| {
+            sum(&window)?;
+            ApplyPlan::of_window(&bound.layout, window.plan, view, window.range)?
+                .run(window.bytes, destinations)
+        })
     }
 
     /// Copies the view into a mirror's memory.
-    pub fn repack(&self, bound: &Bound, mirror: &mut [u8]) -> Result<()> {
-        let bytes: &[u8] = match &self.buffer {
-            Buffer::Shared(mapping) => mapping,
-            Buffer::Own(staging) => staging.buffer(),
-            Buffer::Spilled(file, id) => {
-                let copied = file.repack(&bound.layout, bound.own_plan(), mirror);
-                return copied.inspect_err(|error| self.note_failure(*id, error));
-            }
-        };
-        bound.own_plan().repack(&bound.layout, &self.planned.plan, bytes, mirror)
+    pub fn repack(&self, mirror: &mut [u8]) -> Result<Missing> {
+        let bound = &self.hold.bound;
+        self.for_windows(&bound.all_pieces(), |window| {
+            let wanted = self.own_range(window.pieces);
+            self.repack_window(&window, &mut mirror[wanted.start as usize..wanted.end as usize])
+        })
     }
 
-    fn note_failure(&self, file: u64, error: &Error) {
-        // Destinations that don't fit are no fault of the file.
-        if error.kind != ErrorKind::InvalidArgument {
-            *self.hold.bound.damaged_spill.lock() = Some(file);
+    /// Sets the sums of a window's pieces. `packed` is scratch memory.
+    fn sum(&self, window: &Window<'_>, packed: &mut Vec<u8>, sums: &mut [Sum]) -> Result<()> {
+        let (plan, wanted) = (self.hold.bound.pieces(), self.own_range(window.pieces));
+        packed.resize((wanted.end - wanted.start) as usize, 0);
+        self.repack_window(window, packed)?;
+        for &piece in window.pieces {
+            sums[piece] = plan.stencil(piece).sum(&packed[within(&wanted, &plan.staged(piece))]);
+        }
+        Ok(())
+    }
+
+    /// Takes pieces that were pulled in the place of a spill file's.
+    pub fn mend(&self, pieces: &[usize], pulled: Vec<Bytes>) -> Result<()> {
+        let Buffer::Spilled(spill) = &self.buffer else { unreachable!("only a spill file is damaged") };
+        for (&piece, bytes) in pieces.iter().zip(pulled) {
+            if bytes.len() as u64 != self.hold.bound.bytes_of([piece]) {
+                return Err(Error::unavailable("a store sent a piece of another size"));
+            }
+            spill.damaged.lock().insert(piece, Some(bytes));
+        }
+        Ok(())
+    }
+
+    fn in_memory(&self) -> Option<&[u8]> {
+        match &self.buffer {
+            Buffer::Shared(mapping) => Some(mapping),
+            Buffer::Own(staging) => Some(staging.buffer()),
+            Buffer::Spilled(_) => None,
         }
     }
+
+    /// Where a run of pieces lies in the view's own plan.
+    fn own_range(&self, pieces: &[usize]) -> Range<u64> {
+        let plan = self.hold.bound.pieces();
+        plan.staged(pieces[0]).start..plan.staged(pieces[pieces.len() - 1]).end
+    }
+
+    fn repack_window(&self, window: &Window<'_>, out: &mut [u8]) -> Result<()> {
+        let (bound, len) = (&self.hold.bound, out.len() as u64);
+        let (from, to) = ((window.range.clone(), window.bytes), (self.own_range(window.pieces), out));
+        let copied = bound.own_plan().repack_window(&bound.layout, window.plan, from, to)?;
+        if copied == len { Ok(()) } else { Err(Error::invalid("the view is not all staged")) }
+    }
+
+    /// Where the buffer has the extent of each piece.
+    fn places(&self, pieces: &[usize]) -> Result<Vec<Range<u64>>> {
+        let staged: BTreeMap<_, _> = self.planned.plan.extents().collect();
+        let place = |&piece: &usize| staged.get(&self.hold.bound.pieces().extents()[piece]).cloned();
+        pieces
+            .iter()
+            .map(place)
+            .collect::<Option<_>>()
+            .ok_or_else(|| Error::invalid("the view is not all staged"))
+    }
+
+    /// Visits sound bytes for all of `pieces` that aren't missing. They must be sorted.
+    fn for_windows(
+        &self,
+        pieces: &[usize],
+        mut visit: impl FnMut(Window<'_>) -> Result<()>,
+    ) -> Result<Missing> {
+        let (bound, plan) = (&self.hold.bound, &*self.planned.plan);
+        let extent_of = |piece: usize| bound.pieces().extents()[piece];
+        let places = self.places(pieces)?;
+        let (mut buffer, mut missing, mut first) = (Vec::new(), Missing::new(), 0);
+        while first < pieces.len() {
+            let start = places[first].start;
+            let count = 1 + places[first + 1..].partition_point(|place| place.end - start <= WINDOW_BYTES);
+            let range = start..places[first + count - 1].end;
+            let Buffer::Spilled(spill) = &self.buffer else {
+                let bytes = &self.in_memory().expect("it isn't spilled")[start as usize..];
+                visit(Window { plan, range, bytes, pieces: &pieces[first..first + count] })?;
+                first += count;
+                continue;
+            };
+            buffer.resize((range.end - start) as usize, 0);
+            let is_read = |&at: &usize| {
+                self.read(spill, pieces[at], extent_of(pieces[at]), &mut buffer[within(&range, &places[at])])
+            };
+            let sound = (first..first + count).take_while(is_read).count();
+            if sound > 0 {
+                let range = start..places[first + sound - 1].end;
+                visit(Window { plan, range, bytes: &buffer, pieces: &pieces[first..first + sound] })?;
+                first += sound;
+                continue;
+            }
+            let pieces = &pieces[first..=first];
+            let pulled = spill.damaged.lock().get(&pieces[0]).cloned().flatten();
+            match &pulled {
+                Some(bytes) => {
+                    visit(Window { plan: bound.own_plan(), range: self.own_range(pieces), bytes, pieces })?
+                }
+                None => missing.push(pieces[0]),
+            }
+            first += 1;
+        }
+        Ok(missing)
+    }
+
+    /// Reads a piece's extent from the spill file, and tells whether that worked. One that failed isn't read again.
+    fn read(&self, spill: &Spill, piece: usize, extent: u32, buffer: &mut [u8]) -> bool {
+        if spill.damaged.lock().contains_key(&piece) {
+            return false;
+        }
+        let Err(error) = spill.file.read(extent, buffer) else { return true };
+        spill.damaged.lock().entry(piece).or_default();
+        if self.hold.bound.damaged_spill.lock().replace(spill.id) != Some(spill.id) {
+            tracing::warn!("the node's spill file has failed, so what it lacks is pulled again: {error}");
+        }
+        false
+    }
+}
+
+/// Where `inner` lies in a buffer that has the bytes of `outer`.
+fn within(outer: &Range<u64>, inner: &Range<u64>) -> Range<usize> {
+    (inner.start - outer.start) as usize..(inner.end - outer.start) as usize
 }

@@ -9,7 +9,7 @@ use reshard_base::{
 };
 use reshard_net::{Address, Lane};
 use reshard_proto::{
-    Durability, ExtentId, Placed, PublishId, Seal,
+    Durability, ExtentId, Footprint, Placed, PublishId, Seal,
     message::{Base, Body, Change, DataRequest, DataResponse, Descent},
     placement::StoreEntry,
 };
@@ -29,8 +29,13 @@ const MIN_EXTENTS_TO_HURRY: u32 = 16;
 const ROUND_PAUSE: Duration = Duration::from_millis(200);
 /// The most failed rounds that lengthen the patience.
 const MAX_PATIENT_ROUNDS: u32 = 6;
-/// A third store is tried when a whole extent has taken this many times as long as the slowest did last time.
+/// A third store is tried when an extent has taken this many times as long as the slowest whole one last did, for its bytes.
 const SLOW_FACTOR: u32 = 3;
+/// How many extents a rank sends at a time. Deltas mostly wait for the stores' disks.
+pub(super) const EXTENTS_IN_FLIGHT: usize = 16;
+/// How many of those may be whole. They fill the link, and should finish one after another.
+pub(super) const WHOLES_IN_FLIGHT: usize = 4;
+const DELTAS_PER_WHOLE_IN_FLIGHT: f64 = (EXTENTS_IN_FLIGHT / WHOLES_IN_FLIGHT) as f64;
 /// A whole extent is never called slow sooner than this.
 const SLOW_AT_LEAST: Duration = Duration::from_secs(1);
 /// A whole extent with no earlier one to compare with is slow after this long.
@@ -39,7 +44,13 @@ const SLOW_AT_FIRST: Duration = Duration::from_secs(10);
 /// A store that has an extent.
 pub(super) struct Holder {
     pub store: StoreEntry,
+    kept: Kept,
+}
+
+/// How a store has kept an extent.
+struct Kept {
     is_delta: bool,
+    file_bytes: u64,
 }
 
 /// How an extent continues the chain of the last version's.
@@ -58,16 +69,22 @@ pub(super) struct Extent {
     digest: Hash,
     pages: Arc<Pages>,
     link: Option<Link>,
+    footprint: Footprint,
 }
 
 impl Extent {
     pub fn new(rank: Arc<Rank>, publish: PublishId, packed: Packed) -> Self {
-        let Packed { index, pages, sums, difference } = packed;
+        let Packed { index, pages, sums, difference, mut footprint } = packed;
         let seal = Seal { id: ExtentId { publish, index }, len: pages.len() as u32, sums };
         let parent = rank.outlook.lock().parent(index).cloned();
+        let has_delta = matches!(difference, Difference::Delta { .. });
         let link = parent.and_then(|parent| Link::new(parent, &seal, difference));
+        if has_delta && link.as_ref().is_some_and(|link| link.delta.is_none()) {
+            // It was compared with a publish that was skipped, and not with the version before.
+            (footprint.compared, footprint.changed) = (0, 0);
+        }
         let turn = rank.turn + index - rank.layout.extents_of(rank.rank).start;
-        Self { rank, turn, digest: seal.digest(), seal, pages, link }
+        Self { rank, turn, digest: seal.digest(), seal, pages, link, footprint }
     }
 
     pub fn index(&self) -> u32 {
@@ -83,8 +100,13 @@ impl Extent {
         Base { publish: self.seal.id.publish, digest: self.digest }
     }
 
+    pub fn footprint(&self, holders: &[Holder]) -> Footprint {
+        let stored_bytes = holders.iter().map(|holder| holder.kept.file_bytes).min().unwrap_or(0);
+        Footprint { stored_bytes, ..self.footprint }
+    }
+
     pub fn placed(&self, holders: [&Holder; 2]) -> Placed {
-        let is_delta = holders.iter().any(|holder| holder.is_delta);
+        let is_delta = holders.iter().any(|holder| holder.kept.is_delta);
         Placed { digest: self.digest, holders: holders.map(|holder| holder.store.peer.id), is_delta }
     }
 
@@ -112,7 +134,7 @@ impl Extent {
         patience: Duration,
     ) -> Result<(), Shortfall> {
         let (mut puts, mut trying, mut failed) = (FuturesUnordered::new(), Vec::new(), BTreeMap::new());
-        let (mut wanted, mut slow_after) = (2, self.slow_after());
+        let (mut wanted, mut slow_after, mut raced) = (2, self.slow_after(), Vec::new());
         while holders.len() < 2 {
             while holders.len() + trying.len() < wanted {
                 let taken = |store: &StoreEntry| {
@@ -129,6 +151,7 @@ impl Extent {
             }
             let Ok(finished) = tokio::time::timeout(slow_after, puts.next()).await else {
                 (wanted, slow_after) = (wanted + 1, slow_after * 2);
+                raced.clone_from(&trying);
                 continue;
             };
             let Some((result, store)) = finished else {
@@ -137,28 +160,39 @@ impl Extent {
             };
             trying.retain(|other| *other != store);
             match result {
-                Ok(is_delta) => {
-                    let holder = Holder { store, is_delta };
+                Ok(kept) => {
+                    let holder = Holder { store, kept };
                     if holders.is_empty() {
                         self.report_first_copy(&holder);
                     }
                     holders.push(holder);
                 }
                 Err(error) => {
-                    self.rank.outlook.lock().shun(store.peer.id);
+                    // A store with no room for one more chain still has room for the deltas of those that it has.
+                    if error.kind != ErrorKind::Full || self.is_whole() {
+                        self.rank.outlook.lock().shun(store.peer.id);
+                    }
                     failed.insert(store.peer.id, (store.host, error));
                 }
             }
+        }
+        // Such a race is over before the store can tell that its disk is slow, and the next publish shouldn't repeat it.
+        for loser in raced.iter().filter(|store| self.link.is_none() && trying.contains(store)) {
+            self.rank.outlook.lock().shun(loser.peer.id);
         }
         Ok(())
     }
 
     fn slow_after(&self) -> Duration {
         let at_least = if self.link.is_some() { PUT_SLOW_ON_A_CHAIN } else { SLOW_AT_LEAST };
-        match self.rank.outlook.lock().slowest_whole {
-            _ if !self.is_whole() => at_least,
-            Some(slowest) => at_least.max(slowest * SLOW_FACTOR),
-            None => SLOW_AT_FIRST,
+        let delta = self.link.as_ref().and_then(|link| link.delta.as_ref());
+        // Deltas share the link with more others than whole extents do, and a long one takes seconds on a healthy store.
+        let share =
+            |delta: &Vec<u8>| delta.len() as f64 / f64::from(self.seal.len) * DELTAS_PER_WHOLE_IN_FLIGHT;
+        match (self.rank.outlook.lock().slowest_whole, delta.map(share)) {
+            (Some(slowest), share) => at_least.max(slowest.mul_f64(share.unwrap_or(1.0)) * SLOW_FACTOR),
+            (None, Some(_)) => at_least,
+            (None, None) => SLOW_AT_FIRST,
         }
     }
 
@@ -179,17 +213,13 @@ impl Extent {
         let (rank, spread_index) = (&self.rank, self.index() + self.rank.spread);
         let outlook = rank.outlook.lock();
         let ranked = match &self.link {
-            Some(link) => {
-                let holders = link.parent.holders.each_ref().map(|holder| holder.id);
-                outlook.stores.ranked_for_chain(holders, spread_index)
-            }
+            Some(link) => outlook.ranked_for_chain(self.index(), &link.parent, spread_index),
             None => outlook.stores.ranked(&rank.host, spread_index, self.turn + rank.spread),
         };
         outlook.best(ranked.into_iter().filter(|store| allowed(store))).cloned()
     }
 
-    /// Returns whether the store has kept the extent as a delta.
-    async fn put(&self, store: &StoreEntry, durability: Durability, patience: Duration) -> Result<bool> {
+    async fn put(&self, store: &StoreEntry, durability: Durability, patience: Duration) -> Result<Kept> {
         let address = match &self.rank.local {
             Some((id, socket)) if *id == store.peer.id => socket.clone(),
             _ => Address::Tcp(store.peer.address.clone()),
@@ -210,10 +240,14 @@ impl Extent {
         link: Option<&Link>,
         durability: Durability,
         patience: Duration,
-    ) -> Result<bool> {
-        let mut connection = self.rank.session.endpoint.connect(address, Lane::Data, patience).await?;
+    ) -> Result<Kept> {
+        let mut connection =
+            self.rank.session.endpoint.connect(address, Lane::Data, patience).await?.trusted_with(None)?;
         let base = link.map(|link| self.descent(link));
-        let offer = DataRequest::Put { store, turn: self.turn, seal: self.seal.clone(), durability, base };
+        // Patience grows only once every store has been tried, and then a slow disk is better than none.
+        let insists = patience > PATIENCE;
+        let offer =
+            DataRequest::Put { store, turn: self.turn, insists, seal: self.seal.clone(), durability, base };
         let mut response = exchange(&mut connection, &offer).await?;
         if let DataResponse::Admitted { delta: wants_delta } = response {
             match link.and_then(|link| link.delta.as_ref()).filter(|_| wants_delta) {
@@ -222,9 +256,10 @@ impl Extent {
             }
             response = connection.recv::<Result<DataResponse>>().await??;
         }
-        let is_delta = expect!(response, DataResponse::Kept { is_delta } => is_delta)?;
+        let kept =
+            expect!(response, DataResponse::Kept { is_delta, file_bytes } => Kept { is_delta, file_bytes })?;
         connection.recycle();
-        Ok(is_delta)
+        Ok(kept)
     }
 
     fn descent(&self, link: &Link) -> Descent {

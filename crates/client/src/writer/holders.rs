@@ -6,7 +6,7 @@ use reshard_base::NodeId;
 use reshard_proto::{
     Durability, Peer, PublishId,
     message::{Base, Lineage},
-    placement::{StoreEntry, Stores},
+    placement::{Shift, StoreEntry, Stores},
 };
 use tokio::time::Instant;
 
@@ -25,6 +25,10 @@ pub(super) struct Outlook {
     pub durability: Durability,
     /// How long the slowest extent took in the last publish that sent any whole.
     pub slowest_whole: Option<Duration>,
+    /// Where the leader wants chains to go on, by the extent's index.
+    pub shifts: BTreeMap<u32, Shift>,
+    /// How many versions in a row have equalled the one before, until that has been warned of.
+    pub unchanged_versions: u32,
     /// When each store last failed this rank.
     failed: BTreeMap<NodeId, Instant>,
     parents: BTreeMap<u32, Parent>,
@@ -38,6 +42,8 @@ impl Outlook {
             stores: Arc::new(stores),
             durability,
             slowest_whole: None,
+            shifts: BTreeMap::new(),
+            unchanged_versions: 0,
             failed: BTreeMap::new(),
             parents: BTreeMap::new(),
             committed: None,
@@ -67,6 +73,30 @@ impl Outlook {
 
     pub fn parent(&self, index: u32) -> Option<&Parent> {
         self.parents.get(&index)
+    }
+
+    /// A store that has restarted, or has come back into the leader's reach, gets a fresh chance.
+    pub fn set_stores(&mut self, stores: Stores) {
+        let has_returned = |store: &&StoreEntry| store.alive && !self.stores.0.contains(store);
+        for store in stores.0.iter().filter(has_returned) {
+            self.failed.remove(&store.peer.id);
+        }
+        self.stores = Arc::new(stores);
+    }
+
+    /// All stores, best first, for the next delta on a chain. `spread_index` picks those that replace a holder.
+    pub fn ranked_for_chain(&self, index: u32, parent: &Parent, spread_index: u32) -> Vec<&StoreEntry> {
+        let holders = parent.holders.each_ref().map(|holder| holder.id);
+        let mut ranked = self.stores.ranked_for_chain(holders, spread_index);
+        // The old holder stays next in line, in case the new one fails.
+        if let Some(Shift { from, to }) = self.shifts.get(&index).filter(|it| holders.contains(&it.from)) {
+            ranked.sort_by_key(|store| match store.peer.id {
+                id if id == *from => 1,
+                id if id == *to || holders.contains(&id) => 0,
+                _ => 2,
+            });
+        }
+        ranked
     }
 
     pub fn shun(&mut self, store: NodeId) {

@@ -14,8 +14,7 @@ use reshard_proto::{
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
     rejoin::Progress,
 };
-use reshard_session::Session;
-use reshard_session::expect;
+use reshard_session::{Session, expect, unexpected_answer};
 
 use super::{
     WriterOptions,
@@ -115,22 +114,20 @@ impl Rank {
     /// Returns when the group has ended.
     pub async fn attend(&self) -> Error {
         loop {
-            let stores = self.outlook.lock().stores.epoch();
-            let response = self
-                .session
-                .call(&CatalogRequest::Attend { group: self.group, rank: self.rank, stores })
-                .await;
-            match response.and_then(
-                |it| expect!(it, CatalogResponse::Attended { stores, durability, lineage } => (stores, durability, lineage)),
-            ) {
-                Ok((stores, durability, lineage)) => {
+            let (stores, own_store) = {
+                let stores = &self.outlook.lock().stores;
+                (stores.epoch(), stores.0.iter().find(|store| store.host == self.host).map(|own| own.peer.id))
+            };
+            let request = CatalogRequest::Attend { group: self.group, rank: self.rank, stores, own_store };
+            let response = self.session.call(&request).await;
+            match response {
+                Ok(CatalogResponse::Attended { stores, durability, lineage, shifts }) => {
                     let mut outlook = self.outlook.lock();
-                    outlook.durability = durability;
- outlook.follow(lineage);
-                    if let Some(stores) = stores {
-                        outlook.stores = Arc::new(stores);
-                    }
+                    (outlook.durability, outlook.shifts) = (durability, shifts);
+                    outlook.follow(lineage);
+                    stores.into_iter().for_each(|stores| outlook.set_stores(stores));
                 }
+                Ok(_) => return self.ended.get_or_init(unexpected_answer).clone(),
                 Err(error) => return self.ended.get_or_init(|| error).clone(),
             }
         }

@@ -25,6 +25,8 @@ const SUCCESSOR_WITHIN: Duration = Duration::from_secs(5);
 const MAX_REDOS: u32 = 100;
 /// The pause before storing again, times the redos so far.
 const PAUSE_PER_REDO: Duration = Duration::from_millis(20);
+/// A trainer is warned after this many versions in a row that equal the one before. One alone may be meant.
+const UNCHANGED_VERSIONS_TO_WARN: u32 = 2;
 
 /// One publish, which the caller's thread is still packing.
 pub(super) struct Job {
@@ -169,9 +171,11 @@ async fn commit(
                 durability,
                 replica_balance: replicas.balance,
                 replica_sums: replica_sums.clone(),
+                footprint: upload.footprint(),
             };
             let response = rank.send_receipt(upload.publish(), extents, Some(closing)).await?;
-            if let CatalogResponse::Committed { version, durability } = response {
+            if let CatalogResponse::Committed { version, durability, is_unchanged } = response {
+                note_sameness(rank, version, is_unchanged);
                 rank.outlook.lock().durability = durability;
                 return Ok(version);
             }
@@ -191,6 +195,20 @@ async fn commit(
     rank.leave().await?;
     let outcome = final_outcome(rank, upload.publish()).await;
     outcome.map_err(|error| if error.kind == ErrorKind::Denied { error } else { failure })
+}
+
+/// Has the first rank warn, once, of a trainer whose versions stay equal.
+fn note_sameness(rank: &Rank, version: u64, is_unchanged: bool) {
+    let sameness = &mut rank.outlook.lock().unchanged_versions;
+    if *sameness < UNCHANGED_VERSIONS_TO_WARN {
+        *sameness = if is_unchanged { *sameness + 1 } else { 0 };
+        if *sameness == UNCHANGED_VERSIONS_TO_WARN && rank.rank == 0 {
+            tracing::warn!(
+                "no element has changed in version {version}, nor in the one before. If the model is training, the \
+                 writer has stale copies of its weights, as from a state_dict() that was taken once: give it the module"
+            );
+        }
+    }
 }
 
 /// The outcome of a publish whose group has ended.

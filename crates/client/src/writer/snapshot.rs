@@ -14,7 +14,7 @@ use reshard_base::Result;
 use reshard_memory::Memory;
 use reshard_net::Connection;
 use reshard_plan::{Layout, ReplicaSums, SnapshotPlan, Sources, Updated};
-use reshard_proto::message::Body;
+use reshard_proto::{Footprint, message::Body};
 use reshard_session::Environment;
 
 /// A rank gets one thread for each so many bytes, since the ranks of a host usually share a few cores.
@@ -74,6 +74,8 @@ pub(super) struct Packed {
     pub pages: Arc<Pages>,
     pub sums: Vec<u64>,
     pub difference: Difference,
+    /// It has no stored bytes yet.
+    pub footprint: Footprint,
 }
 
 /// The snapshot of one extent.
@@ -92,7 +94,7 @@ impl Slot {
         write: impl FnOnce(&mut [u8], bool) -> Result<Updated>,
     ) -> Result<Packed> {
         let before = self.sums.take();
-        let Updated { sums, delta, old_sums } =
+        let Updated { sums, delta, old_sums, lanes, changed } =
             write(Pages::make_mut(&mut self.pages)?, deltas && before.is_some())?;
         self.sums = Some(sums.clone());
         let difference = match (before, delta) {
@@ -108,7 +110,11 @@ impl Slot {
             (None, _) if deltas => Difference::Unknown,
             _ => Difference::Whole,
         };
-        Ok(Packed { index: self.index, pages: self.pages.clone(), sums, difference })
+        let changed = changed.filter(|_| difference != Difference::Unknown);
+        let compared = changed.map_or(0, |_| lanes);
+        let footprint =
+            Footprint { stored_bytes: 0, elements: lanes, compared, changed: changed.unwrap_or(0) };
+        Ok(Packed { index: self.index, pages: self.pages.clone(), sums, difference, footprint })
     }
 }
 
@@ -203,6 +209,8 @@ mod tests {
                 sums: vec![value.into()],
                 delta: compare.then(|| vec![old, value]),
                 old_sums: vec![old.into()],
+                lanes: 1,
+                changed: None,
             })
         };
         slot.update(deltas, write).unwrap()

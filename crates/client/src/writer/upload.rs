@@ -8,7 +8,7 @@ use std::{
 
 use futures::{FutureExt, future::OptionFuture};
 use reshard_base::{NodeId, Result};
-use reshard_proto::{Durability, Placed, PublishId};
+use reshard_proto::{Durability, Footprint, Placed, PublishId};
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -16,16 +16,12 @@ use tokio::{
 };
 
 use super::{
-    extent::{Extent, Holder},
+    extent::{EXTENTS_IN_FLIGHT, Extent, Holder, WHOLES_IN_FLIGHT},
     holders::Parent,
     rank::Rank,
     snapshot::Packed,
 };
 
-/// How many of its extents a rank sends at a time. Deltas mostly wait for the stores' disks.
-const EXTENTS_IN_FLIGHT: usize = 16;
-/// How many of those may be whole. They fill the link, and should finish one after another.
-const WHOLES_IN_FLIGHT: usize = 4;
 /// A rank's early receipts are this far apart for each rank of its group, so the leader gets 2,500 a second at most.
 const RECEIPT_GAP_PER_RANK: Duration = Duration::from_micros(400);
 
@@ -72,6 +68,11 @@ impl Upload {
         if let Some(lost) = lost {
             self.rank.outlook.lock().shun(lost);
         }
+    }
+
+    /// What the stored extents have changed and added.
+    pub fn footprint(&self) -> Footprint {
+        self.extents.values().map(|(extent, holders)| extent.footprint(holders)).sum()
     }
 
     fn placed(&self, index: u32) -> Option<(u32, Placed)> {

@@ -1,6 +1,6 @@
 //! Peers that hold no key, or the wrong one, and so can only be built from the inside.
 
-use reshard_base::ErrorKind;
+use reshard_base::{ErrorKind, Scope};
 
 use super::*;
 use crate::{
@@ -8,7 +8,7 @@ use crate::{
     testing::{remote_pair, unix_pair},
 };
 
-async fn serve(mut stream: Stream, shared: &Shared) -> Result<Terms> {
+async fn serve(mut stream: Stream, shared: &Shared) -> Result<Access> {
     let hello = greet(&mut stream).await?;
     admit(&mut stream, hello, shared).await
 }
@@ -23,7 +23,7 @@ async fn outcome(
     (mut client, stream): (Stream, Stream),
     server: &Shared,
     prove: impl FnOnce(&Transcript) -> Proof,
-) -> Result<Terms> {
+) -> Result<Access> {
     let client = async {
         let hello = Hello { lane: Lane::Data, wants_tls: false, nonce: [7; 32] };
         client.write(&opening(&hello).unwrap(), &[], None).await.unwrap();
@@ -39,7 +39,7 @@ fn cluster(plain: bool) -> (Shared, Shared) {
 }
 
 #[track_caller]
-fn assert_not_genuine(outcome: Result<Terms>) {
+fn assert_not_genuine(outcome: Result<Access>) {
     assert_eq!(outcome.err(), Some(Error::denied("its credential is not genuine")));
 }
 
@@ -69,9 +69,26 @@ async fn a_holder_cannot_raise_its_own_role() {
 }
 
 #[tokio::test]
+async fn a_holder_cannot_widen_its_own_scope() {
+    let (admin, own) = (Url::create(vec![], false), Scope::of(["a/*"]).unwrap());
+    let server = Shared::new(&admin);
+    let reader = Shared::new(&admin.issue_for(Role::Reader, own.clone()).unwrap());
+    let honest = outcome(unix_pair(), &server, |transcript| transcript.prove(Signer::Client, &reader));
+    assert_eq!(honest.await.unwrap().scope, own);
+    for wider in [Scope::ALL, Scope::of(["b/*"]).unwrap()] {
+        let widen = |transcript: &Transcript| {
+            let mut proof = transcript.prove(Signer::Client, &reader);
+            proof.grant.scope = wider;
+            proof
+        };
+        assert_not_genuine(outcome(unix_pair(), &server, widen).await);
+    }
+}
+
+#[tokio::test]
 async fn a_grant_without_its_key_is_refused() {
     let (server, reader) = cluster(false);
-    let grant = server.url.credential().grant;
+    let grant = server.url.credential().grant.clone();
     let borrow = |transcript: &Transcript| Proof { grant, ..transcript.prove(Signer::Client, &reader) };
     assert_not_genuine(outcome(unix_pair(), &server, borrow).await);
 }

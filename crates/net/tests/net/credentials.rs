@@ -95,7 +95,7 @@ fn roles_cover_what_is_documented() {
 fn a_status_token_and_a_credential_do_not_stand_in_for_each_other() {
     let admin = admin_url();
     let (endpoint, reader) = (Endpoint::new(&admin).unwrap(), admin.issue(Role::Reader).unwrap());
-    assert_eq!(endpoint.check_status_token(&reader.status_token()), Ok(()));
+    assert_eq!(endpoint.check_status_token(&reader.status_token()), Ok(reshard_base::Scope::ALL));
     assert!(reader.reveal().replace(&token(&reader), &reader.status_token()).parse::<Url>().is_err());
     for text in ["", &token(&reader), &reader.reveal()] {
         assert_fails(endpoint.check_status_token(text), Denied, "not genuine");

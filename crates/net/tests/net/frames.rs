@@ -14,7 +14,7 @@ async fn messages_and_payloads_of_every_size_arrive_intact() {
     let sizes: Vec<usize> = edges.chain([0, 1, bytes.len()]).collect();
     for transport in TRANSPORTS {
         let (mut client, mut server) = Rig::new(transport).await.pair().await;
-        assert_eq!((client.peer_role(), server.peer_role()), (Role::Node, Role::Reader));
+        assert_eq!((client.peer_access().role, server.peer_access().role), (Role::Node, Role::Reader));
         assert_eq!((client.is_local(), client.is_loopback()), (transport == Transport::Unix, true));
         let send = async {
             for &size in &sizes {

@@ -5,6 +5,7 @@ mod frames;
 mod lending;
 mod listening;
 mod refusals;
+mod scopes;
 mod support;
 mod waiting;
 mod wire;

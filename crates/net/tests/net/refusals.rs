@@ -124,7 +124,7 @@ async fn a_server_needs_a_role_that_fits_the_lane() {
             assert_eq!(server.unwrap().lane(), lane);
             match (role, lane) {
                 (Role::Node | Role::Admin, _) | (Role::Stager, Lane::Data) => {
-                    assert_eq!(client.unwrap().peer_role(), role);
+                    assert_eq!(client.unwrap().peer_access().role, role);
                 }
                 _ => assert_fails(client, Denied, &format!("it has a {role} credential")),
             }

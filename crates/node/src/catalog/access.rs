@@ -1,12 +1,16 @@
 //! Who may ask the catalog what.
 
-use reshard_base::{Error, Result, decode};
-use reshard_net::{Connection, Role};
-use reshard_proto::{limits::MAX_NAME_BYTES, message::CatalogRequest};
+use reshard_base::{Error, ErrorKind, Result, Scope, decode};
+use reshard_net::{Access, Connection};
+use reshard_proto::{
+    catalog::Change::Revoke,
+    limits::MAX_NAME_BYTES,
+    message::{CatalogRequest, Subject},
+};
 use reshard_session::Signed;
 
-use super::CatalogServer;
-use crate::server::require_role;
+use super::{CatalogServer, answers::no_answer};
+use crate::needs::Needs;
 
 /// The longest request that holds only names and numbers.
 const MAX_SMALL_REQUEST_BYTES: u64 = 4096;
@@ -14,8 +18,7 @@ const MAX_SMALL_REQUEST_BYTES: u64 = 4096;
 /// A request, and who made it.
 pub(super) struct Asked {
     pub request: CatalogRequest,
-    pub role: Role,
-    pub credential_id: u64,
+    pub access: Access,
     /// The size of the request.
     pub bytes: u64,
     /// The address that it came from.
@@ -27,51 +30,62 @@ pub(super) struct Asked {
 impl Asked {
     /// A request that came on its sender's own connection.
     pub fn directly(connection: &Connection, request: CatalogRequest, bytes: u64) -> Self {
-        let (role, credential_id) = (connection.peer_role(), connection.peer_credential_id());
-        Self { request, role, credential_id, bytes, from: connection.peer().to_string(), through: None }
+        let access = connection.peer_access().clone();
+        Self { request, access, bytes, from: connection.peer().to_string(), through: None }
     }
 }
 
 impl CatalogServer {
-    /// Opens a request that has the role of whoever signed it, and not of whoever brought it.
+    /// Opens a request that has the access of whoever signed it, and not of whoever brought it.
     pub(super) fn open_signed(
         &self,
         signed: &Signed,
         from: String,
         through: Option<String>,
     ) -> Result<Asked> {
-        let (role, credential_id) = self.session.endpoint.check_voucher(&signed.voucher, &signed.request)?;
+        let access = self.session.endpoint.check_voucher(&signed.voucher, &signed.request)?;
         let (request, bytes) = (decode(&signed.request, "a request")?, signed.request.len() as u64);
-        Ok(Asked { request, role, credential_id, bytes, from, through })
+        Ok(Asked { request, access, bytes, from, through })
     }
 
-    /// Checks a request before the leader sees it.
-    pub(super) fn admit(&self, Asked { request, role, credential_id, bytes, .. }: &Asked) -> Result<()> {
-        use CatalogRequest::*;
-        use reshard_proto::catalog::Change::{MovePin, Pin, Revoke, Unpin};
+    /// Checks what any voter can, and returns the request's subjects, which only the leader can.
+    pub(super) fn admit(&self, Asked { request, access, bytes, .. }: &Asked) -> Result<Vec<Subject>> {
         let is_store = |id| self.voter.read(|catalog| catalog.stores.contains_key(id));
-        let needed = match request {
-            Resolve { .. } | Renew(_) | Release(_) | Watch { .. } | Upcoming { .. } | Layout(_) => {
-                Role::Reader
-            }
-            Latest { .. } | Versions { .. } | Info { .. } | Models | Status | Timeline { .. } => Role::Reader,
-            NextNumber { .. } => Role::Reader,
-            ByHash(_) | Answer(_) | IsLost(_) => Role::Reader,
-            Open(_) | Attend { .. } | Leave { .. } | Align { .. } | Receipt(_) | Awaited { .. } => {
-                Role::Writer
-            }
-            Change { change: Pin { .. } | MovePin { .. } | Unpin { .. }, .. } => Role::Writer,
-            Change { .. } => Role::Admin,
-            Heartbeat(beat) if beat.store || is_store(&beat.peer.id) => Role::Node,
-            Heartbeat(_) => Role::Stager,
-        };
-        require_role(*role, needed)?;
-        let in_use = [self.session.endpoint.url().credential_id(), *credential_id];
+        let from_store = matches!(request, CatalogRequest::Heartbeat(beat) if is_store(&beat.peer.id));
+        let needs = Needs::of_catalog(request, access, from_store);
+        needs.check_role(access)?;
+        let in_use = [self.session.endpoint.url().credential_id(), access.credential_id];
         match request {
-            Change { change: Revoke(id), .. } if in_use.contains(id) => Err(Error::invalid(
+            CatalogRequest::Change { change: Revoke(id), .. } if in_use.contains(id) => Err(Error::invalid(
                 "revoking the caller's or the leader's own credential would lock the cluster",
             )),
-            _ => check_size(request, *bytes),
+            _ => check_size(request, *bytes).map(|()| needs.subjects),
+        }
+    }
+
+    /// Checks, on the leader, that every subject belongs to the scope.
+    pub(super) async fn check_scope(&self, scope: &Scope, subjects: &[Subject]) -> Result<()> {
+        if !scope.is_limited() {
+            return Ok(());
+        }
+        let check = || subjects.iter().try_for_each(|subject| self.check_subject(scope, subject));
+        match check() {
+            // A leader that has been deposed lacks the newest layouts, so an absence needs a quorum.
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                self.voter.read_barrier().await?;
+                check()
+            }
+            checked => checked,
+        }
+    }
+
+    fn check_subject(&self, scope: &Scope, subject: &Subject) -> Result<()> {
+        match subject {
+            // The error of the answer's own subject would name that.
+            Subject::Answer(hash) => {
+                self.check_subject(scope, &self.answers.get(*hash)?.subject).map_err(|_| no_answer(*hash))
+            }
+            _ => self.voter.read(|catalog| catalog.check_scope(scope, subject)),
         }
     }
 }
@@ -80,7 +94,7 @@ impl CatalogServer {
 fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
     use CatalogRequest::*;
     match request {
-        Open(_) | Receipt(_) | Heartbeat(_) | Renew(_) | Leave { .. } => Ok(()),
+        Open(_) | Receipt(_) | Heartbeat(_) | Renew { .. } | Leave { .. } | Report(_) => Ok(()),
         _ if bytes <= MAX_SMALL_REQUEST_BYTES => Ok(()),
         _ => Err(Error::invalid(format!(
             "a name has at most {MAX_NAME_BYTES} bytes, and this request has {bytes}"

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use reshard_base::{Error, Hash, Result, encode};
-use reshard_proto::message::CatalogResponse;
+use reshard_proto::message::{CatalogResponse, Subject};
 use reshard_session::Recent;
 
 /// A shorter answer is sent as it is: its packet would hardly shrink.
@@ -10,23 +10,33 @@ const MIN_HASHED_BYTES: usize = 256;
 /// A publish makes a handful. A host whose answer has been dropped asks again.
 const KEPT: usize = 64;
 
+/// An encoded answer, and what its request was about.
+#[derive(Clone)]
+pub(super) struct Answer {
+    pub bytes: Bytes,
+    pub subject: Subject,
+}
+
 #[derive(Default)]
-pub(super) struct Answers(Recent<Bytes, KEPT>);
+pub(super) struct Answers(Recent<Answer, KEPT>);
 
 impl Answers {
-    /// What to send for `response` to a host that takes a hash.
-    pub fn hashed(&self, response: CatalogResponse) -> CatalogResponse {
+    /// What to send for `response` to a host that takes a hash. Whoever may ask about `subject` may fetch it.
+    pub fn hashed(&self, response: CatalogResponse, subject: Subject) -> CatalogResponse {
         let bytes = encode(&response);
         if bytes.len() < MIN_HASHED_BYTES {
             return response;
         }
         let hash = Hash::of(&bytes);
-        self.0.insert(hash, bytes.into());
+        self.0.insert(hash, Answer { bytes: bytes.into(), subject });
         CatalogResponse::Hashed(hash)
     }
 
-    pub fn get(&self, hash: Hash) -> Result<CatalogResponse> {
-        let gone = || Error::not_found(format!("this voter doesn't have the answer {hash}"));
-        self.0.get(hash).map(CatalogResponse::Answer).ok_or_else(gone)
+    pub fn get(&self, hash: Hash) -> Result<Answer> {
+        self.0.get(hash).ok_or_else(|| no_answer(hash))
     }
+}
+
+pub(super) fn no_answer(hash: Hash) -> Error {
+    Error::not_found(format!("this voter doesn't have the answer {hash}"))
 }

@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use reshard_base::{
-    Error, Result,
+    Error, Result, Scope,
     timing::{LEADER_TICK, MAX_CLOCK_STEP, REPAIR_DEADLINE},
 };
 use reshard_proto::{
-    Time,
+    Peer, Time,
     leader::{Action, Call, Clock, Event, Leader, Ticket},
     message::{CatalogRequest, CatalogResponse, DataRequest},
 };
@@ -19,7 +19,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Consensus, passing::Routes};
+use super::{Consensus, census, losses::Losses, passing::Routes};
 
 /// The longest that a store may take to confirm a publish's extents.
 const CONFIRM_DEADLINE: Duration = Duration::from_secs(60);
@@ -28,7 +28,7 @@ type Reply = oneshot::Sender<Result<CatalogResponse>>;
 
 /// What connections send. Dropping a reply tells the caller to look for the leader again.
 pub(super) enum Input {
-    Request(Call, Box<CatalogRequest>, Reply),
+    Request(Call, Box<CatalogRequest>, Scope, Reply),
     Hangup(Call),
 }
 
@@ -36,6 +36,8 @@ pub(super) async fn run(
     environment: Environment,
     voter: Arc<dyn Consensus>,
     routes: Arc<Routes>,
+    losses: Arc<Losses>,
+    census: Arc<census::Copy>,
     mut inputs: mpsc::UnboundedReceiver<Input>,
 ) {
     let mut leadership = voter.leadership();
@@ -50,9 +52,16 @@ pub(super) async fn run(
             }
             epoch = epoch.wrapping_add(1);
             tracing::info!("this voter leads the catalog");
-            let term =
-                Term { environment: &environment, voter: &*voter, routes: &routes, replies: BTreeMap::new() };
-            let error = term.lead(Leader::new(epoch, Time::ZERO), &mut inputs).await;
+            let term = Term {
+                environment: &environment,
+                voter: &*voter,
+                routes: &routes,
+                losses: &losses,
+                replies: BTreeMap::new(),
+            };
+            let mut leader = Leader::new(epoch, Time::ZERO);
+            leader.inherit(census.get());
+            let error = term.lead(leader, &mut inputs).await;
             tracing::warn!(%error, "the leader starts afresh");
             tokio::time::sleep(LEADER_TICK).await;
         };
@@ -68,6 +77,7 @@ struct Term<'a> {
     environment: &'a Environment,
     voter: &'a dyn Consensus,
     routes: &'a Routes,
+    losses: &'a Losses,
     replies: BTreeMap<Call, Reply>,
 }
 
@@ -98,9 +108,9 @@ impl<'a> Term<'a> {
 
     fn event(&mut self, input: Input) -> Event {
         match input {
-            Input::Request(call, request, reply) => {
+            Input::Request(call, request, scope, reply) => {
                 self.replies.insert(call, reply);
-                Event::Request(call, *request)
+                Event::Request(call, *request, scope)
             }
             Input::Hangup(call) => {
                 self.replies.remove(&call);
@@ -123,30 +133,29 @@ impl<'a> Term<'a> {
                 async move { voter.read_barrier().await.map(|()| Event::Passed(ticket)) }.boxed()
             }
             Action::Seal(ticket, job) => voter.seal(ticket, job).map(Ok).boxed(),
-            Action::Confirm { ticket, store, publish, extents, durability } => self.ask(
-                ticket,
-                store.address,
-                DataRequest::Confirm { store: store.id, publish, extents, durability },
-                CONFIRM_DEADLINE,
-            ),
-            Action::Repair { ticket, store, order } => self.ask(
-                ticket,
-                store.address,
-                DataRequest::Repair { store: store.id, order },
-                REPAIR_DEADLINE,
-            ),
+            Action::Confirm { ticket, store, publish, extents, durability } => {
+                let request = DataRequest::Confirm { store: store.id, publish, extents, durability };
+                self.ask(ticket, store, request, CONFIRM_DEADLINE)
+            }
+            Action::Repair { ticket, store, order } => {
+                let request = DataRequest::Repair { store: store.id, order };
+                self.ask(ticket, store, request, REPAIR_DEADLINE)
+            }
         })
     }
 
     fn ask(
         &self,
         ticket: Ticket,
-        address: String,
+        store: Peer,
         request: DataRequest,
         deadline: Duration,
     ) -> BoxFuture<'a, Result<Event>> {
-        let routes = self.routes;
-        let asked = async move { routes.ask(&address, request).await.map(drop) };
+        let (routes, losses) = (self.routes, self.losses);
+        let asked = async move {
+            losses.hear(&store).await?;
+            routes.ask(&store.address, request).await.map(drop)
+        };
         let answered = move |result: Result<Result<()>, _>| {
             let result = result.unwrap_or_else(|_| Err(Error::timeout("a store took too long")));
             Ok(Event::Answered(

@@ -4,6 +4,7 @@
 
 mod access;
 mod answers;
+mod census;
 mod consensus;
 mod direct_reads;
 mod lead;
@@ -11,6 +12,7 @@ mod losses;
 mod passing;
 
 use std::{
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -20,11 +22,11 @@ use std::{
 
 use access::Asked;
 pub use consensus::Consensus;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use lead::Input;
 use reshard_base::{
-    Error, ErrorKind, Result, Stamp, decode,
-    timing::{ATTEND_KEEPALIVE, KEEPALIVE},
+    Error, ErrorKind, Result, Scope, Stamp, decode,
+    timing::{ATTEND_KEEPALIVE, KEEPALIVE, PATIENCE},
 };
 use reshard_net::{Connection, Role};
 use reshard_proto::{
@@ -33,11 +35,9 @@ use reshard_proto::{
     leader::Call,
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
 };
-use reshard_raft::{Leadership, Machine, Saved, VoterInfo};
-use reshard_session::{CatalogCall, CatalogReply, Errand, Session};
+use reshard_raft::{Frozen, Leadership, Machine, Saved, VoterInfo};
+use reshard_session::{CatalogCall, CatalogReply, Errand, Session, patience_for};
 use tokio::sync::{mpsc, oneshot};
-
-use crate::server::require;
 
 /// The catalog, as Raft's state machine.
 #[derive(Default)]
@@ -49,6 +49,11 @@ impl Machine for Replicated {
 
     fn apply(&mut self, Logged(command): Logged) -> Result<Outcome> {
         self.0.apply(command)
+    }
+
+    fn freeze(&self) -> Frozen {
+        let catalog = self.0.clone();
+        Box::new(move || catalog.to_stored())
     }
 
     fn note_lost_commands(&mut self, era: u64, end: Option<Stamp>) {
@@ -99,7 +104,7 @@ pub(crate) struct CatalogServer {
     traffic: Arc<Traffic>,
     direct: direct_reads::DirectReaders,
     answers: answers::Answers,
-    reports: losses::Reports,
+    losses: Arc<losses::Losses>,
 }
 
 /// Messages to and from the catalog, heartbeats aside.
@@ -128,13 +133,18 @@ impl CatalogServer {
         voter: Arc<dyn Consensus>,
         address: String,
         session: Arc<Session>,
+        census_file: Option<PathBuf>,
     ) -> (Self, impl Future<Output = ()> + Send + use<>) {
         let (inputs, receiver) = mpsc::unbounded_channel();
         let traffic = Arc::<Traffic>::default();
         let routes = Arc::new(passing::Routes::new(session.clone(), traffic.clone()));
-        let lead = lead::run(session.environment.clone(), voter.clone(), routes.clone(), receiver);
-        let (calls, direct, answers, reports) = Default::default();
-        (Self { voter, address, session, routes, inputs, calls, traffic, direct, answers, reports }, lead)
+        let losses = Arc::new(losses::Losses::new(voter.clone(), routes.clone()));
+        let (census, environment) = (Arc::new(census::Copy::load(census_file)), session.environment.clone());
+        let lead =
+            lead::run(environment, voter.clone(), routes.clone(), losses.clone(), census.clone(), receiver);
+        let lead = futures::future::join(lead, census.follow(session.clone())).map(drop);
+        let (calls, direct, answers) = Default::default();
+        (Self { voter, address, session, routes, inputs, calls, traffic, direct, answers, losses }, lead)
     }
 
     pub fn report(&self, stats: &mut NodeStats) {
@@ -162,11 +172,12 @@ impl CatalogServer {
                 Errand::Around { signed, .. } => {
                     self.open_signed(&signed, connection.peer().to_string(), None)
                 }
-                Errand::PassedOn { by, from, signed } => {
-                    require(&connection, Role::Node).and_then(|()| self.open_signed(&signed, from, Some(by)))
-                }
+                Errand::PassedOn { by, from, signed } => connection
+                    .peer_access()
+                    .require(Role::Node)
+                    .and_then(|()| self.open_signed(&signed, from, Some(by))),
                 Errand::AskNode { address, request } => {
-                    let response = match require(&connection, Role::Node) {
+                    let response = match connection.peer_access().require(Role::Node) {
                         Ok(()) => connection.working(self.ask_for_leader(&address, &request)).await?,
                         Err(error) => Err(error),
                     };
@@ -175,21 +186,35 @@ impl CatalogServer {
                 }
             };
             let counted = !asked.as_ref().is_ok_and(|asked| is_heartbeat(&asked.request));
+            let is_lifeline =
+                asked.as_ref().is_ok_and(|it| matches!(it.request, CatalogRequest::Lifeline(_)));
+            let call = Call(self.calls.fetch_add(1, Relaxed));
             let reply = match asked {
-                Ok(asked) => self.reply(&mut connection, seen, asked).await?,
+                Ok(asked) => self.reply(&mut connection, call, seen, asked).await?,
                 Err(error) => CatalogReply::unstamped(Err(error), Vec::new()),
             };
             connection.send(&reply).await?;
+            if is_lifeline {
+                return self.keep_lifeline(connection, call).await;
+            }
             if counted {
                 self.traffic.count(frame_bytes(&connection) - before);
             }
         }
     }
 
+    /// Only the peer's own hang-up tells the leader that it has died. A connection that times out proves nothing.
+    async fn keep_lifeline(&self, mut connection: Connection, call: Call) -> Result<()> {
+        while connection.next_request::<CatalogCall>().await?.is_some() {}
+        _ = self.inputs.send(Input::Hangup(call));
+        Ok(())
+    }
+
     /// Fails only if the connection does.
     async fn reply(
         &self,
         connection: &mut Connection,
+        call: Call,
         seen: Stamp,
         mut asked: Asked,
     ) -> Result<CatalogReply> {
@@ -197,23 +222,31 @@ impl CatalogServer {
         if let CatalogRequest::ByHash(request) = &asked.request {
             asked.request = decode(request, "a request")?;
         }
-        if let Err(error) = self.admit(&asked) {
-            return Ok(CatalogReply::unstamped(Err(error), Vec::new()));
-        }
+        let refused = |error| Ok(CatalogReply::unstamped(Err(error), Vec::new()));
+        let subjects = match self.admit(&asked) {
+            Ok(subjects) => subjects,
+            Err(error) => return refused(error),
+        };
         if let Some(refusal) = self.check_history(seen, &asked) {
             return Ok(refusal);
         }
-        let Asked { request, from, through, .. } = asked;
-        // A reply with no stamp leaves the caller's as it is, so that it can show a loss again.
-        if let Err(error) = connection.working(self.watch_for_losses(seen, &request)).await? {
-            return Ok(CatalogReply::unstamped(Err(error), Vec::new()));
+        let Asked { request, access, from, through, .. } = asked;
+        if let Err(error) = connection.working(Box::pin(self.check_scope(&access.scope, &subjects))).await? {
+            return refused(error);
         }
-        if let CatalogRequest::Heartbeat(beat) = &request {
+        // A reply with no stamp leaves the caller's as it is, so that it can show a loss again.
+        if let Err(error) = connection.working(Box::pin(self.losses.watch(seen, &request))).await? {
+            return refused(error);
+        }
+        // The leader asks only voters and stores, and a stager could claim the address of one.
+        if let CatalogRequest::Heartbeat(beat) = &request
+            && access.covers(Role::Node)
+        {
             self.routes.note(&beat.peer.address, through.as_deref());
         }
         let direct = self.begins_direct_read(&request);
-        let call = Call(self.calls.fetch_add(1, Relaxed));
-        let response = connection.working_at(keepalive(&request), self.answer(call, request)).await;
+        let response =
+            connection.working_at(keepalive(&request), self.answer(call, request, access.scope)).await;
         let response = response.inspect_err(|_| drop(self.inputs.send(Input::Hangup(call))))?;
         if let Ok(CatalogResponse::Elsewhere(_)) = response {
             return Ok(self.elsewhere());
@@ -221,15 +254,17 @@ impl CatalogServer {
         if let (Some(model), Ok(CatalogResponse::Resolved(_))) = (direct, &response) {
             self.direct.note(&from, &model);
         }
-        let response =
-            response.map(|response| if by_hash { self.answers.hashed(response) } else { response });
+        let response = match subjects.into_iter().next().filter(|_| by_hash) {
+            Some(subject) => response.map(|response| self.answers.hashed(response, subject)),
+            None => response,
+        };
         Ok(CatalogReply { sighting: self.voter.sighting(seen), passed_on: false, response })
     }
 
     /// The reply, unless this voter leads a catalog that descends from the one that the caller has `seen`.
     fn check_history(&self, seen: Stamp, asked: &Asked) -> Option<CatalogReply> {
         let is_in_order = match &asked.request {
-            CatalogRequest::Heartbeat(beat) if asked.role.covers(Role::Node) => {
+            CatalogRequest::Heartbeat(beat) if asked.access.covers(Role::Node) => {
                 self.voter.hear_node(&beat.peer.address, seen)
             }
             // A stager's credential isn't trusted to stop a voter.
@@ -269,7 +304,7 @@ impl CatalogServer {
         (!self.voter.read(|catalog| catalog.holds.contains_key(hold))).then(|| model.clone())
     }
 
-    /// A heartbeat may be from a process that has since been killed, or wiped and started again. Whoever waits
+    /// A heartbeat may be from a process that has since been killed, or started again on another disk. Whoever waits
     /// for a healthy status to take the next node away would then stop the catalog or destroy a last copy. So
     /// the voters and stores are asked now.
     async fn ask_members(&self, status: &mut ClusterStatus) {
@@ -277,20 +312,26 @@ impl CatalogServer {
         let members = status.nodes.iter_mut().filter(|node| node.store || votes(node.id));
         join_all(members.filter(|node| node.alive && node.ready).map(|node| async move {
             let stats = self.routes.ask(&node.address, DataRequest::Stats).await;
+            let is_the_same = |stats: &NodeStats| (stats.id, stats.process) == (node.id, node.process);
             node.ready =
-                matches!(stats, Ok(DataResponse::Stats(stats)) if stats.id == node.id && !stats.unready);
+                matches!(stats, Ok(DataResponse::Stats(stats)) if is_the_same(&stats) && !stats.unready);
         }))
         .await;
     }
 
-    async fn answer(&self, call: Call, request: CatalogRequest) -> Result<CatalogResponse> {
+    async fn answer(&self, call: Call, request: CatalogRequest, scope: Scope) -> Result<CatalogResponse> {
         let removed = match request {
-            CatalogRequest::Answer(hash) => return self.answers.get(hash),
+            CatalogRequest::Answer(hash) => {
+                return Ok(CatalogResponse::Answer(self.answers.get(hash)?.bytes));
+            }
+            CatalogRequest::Vet { scope, subject } => {
+                return self.check_scope(&scope, &[subject]).await.map(|()| CatalogResponse::Done);
+            }
             CatalogRequest::Change { change: Change::RemoveNode(id), .. } => Some(id),
             _ => None,
         };
         let (sender, reply) = oneshot::channel();
-        _ = self.inputs.send(Input::Request(call, Box::new(request), sender));
+        _ = self.inputs.send(Input::Request(call, Box::new(request), scope.clone(), sender));
         let Ok(response) = reply.await else { return Ok(CatalogResponse::Elsewhere(None)) };
         // The leader's state machine knows stores, and only Raft knows voters.
         let voter = removed.filter(|id| self.voter.voters().iter().any(|voter| voter.id == *id));
@@ -300,6 +341,7 @@ impl CatalogServer {
             (Ok(CatalogResponse::Status(mut status)), None) => {
                 status.voters = self.voter.voters().into_iter().map(voter_status).collect();
                 status.direct_reads = self.direct.list();
+                status.narrow(&scope);
                 self.ask_members(&mut status).await;
                 Ok(CatalogResponse::Status(status))
             }
@@ -314,14 +356,18 @@ fn voter_status(VoterInfo { id, address, voting, leader, behind }: VoterInfo) ->
 
 /// How often a caller that waits is shown that this voter lives.
 fn keepalive(request: &CatalogRequest) -> Duration {
-    if matches!(request, CatalogRequest::Attend { .. }) { ATTEND_KEEPALIVE } else { KEEPALIVE }
+    if patience_for(request) > PATIENCE { ATTEND_KEEPALIVE } else { KEEPALIVE }
 }
 
 /// Whether the request is sent by the clock, and not because of a version.
 fn is_heartbeat(request: &CatalogRequest) -> bool {
     match request {
         CatalogRequest::Heartbeat(beat) => beat.inventory.is_none(),
-        CatalogRequest::Attend { .. } | CatalogRequest::Renew(_) => true,
+        CatalogRequest::Attend { .. } | CatalogRequest::Renew { .. } | CatalogRequest::Ping => true,
+        CatalogRequest::Lifeline(_) | CatalogRequest::AwaitRoll { .. } | CatalogRequest::Census { .. } => {
+            true
+        }
+        CatalogRequest::Report(report) => report.changed.is_empty() && report.closed.is_empty(),
         _ => false,
     }
 }

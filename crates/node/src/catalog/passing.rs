@@ -117,7 +117,13 @@ impl CatalogServer {
                 self.address
             )));
         }
-        if !matches!(request, DataRequest::Stats | DataRequest::Confirm { .. } | DataRequest::Repair { .. }) {
+        if !matches!(
+            request,
+            DataRequest::Stats
+                | DataRequest::Testify { .. }
+                | DataRequest::Confirm { .. }
+                | DataRequest::Repair { .. }
+        ) {
             return Err(Error::invalid("a voter passes on only the leader's questions"));
         }
         let response = self.routes.ask_directly(address, request).await?;

@@ -12,8 +12,8 @@ use reshard_base::{Context, Error, NodeId, Result};
 use reshard_net::is_damaged_metadata;
 use serde::{Deserialize, Serialize};
 
-/// The version of the folder's format, which covers the catalog's commands and state too.
-pub(super) const FORMAT: u32 = 2;
+/// The version of the folder's format, which covers the catalog's commands and state, and the extent files.
+pub(super) const FORMAT: u32 = 3;
 const FILE: &str = "node.json";
 /// Holds the record while [`FILE`] has a bad inode, and so can be neither read nor replaced.
 const SPARE: &str = "node.spare.json";

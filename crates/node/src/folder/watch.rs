@@ -63,7 +63,9 @@ impl Folder {
     /// Resolves, with its path, once something is gone that a node with these roles can't run without.
     pub fn lost(self: &Arc<Self>, voter: bool, store: bool) -> impl Future<Output = PathBuf> + use<> {
         let mut watched = vec![Watched::open_file(self.dir.join(FolderLock::FILE))];
-        watched.extend(voter.then(|| Watched::open_file(reshard_raft::log_file(&self.catalog()))));
+        watched.extend(
+            reshard_raft::log_files(&self.catalog()).into_iter().filter(|_| voter).map(Watched::open_file),
+        );
         watched.extend(store.then(|| Watched { path: self.extents(), inode: None }));
         self.clone().watch(watched.into())
     }

@@ -19,7 +19,13 @@ pub(super) fn check(
         return Err((StatusCode::FORBIDDEN, IN_THE_CLEAR.into()));
     }
     let token = token(headers).ok_or((StatusCode::UNAUTHORIZED, NO_TOKEN.into()))?;
-    endpoint.check_status_token(&token).map_err(|error| (StatusCode::UNAUTHORIZED, error.message))
+    let scope =
+        endpoint.check_status_token(&token).map_err(|error| (StatusCode::UNAUTHORIZED, error.message))?;
+    // The page and the metrics show all that the node's own credential sees.
+    match scope.contains(endpoint.url().scope()) {
+        true => Ok(()),
+        false => Err((StatusCode::FORBIDDEN, scope.refuse("all that this node shows").message)),
+    }
 }
 
 fn token(headers: &HeaderMap) -> Option<String> {

@@ -15,7 +15,7 @@ use tokio_rustls::{
     TlsAcceptor,
     rustls::{
         ServerConfig,
-        crypto::ring,
+        crypto::aws_lc_rs,
         pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     },
 };
@@ -88,7 +88,7 @@ async fn serve(node: &Node, stream: impl AsyncRead + AsyncWrite + Unpin, private
     builder.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
 }
 
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, which docs/security.md states")]
+#[allow(deprecated, reason = "this provider has no post-quantum key exchange, which docs/security.md states")]
 fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor> {
     let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
     let certificates =
@@ -96,7 +96,7 @@ fn acceptor(chain: &Path, key: &Path) -> Result<TlsAcceptor> {
     // The parser's own error may quote a line of the key.
     let secret = PrivateKeyDer::from_pem_file(key)
         .map_err(|_| Error::invalid(format!("cannot read a private key in PEM form from {key:?}")))?;
-    let builder = ServerConfig::builder_with_provider(ring::default_provider().into())
+    let builder = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions();
     let config =
         builder.and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, secret));

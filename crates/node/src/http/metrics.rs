@@ -1,5 +1,5 @@
-//! Prometheus metrics, read from the node's counters at each scrape. No label holds a user's name or a
-//! model's version, so the number of series is fixed.
+//! Prometheus metrics, read from the node's counters at each scrape. No label holds a version, and only the
+//! voters' series for each model hold users' names.
 
 use prometheus_client::{
     encoding::text::encode,
@@ -11,7 +11,10 @@ use prometheus_client::{
     },
     registry::Registry,
 };
-use reshard_proto::{ClusterStatus, NodeStats};
+use reshard_proto::{
+    ClusterStatus, ModelSummary, NodeStats,
+    message::{CatalogRequest, CatalogResponse},
+};
 
 use crate::Node;
 
@@ -28,12 +31,28 @@ pub(super) async fn render(node: &Node) -> String {
         "How long this host's readers waited for a committed version",
         waits,
     );
+    let whole_reads = ConstCounter::new(node.stager.whole_read_count());
+    registry.register(
+        "whole_reads",
+        "Versions that a reader here took whole, and not as its first",
+        whole_reads,
+    );
     // Only voters ask, so that scraping hundreds of hosts costs the leader nothing.
     if node.catalog.is_some() {
-        let status = super::cluster_status(node).await;
+        let (status, models, fleets) = tokio::join!(
+            super::cluster_status(node),
+            super::ask(node, CatalogRequest::Models),
+            super::ask(node, CatalogRequest::Fleets)
+        );
         let cluster = registry.sub_registry_with_prefix("cluster");
         register_gauges(cluster, [("up", "Whether the catalog answered this voter", status.is_ok().into())]);
         status.iter().for_each(|status| register_cluster(cluster, status));
+        if let Ok(CatalogResponse::Models(models)) = models {
+            register_newest(cluster, &models);
+        }
+        if let Ok(CatalogResponse::Fleets(fleets)) = fleets {
+            super::fleets::register(cluster, &fleets);
+        }
     }
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any write");
@@ -102,6 +121,22 @@ fn register_cluster(registry: &mut Registry, status: &ClusterStatus) {
         }
     }
     registry.register("nodes", "Nodes that the leader knows", nodes);
+}
+
+/// Describes the version that was committed last, of whichever model.
+fn register_newest(registry: &mut Registry, models: &[ModelSummary]) {
+    let newest =
+        models.iter().filter_map(|model| model.versions.last()).max_by_key(|version| version.time_ms);
+    if let Some(fraction) = newest.and_then(|version| version.changed_fraction()) {
+        let help = "The share of the last version's elements that changed";
+        registry.register("last_changed_ratio", help, ConstGauge::new(fraction));
+    }
+    if let Some(bytes) = newest.and_then(|version| version.stored_bytes()) {
+        register_gauges(
+            registry,
+            [("last_stored_bytes", "What one copy of the last version added to the disks", bytes)],
+        );
+    }
 }
 
 fn register_gauges<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, u64); N]) {

@@ -2,6 +2,7 @@
 
 mod access;
 mod charts;
+mod fleets;
 mod listener;
 mod metrics;
 mod page;
@@ -93,14 +94,16 @@ fn parse_sync(query: &str) -> Option<PublishId> {
 }
 
 async fn overview(node: &Node, chosen: Option<PublishId>) -> Result<page::Overview> {
-    let (status, models, syncs) = tokio::try_join!(
+    let (status, models, fleets, syncs) = tokio::try_join!(
         cluster_status(node),
         ask(node, CatalogRequest::Models),
+        ask(node, CatalogRequest::Fleets),
         ask(node, CatalogRequest::Timeline { detail: chosen })
     )?;
     Ok(page::Overview {
         status,
         models: expect!(models, CatalogResponse::Models(models) => models)?,
+        fleets: expect!(fleets, CatalogResponse::Fleets(fleets) => fleets)?,
         syncs: expect!(syncs, CatalogResponse::Timeline(syncs) => syncs)?,
         chosen,
     })

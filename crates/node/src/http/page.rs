@@ -6,10 +6,14 @@ use bytesize::ByteSize;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use reshard_base::Error;
 use reshard_proto::{
-    ClusterStatus, HostReport, ModelSummary, PublishId, StagingState, SyncReport, list_ranks,
+    ClusterStatus, Fleet, Footprint, HostReport, ModelSummary, PublishId, StagingState, SyncReport,
+    list_ranks, percent,
 };
 
-use super::charts::{self, Scale};
+use super::{
+    charts::{self, Scale},
+    fleets,
+};
 
 const REFRESH_SECONDS: u32 = 10;
 const SHOWN_SYNCS: usize = 12;
@@ -22,17 +26,19 @@ const MAX_UNIX_SECONDS: u64 = 253_402_300_799;
 pub(super) struct Overview {
     pub status: ClusterStatus,
     pub models: Vec<ModelSummary>,
+    pub fleets: Vec<Fleet>,
     pub syncs: Vec<SyncReport>,
     /// The sync to explain. The default is the newest that any host has read.
     pub chosen: Option<PublishId>,
 }
 
-pub(super) fn render(host: &str, Overview { status, models, syncs, chosen }: &Overview) -> String {
+pub(super) fn render(host: &str, Overview { status, models, fleets, syncs, chosen }: &Overview) -> String {
     let explained =
         syncs.iter().find(|sync| chosen.map_or(sync.host_count > 0, |chosen| sync.publish == chosen));
     let body = html! {
         @for problem in status.problems() { p.problem { (problem) } }
-        (summary(status))
+        (summary(status, fleets))
+        (fleets::section(fleets))
         section #timeline { h2 { "Last syncs" } (timeline(syncs, explained)) }
         @if let Some(sync) = explained.filter(|sync| sync.host_count > 0) {
             section #stragglers { h2 { "Slowest hosts for " bdi { (sync.model) } " version " (sync.version) } (stragglers(sync, status)) }
@@ -44,7 +50,7 @@ pub(super) fn render(host: &str, Overview { status, models, syncs, chosen }: &Ov
             }
         }
         (clients(status))
-        section #models { h2 { "Models" } (models_table(models, status)) }
+        section #models { h2 { "Models" } (models_table(models, fleets, status)) }
         section #nodes { h2 { "Nodes" } (nodes_table(status)) }
     };
     frame(host, status.health(), body)
@@ -75,7 +81,7 @@ fn frame(host: &str, health: &str, body: Markup) -> String {
     page.into_string()
 }
 
-fn summary(status: &ClusterStatus) -> Markup {
+fn summary(status: &ClusterStatus, fleets: &[Fleet]) -> Markup {
     let up = |store: bool| {
         let nodes = status.nodes.iter().filter(|node| node.store == store);
         format!("{} of {}", nodes.clone().filter(|node| node.alive).count(), nodes.count())
@@ -83,10 +89,7 @@ fn summary(status: &ClusterStatus) -> Markup {
     let tiles = [
         (up(true), "stores up"),
         (up(false), "stagers up"),
-        (
-            status.nodes.iter().map(|node| node.usage.readers).fold(0, u64::saturating_add).to_string(),
-            "open readers",
-        ),
+        (fleets.iter().flat_map(|fleet| fleet.counts).sum::<u64>().to_string(), "open readers"),
         (format!("{} of {}", status.extents_with_two_copies(), status.extents), "extents with two copies"),
         (status.repairs_running.to_string(), "repairs under way"),
     ];
@@ -106,7 +109,7 @@ fn timeline(syncs: &[SyncReport], explained: Option<&SyncReport>) -> Markup {
     html! {
         (legend(&[("store", "first extent stored, to the commit"), ("relay", "the median host's wait"), ("slow", "the slowest host's wait")]))
         table {
-            (headings(&["Model", "Version", "Committed", "", "Publish", "Last rank", "Median", "Slowest", "Hosts", "Stores sent", "Relayed"]))
+            (headings(&["Model", "Version", "Committed", "", "Publish", "Last rank", "Median", "Slowest", "Changed", "Stored", "Hosts", "Stores sent", "Relayed", "Hosts that read it whole"]))
             @for sync in syncs {
                 @let (before, after) = reach(sync);
                 tr.chosen[explained.is_some_and(|explained| explained.publish == sync.publish)] {
@@ -118,7 +121,9 @@ fn timeline(syncs: &[SyncReport], explained: Option<&SyncReport>) -> Markup {
                     td { @if let Some(ranks) = sync.publishing { (ranks.last_rank) span.note { " +" (seconds(ranks.last_rank_behind_ms)) } } }
                     td { @if sync.host_count > 0 { (seconds(sync.median_wait_ms)) } }
                     td { @if let Some(host) = sync.slowest.first() { (seconds(after)) " " bdi.note { (host.host) } } }
+                    (footprint_cells(sync.footprint))
                     td { (sync.host_count) } td { (size(sync.store_bytes)) } td { (size(sync.relay_bytes)) }
+                    td.note { (sync.explain_whole_reads()) }
                 }
             }
         }
@@ -132,7 +137,7 @@ fn stragglers(sync: &SyncReport, status: &ClusterStatus) -> Markup {
         (legend(&[("ahead", "pulling ahead"), ("relay", "readers wait, up to the median"), ("slow", "past the median")]))
         table {
             (headings(&["Host", "", "Waited", "Asked after commit", "Needed", "From stores", "From relays", "Notes"]))
-            @for HostReport { host, asked_ms, staging, .. } in hosts {
+            @for HostReport { host, asked_ms, staging, whole_reason, .. } in hosts {
                 tr {
                     td { (host) }
                     td.wide {
@@ -144,7 +149,7 @@ fn stragglers(sync: &SyncReport, status: &ClusterStatus) -> Markup {
                     }
                     td { (seconds(staging.wait_ms)) } td { (seconds(*asked_ms)) } td { (size(staging.needed_bytes)) }
                     td { (size(staging.store_bytes)) } td { (size(staging.relay_bytes)) }
-                    td { (status.explain(staging).unwrap_or_default()) }
+                    td { (status.explain(staging).unwrap_or_default()) @if let Some(reason) = whole_reason { " whole: " (reason) } }
                 }
             }
         }
@@ -173,25 +178,34 @@ fn clients(status: &ClusterStatus) -> Markup {
     }
 }
 
-fn models_table(models: &[ModelSummary], status: &ClusterStatus) -> Markup {
+fn models_table(models: &[ModelSummary], fleets: &[Fleet], status: &ClusterStatus) -> Markup {
     html! { table {
-        (headings(&["Model", "Version", "Committed", "Size", "Run", "Pins", "Holds"]))
+        (headings(&["Model", "Version", "Committed", "Size", "Changed", "Stored", "Run", "Pins", "Holds"]))
         @for model in models {
             tr {
                 td rowspan=(1 + model.versions.len().min(SHOWN_VERSIONS)) { b { (model.name) } }
-                td.note colspan="6" {
+                td.note colspan="8" {
                     "versions: " (model.versions.len()) ", retain " (model.settings.retain) ", durability " (model.settings.durability)
+                    @if let Some(fleet) = fleets.iter().find(|fleet| fleet.model == model.name) { (fleets::last_commit(fleet)) }
                 }
             }
             @for version in model.versions.iter().rev().take(SHOWN_VERSIONS) {
                 @let held = status.holds.iter().find(|hold| hold.model == model.name && hold.version == version.number);
                 tr {
                     td { (version.number) } td { (time(version.time_ms)) } td { (size(version.bytes)) }
+                    (footprint_cells(version.footprint))
                     td { (version.run) } td { (version.pins.join(", ")) } td { @if let Some(held) = held { (held.holds) } }
                 }
             }
         }
     } }
+}
+
+fn footprint_cells(footprint: Option<Footprint>) -> Markup {
+    html! {
+        td { @if let Some(fraction) = footprint.and_then(Footprint::changed_fraction) { (percent(fraction)) } }
+        td { @if let Some(footprint) = footprint { (size(footprint.stored_bytes)) } }
+    }
 }
 
 fn nodes_table(status: &ClusterStatus) -> Markup {

@@ -1,6 +1,7 @@
 //! Measures deltas and lists of changes, beside their rooflines and their rivals.
 //!
-//! Usage: `changes files OLD NEW`, with two files of bf16, or `changes steps|rows|random DTYPE SHARE`.
+//! Usage: `changes files OLD NEW`, with two files of bf16, or `changes steps|rows|random DTYPE SHARE`. Any further
+//! arguments name the parts to run, of `rooflines`, `writer`, `deltas`, `zstd`, `lists` and `arrays`.
 //! Times are one thread's processor time, the best of several, on states that are far larger than any cache.
 
 mod arrays;
@@ -27,20 +28,26 @@ const CACHED_CHANGES: usize = 20_000;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let input = match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["files", old, new] => Input::read(old, new)?,
-        [kind @ ("steps" | "rows" | "random"), dtype, share] => {
-            Input::synthetic(kind, dtype.parse()?, share.parse()?)
+    let arguments: Vec<_> = arguments.iter().map(String::as_str).collect();
+    let (input, parts) = match arguments[..] {
+        ["files", old, new, ref parts @ ..] => (Input::read(old, new)?, parts),
+        [kind @ ("steps" | "rows" | "random"), dtype, share, ref parts @ ..] => {
+            (Input::synthetic(kind, dtype.parse()?, share.parse()?), parts)
         }
         _ => return Err("usage: changes files OLD NEW | changes steps|rows|random DTYPE SHARE".into()),
     };
-    let race = Race::new(&input)?;
-    race.rooflines();
-    race.writer();
-    race.deltas();
-    race.xor_with_zstd();
-    LIST_LENGTHS.into_iter().for_each(|len| lists(&input, len));
-    if input.dtype == DType::BF16 {
+    let (race, runs) = (Race::new(&input)?, |part| parts.is_empty() || parts.contains(&part));
+    let passes = [
+        ("rooflines", (|race| race.rooflines()) as fn(&Race<'_>)),
+        ("writer", |race| race.writer()),
+        ("deltas", |race| race.deltas()),
+        ("zstd", |race| race.xor_with_zstd()),
+    ];
+    passes.into_iter().filter(|(part, _)| runs(part)).for_each(|(_, pass)| pass(&race));
+    if runs("lists") {
+        LIST_LENGTHS.into_iter().for_each(|len| lists(&input, len));
+    }
+    if runs("arrays") && input.dtype == DType::BF16 {
         arrays::measure(&input)?;
     }
     Ok(())
@@ -149,12 +156,12 @@ impl<'a> Race<'a> {
             deltas[index] = changes::encode(&self.layout.lanes(index as u32), old, new);
         });
         let Some(deltas) = deltas.into_iter().collect::<Option<Vec<_>>>() else {
-            return println!("some extents are dense, and have no delta");
+            return println!("some extents have no delta");
         };
         let parse = |index: usize| Delta::parse(&deltas[index]).unwrap();
         assert!(self.time("delta: patch", |index, old, _| parse(index).patch(0, old).unwrap()));
-        let (mut codec, mut decoded) = (ListCodec::default(), Changes::default());
-        self.time("delta: decode", |index, _, _| parse(index).decode(&mut codec, &mut decoded).unwrap());
+        let mut decoded = Changes::default();
+        self.time("delta: decode", |index, _, _| parse(index).decode(&mut decoded).unwrap());
         self.print_size("delta", deltas.iter().map(Vec::len).sum());
     }
 }

@@ -16,11 +16,11 @@ use std::ops::Range;
 
 use reshard_base::Result;
 
-use super::{
-    ensure,
-    vectors::{GROUP, Vectors, array_mut},
+use super::ensure;
+use crate::{
+    MAX_EXTENT_BYTES,
+    kernel::vectors::{GROUP, Vectors, array_mut},
 };
-use crate::MAX_EXTENT_BYTES;
 
 /// The most changes in a block. It is part of the stored format.
 pub(super) const BLOCK: usize = 128;
@@ -387,7 +387,7 @@ fn choose_order(large: &[u16], magnitudes: &[u32; BLOCK]) -> usize {
 
 /// The word at a byte offset, with zeros for whatever is past the end.
 #[inline(always)]
-fn load(bytes: &[u8], at: usize) -> u64 {
+pub(super) fn load(bytes: &[u8], at: usize) -> u64 {
     #[cold]
     fn load_end(bytes: &[u8], at: usize) -> u64 {
         bytes.iter().skip(at).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))

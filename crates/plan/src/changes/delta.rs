@@ -1,25 +1,32 @@
 //! The stored form of an extent's changes.
 //!
 //! A delta is its format's number, the number of runs of lanes, and each run's width and bytes. For each chunk
-//! that changed, there follow its number, its count of changes, the bytes of its lists, and a list for each
-//! of its sections.
+//! that changed, there follow its number, its count of changes, the bytes of its sections' codes, and those
+//! codes.
 
-use std::ops::Range;
+use std::{cell::RefCell, ops::Range};
 
 use reshard_base::{Error, Result};
 
 use super::{
-    Changes, Lanes, ListCodec, damaged, ensure,
+    Changes, Decoded, Lanes, ListCodec, MAX_LAYERS, damaged, ensure,
+    ladder::take,
     lanes::WIDTHS,
     list::{ListReader, read_number, write_number},
-    section::SectionCodec,
-    vectors::{Level, Vectors, with_vectors},
+    passes::next_steps,
+    section::{SectionCodec, is_list},
 };
-use crate::CHUNK_BYTES;
+use crate::{
+    CHUNK_BYTES,
+    kernel::vectors::{GROUP, Level, Vectors, with_vectors},
+};
 
-const FORMAT: usize = 1;
-/// A change takes at least a sign, a mark for being large, and the end of its gap.
-const MIN_CHANGE_BITS: usize = 3;
+/// A delta of format 1 is one of this format in which every section is a list.
+const FORMAT: usize = 2;
+
+thread_local! {
+    static CODEC: RefCell<SectionCodec> = RefCell::default();
+}
 
 /// What changed in one extent. Each chunk can be applied alone.
 #[derive(Clone, Debug)]
@@ -33,7 +40,7 @@ pub struct Delta<'a> {
 pub(super) struct Chunk<'a> {
     pub number: usize,
     pub changes: usize,
-    pub lists: &'a [u8],
+    pub sections: &'a [u8],
 }
 
 pub(super) fn write_header(lanes: &Lanes, out: &mut Vec<u8>) {
@@ -49,32 +56,42 @@ impl<'a> Chunk<'a> {
     pub fn write(&self, out: &mut Vec<u8>) {
         write_number(self.number, out);
         write_number(self.changes, out);
-        write_number(self.lists.len(), out);
-        out.extend_from_slice(self.lists);
+        write_number(self.sections.len(), out);
+        out.extend_from_slice(self.sections);
     }
 
     fn read(input: &mut &'a [u8]) -> Result<Self> {
         let (number, changes, len) = (read_number(input)?, read_number(input)?, read_number(input)?);
-        let lists = input.split_off(..len).ok_or_else(|| damaged("it is cut short"))?;
-        ensure(changes <= CHUNK_BYTES.min(8 * len / MIN_CHANGE_BITS), "a chunk has too many changes")?;
-        Ok(Self { number, changes, lists })
+        let sections = take(input, len)?;
+        ensure(changes <= CHUNK_BYTES, "a chunk has too many changes")?;
+        Ok(Self { number, changes, sections })
     }
 
     fn bytes(&self) -> Range<usize> {
         self.number * CHUNK_BYTES..(self.number + 1) * CHUNK_BYTES
     }
 
-    /// Checks that reading the lists took all of their bytes, and found all of their changes.
-    fn check_end(&self, unread: &[u8], changes: usize) -> Result<()> {
-        ensure(unread.is_empty() && changes == self.changes, "a chunk's lists don't match its header")
+    /// Lets `read` take each section's code from the input. It gets the section's bytes and width, and returns its
+    /// number of changes.
+    fn read_sections(
+        &self,
+        lanes: &Lanes,
+        mut read: impl FnMut(&mut &'a [u8], Range<usize>, usize) -> Result<usize>,
+    ) -> Result<()> {
+        let (mut unread, mut changes) = (self.sections, 0);
+        for (section, width) in lanes.sections(self.bytes()) {
+            changes += read(&mut unread, section, width)?;
+        }
+        ensure(unread.is_empty() && changes == self.changes, "a chunk's sections don't match its header")
     }
 }
 
 impl<'a> Delta<'a> {
-    /// Reads a delta's headers, distrusting them. Its lists are checked as they are decoded.
+    /// Reads a delta's headers, distrusting them. Its sections are checked as they are decoded.
     pub fn parse(mut bytes: &'a [u8]) -> Result<Self> {
         let input = &mut bytes;
-        ensure(read_number(input)? == FORMAT, "its format is unknown to this version of reshard")?;
+        let format = read_number(input)?;
+        ensure((1..=FORMAT).contains(&format), "its format is unknown to this version of reshard")?;
         let run_count = read_number(input)?;
         ensure(run_count <= WIDTHS.len(), "it has too many runs of lanes")?;
         let runs = (0..run_count).map(|_| Ok((read_number(input)?, read_number(input)?)));
@@ -115,39 +132,80 @@ impl<'a> Delta<'a> {
                 "bytes {start} to {end} are not whole chunks of a delta's extent of {len} bytes"
             )));
         }
-        let mut codec = SectionCodec::default();
-        for chunk in self.chunks.iter().filter(|chunk| (start..end).contains(&chunk.bytes().start)) {
-            let (mut unread, mut changes) = (chunk.lists, 0);
-            for (section, width) in self.lanes.sections(chunk.bytes()) {
-                changes += codec.patch(
-                    width,
-                    &mut unread,
-                    &mut bytes[section.start - start..section.end - start],
-                )?;
-            }
-            chunk.check_end(unread, changes)?;
-        }
-        Ok(())
+        let mut chunks = self.chunks.iter().filter(|chunk| (start..end).contains(&chunk.bytes().start));
+        CODEC.with_borrow_mut(|codec| {
+            chunks.try_for_each(|chunk| {
+                chunk.read_sections(&self.lanes, |input, section, width| {
+                    codec.patch(width, input, &mut bytes[section.start - start..section.end - start])
+                })
+            })
+        })
     }
 
     /// Replaces `out` by all the changes, with their lanes' byte offsets in the extent as their indices. No
     /// step is wider than its lane.
-    pub fn decode(&self, codec: &mut ListCodec, out: &mut Changes) -> Result<()> {
+    pub fn decode(&self, out: &mut Changes) -> Result<()> {
+        CODEC.with_borrow_mut(|codec| self.decode_as_list(codec, out))
+    }
+
+    /// The bytes of each chunk that changed.
+    pub(crate) fn changed_chunks(&self) -> impl Iterator<Item = Range<usize>> {
+        self.chunks.iter().map(Chunk::bytes)
+    }
+
+    /// One delta for each chunk that changed.
+    pub(super) fn by_chunk(&self) -> impl Iterator<Item = Self> {
+        self.chunks.iter().map(|chunk| Self { lanes: self.lanes.clone(), chunks: vec![*chunk] })
+    }
+
+    pub(crate) fn decode_as_list(&self, codec: &mut SectionCodec, out: &mut Changes) -> Result<()> {
         out.clear();
-        out.indices.reserve(self.changes() as usize);
-        out.steps.reserve(self.changes() as usize);
+        self.chunks.iter().try_for_each(|chunk| {
+            chunk.read_sections(&self.lanes, |input, section, width| {
+                let before = out.len();
+                if is_list(input) {
+                    decode_list(&mut codec.lists, input, section, width, out)?;
+                } else {
+                    codec.read(width, section.len() / width, input)?;
+                    list_layers(codec, section, width, out)?;
+                }
+                Ok(out.len() - before)
+            })
+        })
+    }
+
+    /// Replaces `out` by layers of all the extent's lanes, and a list by byte offset of the steps that the delta
+    /// lists and that have several digits.
+    pub(crate) fn decode_as_layers(&self, codec: &mut SectionCodec, out: &mut Decoded) -> Result<()> {
+        out.clear();
+        let lanes = self.lanes.count();
         for chunk in &self.chunks {
-            let (mut unread, before) = (chunk.lists, out.len());
-            for (section, width) in self.lanes.sections(chunk.bytes()) {
-                decode_section(codec, &mut unread, section, width, out)?;
-            }
-            chunk.check_end(unread, out.len() - before)?;
+            chunk.read_sections(&self.lanes, |input, section, width| {
+                let count = codec.read(width, section.len() / width, input)?;
+                let (own, first) = (&codec.decoded, self.lanes.lane_at(section.start));
+                for (layer, own) in out.deepen(own.layers().len().max(1), lanes).iter_mut().zip(own.layers())
+                {
+                    with_vectors!(codec.lists.level, |_vectors| layer.append(first, own));
+                }
+                for (&lane, &step) in own.list.indices.iter().zip(&own.list.steps) {
+                    match i8::try_from(step) {
+                        // Digits are kept in the lanes' order, so none can join those that were just appended.
+                        Ok(digit) if own.layers().is_empty() => {
+                            out.layers_mut()[0].add(first + lane as usize, digit.cast_unsigned());
+                        }
+                        _ => out.list.push((section.start + lane as usize * width) as u32, step),
+                    }
+                }
+                Ok(count)
+            })?;
         }
+        out.trim();
+        out.index(codec.lists.level);
         Ok(())
     }
 }
 
-fn decode_section(
+fn decode_list(
     codec: &mut ListCodec,
     input: &mut &[u8],
     section: Range<usize>,
@@ -170,4 +228,24 @@ fn decode_section(
         }
         ensure(all_magnitudes >> (8 * width) == 0, "a step is wider than its lane")
     })
+}
+
+/// Appends the changes of the section that was last read.
+fn list_layers(codec: &SectionCodec, section: Range<usize>, width: usize, out: &mut Changes) -> Result<()> {
+    let (own, mut ranks, mut all_magnitudes) = (&codec.decoded, [0; MAX_LAYERS], 0);
+    let mut listed = own.list.indices.iter().map(|&lane| lane as usize).zip(&own.list.steps).peekable();
+    with_vectors!(codec.lists.level, |vectors| for group in 0..(section.len() / width).div_ceil(GROUP) {
+        let (mut steps, mut changed) = next_steps(vectors, own.layers(), group, &mut ranks);
+        while let Some((lane, &step)) = listed.next_if(|(lane, _)| lane / GROUP == group) {
+            steps[lane % GROUP] = step;
+            changed |= 1 << (lane % GROUP);
+        }
+        while changed != 0 {
+            let lane = changed.trailing_zeros() as usize;
+            out.push((section.start + (group * GROUP + lane) * width) as u32, steps[lane]);
+            all_magnitudes |= steps[lane].unsigned_abs();
+            changed &= changed - 1;
+        }
+    });
+    ensure(all_magnitudes >> (8 * width) == 0, "a step is wider than its lane")
 }

@@ -3,14 +3,23 @@
 use std::ops::Range;
 
 use super::{
-    Delta, Lanes,
+    Delta, Lanes, SECTION_BYTES,
     delta::{Chunk, write_header},
+    passes::{are_equal, value},
     section::SectionCodec,
 };
-use crate::CHUNK_BYTES;
+use crate::{
+    CHUNK_BYTES,
+    kernel::vectors::{Level, Vectors, with_vectors},
+};
 
-/// An extent is dense, and gets no delta, if more than one lane in this many changed.
-const DENSE_ONE_IN: usize = 4;
+/// An extent goes whole if its delta would take more of its length than this. Such a delta costs twice the processor
+/// time of a copy, and is slower on a fast link. See `journal/dense-deltas.md`.
+const MAX_SHARE: f64 = 0.5;
+/// That time doesn't count in an extent of one section, so a delta that small may take this much.
+const MAX_SMALL_SHARE: f64 = 0.75;
+/// About what a change takes beside the bits of its magnitude.
+const CHANGE_BITS: u32 = 2;
 /// A sample has a window for each this many bytes, within [`SAMPLE_WINDOWS`].
 const BYTES_PER_WINDOW: usize = 256 << 10;
 const SAMPLE_WINDOWS: Range<usize> = 16..64;
@@ -18,7 +27,7 @@ const WINDOW_BYTES: usize = 64;
 /// An extent of fewer bytes is cheaper to try than to sample.
 const MIN_SAMPLED_BYTES: usize = 4 << 10;
 
-/// The delta from `old` to `new`, unless over about a quarter of the lanes changed.
+/// The delta from `old` to `new`, unless it would take over about half of their bytes.
 ///
 /// # Panics
 /// If the lanes don't pass [`Lanes::check`] for the lengths of both states.
@@ -29,7 +38,7 @@ pub fn encode(lanes: &Lanes, old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
     for (window, width) in Sample::windows(lanes) {
         sample.add(width, &old[window.clone()], &new[window]);
     }
-    if sample.is_dense() {
+    if sample.saves_little(lanes) {
         return None;
     }
     let mut encoder = Encoder::new(lanes);
@@ -37,16 +46,25 @@ pub fn encode(lanes: &Lanes, old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
         let (old, new) = (&old[section.clone()], &new[section.clone()]);
         encoder.add(section.start, width, old, new)?;
     }
-    Some(encoder.finish())
+    encoder.finish()
 }
 
-/// An estimate of how much of an extent changed.
+/// The most bytes in a delta of this extent.
+fn max_len(lanes: &Lanes) -> usize {
+    let len = lanes.bytes();
+    (len as f64 * MAX_SHARE).max(len.min(SECTION_BYTES) as f64 * MAX_SMALL_SHARE) as usize
+}
+
+/// An estimate of the share of an extent's length that its delta takes.
 #[derive(Default)]
 pub(crate) struct Sample {
     windows: usize,
-    /// The sum of each window's share of changed lanes, and of its square.
+    /// The sum of each window's share, and of its square.
     shares: f64,
     squares: f64,
+    /// The lanes in the windows, and those that have changed.
+    lanes: usize,
+    changed: usize,
 }
 
 impl Sample {
@@ -65,19 +83,30 @@ impl Sample {
 
     /// Compares one window.
     pub fn add(&mut self, width: usize, old: &[u8], new: &[u8]) {
-        let changed = old.chunks(width).zip(new.chunks(width)).filter(|(old, new)| old != new).count();
-        let share = (changed * width) as f64 / old.len() as f64;
+        let value = |lane: &[u8]| value::<4>(std::array::from_fn(|at| lane.get(at).copied().unwrap_or(0)));
+        let bits = |(old, new)| {
+            value(new).abs_diff(value(old)).checked_ilog2().map_or(0, |log| log + 1 + CHANGE_BITS)
+        };
+        let share = f64::from(old.chunks(width).zip(new.chunks(width)).map(bits).sum::<u32>())
+            / (8 * old.len()) as f64;
         self.windows += 1;
+        self.lanes += old.len() / width;
+        self.changed += old.chunks(width).zip(new.chunks(width)).filter(|(old, new)| old != new).count();
         self.shares += share;
         self.squares += share * share;
     }
 
-    /// Whether the extent is dense by three standard errors. A nearer case is encoded until it is known.
-    pub fn is_dense(&self) -> bool {
+    /// The share of the lanes that have changed.
+    pub fn changed_share(&self) -> f64 {
+        self.changed as f64 / self.lanes.max(1) as f64
+    }
+
+    /// Whether the delta is too long by three standard errors. A nearer case is encoded until it is known.
+    pub fn saves_little(&self, lanes: &Lanes) -> bool {
         let windows = self.windows.max(1) as f64;
         let mean = self.shares / windows;
         let variance = (self.squares / windows - mean * mean).max(0.0);
-        mean - 3.0 * (variance / windows).sqrt() > 1.0 / DENSE_ONE_IN as f64
+        mean - 3.0 * (variance / windows).sqrt() > max_len(lanes) as f64 / lanes.bytes() as f64
     }
 }
 
@@ -86,12 +115,12 @@ pub(crate) struct Encoder {
     codec: SectionCodec,
     /// The header, and the chunks that are complete.
     delta: Vec<u8>,
-    /// The chunk in progress: its number, its lists, and their count of changes.
+    /// The chunk in progress: its number, its sections' codes, and their count of changes.
     chunk: usize,
-    lists: Vec<u8>,
+    sections: Vec<u8>,
     chunk_changes: usize,
     changes: usize,
-    max_changes: usize,
+    max_len: usize,
 }
 
 impl Encoder {
@@ -102,52 +131,56 @@ impl Encoder {
             codec: SectionCodec::default(),
             delta,
             chunk: 0,
-            lists: Vec::new(),
+            sections: Vec::new(),
             chunk_changes: 0,
             changes: 0,
-            max_changes: lanes.count() / DENSE_ONE_IN,
+            max_len: max_len(lanes),
         }
     }
 
-    /// Encodes the section at `start`, and returns where its list begins in `lists`, unless the extent has
-    /// turned out to be dense.
+    /// Encodes the section at `start`, and returns where its code begins in `sections`, unless the delta has
+    /// turned out to be too long.
     pub(super) fn add(&mut self, start: usize, width: usize, old: &[u8], new: &[u8]) -> Option<usize> {
         if start / CHUNK_BYTES != self.chunk {
             self.end_chunk();
             self.chunk = start / CHUNK_BYTES;
         }
-        let list_start = self.lists.len();
-        let changes = self.codec.encode(width, old, new, &mut self.lists);
+        let code_start = self.sections.len();
+        let changes = self.codec.encode(width, old, new, &mut self.sections);
         self.chunk_changes += changes;
         self.changes += changes;
-        (self.changes <= self.max_changes).then_some(list_start)
+        (self.delta.len() + self.sections.len() <= self.max_len).then_some(code_start)
     }
 
     /// Encodes the section at `start`, decodes that into `old`, and says whether the result is `new`. If not,
-    /// or if the extent has turned out to be dense, `old` holds anything and there can be no delta.
+    /// or if the delta has turned out to be too long, `old` holds anything and there can be no delta.
     pub fn add_and_prove(&mut self, start: usize, width: usize, old: &mut [u8], new: &[u8]) -> bool {
-        self.add(start, width, old, new).is_some_and(|list_start| self.prove(list_start, width, old, new))
+        self.add(start, width, old, new).is_some_and(|code_start| self.prove(code_start, width, old, new))
     }
 
-    /// Whether the last list turns `old` into `new`. The comparison shares no code with the search for changes.
-    pub(super) fn prove(&mut self, list_start: usize, width: usize, old: &mut [u8], new: &[u8]) -> bool {
-        let mut list = &self.lists[list_start..];
-        self.codec.patch(width, &mut list, old).is_ok() && list.is_empty() && old == new
+    /// Whether the last section's code turns `old` into `new`. The comparison shares no code with the search for
+    /// changes.
+    pub(super) fn prove(&mut self, code_start: usize, width: usize, old: &mut [u8], new: &[u8]) -> bool {
+        let (mut code, level) = (&self.sections[code_start..], self.codec.lists.level);
+        self.codec.patch(width, &mut code, old).is_ok()
+            && code.is_empty()
+            && with_vectors!(level, |_vectors| are_equal(old, new))
     }
 
     fn end_chunk(&mut self) {
         if self.chunk_changes > 0 {
-            Chunk { number: self.chunk, changes: self.chunk_changes, lists: &self.lists }
+            Chunk { number: self.chunk, changes: self.chunk_changes, sections: &self.sections }
                 .write(&mut self.delta);
         }
-        self.lists.clear();
+        self.sections.clear();
         self.chunk_changes = 0;
     }
 
-    pub fn finish(mut self) -> Vec<u8> {
+    /// The delta, unless it is too long.
+    pub fn finish(mut self) -> Option<Vec<u8>> {
         self.end_chunk();
         let parsed = Delta::parse(&self.delta).expect("a delta's own headers are sound");
         assert_eq!(parsed.changes(), self.changes as u64);
-        self.delta
+        (self.delta.len() <= self.max_len).then_some(self.delta)
     }
 }

@@ -71,13 +71,21 @@ impl Lanes {
         Ok(())
     }
 
-    pub(super) fn bytes(&self) -> usize {
+    pub(crate) fn bytes(&self) -> usize {
         self.0.iter().map(|run| run.bytes as usize).sum()
     }
 
     /// The number of lanes.
-    pub(super) fn count(&self) -> usize {
-        self.runs().map(|(bytes, width)| bytes.len() / width).sum()
+    pub(crate) fn count(&self) -> usize {
+        self.lane_at(self.bytes())
+    }
+
+    /// The number of the lane that starts at this byte.
+    #[inline]
+    pub(crate) fn lane_at(&self, offset: usize) -> usize {
+        self.runs()
+            .map(|(bytes, width)| (offset.clamp(bytes.start, bytes.end) - bytes.start) >> width.ilog2())
+            .sum()
     }
 
     /// The runs within some bytes, cut at every multiple of [`SECTION_BYTES`].

@@ -5,9 +5,11 @@ use reshard_base::Result;
 use super::{
     block::{BLOCK, BlockCodec, pad},
     damaged, ensure,
-    vectors::{Level, Vectors, with_vectors},
 };
-use crate::MAX_EXTENT_BYTES;
+use crate::{
+    MAX_EXTENT_BYTES,
+    kernel::vectors::{Level, Vectors, with_vectors},
+};
 
 /// Changes, in the order of their indices.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -45,7 +47,7 @@ impl Changes {
 /// Encodes and decodes lists of changes. It holds only scratch memory, and is meant to be reused.
 #[derive(Default)]
 pub struct ListCodec {
-    pub(super) level: Level,
+    pub(crate) level: Level,
     pub(super) blocks: Box<BlockCodec>,
 }
 
@@ -143,7 +145,7 @@ const MORE: u8 = 0x80;
 const MAX_NUMBER_BYTES: usize = 4;
 
 #[inline(always)]
-pub(super) fn write_number(mut number: usize, out: &mut Vec<u8>) {
+pub(crate) fn write_number(mut number: usize, out: &mut Vec<u8>) {
     while number >= usize::from(MORE) {
         out.push(number as u8 | MORE);
         number >>= 7;
@@ -151,7 +153,7 @@ pub(super) fn write_number(mut number: usize, out: &mut Vec<u8>) {
     out.push(number as u8);
 }
 
-pub(super) fn read_number(input: &mut &[u8]) -> Result<usize> {
+pub(crate) fn read_number(input: &mut &[u8]) -> Result<usize> {
     let mut number = 0;
     for place in 0..MAX_NUMBER_BYTES {
         let byte = *input.split_off_first().ok_or_else(|| damaged("it is cut short"))?;

@@ -2,28 +2,33 @@
 //!
 //! An extent is a row of *lanes*: unsigned integers of 1, 2 or 4 bytes, which its [`Lanes`] describe. A *change*
 //! is a lane's index and its *step*, which is the new value less the old, with no wrap-around. A [`ListCodec`]
-//! turns a sorted list of changes into bytes, and a [`Delta`] holds such a list for each section of an extent.
-//! `docs/formats.md` has the bytes, and `journal/delta-encoding.md` the reasons.
-
-#![allow(clippy::needless_range_loop, reason = "`vectors` says why its users index, and don't zip")]
+//! turns a sorted list of changes into bytes, at a cost by the change. Many changes go in *layers* instead, at a cost
+//! by the lane. A [`Delta`] has one or the other for each section of an extent. `docs/formats.md` has the bytes, and
+//! `journal/delta-encoding.md` and `journal/dense-deltas.md` have the reasons.
 
 mod block;
 mod delta;
 mod encoder;
+mod inverse;
+mod ladder;
 mod lanes;
+mod layer;
 mod list;
+pub(crate) mod passes;
 mod section;
 #[cfg(test)]
 mod tests;
-pub(crate) mod vectors;
 
 pub use delta::Delta;
 pub use encoder::encode;
 pub(crate) use encoder::{Encoder, Sample};
 pub use lanes::Lanes;
+pub(crate) use layer::{Decoded, Indexed, Layer, MAX_LAYERS};
 pub use list::{Changes, ListCodec};
+pub(crate) use list::{read_number, write_number};
+pub(crate) use section::SectionCodec;
 
-/// A delta has a list for each this many bytes of one width. Both states of a section fit a core's own cache,
+/// A delta has a code for each this many bytes of one width. Both states of a section fit a core's own cache,
 /// and a lane's index in it fits 16 bits. It is part of the stored format.
 pub(crate) const SECTION_BYTES: usize = 64 << 10;
 

@@ -2,17 +2,11 @@
 
 use fastrand::Rng;
 
-use super::{
-    Changes, Encoder, Lanes, ListCodec, SECTION_BYTES, lanes::WIDTHS, section::SectionCodec, vectors::Level,
-};
+use super::{Changes, Encoder, Lanes, ListCodec, SECTION_BYTES, lanes::WIDTHS, section::SectionCodec};
+use crate::kernel::vectors::Level;
 
 fn codecs() -> Vec<SectionCodec> {
-    let codec = |level| {
-        let mut codec = SectionCodec::default();
-        codec.lists.level = level;
-        codec
-    };
-    Level::all().map(codec).collect()
+    Level::all().map(SectionCodec::at_level).collect()
 }
 
 #[test]
@@ -25,8 +19,10 @@ fn all_levels_encode_and_patch_sections_alike() {
         let mut old = vec![0; len];
         random.fill(&mut old);
         let mut new = old.clone();
+        // Changes to the lowest bytes alone are steps of one digit.
+        let (apart, bits) = (if random.bool() { width } else { 1 }, random.u32(1..=8));
         for _ in 0..(3 * len) >> random.u32(..14) {
-            new[random.usize(..len)] ^= 1 << random.u32(..8);
+            new[random.usize(..len) / apart * apart] ^= 1 << random.u32(..bits);
         }
         let expected = old.chunks(width).zip(new.chunks(width)).filter(|(old, new)| old != new).count();
         let mut portable = None;
@@ -61,6 +57,46 @@ fn all_levels_read_any_bytes_alike() {
         accepted += usize::from(results[0].is_some());
     }
     assert!((1000..19_000).contains(&accepted), "{accepted} lists were accepted");
+}
+
+#[test]
+fn all_levels_read_damaged_sections_alike() {
+    let (mut codecs, mut accepted) = (codecs(), 0);
+    for seed in 0..3000 {
+        let random = &mut Rng::with_seed(seed);
+        let (width, one_in) = (WIDTHS[random.usize(..WIDTHS.len())], random.u8(1..12));
+        let (old, apart) = (vec![0x80; random.usize(1..3000) * width], if random.bool() { width } else { 1 });
+        let (mut new, mut code) = (old.clone(), Vec::new());
+        for byte in new.iter_mut().step_by(apart).filter(|_| random.u8(..one_in) == 0).collect::<Vec<_>>() {
+            *byte ^= random.u8(..) >> random.u8(..8);
+        }
+        codecs[0].encode(width, &old, &new, &mut code);
+        let at = random.usize(..code.len()) >> random.u8(..4);
+        code[at] ^= 1 << random.u8(..8);
+        let read = |codec: &mut SectionCodec| {
+            let (mut unread, mut patched) = (&code[..], old.clone());
+            codec.patch(width, &mut unread, &mut patched).ok().map(|count| (count, unread.len(), patched))
+        };
+        let results: Vec<_> = codecs.iter_mut().map(read).collect();
+        assert!(results.iter().all(|result| *result == results[0]), "seed {seed}");
+        accepted += usize::from(results[0].is_some());
+    }
+    assert!((300..2700).contains(&accepted), "{accepted} sections were accepted");
+}
+
+#[test]
+fn masks_and_layers_that_miss_or_add_a_change_fail_their_proof() {
+    let old = [5; 8000];
+    for step in [[1, 0], [1, 1]] {
+        let encoded: Vec<_> =
+            (0..old.len()).map(|at| old[at] + step[at % 2] * u8::from(at % 6 < 4)).collect();
+        for (at, byte, is_proved) in [(6, 6, true), (6, 5, false), (7, 7, false), (7996, 6, false)] {
+            let (mut encoder, mut new) = (Encoder::new(&Lanes::uniform(2, old.len())), encoded.clone());
+            new[at] = byte;
+            let code_start = encoder.add(0, 2, &old, &encoded).unwrap();
+            assert_eq!(encoder.prove(code_start, 2, &mut old.clone(), &new), is_proved);
+        }
+    }
 }
 
 #[test]

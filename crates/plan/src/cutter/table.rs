@@ -6,17 +6,17 @@
 use std::ops::Range;
 
 use super::{
-    Cursor,
+    lists::Cursor,
     window::{Change, Taken},
 };
 use crate::{
     Sum,
-    changes::{
-        Changes,
+    changes::Changes,
+    divisor::Divisor,
+    kernel::{
+        prefetch,
         vectors::{Level, Vectors, with_vectors},
     },
-    divisor::Divisor,
-    kernel::prefetch,
     sums::{Key, Steps},
 };
 

@@ -4,10 +4,8 @@ use std::ops::Range;
 
 use crate::{
     MAX_EXTENT_BYTES,
-    changes::{
-        Changes,
-        vectors::{Level, Vectors, with_vectors},
-    },
+    changes::Changes,
+    kernel::vectors::{Level, Vectors, with_vectors},
     sums::Steps,
 };
 

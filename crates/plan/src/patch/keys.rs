@@ -5,13 +5,11 @@
 
 use smallvec::SmallVec;
 
-use super::{
-    parts::{Holder, Part},
-    placing::Placer,
-};
+use super::parts::{Holder, Part};
 use crate::{
     Sum,
-    changes::{Changes, vectors::Level},
+    changes::Changes,
+    kernel::{Placer, vectors::Level},
     stencil::WIDTHS,
     sums::{Key, Steps},
 };
@@ -84,7 +82,8 @@ fn lane_shift(part: &Part) -> u32 {
 
 /// Places changes in the extent, within the part's first boxes.
 fn placer(level: Level, part: &Part, boxes: usize) -> Placer {
-    Placer::new(level, part, 0..boxes, part.axes.iter().map(|axis| axis.extent as isize))
+    let axes = part.axes.iter().map(|axis| (axis.count, axis.extent as isize));
+    Placer::new(level, part.element_bytes, &part.packing(0), boxes, axes)
 }
 
 /// No offset may lie before the first box.

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use crate::{
     Plan, View,
     codec::OrderedMap,
+    kernel::Packing,
     layout::Slot,
     region::{self, Dims, Region},
     selection::Take,
@@ -54,6 +55,17 @@ impl Part {
     #[inline(always)]
     pub fn extent_of(&self, holder: Holder) -> u32 {
         self.extent.wrapping_add(holder.member.wrapping_mul(self.member_bytes))
+    }
+
+    /// The first box's array, and where it starts there along each axis, outermost first.
+    pub fn corner(&self, holders: &[Holder]) -> (u32, SmallVec<[u64; 2]>) {
+        (holders[self.holders.start].shard, self.axes.iter().rev().map(|axis| axis.origin).collect())
+    }
+
+    /// Where the boxes from this number on lie in the piece's packed bytes.
+    pub fn packing(&self, first: usize) -> Packing {
+        let strides = self.axes.iter().map(|axis| axis.packed).collect();
+        Packing { first: self.packed_of(first), stride: self.packed_stride, strides }
     }
 
     /// Where the box with this number starts in the piece's packed bytes.

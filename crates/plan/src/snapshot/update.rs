@@ -6,10 +6,11 @@ use reshard_base::{Checksum, Error, Result};
 
 use super::SnapshotPlan;
 use crate::{
-    CHUNK_BYTES, DType, Layout, Sources, cast,
-    changes::{Encoder, Lanes, Sample},
+    CHUNK_BYTES, DType, Layout, Sources,
+    changes::{Encoder, Sample},
+    kernel::{Held, cast},
     region,
-    transfer::{Batch, Bundle, Direction, Transfer},
+    transfer::{Batch, Bundle},
 };
 
 /// A whole copy is checksummed after each this many bytes, while they are in the core's own cache.
@@ -24,6 +25,10 @@ pub struct Updated {
     pub delta: Option<Vec<u8>>,
     /// With a delta, the checksum of each chunk of the old bytes as they were compared.
     pub old_sums: Vec<u64>,
+    /// How many lanes it has.
+    pub lanes: u64,
+    /// How many of them have changed, if they were compared. Without a delta it is estimated from a sample.
+    pub changed: Option<u64>,
 }
 
 /// Where one array is in the snapshot.
@@ -61,9 +66,10 @@ impl SnapshotPlan {
 
     /// Brings one extent of the snapshot up to date with the arrays. On an error it writes nothing.
     ///
-    /// If asked to `compare`, it gives the delta from the extent's old bytes, unless over about a quarter of
-    /// them changed. The delta is proved: the snapshot is updated by decoding it, and is then compared with the
-    /// arrays. Several threads may update different extents at once.
+    /// If asked to `compare`, it gives the delta from the extent's old bytes, unless that would take over
+    /// about half of them. The delta is proved: the snapshot is updated by decoding it, and is then compared with the
+    /// arrays. Several threads may update different extents at once. If something writes to the arrays meanwhile, the
+    /// snapshot gets a mixture of their states, which the delta and the checksums still describe.
     pub fn update(
         &self,
         layout: &Layout,
@@ -74,17 +80,23 @@ impl SnapshotPlan {
     ) -> Result<Updated> {
         let mut packer = self.packer(layout, extent, sources, snapshot_of_extent.len())?;
         let lanes = layout.lanes(extent);
-        let is_sparse = compare && !packer.sample(&lanes, snapshot_of_extent).is_dense();
-        let mut encoder = is_sparse.then(|| Encoder::new(&lanes));
+        let sample = compare.then(|| packer.sample(Sample::windows(&lanes), snapshot_of_extent));
+        let is_worth_it = sample.as_ref().is_some_and(|sample| !sample.saves_little(&lanes));
+        // An extent that is too short to be sampled is counted in full.
+        let sample = sample.map(|sample| match Sample::windows(&lanes).next() {
+            Some(_) => sample,
+            None => packer.sample(lanes.sections(0..lanes.bytes()), snapshot_of_extent),
+        });
+        let mut encoder = is_worth_it.then(|| Encoder::new(&lanes));
         let (mut sums, mut old_sums) = (Vec::new(), Vec::new());
         for start in (0..snapshot_of_extent.len()).step_by(CHUNK_BYTES) {
             let (mut sum, end) = (Checksum::default(), snapshot_of_extent.len().min(start + CHUNK_BYTES));
             let (mut proved, mut old_sum) = (start, Checksum::default());
             for (section, width) in lanes.sections(start..end) {
-                let Some(sparse) = &mut encoder else { break };
+                let Some(encoding) = &mut encoder else { break };
                 let (old, new) = (&mut snapshot_of_extent[section.clone()], packer.bytes(section.clone()));
                 old_sum.update(old);
-                if sparse.add_and_prove(section.start, width, old, new) {
+                if encoding.add_and_prove(section.start, width, old, new) {
                     sum.update(old);
                     proved = section.end;
                 } else {
@@ -99,7 +111,12 @@ impl SnapshotPlan {
             sums.push(sum.finish());
             old_sums.push(old_sum.finish());
         }
-        Ok(Updated { sums, delta: encoder.map(Encoder::finish), old_sums })
+        let (delta, lanes) = (encoder.and_then(Encoder::finish), lanes.count() as u64);
+        let changed = match &delta {
+            Some(delta) => Some(crate::Delta::parse(delta)?.changes()),
+            None => sample.map(|sample| (sample.changed_share() * lanes as f64).round() as u64),
+        };
+        Ok(Updated { sums, delta, old_sums, lanes, changed })
     }
 
     /// Checks the arguments of [`Self::update`], and the arrays that it will read.
@@ -123,9 +140,8 @@ impl SnapshotPlan {
         let stretches = overlapping(&self.stretches, info.offset..info.offset + info.len);
         let shard = |it: &Stretch| self.bundles[it.bundle as usize].members[it.member as usize].shard;
         self.forms.check_some(&sources.0, stretches.iter().map(shard))?;
-        let transfer = Transfer::new(&self.forms, &sources.0, Direction::Pack);
-
-        Ok(Packer { plan: self, sources, stretches, offset: info.offset, transfer, buffer: Vec::new() })
+        let arrays = sources.held(&self.forms);
+        Ok(Packer { plan: self, arrays, stretches, offset: info.offset, buffer: Vec::new() })
     }
 }
 
@@ -137,33 +153,25 @@ fn overlapping(stretches: &[Stretch], bytes: Range<u64>) -> &[Stretch] {
 /// Gives an extent's new bytes, from arrays that have been checked.
 struct Packer<'a> {
     plan: &'a SnapshotPlan,
-    sources: &'a Sources<'a>,
+    arrays: Held<'a>,
     stretches: &'a [Stretch],
     /// Where the extent starts in the snapshot.
     offset: u64,
-    transfer: Transfer<'a>,
     buffer: Vec<u8>,
 }
 
-impl<'a> Packer<'a> {
-    fn sample(&mut self, lanes: &Lanes, old: &[u8]) -> Sample {
+impl Packer<'_> {
+    fn sample(&mut self, windows: impl Iterator<Item = (Range<usize>, usize)>, old: &[u8]) -> Sample {
         let mut sample = Sample::default();
-        for (window, width) in Sample::windows(lanes) {
+        for (window, width) in windows {
             sample.add(width, &old[window.clone()], self.bytes(window));
         }
         sample
     }
 
-    /// Whole elements of the extent. They are copied only if no array has them as they are.
+    /// A copy of whole elements of the extent. The caller's other threads may be writing to the arrays, so whatever
+    /// reads an element twice must read it from a copy.
     fn bytes(&mut self, range: Range<usize>) -> &[u8] {
-        let wanted = self.offset + range.start as u64..self.offset + range.end as u64;
-        if let [stretch] = overlapping(self.stretches, wanted.clone())
-            && let (shard, stored_dtype) = self.source_of(stretch)
-            && self.plan.forms.get(shard).dtype == stored_dtype
-            && let Some(array) = self.row_major(shard)
-        {
-            return &array[(wanted.start - stretch.bytes.start) as usize..][..range.len()];
-        }
         let mut buffer = std::mem::take(&mut self.buffer);
         buffer.resize(buffer.len().max(range.len()), 0);
         self.copy(range.start, &mut buffer[..range.len()]);
@@ -172,7 +180,7 @@ impl<'a> Packer<'a> {
     }
 
     /// Fills `out` with whole elements of the extent, from byte `start` on.
-    fn copy(&mut self, start: usize, out: &mut [u8]) {
+    fn copy(&self, start: usize, out: &mut [u8]) {
         let wanted = self.offset + start as u64..self.offset + (start + out.len()) as u64;
         for stretch in overlapping(self.stretches, wanted.clone()) {
             let (start, end) = (stretch.bytes.start.max(wanted.start), stretch.bytes.end.min(wanted.end));
@@ -180,7 +188,7 @@ impl<'a> Packer<'a> {
             let target = &mut out[(start - wanted.start) as usize..(end - wanted.start) as usize];
             let (shard, stored_dtype) = self.source_of(stretch);
             let dtype = self.plan.forms.get(shard).dtype;
-            match self.row_major(shard) {
+            match self.arrays.row_major(shard) {
                 Some(array) if dtype == stored_dtype => {
                     target.copy_from_slice(&array[within.start as usize..within.end as usize]);
                 }
@@ -188,10 +196,7 @@ impl<'a> Packer<'a> {
                     let (first, count) =
                         (within.start / stored_dtype.bytes(), target.len() / stored_dtype.size());
                     let source = &array[first as usize * dtype.size()..][..count * dtype.size()];
-                    // SAFETY: both slices have `count` elements, and one is borrowed exclusively.
-                    unsafe {
-                        cast::converter(dtype, stored_dtype)(source.as_ptr(), target.as_mut_ptr(), count)
-                    };
+                    cast(dtype, source, stored_dtype, target);
                 }
                 None => self.pack(stretch, within, target),
             }
@@ -204,14 +209,8 @@ impl<'a> Packer<'a> {
         (bundle.members[stretch.member as usize].shard, bundle.stored_dtype)
     }
 
-    /// The bytes of one of the extent's arrays, if it has no gaps.
-    fn row_major(&self, shard: u32) -> Option<&'a [u8]> {
-        // SAFETY: the array has been checked against this form, which is not empty.
-        unsafe { self.sources.row_major(shard, self.plan.forms.get(shard)) }
-    }
-
     /// Packs some bytes of an array's stored form.
-    fn pack(&mut self, stretch: &Stretch, within: Range<u64>, mut unfilled: &mut [u8]) {
+    fn pack(&self, stretch: &Stretch, within: Range<u64>, mut unfilled: &mut [u8]) {
         let bundle = &self.plan.bundles[stretch.bundle as usize];
         let (member, dtype) = (stretch.member as usize, bundle.stored_dtype);
         // The extra axis gives a scalar one to be split along.
@@ -226,8 +225,7 @@ impl<'a> Packer<'a> {
                 batch.cut.members = member..member + 1;
                 let room =
                     unfilled.split_off_mut(..batch.cut.position_stride as usize).expect("the boxes fit");
-                // SAFETY: the box is part of a checked array, and `room` has its packed size.
-                unsafe { self.transfer.run(bundle, &batch, room.as_mut_ptr()) };
+                bundle.pack(&batch, self.arrays, room);
             },
         );
     }

@@ -46,8 +46,9 @@ fn check_update(layout: &Layout, plan: &SnapshotPlan, extent: u32, sources: &Sou
     let mut old = bytes.clone();
     let updated = plan.update(layout, extent, sources, &mut bytes, true).unwrap();
     assert!(updated.sums == sums && bytes == expected);
+    // A delta's headers would be most of a tiny extent.
+    let Some(delta) = updated.delta else { return assert!(expected.len() < 40, "few bytes changed") };
     assert_eq!(updated.old_sums, Vec::from_iter(old.chunks(CHUNK_BYTES).map(reshard_base::checksum)));
-    let delta = updated.delta.expect("under a quarter changed");
     let delta = Delta::parse(&delta).unwrap();
     assert_eq!((delta.changes(), delta.lanes()), (changes as u64, &layout.lanes(extent)));
     delta.patch(0, &mut old).unwrap();

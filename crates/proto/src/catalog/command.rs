@@ -33,6 +33,10 @@ pub enum Command {
     Change { request: u64, change: Change },
     /// Records a sign that the last forced majority lost entries, so that every model's numbers leap.
     NoteLoss,
+    /// Gives a version's extents a new number as well, once for each `request` number. Its holders have confirmed them.
+    Revert { request: u64, model: String, version: u64, time_ms: u64 },
+    /// Records that a revert is refused, unless its `request` has an outcome already.
+    Refuse { request: u64, reason: Error },
 }
 
 /// What users and operators change.
@@ -98,6 +102,8 @@ pub struct Commit {
     pub durability: Durability,
     /// The manifest.
     pub extents: Vec<Placed>,
+    /// The sum of its ranks' footprints. Commits from before release 0.4 have none.
+    pub footprint: Option<crate::Footprint>,
 }
 
 /// What an applied command gave.

@@ -7,16 +7,25 @@
 mod command;
 mod model;
 mod numbering;
+mod pins;
+mod reverts;
+mod scopes;
+mod size;
 mod stored;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 pub use command::{Change, Command, Commit, NewGroup, Outcome};
 pub use model::{Model, Version};
 use numbering::Numbering;
 pub use numbering::{BAND, Fork};
-use reshard_base::{Error, Hash, NodeId, Result, Stamp};
+use reshard_base::{Error, Hash, NodeId, Result, Scope, Stamp};
+pub(crate) use scopes::no_layout;
+pub use size::check_size;
 
 use crate::{
     ExtentId, HoldId, Manifest, ManifestEntry, Peer, Placed, PublishId, Selector,
@@ -81,7 +90,7 @@ pub struct Catalog {
     pub stores: BTreeMap<NodeId, Store>,
     /// The ids of revoked credentials.
     pub revoked: BTreeSet<u64>,
-    /// The model and number of every version, by its publish.
+    /// By publish, the model and the number of the oldest version that has its extents.
     published: BTreeMap<PublishId, (String, u64)>,
     last_group: u64,
     numbering: Numbering,
@@ -108,7 +117,13 @@ impl Catalog {
             Command::NoteLoss => self.numbering.note_loss(),
             Command::Release(ids) => self.release(&ids),
             Command::Move { extent, from, to } => self.move_copy(extent, from, to)?,
-            Command::Change { request, change } => return self.change_once(request, change),
+            Command::Change { request, change } => {
+                return self.once(request, |catalog| catalog.change(change));
+            }
+            Command::Revert { request, model, version, time_ms } => {
+                return self.revert(request, &model, version, time_ms);
+            }
+            Command::Refuse { request, reason } => return self.once(request, |_| Err(reason)),
         }
         Ok(Outcome::Done)
     }
@@ -127,6 +142,11 @@ impl Catalog {
     /// The last forced majority, as long as nothing has shown that it lost entries.
     pub fn fork(&self) -> Option<Fork> {
         self.numbering.fork()
+    }
+
+    /// Whether the model was unknown at the last force, and has had no version since.
+    pub fn is_taken_for_new(&self, model: &str) -> bool {
+        self.latest(model).is_none() && !self.numbering.own_floors.contains_key(model)
     }
 
     /// The highest era whose version numbers this catalog has used, or come close to.
@@ -149,7 +169,7 @@ impl Catalog {
         self.numbering.floor(model).max(self.latest(model).unwrap_or(0)).saturating_add(1)
     }
 
-    /// The model and number of the version that a publish became, if it still exists.
+    /// The model and number of the version that a publish became, or of a revert to it if only that still exists.
     pub fn name_of(&self, publish: PublishId) -> Option<&(String, u64)> {
         self.published.get(&publish)
     }
@@ -205,9 +225,15 @@ impl Catalog {
 
     /// Every extent of every version.
     pub fn extents(&self) -> impl Iterator<Item = (ExtentId, &Placed)> {
-        self.models.values().flat_map(|model| model.versions.values()).flat_map(|version| {
+        self.extents_in(&Scope::ALL)
+    }
+
+    /// Every extent of the scope's models.
+    pub fn extents_in(&self, scope: &Scope) -> impl Iterator<Item = (ExtentId, &Placed)> {
+        let models = self.models.iter().filter(|(name, _)| scope.has(name));
+        models.flat_map(|(_, model)| model.versions.values()).flat_map(|version| {
             let publish = version.info.publish;
-            (0..).zip(&version.extents).map(move |(index, placed)| (ExtentId { publish, index }, placed))
+            (0..).zip(&*version.extents).map(move |(index, placed)| (ExtentId { publish, index }, placed))
         })
     }
 
@@ -273,6 +299,7 @@ impl Catalog {
             return Err(Error::unavailable("the extents aren't stored as the model asks"));
         }
         let model = self.models.get_mut(&name).expect("an open group has a model");
+        let unpinned = commit.options.pin.as_ref().and_then(|pin| model.pins.get(pin));
         let number = match model.add(sealed, commit, self.numbering.floor(&name)) {
             Ok(number) => number,
             Err(error) => {
@@ -284,14 +311,14 @@ impl Catalog {
         (group.committed, group.last_version) = (group.committed + 1, number);
         self.numbering.note(number);
         self.published.insert(publish, (name.clone(), number));
-        self.collect(&name);
+        self.collect(&name, self.models[&name].last_unretained().into_iter().chain(unpinned));
         Ok(number)
     }
 
     /// The version that a publish became, `None` if it is the next to commit, or why it never will.
     pub fn outcome(&self, publish: PublishId) -> Result<Option<u64>> {
-        if let Some((_, number)) = self.published.get(&publish) {
-            return Ok(Some(*number));
+        if let Some(version) = self.version_of(publish) {
+            return Ok(version.info.reverted_to.or(Some(version.info.number)));
         }
         let group = self.group(publish.group)?;
         match (publish.sequence.cmp(&group.committed), &group.ended) {
@@ -330,7 +357,7 @@ impl Catalog {
     fn release(&mut self, ids: &[HoldId]) {
         for hold in ids.iter().filter_map(|id| self.holds.remove(id)).collect::<Vec<_>>() {
             self.models.get_mut(&hold.model).expect("models stay").release(hold.version);
-            self.collect(&hold.model);
+            self.collect(&hold.model, [hold.version]);
         }
     }
 
@@ -342,17 +369,25 @@ impl Catalog {
         if !self.are_apart(holders) {
             return Err(stale());
         }
-        let (model, number) = &self.published[&extent.publish];
-        let version = self.models.get_mut(model).and_then(|model| model.versions.get_mut(number));
-        version.expect("looked up above").extents[extent.index as usize].holders = holders;
+        let (name, oldest) = &self.published[&extent.publish];
+        for version in
+            self.models.get_mut(name).expect("looked up above").versions_of(extent.publish, *oldest)
+        {
+            Arc::make_mut(&mut version.extents)[extent.index as usize].holders = holders;
+        }
         Ok(())
     }
 
-    fn change_once(&mut self, request: u64, change: Change) -> Result<Outcome> {
-        if let Some((_, outcome)) = self.changes.iter().find(|(seen, _)| *seen == request) {
-            return outcome.clone();
+    /// What became of a change or a revert with this request number, if it has been decided.
+    pub fn outcome_of(&self, request: u64) -> Option<Result<Outcome>> {
+        self.changes.iter().find(|(seen, _)| *seen == request).map(|(_, outcome)| outcome.clone())
+    }
+
+    fn once(&mut self, request: u64, change: impl FnOnce(&mut Self) -> Result<Outcome>) -> Result<Outcome> {
+        if let Some(outcome) = self.outcome_of(request) {
+            return outcome;
         }
-        let outcome = self.change(change);
+        let outcome = change(self);
         self.changes.push_back((request, outcome.clone()));
         if self.changes.len() > CHANGES_KEPT {
             self.changes.pop_front();
@@ -364,13 +399,13 @@ impl Catalog {
         match change {
             Change::Pin { model, version, name } => {
                 check_pin(&name)?;
-                self.edit(&model, |model| model.pin(version, name))?;
+                self.edit(&model, |model| model.pin(version, name).map(|()| None))?;
             }
             Change::MovePin { model, version, name } => {
                 check_pin(&name)?;
                 self.edit(&model, |model| model.move_pin(version, name))?;
             }
-            Change::Unpin { model, name } => self.edit(&model, |model| model.unpin(&name))?,
+            Change::Unpin { model, name } => self.edit(&model, |model| model.unpin(&name).map(Some))?,
             Change::Remove { model, version } => {
                 self.edit(&model, |model| model.remove(version))?;
                 if let Some(group) = self.models[&model].group.filter(|_| version.is_none()) {
@@ -387,7 +422,7 @@ impl Catalog {
                         .entry(name.clone())
                         .or_insert_with(|| Model::new(&name))
                         .configure(retain, durability);
-                    self.collect(&name);
+                    self.collect(&name, Vec::from_iter(self.models[&name].versions.keys().copied()));
                 }
                 return Ok(Outcome::Settings(self.model(&name)?.settings));
             }
@@ -408,26 +443,34 @@ impl Catalog {
         Ok(Outcome::Done)
     }
 
-    fn edit(&mut self, name: &str, edit: impl FnOnce(&mut Model) -> Result<()>) -> Result<()> {
-        edit(self.models.get_mut(name).ok_or_else(|| no_model(name))?)?;
-        self.collect(name);
+    /// `edit` returns the versions that it may have let go.
+    fn edit<Numbers: IntoIterator<Item = u64>>(
+        &mut self,
+        name: &str,
+        edit: impl FnOnce(&mut Model) -> Result<Numbers>,
+    ) -> Result<()> {
+        let doubtful = edit(self.models.get_mut(name).ok_or_else(|| no_model(name))?)?;
+        self.collect(name, doubtful);
         Ok(())
     }
 
-    /// Deletes the model's versions that nothing keeps.
-    fn collect(&mut self, name: &str) {
-        for version in self.models.get_mut(name).map(Model::take_unkept).unwrap_or_default() {
-            self.published.remove(&version.info.publish);
+    /// Deletes those of the model's `doubtful` versions that nothing keeps.
+    fn collect(&mut self, name: &str, doubtful: impl IntoIterator<Item = u64>) {
+        for version in self.models.get_mut(name).map(|model| model.take_unkept(doubtful)).unwrap_or_default()
+        {
+            let publish = version.info.publish;
+            // Starting from the oldest that had the extents spares a look at every pinned version before it.
+            let oldest = self.published.get(&publish).map_or(u64::MAX, |(_, number)| *number);
+            match self.models.get_mut(name).and_then(|model| model.versions_of(publish, oldest).next()) {
+                Some(heir) => self.published.insert(publish, (name.to_owned(), heir.info.number)),
+                None => self.published.remove(&publish),
+            };
             self.drop_unused_layout(version.info.layout);
         }
     }
 
     fn drop_unused_layout(&mut self, layout: Hash) {
-        let mut open = self.groups.values().filter(|group| group.ended.is_none());
-        let mut versions = self.models.values().flat_map(|model| model.versions.values());
-        if !open.any(|group| group.sealed.layout == layout)
-            && !versions.any(|version| version.info.layout == layout)
-        {
+        if !self.uses_layout(&Scope::ALL, layout) {
             self.layouts.remove(&layout);
         }
     }

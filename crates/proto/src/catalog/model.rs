@@ -1,19 +1,22 @@
 //! One model's versions, pins and retention.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use reshard_base::{Error, Result};
 
-use super::{Commit, NewGroup};
-use crate::{Durability, ModelSummary, Placed, Selector, Settings, VersionInfo, limits::MAX_VERSION};
+use super::{Commit, NewGroup, pins::Pins};
+use crate::{
+    Durability, Footprint, ModelSummary, Placed, PublishId, Selector, Settings, VersionInfo,
+    limits::MAX_VERSION,
+};
 
-/// A committed version.
+/// A committed version. Its large parts are shared, so that a snapshot can start from a quick copy of the catalog.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Version {
     /// Its description. The pins are kept in the model.
-    pub info: VersionInfo,
+    pub info: Arc<VersionInfo>,
     /// Its manifest.
-    pub extents: Vec<Placed>,
+    pub extents: Arc<[Placed]>,
     pub(super) holds: u64,
     /// Removed by a user: hidden from new readers, and deleted when the last hold goes.
     pub(super) removed: bool,
@@ -29,7 +32,7 @@ pub struct Model {
     pub latest: u64,
     /// The versions that still exist.
     pub versions: BTreeMap<u64, Version>,
-    pub(super) pins: BTreeMap<String, u64>,
+    pub(super) pins: Pins,
     /// Its open writer group.
     pub group: Option<u64>,
     /// Whether a user has removed it, and nobody has used the name since.
@@ -43,7 +46,7 @@ impl Model {
             settings: Settings::default(),
             latest: 0,
             versions: BTreeMap::new(),
-            pins: BTreeMap::new(),
+            pins: Pins::default(),
             group: None,
             removed: false,
         }
@@ -59,12 +62,20 @@ impl Model {
         self.visible().next_back().map(|version| version.info.number)
     }
 
+    /// Whether any pin names this version.
+    pub fn is_pinned(&self, number: u64) -> bool {
+        self.pins.on(number).next().is_some()
+    }
+
     /// The number of the version that `selector` means now.
     pub fn resolve(&self, selector: &Selector) -> Result<u64> {
         let name = &self.name;
         let number = match selector {
             Selector::Number(number) => *number,
-            Selector::Pin(pin) => *self.pins.get(pin).ok_or_else(|| self.no_pin(pin))?,
+            Selector::Pin(pin) => self.pins.get(pin).ok_or_else(|| self.no_pin(pin))?,
+            Selector::Changed(pin, from) => self.pinned_other_than(pin, *from).ok_or_else(|| {
+                Error::not_found(format!("pin {pin:?} of model {name:?} names no version but {from} yet"))
+            })?,
             Selector::Latest if self.latest == 0 => {
                 return Err(Error::not_found(format!("model {name:?} has no version yet")));
             }
@@ -79,21 +90,29 @@ impl Model {
         }
     }
 
+    /// The version that has this pin, unless that is `from`.
+    pub fn pinned_other_than(&self, pin: &str, from: u64) -> Option<u64> {
+        self.pins.get(pin).filter(|number| *number != from)
+    }
+
     /// The model as `ls` shows it.
     pub fn summary(&self) -> ModelSummary {
         ModelSummary {
             name: self.name.clone(),
             latest: (self.latest > 0).then_some(self.latest),
             settings: self.settings,
-            versions: self
-                .visible()
-                .map(|version| VersionInfo { meta: None, ..self.info(version) })
-                .collect(),
+            versions: self.visible().map(|version| self.info_without_meta(version)).collect(),
         }
     }
 
     pub(super) fn info(&self, version: &Version) -> VersionInfo {
-        VersionInfo { pins: self.pins_on(version.info.number).cloned().collect(), ..version.info.clone() }
+        VersionInfo { meta: version.info.meta.clone(), ..self.info_without_meta(version) }
+    }
+
+    /// It doesn't copy the `meta` to drop it, which would make a listing copy the whole catalog.
+    fn info_without_meta(&self, Version { info, .. }: &Version) -> VersionInfo {
+        let pins = self.pins.on(info.number).cloned().collect();
+        VersionInfo { meta: None, run: info.run.clone(), pins, ..**info }
     }
 
     pub(super) fn no_version(&self, number: u64) -> Error {
@@ -138,10 +157,46 @@ impl Model {
             layout: group.layout,
             publish: commit.publish,
             step: commit.options.step,
+            footprint: commit.footprint,
+            reverted_to: None,
         };
-        self.versions.insert(number, Version { info, extents: commit.extents, holds: 0, removed: false });
+        self.versions.insert(
+            number,
+            Version { info: info.into(), extents: commit.extents.into(), holds: 0, removed: false },
+        );
         self.latest = number;
         Ok(number)
+    }
+
+    /// Makes the next version from the extents of an earlier one, which exists.
+    pub(super) fn revert(&mut self, old: u64, number: u64, time_ms: u64) -> Result<()> {
+        let old = &self.versions[&old];
+        if number > MAX_VERSION {
+            return Err(Error::conflict(format!("model {:?} has used up its version numbers", self.name)));
+        }
+        let reverted_to = old.info.reverted_to.or(Some(old.info.number));
+        // It adds nothing to the disks, and nobody has compared it with the version before.
+        let footprint =
+            old.info.footprint.map(|old| Footprint { elements: old.elements, ..Default::default() });
+        let info = VersionInfo { number, time_ms, reverted_to, footprint, ..VersionInfo::clone(&old.info) };
+        self.versions.insert(
+            number,
+            Version { info: info.into(), extents: old.extents.clone(), holds: 0, removed: false },
+        );
+        self.latest = number;
+        Ok(())
+    }
+
+    /// The versions from number `from` on that have the extents of this publish. Only a revert makes them more than one.
+    pub(super) fn versions_of(
+        &mut self,
+        publish: PublishId,
+        from: u64,
+    ) -> impl Iterator<Item = &mut Version> {
+        self.versions
+            .range_mut(from..)
+            .map(|(_, version)| version)
+            .filter(move |version| version.info.publish == publish)
     }
 
     pub(super) fn hold(&mut self, selector: &Selector) -> Result<u64> {
@@ -159,14 +214,15 @@ impl Model {
         self.set_pin(number, pin)
     }
 
-    pub(super) fn move_pin(&mut self, number: u64, pin: String) -> Result<()> {
+    /// Returns the version that had the pin.
+    pub(super) fn move_pin(&mut self, number: u64, pin: String) -> Result<Option<u64>> {
         self.resolve(&Selector::Number(number))?;
-        self.pins.insert(pin, number);
-        Ok(())
+        Ok(self.pins.insert(pin, number))
     }
 
-    pub(super) fn unpin(&mut self, pin: &str) -> Result<()> {
-        self.pins.remove(pin).map(drop).ok_or_else(|| self.no_pin(pin))
+    /// Returns the version that had the pin.
+    pub(super) fn unpin(&mut self, pin: &str) -> Result<u64> {
+        self.pins.remove(pin).ok_or_else(|| self.no_pin(pin))
     }
 
     pub(super) fn configure(&mut self, retain: Option<u32>, durability: Option<Durability>) {
@@ -175,45 +231,62 @@ impl Model {
         self.settings.durability = durability.unwrap_or(self.settings.durability);
     }
 
-    /// Removes one version, or all.
-    pub(super) fn remove(&mut self, only: Option<u64>) -> Result<()> {
-        match only {
-            Some(number) => _ = self.resolve(&Selector::Number(number))?,
+    /// Removes one version, or all, and returns their numbers.
+    pub(super) fn remove(&mut self, only: Option<u64>) -> Result<Vec<u64>> {
+        let doomed = match only {
+            Some(number) => vec![self.resolve(&Selector::Number(number))?],
             None if self.removed => return Err(super::no_model(&self.name)),
-            None => {}
-        }
-        let doomed = |number: u64| only.is_none_or(|only| only == number);
-        if let Some((pin, number)) = self.pins.iter().find(|(_, number)| doomed(**number)) {
+            None => self.versions.keys().copied().collect(),
+        };
+        if let Some((pin, number)) =
+            doomed.iter().find_map(|number| Some((self.pins.on(*number).next()?, number)))
+        {
             let name = &self.name;
             return Err(Error::conflict(format!(
                 "version {number} of model {name:?} is pinned as {pin:?}; unpin it first"
             )));
         }
-        for (number, version) in &mut self.versions {
-            version.removed |= doomed(*number);
+        for number in &doomed {
+            self.versions.get_mut(number).expect("just listed").removed = true;
         }
         if only.is_none() {
             (self.removed, self.settings) = (true, Settings::default());
         }
-        Ok(())
+        Ok(doomed)
     }
 
-    /// Takes out the versions that are neither retained, pinned nor held.
-    pub(super) fn take_unkept(&mut self) -> Vec<Version> {
-        let oldest_retained =
-            self.visible().nth_back(self.settings.retain as usize - 1).map_or(0, |v| v.info.number);
-        let pins = &self.pins;
-        let unkept = |number: &u64, version: &mut Version| {
-            (version.removed || *number < oldest_retained)
+    /// Whether retention or a pin keeps a version, so that it would stay without its holds.
+    pub fn keeps(&self, number: u64) -> bool {
+        let is_retained = number >= self.oldest_retained() && !self.versions[&number].removed;
+        is_retained || self.pins.on(number).next().is_some()
+    }
+
+    fn oldest_retained(&self) -> u64 {
+        self.visible().nth_back(self.settings.retain as usize - 1).map_or(0, |version| version.info.number)
+    }
+
+    /// The version that the newest has pushed out of the retained ones.
+    pub(super) fn last_unretained(&self) -> Option<u64> {
+        self.visible().nth_back(self.settings.retain as usize).map(|version| version.info.number)
+    }
+
+    /// Takes out those of the `doubtful` versions that are neither retained, pinned nor held. Each change names the
+    /// versions that it may have let go, so that none has to look through all that are pinned.
+    pub(super) fn take_unkept(&mut self, doubtful: impl IntoIterator<Item = u64>) -> Vec<Version> {
+        let oldest_retained = self.oldest_retained();
+        let take = |number: u64| {
+            let version = self.versions.get(&number)?;
+            let is_unkept = (version.removed || number < oldest_retained)
                 && version.holds == 0
-                && !pins.values().any(|pinned| pinned == number)
+                && self.pins.on(number).next().is_none();
+            is_unkept.then(|| self.versions.remove(&number))?
         };
-        self.versions.extract_if(.., unkept).map(|(_, version)| version).collect()
+        doubtful.into_iter().filter_map(take).collect()
     }
 
     /// Moving a pin could let the version that had it be deleted, so the caller must ask for that.
     fn set_pin(&mut self, number: u64, pin: String) -> Result<()> {
-        if let Some(other) = self.pins.get(&pin).filter(|other| **other != number) {
+        if let Some(other) = self.pins.get(&pin).filter(|other| *other != number) {
             let name = &self.name;
             return Err(Error::conflict(format!(
                 "pin {pin:?} is on version {other} of model {name:?}; ask to move it, or unpin it first"
@@ -221,10 +294,6 @@ impl Model {
         }
         self.pins.insert(pin, number);
         Ok(())
-    }
-
-    fn pins_on(&self, number: u64) -> impl Iterator<Item = &String> {
-        self.pins.iter().filter(move |(_, pinned)| **pinned == number).map(|(pin, _)| pin)
     }
 
     fn no_pin(&self, pin: &str) -> Error {

@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// How many newer versions of an extent, and how many older ones, are searched for a store that has its chain.
-const VERSIONS_SEARCHED: usize = 8;
+pub(super) const VERSIONS_SEARCHED: usize = 8;
 
 /// Names the versions of one extent, which may share files on a store.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -8,33 +8,40 @@
 //! [`Action`]s. If a proposal or a barrier fails, it drops the `Leader` and all its open calls.
 
 mod aligning;
-mod cohorts;
+mod confirming;
+mod fleet;
 mod holds;
+mod levelling;
 mod lineage;
 mod nodes;
 mod opening;
 mod presence;
 mod publishing;
 mod repair;
+mod reverting;
+mod rosters;
 mod status;
 mod surplus;
 mod timeline;
 mod watchers;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-pub use cohorts::cohort_parts;
 pub use opening::SealJob;
-use reshard_base::{Error, Hash, NodeId, Result};
+use reshard_base::{Error, Hash, NodeId, Result, Scope};
+pub use rosters::Rosters;
 
 use crate::{
     Durability, ExtentId, HoldId, Peer, PublishId, Time,
     catalog::{self, Catalog, Command, NewGroup, Outcome},
-    limits::check_name,
-    message::{CatalogRequest, CatalogResponse},
+    limits::{check_name, check_pin},
+    message::{CatalogRequest, CatalogResponse, Census},
     salvage::RepairOrder,
 };
+
+/// How often the catalog's size is measured.
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
 
 /// A request that hasn't been answered. The caller numbers them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -47,9 +54,10 @@ pub struct Ticket(u64);
 /// Something that happened.
 #[derive(Debug)]
 pub enum Event {
-    /// A request arrived.
-    Request(Call, CatalogRequest),
-    /// Its sender hung up.
+    /// A request arrived, from a credential with this scope. The caller has checked all that the request names against
+    /// that, and the leader leaves the rest of the cluster out of its answer.
+    Request(Call, CatalogRequest, Scope),
+    /// Its sender hung up. For a lifeline, that comes after the answer.
     Hangup(Call),
     /// Time has passed.
     Tick,
@@ -100,14 +108,17 @@ pub struct Clock {
 #[derive(Debug)]
 enum Pending {
     Nothing,
-    Read(Call, Box<CatalogRequest>),
+    Read(Call, Box<CatalogRequest>, Scope),
+    Question(Call, fleet::Question),
     Reply(Call),
-    Hold(Call, HoldId),
+    Numbers(Call, Vec<u64>),
+    Hold(Call, HoldId, String),
     Register(NodeId),
     RemoveNode(NodeId, Option<Call>),
     Group(opening::Forming),
     Confirm(PublishId, NodeId),
     Commit(PublishId),
+    Revert(Call, NodeId),
     Repair(ExtentId),
     Move(ExtentId),
     Check(ExtentId),
@@ -161,11 +172,15 @@ struct State {
     openings: opening::Openings,
     presence: presence::Presence,
     publishes: publishing::Publishes,
+    reverts: reverting::Reverts,
     watchers: watchers::Watchers,
     holds: holds::Holds,
     repair: repair::Repair,
     surplus: surplus::Surplus,
     timeline: timeline::Timeline,
+    fleets: fleet::Fleets,
+    /// The catalog's size, and when it is measured next.
+    catalog_bytes: (u64, Time),
 }
 
 impl Leader {
@@ -176,21 +191,29 @@ impl Leader {
             openings: Default::default(),
             presence: Default::default(),
             publishes: Default::default(),
+            reverts: Default::default(),
             watchers: watchers::Watchers::new(term),
             holds: Default::default(),
             repair: Default::default(),
             surplus: Default::default(),
             timeline: Default::default(),
+            fleets: fleet::Fleets::new(term, now),
+            catalog_bytes: (0, now),
         };
         Self { outbox: Outbox::default(), state }
+    }
+
+    /// Takes over the readers that the last leader knew. It comes before any event.
+    pub fn inherit(&mut self, census: Census) {
+        self.state.fleets.inherit(census);
     }
 
     /// Takes one event, and returns what to do.
     pub fn handle(&mut self, clock: Clock, catalog: &Catalog, event: Event) -> Vec<Action> {
         let step = &mut Step { now: clock.now, unix_ms: clock.unix_ms, catalog, outbox: &mut self.outbox };
         match event {
-            Event::Request(call, request) => {
-                if let Err(error) = self.state.request(step, call, request) {
+            Event::Request(call, request, scope) => {
+                if let Err(error) = self.state.request(step, call, request, scope) {
                     step.reply(call, Err(error));
                 }
             }
@@ -210,14 +233,18 @@ impl Leader {
 }
 
 impl State {
-    fn request(&mut self, step: &mut Step, call: Call, request: CatalogRequest) -> Result<()> {
+    fn request(&mut self, step: &mut Step, call: Call, request: CatalogRequest, scope: Scope) -> Result<()> {
         use CatalogRequest::*;
+        self.check_growth(step, &request)?;
         match request {
             Open(opening) => {
                 self.presence.note_opening(step, &opening);
                 self.openings.open(step, &self.nodes, call, opening)?;
             }
-            Attend { group, rank, stores } => self.presence.attend(step, call, group, rank, stores)?,
+            Attend { group, rank, stores, own_store } => {
+                self.presence.attend(step, call, group, rank, stores)?;
+                self.repair.levelling.note_rank(&step.catalog.groups[&group].sealed, rank, own_store);
+            }
             Leave { group, rank, reason } => {
                 step.propose(Pending::Reply(call), presence::end(group, rank, &reason))
             }
@@ -233,17 +260,34 @@ impl State {
             }
             Resolve { model, selector, hold, by_node } => {
                 check_name("model", &model)?;
-                step.propose(Pending::Hold(call, hold), Command::Hold { id: hold, model, selector, by_node });
+                step.propose(
+                    Pending::Hold(call, hold, model.clone()),
+                    Command::Hold { id: hold, model, selector, by_node },
+                );
             }
-            Renew(holds) => {
-                let lapsed = self.holds.renew(step, &holds);
-                step.reply(call, Ok(CatalogResponse::Lapsed(lapsed)));
+            Renew { holder, holds, lifeline } => {
+                let renewed = self.holds.renew(step, holder, scope, &holds, lifeline);
+                step.reply(call, Ok(renewed));
             }
+            Lifeline(name) => {
+                self.holds.open_lifeline(call, name);
+                step.reply(call, Ok(CatalogResponse::Done));
+            }
+            ReleaseSilent { model } => self.holds.release_silent(step, call, &model)?,
+            Ping => step.reply(call, Ok(CatalogResponse::Done)),
             Release(hold) => self.holds.release(step, call, hold),
             Watch { model, after, seen } => {
                 check_name("model", &model)?;
                 self.watchers.watch(call, model, after, seen);
                 self.watchers.answer(step, &self.publishes);
+            }
+            WatchPin { model, pin, from } => {
+                check_name("model", &model).and_then(|()| check_pin(&pin))?;
+                self.watchers.watch_pin(step, call, model, pin, from);
+            }
+            Revert { request, model, selector } => {
+                let wish = reverting::Wish { request, model, selector };
+                self.reverts.begin(step, &self.nodes, &self.repair, call, wish);
             }
             Upcoming { model } => {
                 check_name("model", &model)?;
@@ -259,23 +303,29 @@ impl State {
                 step.propose(pending, Command::Change { request, change });
             }
             Timeline { detail } => {
-                step.reply(call, Ok(CatalogResponse::Timeline(self.timeline.report(detail))))
+                step.reply(call, Ok(CatalogResponse::Timeline(self.timeline.report(detail, &scope))))
             }
             Heartbeat(heartbeat) => {
                 check_name("host", &heartbeat.host)?;
                 check_name("node address", &heartbeat.peer.address)?;
-                self.timeline.note_heartbeat(step, &heartbeat);
+                self.timeline.note_heartbeat(step, &heartbeat, &scope);
                 let node = heartbeat.peer.id;
                 let mut guidance = self.nodes.heartbeat(step, heartbeat)?;
                 guidance.surplus = self.surplus.take_order(step, &self.nodes, &self.repair, node);
+                if let Some(lacking) = &mut guidance.lacking {
+                    lacking.retain(|extent| !self.repair.is_beyond_repair(step, &self.nodes, *extent));
+                }
                 step.reply(call, Ok(CatalogResponse::Guidance(guidance)));
             }
-            ByHash(_) | Answer(_) => {
+            Report(_) | AwaitRoll { .. } | Census { .. } | Readers { .. } | WaitApplied { .. } => {
+                self.fleets.request(step, &self.holds, call, request)?
+            }
+            ByHash(_) | Answer(_) | Vet { .. } => {
                 return Err(Error::invalid("this request can't be answered by its hash"));
             }
             // A layout is named by its hash, so any copy is right. Only its absence needs a quorum.
             Layout(hash) if step.catalog.layouts.contains_key(&hash) => {
-                step.reply(call, self.read(step, &request));
+                step.reply(call, self.read(step, &request, &scope));
             }
             Layout(_)
             | Awaited { .. }
@@ -285,20 +335,41 @@ impl State {
             | Info { .. }
             | IsLost(_)
             | Models
+            | Names
+            | Fleets
             | Status => {
-                step.start(Pending::Read(call, Box::new(request)), Action::Barrier);
+                step.start(Pending::Read(call, Box::new(request), scope), Action::Barrier);
             }
         }
         Ok(())
     }
 
-    fn read(&self, step: &Step, request: &CatalogRequest) -> Result<CatalogResponse> {
+    /// Refuses what would add to a catalog that is past its limit. The catalog itself can't, since the entries that an
+    /// earlier release has applied must give the same result again.
+    fn check_growth(&mut self, step: &mut Step, request: &CatalogRequest) -> Result<()> {
+        use catalog::Change::{MovePin, Pin};
+        let Err(full) = catalog::check_size(self.catalog_bytes.0) else { return Ok(()) };
+        match request {
+            // The rank hears of it as of any end of its group, which also settles that the publish never commits.
+            CatalogRequest::Receipt(receipt) if step.catalog.outcome(receipt.publish) == Ok(None) => {
+                step.propose(
+                    Pending::Nothing,
+                    Command::EndGroup { group: receipt.publish.group, reason: full },
+                );
+                Ok(())
+            }
+            CatalogRequest::Change { change: Pin { .. } | MovePin { .. }, .. } => Err(full),
+            _ => Ok(()),
+        }
+    }
+
+    fn read(&self, step: &Step, request: &CatalogRequest, scope: &Scope) -> Result<CatalogResponse> {
         use CatalogRequest::*;
         let catalog = step.catalog;
+        let models = catalog.models.iter().filter(|(name, model)| !model.removed && scope.has(name));
         Ok(match request {
             Layout(hash) => {
-                let gone =
-                    || Error::not_found(format!("layout {hash} went with the last version that used it"));
+                let gone = || catalog::no_layout(*hash);
                 CatalogResponse::Layout(catalog.layouts.get(hash).ok_or_else(gone)?.clone())
             }
             Awaited { model, run } => {
@@ -316,12 +387,11 @@ impl State {
             Info { model, selector } => {
                 CatalogResponse::Resolved(catalog.describe(model, catalog.model(model)?.resolve(selector)?)?)
             }
-            Models => {
-                let models = catalog.models.values().filter(|model| !model.removed);
-                CatalogResponse::Models(models.map(|model| model.summary()).collect())
-            }
+            Models => CatalogResponse::Models(models.map(|(_, model)| model.summary()).collect()),
+            Names => CatalogResponse::Names(models.map(|(name, _)| name.clone()).collect()),
+            Fleets => self.fleets.summaries(step, scope),
             IsLost(extent) => CatalogResponse::Lost(self.repair.is_beyond_repair(step, &self.nodes, *extent)),
-            Status => CatalogResponse::Status(self.status(step)),
+            Status => CatalogResponse::Status(self.status(step, scope)),
             _ => unreachable!("not a read"),
         })
     }
@@ -330,16 +400,12 @@ impl State {
         let applied = matches!(event, Event::Applied(..));
         match (pending, event) {
             (Pending::Nothing, _) => {}
-            (Pending::Read(call, request), _) => step.reply(call, self.read(step, &request)),
-            (Pending::Reply(call), Event::Applied(_, outcome)) => {
-                let response = |outcome| match outcome {
-                    Outcome::Settings(settings) => CatalogResponse::Settings(settings),
-                    _ => CatalogResponse::Done,
-                };
-                step.reply(call, outcome.map(response));
-            }
-            (Pending::Hold(call, hold), Event::Applied(_, outcome)) => {
-                self.holds.held(step, call, hold, outcome)
+            (Pending::Read(call, request, scope), _) => step.reply(call, self.read(step, &request, &scope)),
+            (Pending::Question(call, question), _) => self.fleets.ask(call, question),
+            (Pending::Reply(call), Event::Applied(_, outcome)) => step.reply(call, outcome.map(response)),
+            (Pending::Numbers(call, numbers), _) => step.reply(call, Ok(CatalogResponse::Numbers(numbers))),
+            (Pending::Hold(call, hold, model), Event::Applied(_, outcome)) => {
+                self.holds.held(step, call, hold, &model, outcome)
             }
             (Pending::RemoveNode(node, call), Event::Applied(_, outcome)) => {
                 // Otherwise its last heartbeat would keep it in the status, as a stager that is down.
@@ -356,17 +422,27 @@ impl State {
                 forming.opened(step, &self.nodes, outcome)
             }
             (Pending::Confirm(publish, store), Event::Answered(ticket, result)) => {
+                // The catalog may show the commit before this leader is told of it, and no inventory has it by then.
+                if let Some(asked) = self.publishes.confirming_since(publish) {
+                    self.nodes.note_commit(step, publish, asked);
+                }
                 self.publishes.confirmed(step, publish, ticket, store, result);
             }
             (Pending::Commit(publish), _) => {
-                self.nodes.note_commit(step, publish);
+                if let Some(asked) = self.publishes.confirming_since(publish) {
+                    self.nodes.note_commit(step, publish, asked);
+                }
                 self.publishes.commit_applied(step, publish);
             }
+            (Pending::Revert(call, store), Event::Answered(ticket, result)) => {
+                self.reverts.confirmed(step, &self.nodes, &self.repair, call, (ticket, store, result))
+            }
             (Pending::Repair(extent), Event::Answered(_, result)) => {
-                self.repair.copied(step, &self.nodes, extent, result)
+                self.repair.copied(step, &mut self.nodes, extent, result)
             }
             (Pending::Move(extent), _) => {
                 self.presence.note_move(step, extent);
+                self.surplus.note_move(step, extent);
                 self.repair.finished(step, &self.nodes, extent);
             }
             (Pending::Check(extent), Event::Answered(_, result)) => {
@@ -377,26 +453,43 @@ impl State {
         }
         if applied {
             self.publishes.settle(step);
+            self.reverts.settle(step, &self.nodes, &self.repair);
             self.watchers.answer(step, &self.publishes);
         }
     }
 
     fn hangup(&mut self, step: &mut Step, call: Call) {
+        self.holds.hangup(call);
         self.openings.hangup(call);
         self.presence.hangup(step, call);
         self.publishes.hangup(call);
+        self.reverts.hangup(call);
         self.watchers.hangup(call);
     }
 
     fn tick(&mut self, step: &mut Step) {
+        if step.now >= self.catalog_bytes.1 {
+            self.catalog_bytes = (step.catalog.bytes(), step.now + MEASURE_EVERY);
+        }
         self.nodes.tick(step);
         self.timeline.tick(step);
         self.openings.tick(step, &self.nodes);
-        self.presence.tick(step, &self.nodes, &self.publishes);
+        self.presence.tick(step, &self.nodes, &self.publishes, &self.repair.levelling);
         self.watchers.answer(step, &self.publishes);
-        self.holds.tick(step);
+        self.holds.tick(step, &self.nodes);
+        self.fleets.tick(step, &self.holds);
         self.repair.tick(step, &self.nodes);
+        self.reverts.settle(step, &self.nodes, &self.repair);
         self.surplus.tick(step, &self.nodes, &self.publishes);
+    }
+}
+
+/// What the caller hears of a change or a revert.
+fn response(outcome: Outcome) -> CatalogResponse {
+    match outcome {
+        Outcome::Settings(settings) => CatalogResponse::Settings(settings),
+        Outcome::Version(number) => CatalogResponse::Numbers(vec![number]),
+        _ => CatalogResponse::Done,
     }
 }
 

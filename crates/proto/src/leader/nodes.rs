@@ -1,20 +1,17 @@
-//! Who is alive, what each store has, and who shares a demand.
+//! Who is alive, what each store has, and who reads what.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::{
-    Error, Hash, NodeId, Result,
-    timing::{COHORTS_SETTLE, INVENTORY_TRAILS, NODE_DEAD_AFTER, STORE_LOST_AFTER},
+    Error, NodeId, Result, Scope,
+    timing::{INVENTORY_TRAILS, NODE_DEAD_AFTER, ROSTERS_SETTLE, STORE_LOST_AFTER},
 };
 
-use super::{Pending, Step, cohorts::Cohorts};
+use super::{Pending, Step, rosters::Rosters};
 use crate::{
-    ExtentId, Inventory, Peer, PublishId, Time, Usage, WholeRead,
+    DiskTrouble, ExtentId, Inventory, Peer, PublishId, Standing, Time, Usage, WholeRead,
     catalog::{Change, Command},
-    message::{Cohort, Guidance, Heartbeat},
+    message::{Guidance, Heartbeat, Reading, Roster, RosterKey},
     placement::{StoreEntry, Stores},
 };
 
@@ -48,47 +45,78 @@ pub(super) struct Node {
     pub usage: Usage,
     pub unready: bool,
     pub scrub_overdue: bool,
+    pub disk_trouble: Option<DiskTrouble>,
     pub whole_reads: Vec<WholeRead>,
     /// Whether it runs as a store now. A store's folder may be started again without `--store`.
     pub store: bool,
+    pub standing: Standing,
+    /// When this leader first heard from the store's present process.
+    process_since: Time,
     heard: Time,
     heard_as_store: Option<Time>,
     inventory: Option<Inventory>,
     inventory_heard: Time,
-    cohorts: BTreeSet<Hash>,
     registering: bool,
+}
+
+impl Node {
+    /// A store whose disk hangs counts as silent, so that its copies are made again elsewhere.
+    fn is_a_working_store(&self) -> bool {
+        self.store && !self.disk_trouble.as_ref().is_some_and(|trouble| trouble.hangs)
+    }
+
+    /// The deltas that the manifests expect of this store and that it can't rebuild, if it has asked.
+    fn lacking(&self, step: &Step, id: NodeId) -> Option<Vec<ExtentId>> {
+        let inventory = self.inventory.as_ref().filter(|inventory| inventory.asks_what_it_lacks)?;
+        let held =
+            step.catalog.extents().filter(|(_, placed)| placed.is_delta && placed.holders.contains(&id));
+        Some(held.map(|(extent, _)| extent).filter(|extent| !inventory.sound.contains(*extent)).collect())
+    }
+}
+
+/// A store's word that it has something.
+#[derive(Clone, Copy, Debug)]
+struct Vouched {
+    asked: Time,
+    /// When its inventory must show as much.
+    until: Time,
 }
 
 #[derive(Debug)]
 pub(super) struct Nodes {
     pub heard: BTreeMap<NodeId, Node>,
     started: Time,
-    /// When the last few commits were applied.
-    committed: BTreeMap<PublishId, Time>,
-    cohorts: Cohorts,
+    /// The last few commits, and the last few copies that repair has made. Inventories may not have them yet.
+    committed: BTreeMap<PublishId, Vouched>,
+    copied: BTreeMap<(ExtentId, NodeId), Vouched>,
+    rosters: Rosters,
 }
 
 impl Nodes {
     pub fn new(now: Time) -> Self {
-        Self { heard: BTreeMap::new(), started: now, committed: BTreeMap::new(), cohorts: Cohorts::default() }
+        let (heard, committed, copied, rosters) = Default::default();
+        Self { heard, started: now, committed, copied, rosters }
     }
 
     pub fn heartbeat(&mut self, step: &mut Step, beat: Heartbeat) -> Result<Guidance> {
         let catalog = step.catalog;
         let node = self.heard.entry(beat.peer.id).or_default();
-        let cohorts: BTreeSet<Hash> = beat.cohorts.keys().copied().collect();
-        if node.cohorts != cohorts || node.address != beat.peer.address {
-            node.cohorts.union(&cohorts).for_each(|key| self.cohorts.forget(key));
-        }
+        self.rosters.note(beat.peer.id, &beat.peer.address, &beat.readings);
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
-        (node.heard, node.usage, node.cohorts) = (step.now, beat.usage, cohorts);
+        (node.heard, node.usage) = (step.now, beat.usage);
         (node.unready, node.store) = (beat.condition.unready, beat.store);
         node.version = beat.condition.version;
         node.scrub_overdue = beat.condition.scrub_overdue;
         node.whole_reads.clone_from(&beat.condition.whole_reads);
-        if beat.store {
+        node.disk_trouble = beat.condition.disk_trouble;
+        if node.is_a_working_store() {
             node.heard_as_store = Some(step.now);
         }
+        // A new process may run on an older disk, so nothing that the last one said counts for it.
+        if node.standing.process != beat.standing.process {
+            (node.inventory, node.process_since) = (None, step.now);
+        }
+        node.standing = *beat.standing;
         if beat.inventory.is_some() {
             (node.inventory, node.inventory_heard) = (beat.inventory, step.now);
         }
@@ -109,25 +137,25 @@ impl Nodes {
             send_inventory: beat.store && outdated,
             free: publishes.iter().copied().filter(|publish| catalog.is_dead(*publish)).collect(),
             surplus: Default::default(),
+            lacking: node.lacking(step, beat.peer.id),
             open_groups: publishes.iter().map(|publish| publish.group).filter(is_open).collect(),
-            cohorts: self.changed_cohorts(step, beat.peer.id, beat.cohorts),
+            rosters: self.changed_rosters(step, beat.peer.id, beat.readings),
             revoked: (catalog.revoked.len() > beat.revoked).then(|| catalog.revoked.clone()),
         })
     }
 
-    fn changed_cohorts(
+    fn changed_rosters(
         &mut self,
         step: &Step,
         id: NodeId,
-        known: BTreeMap<Hash, Option<u64>>,
-    ) -> BTreeMap<Hash, Cohort> {
-        let settled = step.now > self.started + COHORTS_SETTLE;
+        readings: BTreeMap<RosterKey, Reading>,
+    ) -> BTreeMap<RosterKey, Roster> {
+        let settled = step.now > self.started + ROSTERS_SETTLE;
         let mut changed = BTreeMap::new();
-        for (key, epoch) in known.into_iter().filter(|(_, epoch)| settled || epoch.is_none()) {
-            let hosts = self.heard.values().map(|node| (node.address.as_str(), &node.cohorts));
-            let cohort = self.cohorts.list(key, &self.heard[&id].address, hosts, step.catalog.stores.len());
-            if epoch != Some(cohort.epoch) {
-                changed.insert(key, cohort.clone());
+        for (key, reading) in readings.into_iter().filter(|(_, reading)| settled || reading.epoch.is_none()) {
+            let roster = self.rosters.roster(&key, id, step.catalog.stores.len());
+            if reading.epoch != Some(roster.epoch) {
+                changed.insert(key, roster.clone());
             }
         }
         changed
@@ -138,19 +166,25 @@ impl Nodes {
     }
 
     pub fn forget(&mut self, id: NodeId) {
-        self.heard.remove(&id).iter().flat_map(|node| &node.cohorts).for_each(|key| self.cohorts.forget(key));
+        self.heard.remove(&id);
+        self.rosters.forget(id);
     }
 
-    pub fn note_commit(&mut self, step: &Step, publish: PublishId) {
-        self.committed.insert(publish, step.now);
+    /// Notes a commit whose holders were `asked` to confirm it at that time.
+    pub fn note_commit(&mut self, step: &Step, publish: PublishId, asked: Time) {
+        self.committed.insert(publish, Vouched { asked, until: step.now + INVENTORY_TRAILS });
+    }
+
+    /// Notes a copy that a store was `asked` to make at that time.
+    pub fn note_copy(&mut self, step: &Step, extent: ExtentId, store: NodeId, asked: Time) {
+        self.copied.insert((extent, store), Vouched { asked, until: step.now + INVENTORY_TRAILS });
     }
 
     pub fn tick(&mut self, step: &Step) {
-        self.committed.retain(|_, when| step.now <= *when + INVENTORY_TRAILS);
-        for node in self.heard.values_mut().filter(|node| step.now > node.heard + NODE_DEAD_AFTER) {
-            for key in std::mem::take(&mut node.cohorts) {
-                self.cohorts.forget(&key);
-            }
+        self.committed.retain(|_, vouched| step.now <= vouched.until);
+        self.copied.retain(|_, vouched| step.now <= vouched.until);
+        for (id, _) in self.heard.iter().filter(|(_, node)| step.now > node.heard + NODE_DEAD_AFTER) {
+            self.rosters.forget(*id);
         }
         self.heard.retain(|_, node| step.now <= node.heard + FORGET_AFTER);
     }
@@ -166,7 +200,7 @@ impl Nodes {
     }
 
     /// How long this leader hasn't heard from the node as a store.
-    fn silence(&self, step: &Step, id: NodeId) -> Duration {
+    pub fn silence(&self, step: &Step, id: NodeId) -> Duration {
         let heard = self.heard.get(&id).and_then(|node| node.heard_as_store);
         step.now.saturating_sub(heard.unwrap_or(self.started))
     }
@@ -178,7 +212,12 @@ impl Nodes {
 
     /// Whether the node is alive, and runs as a store.
     pub fn is_storing(&self, step: &Step, id: NodeId) -> bool {
-        self.is_alive(step, id) && self.heard[&id].store
+        self.is_alive(step, id) && self.heard[&id].is_a_working_store()
+    }
+
+    /// Whether the store says that its disk is slow or hangs.
+    pub fn has_disk_trouble(&self, id: NodeId) -> bool {
+        self.heard.get(&id).is_some_and(|node| node.disk_trouble.is_some())
     }
 
     /// Whether another store has taken this silent one's address, as after a wipe.
@@ -196,12 +235,34 @@ impl Nodes {
         self.silence(step, id) > STORE_LOST_AFTER || self.is_replaced(step, id)
     }
 
-    /// Whether the store's last inventory is without this extent.
+    /// Whether the store's last inventory is without this extent, and its present process hasn't just vouched for it.
     pub fn lacks(&self, id: NodeId, extent: ExtentId) -> bool {
-        let inventory = self.heard.get(&id).and_then(|node| node.inventory.as_ref());
-        inventory
-            .filter(|_| !self.committed.contains_key(&extent.publish))
-            .is_some_and(|has| !has.sound.contains(extent))
+        let Some(node) = self.heard.get(&id) else { return false };
+        let words = || self.committed.get(&extent.publish).into_iter().chain(self.copied.get(&(extent, id)));
+        node.inventory.as_ref().is_some_and(|has| {
+            !has.sound.contains(extent)
+                && (has.damaged.contains(extent) || !words().any(|word| word.asked >= node.process_since))
+        })
+    }
+
+    /// How a store that runs is doing.
+    pub fn standing(&self, step: &Step, id: NodeId) -> Option<&Standing> {
+        self.heard.get(&id).filter(|_| self.is_storing(step, id)).map(|node| &node.standing)
+    }
+
+    pub fn is_short_of_room(&self, step: &Step, id: NodeId) -> bool {
+        self.standing(step, id).is_some_and(|standing| standing.is_short)
+            || self.refusal(step, id, &Scope::ALL).is_some()
+    }
+
+    /// Why the store has refused a publish, unless that model has had a version since, or is gone.
+    pub fn refusal(&self, step: &Step, id: NodeId, scope: &Scope) -> Option<String> {
+        self.standing(step, id)?.refusals.iter().find_map(|(publish, reason)| {
+            let name = &step.catalog.groups.get(&publish.group)?.sealed.model;
+            let model = step.catalog.models.get(name).filter(|model| !model.removed && scope.has(name))?;
+            let newest = model.versions.values().next_back().map(|version| version.info.publish);
+            (newest < Some(*publish)).then(|| format!("has refused a version of model {name:?}: {reason}"))
+        })
     }
 
     /// Whether this copy can be read now.
@@ -229,14 +290,17 @@ impl Nodes {
             let has = match self.inventory(step, store) {
                 _ if holders.contains(&store) && self.serves(step, store, extent) => Has::Sound,
                 Some(inventory) if inventory.sound.contains(extent) => Has::Sound,
+                Some(inventory) if inventory.unlisted.contains(extent) => Has::Sound,
                 Some(inventory) if inventory.damaged.contains(extent) => Has::Damaged,
                 Some(inventory) if inventory.nameless => Has::Nameless,
+                // It may have what the extent rests on.
+                Some(inventory) if inventory.asks_what_it_lacks && holders.contains(&store) => Has::Nameless,
                 _ => return None,
             };
             Some(Source { store, has })
         };
         let mut sources: Vec<_> = holders.into_iter().chain(others).filter_map(source).collect();
-        sources.sort_by_key(|source| source.has);
+        sources.sort_by_key(|source| (source.has, self.has_disk_trouble(source.store)));
         sources
     }
 
@@ -247,6 +311,7 @@ impl Nodes {
             peer: Peer { id: *id, address: store.address.clone() },
             host: store.host.clone(),
             alive: self.silence(step, *id) <= NODE_DEAD_AFTER,
+            process: self.heard.get(id).map_or(0, |node| node.standing.process),
         });
         Stores(entries.collect())
     }

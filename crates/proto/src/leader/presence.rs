@@ -10,7 +10,9 @@ use reshard_base::{
     timing::{ATTEND_FOR, RANK_HANGUP_GRACE, RANK_SILENT_WHILE_AWAITED},
 };
 
-use super::{Call, Pending, Step, durability, lineage, nodes::Nodes, publishing::Publishes};
+use super::{
+    Call, Pending, Step, durability, levelling::Levelling, lineage, nodes::Nodes, publishing::Publishes,
+};
 use crate::{
     ExtentId, PublishId, Time,
     catalog::Command,
@@ -87,9 +89,8 @@ impl Presence {
     /// Has the rank whose next extent would follow this one told of its new holder.
     pub fn note_move(&mut self, step: &Step, extent: ExtentId) {
         let catalog = step.catalog;
-        let Some((name, number)) = catalog.name_of(extent.publish) else { return };
-        let model = &catalog.models[name];
-        let Some(group) = model.group.filter(|_| model.newest() == Some(*number)) else { return };
+        let Some((name, _)) = catalog.name_of(extent.publish) else { return };
+        let Some(group) = catalog.models[name].group else { return };
         let extents = &catalog.groups[&group].sealed.extents;
         for attendee in self.attendees.values_mut().filter(|attendee| attendee.group == group) {
             if extents[attendee.rank as usize].contains(&extent.index) {
@@ -119,8 +120,8 @@ impl Presence {
         }
     }
 
-    pub fn tick(&mut self, step: &mut Step, nodes: &Nodes, publishes: &Publishes) {
-        self.answer(step, nodes);
+    pub fn tick(&mut self, step: &mut Step, nodes: &Nodes, publishes: &Publishes, levelling: &Levelling) {
+        self.answer(step, nodes, levelling);
         let catalog = step.catalog;
         self.groups.retain(|id, _| catalog.groups.get(id).is_some_and(|group| group.ended.is_none()));
         for (&id, group) in catalog.groups.iter().filter(|(_, group)| group.ended.is_none()) {
@@ -138,7 +139,7 @@ impl Presence {
     }
 
     /// Answers the calls that are old, or have news.
-    fn answer(&mut self, step: &mut Step, nodes: &Nodes) {
+    fn answer(&mut self, step: &mut Step, nodes: &Nodes, levelling: &Levelling) {
         if self.attendees.is_empty() {
             return;
         }
@@ -153,6 +154,7 @@ impl Presence {
                     stores: (attendee.stores != epoch).then(|| stores.clone()),
                     durability: durability(catalog, &group.sealed.model),
                     lineage: lineage::of(catalog, &group.sealed, attendee.rank),
+                    shifts: levelling.shifts_of(&group.sealed, attendee.rank),
                 }),
             };
             step.reply(*call, response);

@@ -1,13 +1,13 @@
 //! Turning receipts into one commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use reshard_base::{Error, NodeId, Result};
 use reshard_plan::{Layout, ReplicaSums};
 
-use super::{Action, Call, Pending, Step, Ticket, aligning::Alignment, durability};
+use super::{Call, Pending, Step, Ticket, aligning::Alignment, confirming::Confirmation, durability};
 use crate::{
-    Durability, Peer, Placed, PublishId, PublishOptions, Time,
+    Durability, Placed, PublishId, PublishOptions, Time,
     catalog::{Catalog, Command, Commit, NewGroup},
     limits::check_rank,
     message::{CatalogResponse, Closing, Receipt},
@@ -17,8 +17,8 @@ use crate::{
 enum Phase {
     #[default]
     Collecting,
-    /// Waiting for these answers from the holders.
-    Confirming(BTreeSet<Ticket>),
+    /// Waiting for the holders' answers.
+    Confirming(Confirmation),
     /// A commit or an abort is on its way through the log.
     Deciding,
 }
@@ -27,6 +27,8 @@ enum Phase {
 #[derive(Debug, Default)]
 pub(super) struct OpenPublish {
     phase: Phase,
+    /// When the holders were last asked to confirm it.
+    confirming_since: Time,
     pub extents: BTreeMap<u32, Placed>,
     /// Extents in the order of their first receipts.
     pub arrivals: Vec<(u32, Time)>,
@@ -87,24 +89,15 @@ impl OpenPublish {
         if misplaced.is_some() || self.durability() < durability(catalog, &group.model) {
             return self.redo(step, group, misplaced);
         }
-        let mut by_store = BTreeMap::<NodeId, Vec<_>>::new();
-        for (index, placed) in &self.extents {
-            for holder in placed.holders {
-                by_store.entry(holder).or_default().push((*index, placed.digest));
-            }
-        }
-        let durability = self.durability();
-        let tickets = by_store.into_iter().map(|(holder, extents)| {
-            let store = Peer { id: holder, address: catalog.address(holder) };
-            let confirm = |ticket| Action::Confirm { ticket, store, publish: id, extents, durability };
-            step.start(Pending::Confirm(id, holder), confirm)
-        });
-        self.phase = Phase::Confirming(tickets.collect());
+        let extents = self.extents.iter().map(|(index, placed)| (*index, placed));
+        let pending = |holder| Pending::Confirm(id, holder);
+        self.phase = Phase::Confirming(Confirmation::start(step, id, extents, self.durability(), pending));
+        self.confirming_since = step.now;
         self.commit_if_confirmed(step, id);
     }
 
     fn commit_if_confirmed(&mut self, step: &mut Step, id: PublishId) {
-        if matches!(&self.phase, Phase::Confirming(tickets) if tickets.is_empty()) {
+        if matches!(&self.phase, Phase::Confirming(round) if round.is_complete()) {
             self.phase = Phase::Deciding;
             let commit = Commit {
                 publish: id,
@@ -112,6 +105,7 @@ impl OpenPublish {
                 time_ms: step.unix_ms,
                 durability: self.durability(),
                 extents: self.extents.values().copied().collect(),
+                footprint: Some(self.closings.values().map(|closing| closing.footprint).sum()),
             };
             step.propose(Pending::Commit(id), Command::Commit(commit));
         }
@@ -193,6 +187,10 @@ impl Publishes {
         self.open.get(&PublishId { group, sequence: catalog.groups.get(&group)?.committed })
     }
 
+    pub fn confirming_since(&self, id: PublishId) -> Option<Time> {
+        self.open.get(&id).map(|publish| publish.confirming_since)
+    }
+
     pub fn align(
         &mut self,
         step: &mut Step,
@@ -259,11 +257,10 @@ impl Publishes {
         result: Result<()>,
     ) {
         let Some(publish) = self.open.get_mut(&id) else { return };
-        let (Phase::Confirming(tickets), Ok(group)) = (&mut publish.phase, step.catalog.group(id.group))
-        else {
+        let (Phase::Confirming(round), Ok(group)) = (&mut publish.phase, step.catalog.group(id.group)) else {
             return;
         };
-        match (tickets.remove(&ticket), result) {
+        match (round.note_answer(ticket), result) {
             (false, _) => {}
             (true, Ok(())) => publish.commit_if_confirmed(step, id),
             (true, Err(_)) => publish.redo(step, &group.sealed, Some(store)),
@@ -300,7 +297,12 @@ impl Publishes {
 /// The answer for a publish that isn't open.
 fn outcome(catalog: &Catalog, id: PublishId) -> Option<Result<CatalogResponse>> {
     let model = catalog.groups.get(&id.group).map_or("", |group| &group.sealed.model);
-    let committed = |version| CatalogResponse::Committed { version, durability: durability(catalog, model) };
+    let is_unchanged = catalog.version_of(id).is_some_and(|it| it.info.changed_fraction() == Some(0.0));
+    let committed = |version| CatalogResponse::Committed {
+        version,
+        is_unchanged,
+        durability: durability(catalog, model),
+    };
     catalog.outcome(id).transpose().map(|outcome| outcome.map(committed))
 }
 

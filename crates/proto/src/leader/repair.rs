@@ -1,4 +1,4 @@
-//! Bringing every extent back to two copies, and emptying stores that are drained.
+//! Bringing every extent back to two copies, emptying stores that are drained, and levelling the rest.
 //!
 //! A manifest changes only after the new copy is safe, so repair never lowers the number of copies.
 //!
@@ -14,6 +14,7 @@ use reshard_base::{ErrorKind, NodeId, Result, timing::REPAIR_OVERDUE_AFTER};
 
 use super::{
     Action, Pending, Step,
+    levelling::Levelling,
     lineage::{self, Chain},
     nodes::{Has, Nodes, Source},
 };
@@ -37,6 +38,8 @@ struct Job {
     from: NodeId,
     to: NodeId,
     sources: Vec<Source>,
+    need: Need,
+    began: Time,
 }
 
 /// Why a holder's copy must be made again. The most urgent reason comes first.
@@ -50,6 +53,8 @@ enum Need {
     SameHost,
     /// The holder is being drained.
     Draining,
+    /// The holder has more chains than another store.
+    Levelling,
 }
 
 /// An attempt that found a chunk in none of the damaged files.
@@ -61,6 +66,7 @@ struct Loss {
 
 #[derive(Debug, Default)]
 pub(super) struct Repair {
+    pub levelling: Levelling,
     next_scan: Time,
     /// Copies that the last scan missed. An inventory trails a commit, so one miss means nothing.
     missed: BTreeSet<(ExtentId, NodeId)>,
@@ -80,6 +86,12 @@ pub(super) struct Repair {
 impl Repair {
     pub fn running(&self) -> usize {
         self.running.len()
+    }
+
+    /// How many copies levelling has yet to move.
+    pub fn to_level(&self) -> usize {
+        let waiting = self.wanted.iter().filter(|(need, ..)| *need == Need::Levelling).count();
+        waiting + self.running.values().filter(|job| job.need == Need::Levelling).count()
     }
 
     pub fn is_copying(&self, extent: ExtentId) -> bool {
@@ -139,6 +151,10 @@ impl Repair {
             }
         }
         self.note_waiting(step.now);
+        // Levelling puts nothing at risk, so it is never overdue.
+        let shifted = self.levelling.scan(step, nodes).into_iter();
+        let shifted = shifted.filter(|(extent, _)| !self.waiting.contains_key(extent));
+        self.wanted.extend(shifted.map(|(extent, from)| (Need::Levelling, Reverse(extent), from)));
         let emptied =
             lost.into_iter().filter(|id| !self.load.contains_key(id) && nodes.is_replaced(step, **id));
         for id in emptied.collect::<Vec<_>>() {
@@ -168,7 +184,7 @@ impl Repair {
         let mut busy_chains: BTreeSet<_> =
             self.running.keys().filter_map(|extent| Chain::of(catalog, *extent)).collect();
         let mut wanted = std::mem::take(&mut self.wanted);
-        wanted.retain(|&(_, Reverse(extent), from)| {
+        wanted.retain(|&(need, Reverse(extent), from)| {
             if room.values().all(|free| *free == 0) {
                 return true;
             }
@@ -176,13 +192,14 @@ impl Repair {
             if busy_chains.contains(&chain) || self.resting_extents.contains_key(&extent) {
                 return true;
             }
-            let Some(job) = self.plan_copy(step, nodes, &room, extent, from) else { return true };
+            let Some(job) = self.plan_copy(step, nodes, &room, need, extent, from) else { return true };
             // The chain's older versions wait too while its store has no room.
             busy_chains.insert(chain);
             let Some(free) = room.get_mut(&job.to).filter(|free| **free > 0) else { return true };
             *free -= 1;
             *self.load.entry(job.to).or_default() += 1;
-            order_copy(step, Pending::Repair(extent), job.to, extent, &job.sources);
+            let since = self.waiting.get(&extent).map_or(step.now, |(since, _)| *since);
+            order_copy(step, Pending::Repair(extent), job.to, extent, &job.sources, since);
             self.running.insert(extent, job);
             false
         });
@@ -195,6 +212,7 @@ impl Repair {
         step: &Step,
         nodes: &Nodes,
         room: &BTreeMap<NodeId, usize>,
+        need: Need,
         extent: ExtentId,
         from: NodeId,
     ) -> Option<Job> {
@@ -204,27 +222,35 @@ impl Repair {
         let fits = |id: &NodeId| room.contains_key(id) && catalog.are_apart([kept, *id]);
         let emptiest = || {
             let open = room.iter().filter(|(id, free)| **free > 0 && fits(id));
-            open.map(|(id, _)| *id).min_by_key(|id| self.load.get(id))
+            open.map(|(id, _)| *id).min_by_key(|id| {
+                (nodes.has_disk_trouble(*id), nodes.is_short_of_room(step, *id), self.load.get(id))
+            })
         };
-        // A holder that runs gets its own copy back. Otherwise a store that has the chain takes its place, if any does.
-        let to =
-            [from].into_iter().chain(lineage::other_holders(catalog, extent)).find(fits).or_else(emptiest)?;
+        let to = match need {
+            Need::Levelling => self.levelling.shift(catalog, extent).map(|shift| shift.to).filter(fits),
+            // A holder that runs gets its own copy back. Otherwise a store that has the chain takes its place, if any does.
+            _ => {
+                [from].into_iter().chain(lineage::other_holders(catalog, extent)).find(fits).or_else(emptiest)
+            }
+        }?;
         let sources = nodes.sources(step, extent, placed.holders);
         let just_failed = |loss: &Loss| loss.sources == sources && step.now < loss.when + REST_AFTER_LOSS;
         if sources.is_empty() || self.losses.get(&extent).is_some_and(just_failed) {
             return None;
         }
-        Some(Job { from, to, sources })
+        Some(Job { from, to, sources, need, began: step.now })
     }
 
-    pub fn copied(&mut self, step: &mut Step, nodes: &Nodes, extent: ExtentId, result: Result<()>) {
-        let Job { from, to, ref sources } = self.running[&extent];
+    pub fn copied(&mut self, step: &mut Step, nodes: &mut Nodes, extent: ExtentId, result: Result<()>) {
+        let Job { from, to, ref sources, need, began } = self.running[&extent];
         let until = step.now + REST_AFTER_FAILURE;
         match result.map_err(|error| error.kind) {
             Ok(()) => {
                 self.last_success = step.now;
                 self.losses.remove(&extent);
                 if from != to {
+                    nodes.note_copy(step, extent, to, began);
+                    self.levelling.note_copy(step, extent, to);
                     return step.propose(Pending::Move(extent), Command::Move { extent, from, to });
                 }
                 self.missed.remove(&(extent, from));
@@ -235,6 +261,7 @@ impl Repair {
             }
             // The sources didn't give the extent, which isn't the store's fault.
             Err(ErrorKind::NotFound | ErrorKind::Conflict) => _ = self.resting_extents.insert(extent, until),
+            Err(_) if need == Need::Levelling => self.levelling.rest(step, nodes, to),
             Err(_) => _ = self.resting_stores.insert(to, until),
         }
         self.finished(step, nodes, extent);
@@ -252,8 +279,16 @@ pub(super) fn placement(step: &Step, extent: ExtentId) -> Option<Placed> {
     step.catalog.version_of(extent.publish)?.extents.get(extent.index as usize).copied()
 }
 
-/// Has `to` make sure of its copy of an extent of a version that exists.
-pub(super) fn order_copy(step: &mut Step, pending: Pending, to: NodeId, id: ExtentId, sources: &[Source]) {
+/// Has `to` make sure of its copy of an extent of a version that exists. It reads back the files that it hasn't
+/// written or read back `since` the need arose.
+pub(super) fn order_copy(
+    step: &mut Step,
+    pending: Pending,
+    to: NodeId,
+    id: ExtentId,
+    sources: &[Source],
+    since: Time,
+) {
     let catalog = step.catalog;
     let version = catalog.version_of(id.publish).expect("the caller has looked it up");
     let order = RepairOrder {
@@ -261,6 +296,7 @@ pub(super) fn order_copy(step: &mut Step, pending: Pending, to: NodeId, id: Exte
         digest: version.extents[id.index as usize].digest,
         durability: version.info.durability,
         sources: sources.iter().map(|source| catalog.address(source.store)).collect(),
+        wanted_for: step.now.saturating_sub(since),
     };
     let store = Peer { id: to, address: catalog.address(to) };
     step.start(pending, |ticket| Action::Repair { ticket, store, order });

@@ -2,16 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use reshard_base::Scope;
+
 use super::{State, Step};
 use crate::{ClusterStatus, GroupPhase, GroupStatus, HoldStatus, NodeStatus, catalog::Catalog};
 
 impl State {
-    /// Everything but the voters and the clients' addresses, which only the node knows.
-    pub(super) fn status(&self, step: &Step) -> ClusterStatus {
+    /// Everything but the voters and the clients' addresses, which only the node knows. What is listed by model is
+    /// left to [`ClusterStatus::narrow`], and only what that couldn't tell apart is limited to the scope here.
+    pub(super) fn status(&self, step: &Step, scope: &Scope) -> ClusterStatus {
         let catalog = step.catalog;
         let (mut by_copies, mut unreadable) = ([0; 3], BTreeSet::new());
         let mut by_store = BTreeMap::<_, u64>::new();
-        for (extent, placed) in catalog.extents() {
+        for (extent, placed) in catalog.extents_in(scope) {
             let copies = placed.holders.iter().filter(|id| self.nodes.serves(step, **id, extent)).count();
             // Two copies on one host survive no more than one does.
             let copies = if catalog.are_apart(placed.holders) { copies } else { copies.min(1) };
@@ -22,7 +25,8 @@ impl State {
             placed.holders.iter().for_each(|id| *by_store.entry(*id).or_default() += 1);
         }
         // An open publish may yet commit its extents, so a store that has some isn't drained.
-        let open = catalog.groups.keys().filter_map(|group| self.publishes.open_in(catalog, *group));
+        let open = catalog.groups.iter().filter(|(_, group)| scope.has(&group.sealed.model));
+        let open = open.filter_map(|(id, _)| self.publishes.open_in(catalog, *id));
         for holder in open.flat_map(|publish| publish.extents.values()).flat_map(|placed| placed.holders) {
             *by_store.entry(holder).or_default() += 1;
         }
@@ -31,6 +35,7 @@ impl State {
             let (store, heard) = (catalog.stores.get(id), self.nodes.heard.get(id));
             let place = heard.map(|node| (&node.address, &node.host));
             let (address, host) = place.or(store.map(|store| (&store.address, &store.host)))?;
+            let has_reported = self.nodes.inventory(step, *id).is_some();
             Some(NodeStatus {
                 id: *id,
                 address: address.clone(),
@@ -38,10 +43,14 @@ impl State {
                 version: heard.map(|node| node.version.clone()),
                 store: store.is_some() && heard.is_none_or(|node| node.store),
                 alive: self.nodes.is_alive(step, *id),
-                ready: heard.is_some_and(|node| !node.unready),
+                ready: heard.is_some_and(|node| !node.unready && (!node.store || has_reported)),
+                process: heard.map_or(0, |node| node.standing.process),
+                unchecked_files: heard.map_or(0, |node| node.standing.unchecked_files),
+                refusal: self.nodes.refusal(step, *id, scope),
                 draining: store.is_some_and(|store| store.draining),
                 whole_reads: heard.map(|node| node.whole_reads.clone()).unwrap_or_default(),
                 scrub_overdue: heard.is_some_and(|node| node.scrub_overdue),
+                disk_trouble: heard.and_then(|node| node.disk_trouble.clone()),
                 extents: by_store.get(id).copied().unwrap_or(0),
                 usage: heard.map(|node| node.usage).unwrap_or_default(),
             })
@@ -56,7 +65,10 @@ impl State {
             unreadable: unreadable.into_iter().cloned().collect(),
             repairs_running: self.repair.running() as u64,
             repairs_overdue: self.repair.overdue(step.now) as u64,
-            holds: holds(catalog),
+            copies_moving: (self.repair.to_level() + self.surplus.pending()) as u64,
+            has_room_for_a_loss: self.has_room_for_a_loss(step),
+            catalog_bytes: self.catalog_bytes.0,
+            holds: self.holds(step),
             groups: self.groups(catalog).collect(),
             revoked: catalog.revoked.iter().copied().collect(),
         }
@@ -78,20 +90,28 @@ impl State {
         });
         self.openings.status().chain(open)
     }
-}
 
-fn holds(catalog: &Catalog) -> Vec<HoldStatus> {
-    let mut counts = BTreeMap::<_, (u64, u64)>::new();
-    for hold in catalog.holds.values() {
-        let (holds, without_node) = counts.entry((&hold.model, hold.version)).or_default();
-        *holds += 1;
-        *without_node += u64::from(!hold.by_node);
+    /// Whether the others could take all that the fullest store has, twice over, since hand-overs aren't even.
+    fn has_room_for_a_loss(&self, step: &Step) -> bool {
+        let open = step.catalog.stores.iter().filter(|(_, store)| !store.draining);
+        let stores: Vec<_> = open.filter_map(|(id, _)| self.nodes.standing(step, *id)).collect();
+        let room_bytes = stores.iter().fold(0, |sum: u64, store| sum.saturating_add(store.room_bytes));
+        stores.iter().all(|store| {
+            let kept_bytes = store.capacity_bytes.saturating_sub(store.room_bytes);
+            (room_bytes - store.room_bytes) / 2 >= kept_bytes
+        })
     }
-    let status = |((model, version), (holds, without_node)): ((&String, u64), _)| HoldStatus {
-        model: model.clone(),
-        version,
-        holds,
-        without_node,
-    };
-    counts.into_iter().map(status).collect()
+
+    fn holds(&self, step: &Step) -> Vec<HoldStatus> {
+        let mut versions = BTreeMap::new();
+        for (id, hold) in &step.catalog.holds {
+            let (model, version) = (&hold.model, hold.version);
+            let none = || HoldStatus { model: model.clone(), version, holds: 0, without_node: 0, silent: 0 };
+            let status = versions.entry((model, version)).or_insert_with(none);
+            status.holds += 1;
+            status.without_node += u64::from(!hold.by_node);
+            status.silent += u64::from(self.holds.is_silent(step, *id));
+        }
+        versions.into_values().collect()
+    }
 }

@@ -108,10 +108,26 @@ impl Surplus {
             let Entry::Vacant(entry) = self.checking.entry(extent) else { continue };
             entry.insert(Check { holders, unanswered: 2, failed: false });
             let sources = nodes.sources(step, extent, holders);
+            // A check falls due one grace after its copy was seen to be surplus, and later if it is repeated.
+            let since = self.due.get(&extent).map_or(step.now, |due| due.saturating_sub(GRACE));
             for holder in holders {
-                order_copy(step, Pending::Check(extent), holder, extent, &sources);
+                order_copy(step, Pending::Check(extent), holder, extent, &sources, since);
             }
         }
+    }
+
+    /// How many extents have a copy that is yet to be freed.
+    pub fn pending(&self) -> usize {
+        self.due.len()
+    }
+
+    /// Starts an extent's grace afresh. Until its move, it was the new copy that counted as surplus. Earlier checks
+    /// are void, even if it has moved back to the holders that passed them.
+    pub fn note_move(&mut self, step: &Step, extent: ExtentId) {
+        self.checked.remove(&extent);
+        self.checking.entry(extent).and_modify(|check| check.failed = true);
+        self.queue.retain(|queued| *queued != extent);
+        self.due.insert(extent, step.now + GRACE);
     }
 
     /// Takes a holder's answer to a check.

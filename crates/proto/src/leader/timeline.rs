@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, btree_map::Entry},
 };
 
-use reshard_base::NodeId;
+use reshard_base::{NodeId, Scope};
 
 use super::Step;
 use crate::{
@@ -13,8 +13,10 @@ use crate::{
     message::{Heartbeat, Receipt},
 };
 
-/// How many versions are remembered, of all models together.
+/// How many versions of each model are remembered.
 const SYNCS_KEPT: usize = 24;
+/// Of all models together it is at most this many. Every model's newest comes before any model's second newest.
+const SYNCS_KEPT_IN_ALL: usize = 256;
 /// The most hosts that are remembered for one version.
 const HOSTS_KEPT: usize = 2048;
 /// The hosts that a report lists, with their sources, for the version that was asked about.
@@ -45,6 +47,7 @@ struct Record {
     model: String,
     version: u64,
     time_ms: u64,
+    footprint: Option<crate::Footprint>,
     publishing: Option<PublishReport>,
     hosts: BTreeMap<NodeId, HostReport>,
 }
@@ -57,7 +60,13 @@ impl Record {
             hosts.iter().map(|host| bytes(&host.staging)).fold(0, u64::saturating_add)
         };
         let listed = hosts.iter().take(if detailed { HOSTS_IN_DETAIL } else { 1 });
+        let mut whole_hosts = BTreeMap::new();
+        for reason in hosts.iter().filter_map(|host| host.whole_reason.clone()) {
+            *whole_hosts.entry(reason).or_default() += 1;
+        }
         SyncReport {
+            footprint: self.footprint,
+            whole_hosts,
             model: self.model.clone(),
             version: self.version,
             publish,
@@ -90,16 +99,25 @@ impl Timeline {
         }
     }
 
-    /// A host's first finished staging of a version stands. A later one would find the bytes there already.
-    pub fn note_heartbeat(&mut self, step: &Step, beat: &Heartbeat) {
+    /// A host's finished staging of a version stands, unless its readers have needed more of it since.
+    pub fn note_heartbeat(&mut self, step: &Step, beat: &Heartbeat, scope: &Scope) {
         for (publish, age_ms, staging) in &beat.condition.stagings {
-            let Some(record) = self.record(step, *publish) else { continue };
+            let Some(record) = self.record(step, *publish).filter(|it| scope.has(&it.model)) else {
+                continue;
+            };
             let room = match record.hosts.get(&beat.peer.id) {
-                Some(known) => known.staging.state != StagingState::Done,
+                Some(known) => {
+                    known.staging.state != StagingState::Done
+                        || known.staging.needed_bytes < staging.needed_bytes
+                }
                 None => record.hosts.len() < HOSTS_KEPT,
             };
             if room && staging.sources.len() <= MAX_SOURCES {
+                let is_this =
+                    |read: &&crate::WholeRead| (&read.model, read.version) == (&record.model, record.version);
+                let told = beat.condition.whole_reads.iter().find(is_this).map(|read| read.reason.clone());
                 let report = HostReport {
+                    whole_reason: told.or_else(|| record.hosts.get(&beat.peer.id)?.whole_reason.clone()),
                     host: beat.host.clone(),
                     address: beat.peer.address.clone(),
                     asked_ms: step.unix_ms.saturating_sub(*age_ms).saturating_sub(record.time_ms),
@@ -118,14 +136,21 @@ impl Timeline {
                 record.publishing = publishing.report(record.time_ms);
             }
         }
-        for (_, publish) in self.newest_first().into_iter().skip(SYNCS_KEPT) {
-            self.records.remove(&publish);
+        let (mut newer, mut ranked) = (BTreeMap::<&str, usize>::new(), Vec::new());
+        for (_, publish) in self.newest_first() {
+            let place = newer.entry(&self.records[&publish].model).or_default();
+            ranked.push((*place, publish));
+            *place += 1;
         }
+        ranked.sort_by_key(|(place, _)| *place);
+        let kept = ranked.partition_point(|(place, _)| *place < SYNCS_KEPT).min(SYNCS_KEPT_IN_ALL);
+        ranked[kept..].iter().for_each(|(_, publish)| drop(self.records.remove(publish)));
     }
 
-    /// All that is remembered, newest first. `detail`, or else the newest that any host read, lists its hosts.
-    pub fn report(&self, detail: Option<PublishId>) -> Vec<SyncReport> {
+    /// All that is remembered of the scope, newest first. `detail`, or else the newest that any host read, lists its hosts.
+    pub fn report(&self, detail: Option<PublishId>, scope: &Scope) -> Vec<SyncReport> {
         let publishes = self.newest_first().into_iter().map(|(_, publish)| publish);
+        let publishes = publishes.filter(|publish| scope.has(&self.records[publish].model));
         let detail = detail.or(publishes.clone().find(|publish| !self.records[publish].hosts.is_empty()));
         publishes.map(|publish| self.records[&publish].report(publish, Some(publish) == detail)).collect()
     }
@@ -141,8 +166,15 @@ impl Timeline {
     fn record(&mut self, step: &Step, publish: PublishId) -> Option<&mut Record> {
         if let Entry::Vacant(vacant) = self.records.entry(publish) {
             let (model, version) = step.catalog.name_of(publish)?.clone();
-            let time_ms = step.catalog.version_of(publish)?.info.time_ms;
-            vacant.insert(Record { model, version, time_ms, publishing: None, hosts: BTreeMap::new() });
+            let crate::VersionInfo { time_ms, footprint, .. } = *step.catalog.version_of(publish)?.info;
+            vacant.insert(Record {
+                model,
+                version,
+                time_ms,
+                footprint,
+                publishing: None,
+                hosts: BTreeMap::new(),
+            });
         }
         self.records.get_mut(&publish)
     }

@@ -1,6 +1,9 @@
 //! Hosts that wait for a newer version, and what they can pull before it commits.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshard_base::timing::ANNOUNCE_DELTAS_WITHIN;
 
@@ -33,15 +36,33 @@ pub(super) struct Watchers {
     batched: BTreeMap<PublishId, usize>,
     /// Hosts that wait for a model's layout, to prepare their buffers.
     preparing: BTreeMap<Call, String>,
+    /// Those that follow a pin, by its model, its name and the version that they have.
+    following: BTreeMap<(String, String, u64), BTreeSet<Call>>,
 }
 
 impl Watchers {
     pub fn new(term: u64) -> Self {
-        Self { term, by_model: BTreeMap::new(), batched: BTreeMap::new(), preparing: BTreeMap::new() }
+        let (by_model, batched, preparing, following) = Default::default();
+        Self { term, by_model, batched, preparing, following }
     }
 
     pub fn watch(&mut self, call: Call, model: String, after: u64, seen: Option<Cursor>) {
         self.by_model.entry(model).or_default().insert(call, Watcher { after, seen });
+    }
+
+    pub fn watch_pin(&mut self, step: &mut Step, call: Call, model: String, pin: String, from: u64) {
+        self.following.entry((model, pin, from)).or_default().insert(call);
+        self.answer_followers(step);
+    }
+
+    fn answer_followers(&mut self, step: &mut Step) {
+        let models = &step.catalog.models;
+        let is_over = |(model, pin, from): &(String, String, u64), calls: &mut BTreeSet<Call>| {
+            calls.is_empty() || models.get(model).is_some_and(|it| it.pinned_other_than(pin, *from).is_some())
+        };
+        for call in self.following.extract_if(.., is_over).flat_map(|(_, calls)| calls) {
+            step.reply(call, Ok(CatalogResponse::Done));
+        }
     }
 
     pub fn await_group(&mut self, call: Call, model: String) {
@@ -50,11 +71,13 @@ impl Watchers {
 
     pub fn hangup(&mut self, call: Call) {
         self.preparing.remove(&call);
+        self.following.values_mut().for_each(|calls| _ = calls.remove(&call));
         self.by_model.values_mut().for_each(|watchers| _ = watchers.remove(&call));
     }
 
     /// Answers the watchers for whom there is news.
     pub fn answer(&mut self, step: &mut Step, publishes: &Publishes) {
+        self.answer_followers(step);
         let catalog = step.catalog;
         self.preparing.retain(|call, model| {
             let group = catalog.models.get(model).and_then(|model| catalog.groups.get(&model.group?));

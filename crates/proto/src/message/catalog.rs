@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use reshard_base::{Hash, NodeId};
+use reshard_base::{Hash, NodeId, Scope};
 use reshard_plan::Declaration;
 use serde::{Deserialize, Serialize};
 
+use super::{Census, Reading, Report, Roll, Roster, RosterKey, Shortfall, Subject};
 use crate::{
-    Attempt, ClusterStatus, Condition, Discard, Durability, ExtentId, HoldId, Inventory, Manifest,
-    ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings, SyncReport, Usage,
-    VersionInfo,
+    Among, Attempt, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HolderId,
+    Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings, Standing,
+    SyncReport, Usage, VersionInfo,
     catalog::Change,
-    placement::Stores,
+    placement::{Shift, Stores},
     rejoin::{Footing, Past},
 };
 
@@ -23,8 +24,8 @@ pub enum CatalogRequest {
     /// Joins a group. Answered with `Opened` once every rank has.
     Open(Opening),
     /// Shows that a rank lives. Answered with `Attended` after a while, or with the error that ended
-    /// the group. `stores` is the epoch of the list that the rank has.
-    Attend { group: u64, rank: u32, stores: Hash },
+    /// the group. `stores` is the epoch of the list that the rank has, and `own_store` the one on its host.
+    Attend { group: u64, rank: u32, stores: Hash, own_store: Option<NodeId> },
     /// Ends a group. `reason` completes "rank N ...".
     Leave { group: u64, rank: u32, reason: String },
     /// Gives a rank's training step, before the first publish of a group that has reopened. Answered with
@@ -37,13 +38,22 @@ pub enum CatalogRequest {
     /// Resolves a version and holds it, in one step. Answered with `Resolved`. Asking again with the
     /// same hold gives the same version, with its current manifest.
     Resolve { model: String, selector: Selector, hold: HoldId, by_node: bool },
-    /// Extends holds. Answered with `Lapsed`: those of them that the catalog doesn't have.
-    Renew(Vec<HoldId>),
+    /// Extends all the holds that a holder has. Answered with `Renewed`. `lifeline` is the one that it keeps open.
+    Renew { holder: HolderId, holds: Vec<HoldId>, lifeline: Option<u64> },
+    /// Makes this connection a lifeline with this random name. It carries nothing more, and its holder never closes
+    /// it, so its end shows that the holder has died. Answered with `Done`.
+    Lifeline(u64),
+    /// Ends a model's holds that haven't been renewed for a whole lease. Answered with `Numbers`: their versions.
+    ReleaseSilent { model: String },
+    /// Answered with `Done`. It only shows who leads.
+    Ping,
     /// Ends a hold.
     Release(HoldId),
     /// Waits for a version newer than `after`, and is then answered with `Done`. If `seen` is given, it may
     /// be answered sooner, with `Announced`: extents of the open publish past that cursor.
     Watch { model: String, after: u64, seen: Option<Cursor> },
+    /// Waits until a pin names another version than `from`, and is then answered with `Done`.
+    WatchPin { model: String, pin: String, from: u64 },
     /// Waits until the model has an open writer group. Answered with `Upcoming`: its layout.
     Upcoming { model: String },
     /// Answered with `Layout`.
@@ -60,10 +70,15 @@ pub enum CatalogRequest {
     IsLost(ExtentId),
     /// Answered with `Models`.
     Models,
+    /// Answered with `Names`: those of the models, without the versions that make `Models` long.
+    Names,
     /// Answered with `Status`.
     Status,
     /// Makes a change once, however often it is sent with this `request` number.
     Change { request: u64, change: Change },
+    /// Commits a version's contents under a new number, once for each `request`. Answered with `Numbers`: that one,
+    /// or with `Unconfirmed`.
+    Revert { request: u64, model: String, selector: Selector },
     /// A node's report. Answered with `Guidance`.
     Heartbeat(Heartbeat),
     /// Answered with `Timeline`: the last syncs, newest first. `detail`, or else the newest that any host has
@@ -73,6 +88,21 @@ pub enum CatalogRequest {
     ByHash(Bytes),
     /// Answered with `Answer`: the encoded answer for which this voter lately gave this hash.
     Answer(Hash),
+    /// Answered with `Done` if the subject belongs to the scope. A node asks this before it serves a limited credential.
+    Vet { scope: Scope, subject: Subject },
+    /// Tells what readers hold. Answered with `Reported`.
+    Report(Report),
+    /// Waits for a roll call after `heard` that concerns this reporter. Answered with `Roll`.
+    AwaitRoll { reporter: u64, heard: Roll },
+    /// Answered with `Census`, which is empty if the asker has that revision.
+    Census { known: (u64, u64) },
+    /// Calls the roll of a model's readers. Answered with `Fleets`: that one, with all its readers.
+    Readers { model: String },
+    /// Answered with `Fleets`: a summary for each model, from the last reports.
+    Fleets,
+    /// Answered with `Done` once enough readers have confirmed the version, or with `Shortfall` after about
+    /// `within_ms` at most.
+    WaitApplied { model: String, version: u64, among: Among, within_ms: u64 },
 }
 
 /// The leader's answer. See [`CatalogRequest`] for which goes with which.
@@ -87,8 +117,12 @@ pub enum CatalogResponse {
         stores: Option<Stores>,
         durability: Durability,
         lineage: Option<Lineage>,
+        /// The rank's extents whose chains should change stores, by index.
+        shifts: BTreeMap<u32, Shift>,
     },
     Committed {
+        /// Whether every element is as it was in the version before.
+        is_unchanged: bool,
         version: u64,
         durability: Durability,
     },
@@ -105,19 +139,36 @@ pub enum CatalogResponse {
         saved_as: Option<u64>,
     },
     Resolved(Resolved),
-    Lapsed(Vec<HoldId>),
+    /// The catalog doesn't have the `lapsed` holds. Unless this leader `has_lifeline`, the holder opens another.
+    Renewed {
+        lapsed: Vec<HoldId>,
+        has_lifeline: bool,
+    },
     Announced(Announcement),
     Upcoming(Hash),
     Layout(Bytes),
     Numbers(Vec<u64>),
     Lost(bool),
     Models(Vec<ModelSummary>),
+    Names(Vec<String>),
     Status(ClusterStatus),
     Settings(Settings),
     Guidance(Guidance),
     Timeline(Vec<SyncReport>),
     Hashed(Hash),
     Answer(Bytes),
+    /// The revert must be asked for again. The text completes "waiting for ...".
+    Unconfirmed(String),
+    /// Unless the leader `has_all` of the reporter's readers, it has ignored the report and needs a complete one.
+    Reported {
+        roll: Roll,
+        has_all: bool,
+        has_lifeline: bool,
+    },
+    Roll(Roll),
+    Census(Option<Census>),
+    Fleets(Vec<Fleet>),
+    Shortfall(Shortfall),
 }
 
 /// One rank's wish to join a group.
@@ -195,6 +246,8 @@ pub struct Closing {
     pub replica_balance: u64,
     /// The checksums of the boxes that other ranks hold too, once the leader has asked for them.
     pub replica_sums: Option<Vec<u32>>,
+    /// What the rank's extents have changed and added.
+    pub footprint: crate::Footprint,
 }
 
 /// A version and where its bytes are.
@@ -241,8 +294,10 @@ pub struct Heartbeat {
     pub store: bool,
     /// Sent when it has changed, or the leader asks.
     pub inventory: Option<Inventory>,
-    /// The cohorts that it is in, each with the epoch of the list that it has.
-    pub cohorts: BTreeMap<Hash, Option<u64>>,
+    /// How its store is doing.
+    pub standing: Box<Standing>,
+    /// What its host reads.
+    pub readings: BTreeMap<RosterKey, Reading>,
     /// How many revoked credentials it knows.
     pub revoked: usize,
     /// What it has in use.
@@ -260,19 +315,12 @@ pub struct Guidance {
     pub free: Vec<PublishId>,
     /// What it has of live versions, and no manifest needs.
     pub surplus: Discard,
+    /// The deltas that this store can't rebuild and that repair may yet bring back to it, if its inventory asks.
+    pub lacking: Option<Vec<ExtentId>>,
     /// The writer groups in its inventory that may publish again.
     pub open_groups: BTreeSet<u64>,
-    /// The cohorts whose lists have changed.
-    pub cohorts: BTreeMap<Hash, Cohort>,
+    /// The rosters that have changed, by the keys of the node's readings.
+    pub rosters: BTreeMap<RosterKey, Roster>,
     /// All revoked credentials, if the node lacks any.
     pub revoked: Option<BTreeSet<u64>>,
-}
-
-/// The hosts with one demand on one model, or one part of them if they are many.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cohort {
-    /// Changes with the list.
-    pub epoch: u64,
-    /// Their addresses, sorted.
-    pub members: Vec<String>,
 }

@@ -1,13 +1,15 @@
 //! Messages to and from a node's store and stager. Tensor bytes follow their message raw.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use reshard_base::{Checksum, Hash, NodeId, encode};
-use reshard_plan::{Demand, Gather};
+use reshard_base::{Hash, NodeId, Stamp};
+use reshard_plan::Demand;
 use serde::{Deserialize, Serialize};
 
-use super::{Basis, Bundles, Descent, Patch, PatchRelay, PatchRequest};
+use super::{Ask, Basis, Descent, Head, Notice, ReaderReport, Roll, Shapes};
 use crate::{
-    Durability, ExtentId, HoldId, Located, NodeStats, PublishId, Seal, Selector, VersionInfo,
+    Durability, ExtentId, HoldId, NodeStats, PublishId, Seal, Selector, VersionInfo,
     chain::{Ancestor, Link, State},
     salvage::{Remains, RepairOrder},
 };
@@ -27,10 +29,13 @@ pub enum DataRequest {
 
     /// Offers this store an extent. If it needs bytes that the request doesn't carry, it answers `Admitted` when it
     /// has room, and reads a [`Body`](super::Body) and its bytes. It answers `Kept` once the extent is as safe as asked.
-    /// `turn` counts the extents of the writer's host, and orders those that wait.
-    Put { store: NodeId, turn: u32, seal: Seal, durability: Durability, base: Option<Descent> },
+    /// `turn` counts the extents of the writer's host, and orders those that wait. A store whose disk is slow refuses,
+    /// unless the writer `insists` because it has tried every store.
+    Put { store: NodeId, turn: u32, insists: bool, seal: Seal, durability: Durability, base: Option<Descent> },
     /// Answered with `Done` if the node is this store and has all these extents, checked since it started.
     Confirm { store: NodeId, publish: PublishId, extents: Vec<(u32, Hash)>, durability: Durability },
+    /// Answered with `Testimony` if the node is this store. It shows whether a forced majority has lost entries.
+    Testify { store: NodeId },
     /// Has this store read its copy back, or make one. Answered with `Done`. `NotFound` means that every source
     /// answered and part of the extent is in none, and `Conflict` that a source which may have it didn't answer.
     /// Any other error is this store's own.
@@ -39,37 +44,53 @@ pub enum DataRequest {
     Lineage(State),
     /// Answered with `Done`, then the delta, from any file that has it right.
     ReadDelta(Link),
+    /// Answered with `Scraps`, then what a damaged file gives in the delta's place.
+    ReadScraps(Link),
     /// Answered with `Remains`.
     Survey { id: ExtentId, digest: Hash },
     /// Answered with `Done`, then one chunk of the extent, from any file that has it right.
     ReadChunk { seal: Seal, chunk: u32 },
     /// Answered with `Extent`, then its bytes.
     ReadExtent { id: ExtentId, digest: Hash },
-    /// Has a store cut a parcel. Answered with `Parcel`, then its bytes.
-    Cut { id: ExtentId, name: ParcelName, gather: Gather },
-    /// Has a store cut patches. Answered with `Bundles`.
-    Patches(PatchRequest),
+    /// Answered with `Hops`: how many deltas lead to each of these states from `base`, if the store has them all.
+    CountHops { base: PublishId, states: Vec<State> },
 
-    /// Asks a member of the cohort for patches. Answered with `Bundles`.
-    RelayPatches(PatchRelay),
-    /// Asks a member of the cohort for a parcel. Answered with `Parcel`, then its bytes.
-    Relay(Relay),
+    /// Asks a store, an owner or a relay for parcels. Answered with a `Parcel` and its bytes for each order, or
+    /// with `Declined`.
+    Ask(Ask),
+    /// Answered with `Done`.
+    Expect(Notice),
 
     /// Adds a reader's view to its host's demand, until the connection closes. Answered with `Done`, and then with
     /// `Buffers` whenever the node has freed one.
     Register { model: String, view: Demand },
     /// Resolves and holds a version for a local reader, until `Release` or the connection's end.
-    /// Answered with `Held`. While it waits, the node pulls ahead the patches from `basis`.
-    Hold { model: String, selector: Selector, basis: Option<Basis> },
+    /// Answered with `Held`. While it waits, the node pulls ahead for `waiter`.
+    Hold { model: String, selector: Selector, waiter: Option<Waiter> },
+    /// Renews a hold that an earlier process of this node took for a local reader, until the connection closes.
+    /// Answered with `Done`.
+    Adopt { model: String, number: u64, hold: HoldId },
+    /// A local reader has no network, so it couldn't take its holds over if the node died. Answered with `Done`.
+    Stranded,
     /// Stages the held version for a registered view. Answered with `Staged`, then the buffer's
     /// descriptor. `known` is a demand that the reader has, and needn't be sent. With a `basis` it may be
     /// answered with `Patching` and any number of `Patches` first. `Done` in the place of `Staged` then says that
     /// they are all. `damaged` is the `buffer` of a spill file that the reader has failed to read.
-    Stage { view: Hash, known: Option<Hash>, basis: Option<Basis>, damaged: Option<u64> },
+    /// `relapse` says why it has no use for patches.
+    Stage {
+        view: Hash,
+        known: Option<Hash>,
+        basis: Option<Basis>,
+        damaged: Option<u64>,
+        relapse: Option<crate::Relapse>,
+    },
     /// Answered with `Done` while the node's renewals of the hold reach the catalog.
     Ping,
     /// The reader has finished with the hold and the buffer. Answered with `Done`.
     Release,
+    /// Lists a local reader until the connection closes. It sends this again whenever it has changed or has heard of a
+    /// roll call, and every few seconds. Each is answered with `Heard`, which also comes whenever that changes.
+    Report(ReaderReport),
 }
 
 /// A node's answer. See [`DataRequest`] for which goes with which.
@@ -88,13 +109,27 @@ pub enum DataResponse {
     /// `is_delta` tells whether the store has a delta from the base that was offered.
     Kept {
         is_delta: bool,
+        /// What its file takes on the disk.
+        file_bytes: u64,
+    },
+    /// The newest catalog that has answered a store, and the writer groups of which it has extents.
+    Testimony {
+        seen: Stamp,
+        groups: BTreeSet<u64>,
     },
     Extent(Seal),
     Lineage(Vec<Ancestor>),
     Remains(Remains),
-    /// `sum` is [`ParcelName::checksum`] of the parcel.
+    /// See [`Scraps`](crate::salvage::Scraps).
+    Scraps {
+        doubtful: Vec<std::ops::Range<u32>>,
+    },
+    Hops(Vec<Option<u32>>),
+    Declined,
+    /// `order` is the place of the order that it answers.
     Parcel {
-        sum: u64,
+        order: u32,
+        head: Head,
     },
     Held {
         hold: HoldId,
@@ -112,6 +147,8 @@ pub enum DataResponse {
         spilled: Option<Vec<u64>>,
         /// Whether no extent of the version is stored as a delta.
         is_dense: bool,
+        /// Why it doesn't come as patches.
+        reason: String,
     },
     /// The buffers that the node may hand out again. A reader unmaps any other.
     Buffers(Vec<u64>),
@@ -121,51 +158,27 @@ pub enum DataResponse {
         order: Hash,
         digests: Vec<Hash>,
     },
-    /// Some of a view's patches, each with its extent, in any order.
-    Patches(Vec<(u32, Patch)>),
-    Bundles(Bundles),
+    /// Some of a view's patches follow, one for each of these extents, which come in any order. Each leads to the
+    /// digest beside it. Those of an open publish may come before `Held`, and aren't sent again after it.
+    Patches {
+        extents: Vec<(u32, Hash)>,
+        shapes: Shapes,
+        /// The checksum of their bytes. A piece that comes whole has nothing else to be verified against.
+        sum: u64,
+    },
+    /// The leader's last roll call, the sequence of the reader's last report that it has, and the node's host.
+    Heard {
+        roll: Roll,
+        listed: u64,
+        host: String,
+    },
 }
 
-/// A request for a parcel, with all that a member of the cohort needs to read through to a store.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Relay {
-    /// The model.
-    pub model: String,
-    /// The publish's layout.
-    pub layout: Hash,
-    /// The publish.
-    pub publish: PublishId,
-    /// The parcel.
-    pub name: ParcelName,
-    /// Its extent.
-    pub extent: Located,
-}
-
-/// Names a parcel by what it is cut from, never by a version number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ParcelName {
-    /// The extent's digest.
-    pub digest: Hash,
-    /// The demand's hash.
-    pub demand: Hash,
-    /// The plan's byte order.
-    pub order: Hash,
-    /// The parcel's index in the plan.
-    pub index: u32,
-}
-
-impl ParcelName {
-    /// Checksums the name with the bytes, so that right bytes in the wrong place fail too.
-    pub fn checksum(&self, bytes: &[u8]) -> u64 {
-        let mut sum = self.begin_checksum();
-        sum.update(bytes);
-        sum.finish()
-    }
-
-    /// [`Self::checksum`] for bytes that come in pieces.
-    pub fn begin_checksum(&self) -> Checksum {
-        let mut sum = Checksum::default();
-        sum.update(&encode(self));
-        sum
-    }
+/// A reader that will stage the version that it waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Waiter {
+    /// The hash of its view.
+    pub view: Hash,
+    /// The state that it can be patched from.
+    pub basis: Option<Basis>,
 }

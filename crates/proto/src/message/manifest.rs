@@ -54,6 +54,8 @@ pub struct Located {
     pub digest: Hash,
     /// Its holders' addresses.
     pub holders: [String; 2],
+    /// See [`Placed::is_delta`].
+    pub is_delta: bool,
 }
 
 impl Manifest {
@@ -65,6 +67,7 @@ impl Manifest {
             index: entry.index,
             digest: entry.digest,
             holders: entry.holders.map(address),
+            is_delta: entry.is_delta,
         })
     }
 }

@@ -4,10 +4,18 @@
 mod catalog;
 mod data;
 pub(crate) mod manifest;
+mod parcels;
 mod patches;
 mod put;
+mod readers;
+mod roster;
+mod subject;
 
 pub use catalog::*;
 pub use data::*;
+pub use parcels::*;
 pub use patches::*;
 pub use put::*;
+pub use readers::*;
+pub use roster::*;
+pub use subject::*;

@@ -2,7 +2,10 @@
 
 use reshard_base::timing::REPAIR_OVERDUE_AFTER;
 
-use crate::{ClusterStatus, GroupPhase, NodeStatus, SourceKey, StagingReport, StagingState};
+use crate::{
+    ClusterStatus, DiskTrouble, GroupPhase, NodeStatus, SourceKey, StagingReport, StagingState,
+    catalog::check_size,
+};
 
 /// A voter this many entries behind has stopped following, whereas a few are always on their way.
 const MAX_LAG_ENTRIES: u64 = 100;
@@ -34,6 +37,12 @@ impl ClusterStatus {
             let (count, seconds) = (self.repairs_overdue, REPAIR_OVERDUE_AFTER.as_secs());
             problems.push(format!("repair is overdue: {count} extents have waited for over {seconds} s"));
         }
+        problems.extend(check_size(self.catalog_bytes).err().map(|full| full.message));
+        // A rolling restart that went on now would pile one hand-over on another, until no store had room.
+        if self.copies_moving > 0 && !self.has_room_for_a_loss {
+            let count = self.copies_moving;
+            problems.push(format!("{count} copies are moving between stores that have little room"));
+        }
         let mut usable = self.nodes.iter().filter(|node| node.store && node.alive && !node.draining);
         if !usable.next().is_some_and(|first| usable.any(|other| other.host != first.host)) {
             problems.push("nothing can be published until stores are up on two hosts".into());
@@ -43,9 +52,7 @@ impl ClusterStatus {
                 store.trouble().map(|what| format!("store {} at {} is {what}", store.id, store.address)),
             );
         }
-        for store in self.nodes.iter().filter(|node| node.alive && node.scrub_overdue) {
-            problems.push(format!("the scrub of store {} at {} is overdue", store.id, store.address));
-        }
+        problems.extend(self.nodes.iter().filter(|node| node.alive).flat_map(NodeStatus::store_problems));
         for voter in &self.voters {
             let lags = !voter.voting || voter.behind.is_some_and(|behind| behind > MAX_LAG_ENTRIES);
             let node = self.nodes.iter().find(|node| node.id == voter.id);
@@ -99,11 +106,32 @@ impl NodeStatus {
         (!self.alive).then_some("down").or((!self.ready).then_some("starting or stopping"))
     }
 
+    fn disk_problem(&self) -> Option<String> {
+        let DiskTrouble { folder, hangs } = self.disk_trouble.as_ref()?;
+        let what = if *hangs { "hangs" } else { "is slow" };
+        Some(format!("the disk of {folder:?} on store {} at {} {what}", self.id, self.address))
+    }
+
+    /// What is wrong with a store that runs.
+    fn store_problems(&self) -> Vec<String> {
+        let (store, files) = (format!("store {} at {}", self.id, self.address), self.unchecked_files);
+        let problems = [
+            self.disk_problem(),
+            self.refusal.as_ref().map(|refusal| format!("{store} {refusal}")),
+            self.scrub_overdue.then(|| format!("the scrub of {store} is overdue")),
+            (files > 0).then(|| format!("{store} has yet to read {files} files back after its start")),
+        ];
+        problems.into_iter().flatten().collect()
+    }
+
     /// Its state in a word or two.
     pub fn state(&self) -> &'static str {
         match self {
             _ if !self.alive => "DOWN",
             _ if !self.ready => "not ready",
+            Self { disk_trouble: Some(DiskTrouble { hangs: true, .. }), .. } => "DISK HANGS",
+            Self { disk_trouble: Some(_), .. } => "slow disk",
+            _ if self.refusal.is_some() => "FULL",
             _ if self.draining && self.extents == 0 => "drained",
             _ if self.draining => "draining",
             _ => "up",

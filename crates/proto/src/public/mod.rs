@@ -3,10 +3,13 @@
 //! None of them is stored. Messages carry them, so a change here also needs a new protocol version.
 
 mod health;
+mod narrowing;
+mod readers;
 mod report;
 mod timeline;
 mod version;
 
+pub use readers::*;
 pub use report::*;
 pub use timeline::*;
 pub use version::*;

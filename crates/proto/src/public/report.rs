@@ -37,6 +37,12 @@ pub struct ClusterStatus {
     pub repairs_running: u64,
     /// Extents that have waited too long for repair.
     pub repairs_overdue: u64,
+    /// Copies that levelling has yet to move, or that have moved and are yet to be freed.
+    pub copies_moving: u64,
+    /// Whether the other stores could easily take over the chains of any one.
+    pub has_room_for_a_loss: bool,
+    /// About how large the catalog is.
+    pub catalog_bytes: u64,
     /// Held versions.
     pub holds: Vec<HoldStatus>,
     /// Writer groups that are opening or open.
@@ -90,18 +96,35 @@ pub struct NodeStatus {
     pub store: bool,
     /// Whether the leader has heard from it lately.
     pub alive: bool,
-    /// False while it stops, and while its voter recovers after a start.
+    /// False while it stops, and after a start until its voter has recovered and its store has reported.
     pub ready: bool,
+    /// Changes whenever its store starts.
+    pub process: u64,
+    /// How many files its store has yet to read back after its start.
+    pub unchecked_files: u64,
+    /// Set while its store has no room for a model's next version. It completes "the store ...".
+    pub refusal: Option<String>,
     /// Whether its extents are being moved away.
     pub draining: bool,
     /// Whether its scrub has fallen far behind, so that damage may go unnoticed.
     pub scrub_overdue: bool,
+    /// Present while its disk is slow or hangs.
+    pub disk_trouble: Option<DiskTrouble>,
     /// The models that its readers last took whole, and why.
     pub whole_reads: Vec<WholeRead>,
     /// The extents that versions and open publishes expect it to hold.
     pub extents: u64,
     /// What it last reported.
     pub usage: Usage,
+}
+
+/// A store's disk that doesn't answer in time. Writers go to other stores meanwhile.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskTrouble {
+    /// The store's folder on that disk.
+    pub folder: String,
+    /// Whether it doesn't answer at all, so that the store's copies don't count.
+    pub hangs: bool,
 }
 
 /// What a node has in use.
@@ -128,6 +151,8 @@ pub struct HoldStatus {
     pub holds: u64,
     /// How many of them belong to clients that read without a node, and so without the relay.
     pub without_node: u64,
+    /// How many of them haven't been renewed for a whole lease. Their holders are paused, cut off or dead.
+    pub silent: u64,
 }
 
 /// A writer group.
@@ -168,6 +193,8 @@ pub struct NodeStats {
     pub address: String,
     /// Whether it is stopping, or has a voter that doesn't count yet.
     pub unready: bool,
+    /// Changes whenever its store starts.
+    pub process: u64,
     /// Whether it leads the catalog.
     pub leader: bool,
     /// All TCP bytes received, framing included.

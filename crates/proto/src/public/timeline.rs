@@ -2,6 +2,8 @@
 //!
 //! Hosts report durations and never times, so their clocks needn't agree.
 
+use std::collections::BTreeMap;
+
 use reshard_base::checksum;
 use serde::{Deserialize, Serialize};
 
@@ -79,7 +81,33 @@ pub struct WholeRead {
     pub reason: String,
 }
 
-/// What a heartbeat tells operators. Nothing that is decided depends on it.
+/// Why a reader that has read before asks for bytes whole. Its node can't tell that by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "`reason` describes each")]
+pub enum Relapse {
+    Overwritten,
+    MovedOn,
+    NeedsMirror,
+    SpillFailed,
+    WrongPatches,
+    AllDense,
+}
+
+impl Relapse {
+    /// What users are told.
+    pub fn reason(self) -> &'static str {
+        match self {
+            Self::Overwritten => "its arrays were overwritten; mirror=True keeps a copy to patch",
+            Self::MovedOn => "it has applied another version since this one was staged",
+            Self::NeedsMirror => "it had no mirror to copy from; mirror=True keeps one from the start",
+            Self::SpillFailed => "its node's spill file failed",
+            Self::AllDense => "too much of the last versions has changed, so it has kept none to patch",
+            Self::WrongPatches => "its patches didn't add up to their stores' sums",
+        }
+    }
+}
+
+/// What a heartbeat tells operators. Nothing that is decided depends on it, except on `disk_trouble`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Condition {
     /// The release of reshard that the node runs.
@@ -88,6 +116,8 @@ pub struct Condition {
     pub unready: bool,
     /// Its store's scrub has fallen far behind.
     pub scrub_overdue: bool,
+    /// Its store's disk is slow or hangs.
+    pub disk_trouble: Option<crate::DiskTrouble>,
     /// The models that its readers last took whole.
     pub whole_reads: Vec<WholeRead>,
     /// The stagings that the leader doesn't know the end of, each with the milliseconds since readers asked.
@@ -105,6 +135,8 @@ pub struct HostReport {
     pub asked_ms: u64,
     /// How that went.
     pub staging: StagingReport,
+    /// Why a reader there took the version whole, although it had an earlier one or others were patched.
+    pub whole_reason: Option<String>,
 }
 
 /// How a version's ranks handed it in.
@@ -129,10 +161,14 @@ pub struct SyncReport {
     pub publish: PublishId,
     /// When it was committed, in Unix milliseconds.
     pub time_ms: u64,
+    /// What it has changed and added.
+    pub footprint: Option<crate::Footprint>,
     /// Absent if another leader committed it.
     pub publishing: Option<PublishReport>,
     /// How many hosts have asked for it.
     pub host_count: u64,
+    /// How many of them took it whole, by their reasons.
+    pub whole_hosts: BTreeMap<String, u64>,
     /// The wait of the median host.
     pub median_wait_ms: u64,
     /// What stores sent to all hosts.
@@ -141,6 +177,13 @@ pub struct SyncReport {
     pub relay_bytes: u64,
     /// The hosts that waited longest, longest first.
     pub slowest: Vec<HostReport>,
+}
+
+impl SyncReport {
+    /// The hosts that took the version whole, and why. It is empty if none did.
+    pub fn explain_whole_reads(&self) -> String {
+        Vec::from_iter(self.whole_hosts.iter().map(|(reason, hosts)| format!("{hosts}: {reason}"))).join("; ")
+    }
 }
 
 #[cfg(test)]
@@ -161,10 +204,10 @@ mod tests {
         };
         let size =
             |stagings| encode(&Condition { version: "0.3.0".into(), stagings, ..Default::default() }).len();
-        assert_eq!(size(vec![]), 10);
-        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging.clone())]), 39);
+        assert_eq!(size(vec![]), 11);
+        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging.clone())]), 40);
         staging.sources =
             vec![SourceShare { key: SourceKey::of("a:1"), bytes: bytes / 128, failed: 0 }; MAX_SOURCES];
-        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging)]), 1320);
+        assert_eq!(size(vec![(PublishId::default(), wait_ms, staging)]), 1321);
     }
 }

@@ -1,6 +1,6 @@
 //! How users name, describe and keep versions.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, iter::Sum, str::FromStr};
 
 use reshard_base::{Error, Hash, Result};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,15 @@ pub enum Selector {
     Pin(String),
     /// The newest that exists above this number, once there is one.
     After(u64),
+    /// The one with this pin, once the pin exists and names another version than this number.
+    Changed(String, u64),
+}
+
+impl Selector {
+    /// Whether a call with it waits until there is such a version.
+    pub fn waits(&self) -> bool {
+        matches!(self, Self::After(_) | Self::Changed(..))
+    }
 }
 
 /// What a model's versions survive.
@@ -118,4 +127,59 @@ pub struct VersionInfo {
     pub publish: PublishId,
     /// The training step that the writers gave.
     pub step: Option<i64>,
+    /// What it has changed and added. Versions from before release 0.4 have none.
+    pub footprint: Option<Footprint>,
+    /// If a revert has made it, the version that was first published with its contents.
+    pub reverted_to: Option<u64>,
+}
+
+impl VersionInfo {
+    /// See [`Footprint::changed_fraction`].
+    pub fn changed_fraction(&self) -> Option<f64> {
+        self.footprint?.changed_fraction()
+    }
+
+    /// See [`Footprint::stored_bytes`].
+    pub fn stored_bytes(&self) -> Option<u64> {
+        Some(self.footprint?.stored_bytes)
+    }
+}
+
+/// What a version, or a part of one, has changed and added. It is only shown, and nothing is decided by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Footprint {
+    /// What one copy has added to the disks, with its files' headers and parity.
+    pub stored_bytes: u64,
+    /// Its elements. One of 8 bytes counts as two.
+    pub elements: u64,
+    /// Those that its writers have compared with the version before.
+    pub compared: u64,
+    /// Those that differed. For an extent that went whole, this is estimated from a sample.
+    pub changed: u64,
+}
+
+impl Footprint {
+    /// The share of the elements that differ from the version before, if all were compared with it.
+    pub fn changed_fraction(self) -> Option<f64> {
+        (self.compared == self.elements && self.elements > 0)
+            .then(|| self.changed as f64 / self.elements as f64)
+    }
+}
+
+impl Sum for Footprint {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| Self {
+            stored_bytes: sum.stored_bytes.saturating_add(part.stored_bytes),
+            elements: sum.elements.saturating_add(part.elements),
+            compared: sum.compared.saturating_add(part.compared),
+            changed: sum.changed.saturating_add(part.changed),
+        })
+    }
+}
+
+/// A share for people to read, with two digits however small it is.
+pub fn percent(fraction: f64) -> String {
+    let percent = 100.0 * fraction;
+    let decimals = if percent > 0.0 { (1.0 - percent.log10().floor()).clamp(0.0, 9.0) as usize } else { 0 };
+    format!("{percent:.decimals$}%")
 }

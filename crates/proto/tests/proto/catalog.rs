@@ -27,6 +27,7 @@ pub fn open(run: &str, tokens: &[u64]) -> Command {
 
 pub fn commit(group: u64, sequence: u64) -> Commit {
     Commit {
+        footprint: None,
         publish: PublishId { group, sequence },
         options: PublishOptions::default(),
         time_ms: 1_700_000_000_000,

@@ -9,7 +9,7 @@ use reshard_proto::{
 use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, placed, register};
 
 const COMMITTED: Option<Result<CatalogResponse>> =
-    Some(Ok(CatalogResponse::Committed { version: 1, durability: Durability::Disk }));
+    Some(Ok(CatalogResponse::Committed { version: 1, is_unchanged: false, durability: Durability::Disk }));
 
 fn close(rank: u32, holders: [u64; 2]) -> CatalogRequest {
     closing(FIRST, rank, holders, PublishOptions::default())

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 
 use reshard_base::{Error, ErrorKind::InvalidArgument, NodeId, decode, encode};
 use reshard_proto::{
-    Durability, ExtentId, HoldId, PublishOptions, Selector,
+    Durability, ExtentId, Footprint, HoldId, PublishOptions, Selector,
     catalog::{Catalog, Change, Command, Commit},
     rejoin::Footing,
 };
@@ -84,6 +84,21 @@ fn format_2_history() -> Vec<Command> {
     history
 }
 
+/// [`format_2_history`], and then what format 3 added.
+fn format_3_history() -> Vec<Command> {
+    let footprint = Some(Footprint { stored_bytes: 1 << 40, elements: 400, compared: 400, changed: 8 });
+    let revert = Command::Revert { request: 900, model: MODEL.into(), version: 44, time_ms: 9 };
+    let refuse = Command::Refuse { request: 901, reason: Error::not_found("a reason") };
+    [format_2_history(), vec![Command::Commit(Commit { footprint, ..commit(4, 1) }), revert, refuse]].concat()
+}
+
+fn stored_commands(format: &str) -> (Vec<Vec<u8>>, Vec<Command>) {
+    let stored = fs::read(fixture(format).join("commands.bin")).unwrap();
+    let stored: Vec<Vec<u8>> = decode(&stored, "it").unwrap();
+    let commands = stored.iter().map(|bytes| Command::from_stored(bytes).unwrap()).collect();
+    (stored, commands)
+}
+
 fn replay(commands: Vec<Command>) -> Catalog {
     let mut catalog = Catalog::default();
     commands.into_iter().for_each(|command| drop(catalog.apply(command)));
@@ -118,18 +133,26 @@ fn stored_entries_keep_their_meaning() {
 }
 
 #[test]
-fn entries_of_format_2_keep_their_meaning_and_their_bytes() {
-    let stored: Vec<Vec<u8>> = decode(&fs::read(fixture("format-2/commands.bin")).unwrap(), "it").unwrap();
-    let commands: Vec<_> = stored.iter().map(|bytes| Command::from_stored(bytes).unwrap()).collect();
-    assert_eq!(commands, format_2_history());
-    assert_eq!(commands.iter().map(Command::to_stored).collect::<Vec<_>>(), stored);
+fn entries_of_format_2_keep_their_meaning() {
+    assert_eq!(stored_commands("format-2").1, format_2_history());
 }
 
 #[test]
-fn a_snapshot_of_format_2_keeps_its_meaning_and_its_bytes() {
+fn entries_and_snapshots_of_format_3_keep_their_meaning_and_their_bytes() {
+    let (stored, commands) = stored_commands("format-3");
+    assert_eq!(commands, format_3_history());
+    assert_eq!(commands.iter().map(Command::to_stored).collect::<Vec<_>>(), stored);
+    let stored = fs::read(fixture("format-3/catalog.bin")).unwrap();
+    let catalog = Catalog::from_stored(&stored).unwrap();
+    assert_eq!((catalog.to_stored(), &catalog.models), (stored, &replay(commands).models));
+    assert_eq!(catalog.models[MODEL].versions[&44].info.changed_fraction(), Some(0.02));
+}
+
+#[test]
+fn a_snapshot_of_format_2_keeps_its_meaning() {
     let stored = fs::read(fixture("format-2/catalog.bin")).unwrap();
     let (catalog, replayed) = (Catalog::from_stored(&stored).unwrap(), replay(format_2_history()));
-    assert_eq!(catalog.to_stored(), stored);
+    assert_eq!(catalog.to_stored(), replayed.to_stored());
     assert_eq!((&catalog.models, &catalog.holds), (&replayed.models, &replayed.holds));
     assert_eq!(catalog.models[MODEL].versions[&43].info.step, Some(-400));
     assert_eq!(catalog.groups[&4].sealed.footing, Footing::Apart);
@@ -139,7 +162,7 @@ fn a_snapshot_of_format_2_keeps_its_meaning_and_its_bytes() {
 fn a_later_format_is_refused() {
     let mut stored = Catalog::default().to_stored();
     stored[2] += 1;
-    assert_refused(Catalog::from_stored(&stored), InvalidArgument, "has format 3");
+    assert_refused(Catalog::from_stored(&stored), InvalidArgument, "has format 4");
 }
 
 #[test]
@@ -160,9 +183,9 @@ fn a_stored_snapshot_opens_and_carries_on() {
 #[test]
 #[ignore = "writes the fixtures of a new format"]
 fn write_fixtures() {
-    let commands: Vec<_> = format_2_history().iter().map(Command::to_stored).collect();
-    let catalog = replay(format_2_history()).to_stored();
-    fs::create_dir(fixture("format-2")).expect("a format's fixtures are never rewritten");
-    fs::write(fixture("format-2/commands.bin"), encode(&commands)).unwrap();
-    fs::write(fixture("format-2/catalog.bin"), catalog).unwrap();
+    let commands: Vec<_> = format_3_history().iter().map(Command::to_stored).collect();
+    let catalog = replay(format_3_history()).to_stored();
+    fs::create_dir(fixture("format-3")).expect("a format's fixtures are never rewritten");
+    fs::write(fixture("format-3/commands.bin"), encode(&commands)).unwrap();
+    fs::write(fixture("format-3/catalog.bin"), catalog).unwrap();
 }

@@ -1,12 +1,19 @@
 //! Exact tests of the catalog and the leader: set a state, deliver events, compare all that comes out.
 
+mod ageing;
 mod announcements;
 mod catalog;
 mod chains;
 mod commits;
+mod fleets;
 mod formats;
 mod groups;
+mod holds;
+mod levelling;
 mod reopening;
+mod restarts;
+mod reverts;
 mod rig;
+mod scopes;
 mod surplus;
 mod upkeep;

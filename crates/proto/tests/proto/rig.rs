@@ -2,10 +2,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, timing::LEADER_TICK};
+use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, Scope, timing::LEADER_TICK};
 use reshard_plan::{DType, Declaration, Shard};
 use reshard_proto::{
-    Durability, Inventory, Peer, Placed, PublishId, PublishOptions, Time,
+    ClusterStatus, Durability, Inventory, Peer, Placed, PublishId, PublishOptions, Standing, Time,
     catalog::{Catalog, Command},
     leader::{Action, Call, Clock, Event, Leader, Ticket},
     message::{CatalogRequest, CatalogResponse, Closing, Heartbeat, Opening, Receipt},
@@ -61,11 +61,18 @@ pub fn heartbeat(store: u64, host: u64, inventory: Option<Inventory>) -> Catalog
         host: format!("host{host}"),
         store: true,
         inventory,
-        cohorts: Default::default(),
+        standing: Default::default(),
+        readings: Default::default(),
         revoked: 0,
         usage: Default::default(),
         condition: Default::default(),
     })
+}
+
+/// The heartbeat of a store on its own host.
+pub fn heartbeat_with(store: u64, inventory: Option<Inventory>, standing: Standing) -> CatalogRequest {
+    let CatalogRequest::Heartbeat(beat) = heartbeat(store, store, inventory) else { unreachable!() };
+    CatalogRequest::Heartbeat(Heartbeat { standing: standing.into(), ..beat })
 }
 
 #[track_caller]
@@ -78,10 +85,12 @@ pub struct Rig {
     pub catalog: Catalog,
     /// While set, proposals and barriers wait.
     pub stalled: bool,
+    /// That of the credential which sends the requests.
+    pub scope: Scope,
     pub proposals: VecDeque<(Option<Ticket>, Command)>,
     /// The confirmations and repairs that stores haven't answered, each with its store.
     pub asked: Vec<(u64, Ticket)>,
-    leader: Leader,
+    pub leader: Leader,
     now: Time,
     calls: u64,
     barriers: Vec<Ticket>,
@@ -92,7 +101,7 @@ impl Rig {
     pub fn new() -> Self {
         let (stalled, proposals, asked, now, calls, barriers, replies) = Default::default();
         let (catalog, leader) = (with_stores(), Leader::new(1, now));
-        Self { catalog, stalled, proposals, asked, leader, now, calls, barriers, replies }
+        Self { catalog, stalled, scope: Scope::ALL, proposals, asked, leader, now, calls, barriers, replies }
     }
 
     /// With group 1 open, of run "a", and ranks whose tokens are their numbers.
@@ -149,7 +158,7 @@ impl Rig {
     pub fn send(&mut self, request: CatalogRequest) -> Call {
         self.calls += 1;
         let call = Call(self.calls);
-        self.handle(Event::Request(call, request));
+        self.handle(Event::Request(call, request, self.scope.clone()));
         call
     }
 
@@ -164,6 +173,13 @@ impl Rig {
     pub fn ask(&mut self, request: CatalogRequest) -> Result<CatalogResponse> {
         let call = self.send(request);
         self.reply(call).expect("it is answered at once")
+    }
+
+    pub fn status(&mut self) -> ClusterStatus {
+        let Ok(CatalogResponse::Status(status)) = self.ask(CatalogRequest::Status) else {
+            panic!("no status")
+        };
+        status
     }
 
     pub fn asked_stores(&self) -> Vec<u64> {

@@ -99,6 +99,21 @@ fn a_copy_that_repair_is_moving_back_is_not_freed() {
 }
 
 #[test]
+fn a_check_from_before_a_copy_moved_away_and_back_frees_nothing() {
+    let mut rig = with_surplus();
+    rig.confirm_all();
+    for (from, to) in [(1, 3), (3, 1)] {
+        let change = Change::Drain { node: NodeId(to), draining: false };
+        rig.send(CatalogRequest::Change { request: 10 + to, change });
+        rig.send(drain(from));
+        rig.pass(1, &everyone_has_it());
+        rig.answer(to, Ok(()));
+    }
+    assert_eq!(orders(&mut rig, 10, &everyone_has_it()), []);
+    assert_eq!(rig.asked_stores(), [1, 2]);
+}
+
+#[test]
 fn nameless_files_stay_until_their_store_lacks_nothing() {
     let mut rig = Rig::with_version();
     assert_eq!(orders(&mut rig, 10, &[nameless(1, false), report(2, true), report(3, false)]), []);

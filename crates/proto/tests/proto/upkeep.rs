@@ -1,13 +1,13 @@
-//! What the leader does as time passes: leases, freeing and repair.
+//! What the leader does as time passes: freeing and repair.
 
 use reshard_base::{Error, NodeId};
 use reshard_proto::{
-    ExtentId, HoldId, Inventory, Selector,
+    ExtentId, Inventory,
     catalog::Change,
     message::{CatalogRequest, CatalogResponse, Guidance},
 };
 
-use crate::rig::{FIRST, MODEL, Rig, heartbeat, placed};
+use crate::rig::{FIRST, Rig, heartbeat, placed};
 
 /// The heartbeat of a store that has the first publish's extent, or nothing.
 pub fn report(store: u64, has_it: bool) -> CatalogRequest {
@@ -22,25 +22,7 @@ pub fn guidance(rig: &mut Rig, heartbeat: CatalogRequest) -> Guidance {
 
 #[track_caller]
 fn assert_holders(rig: &Rig, holders: [u64; 2]) {
-    assert_eq!(rig.catalog.version_of(FIRST).unwrap().extents, [placed(holders)]);
-}
-
-#[test]
-fn a_lease_runs_from_its_last_renewal_or_a_new_leader() {
-    let (mut rig, hold) = (Rig::with_version(), HoldId(1));
-    rig.send(CatalogRequest::Resolve {
-        model: MODEL.into(),
-        selector: Selector::Latest,
-        hold,
-        by_node: true,
-    });
-    rig.pass(100, &[CatalogRequest::Renew(vec![hold])]);
-    rig.pass(28, &[]);
-    rig.change_leader();
-    rig.pass(30, &[]);
-    assert_eq!(rig.catalog.holds.len(), 1);
-    rig.pass(1, &[]);
-    assert_eq!(rig.catalog.holds.len(), 0);
+    assert_eq!(*rig.catalog.version_of(FIRST).unwrap().extents, [placed(holders)]);
 }
 
 #[test]

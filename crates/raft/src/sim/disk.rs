@@ -25,12 +25,7 @@ pub struct Platter {
 impl Platter {
     pub fn apply(&self, changes: impl IntoIterator<Item = Change>) {
         let mut records = self.records.lock();
-        for change in changes {
-            match change {
-                Change::Put(key, bytes) => drop(records.insert(key, bytes)),
-                Change::Remove(keys) => records.retain(|key, _| !keys.contains(key)),
-            }
-        }
+        changes.into_iter().for_each(|change| change.apply(&mut records));
     }
 }
 

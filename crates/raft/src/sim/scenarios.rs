@@ -380,6 +380,26 @@ fn slow_disks_and_slow_links_still_elect_and_commit() {
 }
 
 #[test]
+fn one_disk_that_is_slow_or_hangs_delays_at_most_one_write() {
+    for (sync_ms, place) in [(1200, 0), (3_600_000, 0), (1200, 1), (3_600_000, 1)] {
+        each_seed(async |cluster, hosts: [usize; 3]| {
+            cluster.platter(hosts[place]).sync_ms.store(sync_ms, Relaxed);
+            // There are enough writes for the log to be compacted.
+            for round in 0..100 {
+                let write = async { while !cluster.write(cluster.leader().await).await {} };
+                let limit = ms(if round == 0 { 3000 } else { 200 });
+                assert!(
+                    timeout(limit, write).await.is_ok(),
+                    "write {round}, with {sync_ms} ms on voter {place}"
+                );
+                assert!(timeout(ms(200), cluster.read(cluster.leader().await)).await.unwrap());
+                sleep(ms(100)).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn a_failed_sync_is_reported_and_never_acknowledged() {
     each_seed(async |cluster, [leader, b, c]| {
         [b, c].iter().for_each(|&host| cluster.platter(host).failing.store(true, Relaxed));

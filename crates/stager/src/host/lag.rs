@@ -1,6 +1,6 @@
 //! How far behind the newest version a host reads.
 //!
-//! Only hosts that are equally far behind form a cohort. A host that is busy with an old version would be a
+//! Only hosts that are equally far behind are in one roster. A host that is busy with an old version would be a
 //! slow owner of the new one's parcels, and would find no owner for its own.
 
 #[derive(Default)]

@@ -1,26 +1,35 @@
-//! The stager: it pulls its host's demand once into shared memory, for all the host's readers, and relays
-//! it to the cohort. It keeps nothing durable.
+//! The stager: it pulls its host's demand once into shared memory, for all the host's readers, and serves
+//! other hosts. It keeps nothing durable.
 
 mod lag;
 mod readers;
-mod relay;
+mod reading;
+mod serve;
 mod steps;
 mod views;
 mod waits;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
-use crate::{SpillFolder, Stagings};
 use parking_lot::Mutex;
-use reshard_base::{Hash, Result, encode};
+use reshard_base::Result;
 use reshard_memory::{Budget, Pool};
-use reshard_proto::{WholeRead, limits::check_name, message::Cohort};
+use reshard_proto::{
+    WholeRead,
+    limits::check_name,
+    message::{Reading, Roster, RosterKey},
+};
 use reshard_session::Session;
-use reshard_session::outlet::Outlet;
-use tokio::sync::{Notify, watch};
+use reshard_source::{Outlet, Workshop};
+use tokio::sync::Notify;
+
+use crate::{SpillFolder, Stagings, depot::Depot, peers::Peers};
 
 /// One model on this host. It lives, with its buffers, while a reader is open or a version is held.
 struct Model {
@@ -28,19 +37,28 @@ struct Model {
     views: Mutex<views::Views>,
     steps: steps::Steps,
     lag: Mutex<lag::Lag>,
+    profile: Mutex<reading::OwnProfile>,
     /// The last version that a reader took whole and why, unless a later one has been patched.
     whole_read: Mutex<Option<(u64, &'static str)>>,
 }
 
 impl Model {
-    /// Logs the first reader that takes a version whole, and keeps the reason for `reshard status`.
-    fn note_whole(&self, version: u64, reason: &'static str) {
-        if self.whole_read.lock().replace((version, reason)) != Some((version, reason)) {
+    /// Names the roster that this host is in.
+    fn roster_key(&self) -> RosterKey {
+        RosterKey { model: self.stages.model.clone(), lag: self.lag.lock().versions() }
+    }
+
+    /// Logs the first reader that takes a version whole, and keeps the reason for `reshard status`. It tells whether this
+    /// reader is that one.
+    fn note_whole(&self, version: u64, reason: &'static str) -> bool {
+        let is_first = self.whole_read.lock().replace((version, reason)) != Some((version, reason));
+        if is_first {
             tracing::info!(
                 "a reader takes version {version} of model {:?} whole: {reason}",
                 self.stages.model
             );
         }
+        is_first
     }
 
     fn note_patched(&self, version: u64) {
@@ -55,9 +73,11 @@ pub struct Stager {
     spill: Option<Arc<SpillFolder>>,
     relay_as: Option<String>,
     models: Mutex<BTreeMap<String, Weak<Model>>>,
-    /// Tells the heartbeat that this host's cohorts may have changed.
-    pub views_changed: Notify,
-    /// Where it sends parcels to the cohort.
+    /// Tells the heartbeat that this host's readings may have changed.
+    pub views_changed: Arc<Notify>,
+    workshop: Arc<Workshop>,
+    whole_read_count: AtomicU64,
+    /// Where it sends parcels to other hosts.
     pub outlet: Outlet,
     /// How long its readers wait.
     pub waits: waits::Waits,
@@ -72,13 +92,15 @@ impl Stager {
         relay_as: Option<String>,
     ) -> Self {
         Self {
+            workshop: Workshop::new(&session.environment),
             session,
             budget,
             spill: spill.map(Arc::new),
             relay_as,
             models: Mutex::default(),
-            views_changed: Notify::new(),
-            outlet: Outlet::of_relay(),
+            views_changed: Arc::default(),
+            whole_read_count: AtomicU64::new(0),
+            outlet: Outlet::of_stager(),
             waits: waits::Waits::new(),
         }
     }
@@ -86,6 +108,11 @@ impl Stager {
     /// The open readers, and the bytes of staging buffers.
     pub fn usage(&self) -> (u64, u64) {
         (self.models().iter().map(|(_, model)| model.views.lock().readers()).sum(), self.budget.used())
+    }
+
+    /// How many versions a reader has taken whole although it had an earlier one.
+    pub fn whole_read_count(&self) -> u64 {
+        self.whole_read_count.load(Relaxed)
     }
 
     /// The models that this host's readers last took whole.
@@ -97,16 +124,30 @@ impl Stager {
         self.models().into_iter().filter_map(describe).collect()
     }
 
-    /// The cohorts that this host is in, each with a way to update its list.
-    pub fn cohorts(&self) -> Vec<(Hash, watch::Sender<Cohort>)> {
-        let models = self.models().into_iter().filter(|_| self.relay_as.is_some());
-        let cohorts = models.flat_map(|(name, model)| {
-            let current = model.views.lock().demand().map(|demand| demand.hash());
-            let lag = model.lag.lock().versions();
-            let keyed = move |(demand, cohort)| (Hash::of(&encode(&(&name, demand, lag))), cohort);
-            model.stages.cohorts(current).into_iter().map(keyed)
-        });
-        cohorts.collect()
+    /// What this host reads, by the keys of its rosters.
+    pub fn readings(&self) -> BTreeMap<RosterKey, Reading> {
+        let describe =
+            |(_, model): (_, Arc<Model>)| Some((model.roster_key(), model.reading(&self.views_changed)?));
+        self.models().into_iter().filter_map(describe).collect()
+    }
+
+    /// Takes the rosters that the leader has sent, and frees what other hosts no longer ask for.
+    pub fn follow(&self, mut rosters: BTreeMap<RosterKey, Roster>) {
+        self.workshop.trim();
+        let mut couriers = Vec::new();
+        for (_, model) in self.models() {
+            let Some(peers) = &model.stages.peers else { continue };
+            peers.depot.trim();
+            if let Some(roster) = rosters.remove(&model.roster_key()) {
+                peers.roster.send_replace(Arc::new(roster));
+            }
+            let roster = peers.roster.borrow();
+            if roster.members.len() > couriers.len() {
+                let fit = roster.members.iter().filter(|member| !member.is_slow);
+                couriers = fit.map(|member| member.address.clone()).collect();
+            }
+        }
+        self.session.set_couriers(couriers);
     }
 
     fn models(&self) -> Vec<(String, Arc<Model>)> {
@@ -120,13 +161,18 @@ impl Stager {
         let mut models = self.models.lock();
         Ok(models.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
             let pool = Pool::new(self.budget.clone(), true);
-            let stages = Stagings::new(self.session.clone(), name, pool, self.relay_as.clone())
-                .spilling_to(self.spill.clone());
+            let peers = self.relay_as.clone().map(|me| {
+                let depot = Depot::new(self.session.clone(), self.workshop.clone(), self.budget.clone());
+                Peers::new(self.session.environment.clone(), me, depot)
+            });
+            let stages = Stagings::new(self.session.clone(), name, pool);
+            let stages = stages.of_node(self.spill.clone(), peers, self.views_changed.clone());
             let model = Arc::new(Model {
                 stages,
                 views: Mutex::default(),
                 steps: Default::default(),
                 lag: Mutex::default(),
+                profile: Mutex::default(),
                 whole_read: Mutex::default(),
             });
             models.insert(name.to_owned(), Arc::downgrade(&model));

@@ -1,21 +1,27 @@
 //! The conversations with this host's readers. Each lasts as long as its connection, so the kernel tells
 //! the node when a reader dies, and a paused reader keeps what it has.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
-use reshard_base::{Error, ErrorKind, Hash, Result};
+use reshard_base::{Error, ErrorKind, Hash, Result, timing::PEER_PATIENCE};
 use reshard_memory::Budget;
 use reshard_net::Connection;
 use reshard_plan::{Demand, Layout};
 use reshard_proto::{
-    PublishId, Selector,
-    message::{Basis, DataRequest, DataResponse},
+    PublishId, Relapse, Selector,
+    message::{Basis, DataRequest, DataResponse, Waiter},
 };
 use reshard_session::serve::{Failure, Served, reply, working};
 use tokio::time::Instant;
 
 use super::{Model, Stager, steps::Step};
-use crate::{Audience, Loan, Need, Staging, patches::send_patches};
+use crate::{
+    Loan, Need, Staging,
+    patches::{Handover, Target, send_patches},
+};
 
 /// How many times staging waits for more readers to open.
 const MAX_SETTLES: usize = 20;
@@ -57,6 +63,29 @@ async fn tell_of_freed_buffers(connection: &mut Connection, model: &Model, budge
     }
 }
 
+/// Describes a whole staging to a reader that has the `known` demand, and sends its descriptor.
+async fn lend(
+    connection: &mut Connection,
+    model: &Model,
+    step: &Step,
+    staging: &Loan,
+    (known, reason): (Option<Hash>, &str),
+) -> Served {
+    let extents = &step.lease.resolved.manifest.extents;
+    let staged = DataResponse::Staged {
+        demand: Some(staging.demand()).filter(|demand| Some(demand.hash()) != known).cloned(),
+        order: staging.plan().order(),
+        buffer: staging.slots.space.id(),
+        live: model.stages.buffer_ids(),
+        digests: extents.iter().map(|entry| entry.digest).collect(),
+        spilled: staging.spilled_sums(),
+        is_dense: !extents.iter().any(|entry| entry.is_delta),
+        reason: reason.to_owned(),
+    };
+    reply(connection, staged, &[]).await?;
+    connection.send_fd(staging.slots.space.fd()).await.map_err(Failure::Broken)
+}
+
 fn unknown_view() -> Error {
     Error::unavailable("unknown view")
 }
@@ -94,13 +123,15 @@ impl Stager {
         connection: &mut Connection,
         model: &str,
         selector: Selector,
-        basis: Option<Basis>,
+        waiter: Option<Waiter>,
     ) -> Served {
         let model = self.model(model)?;
-        model.views.lock().note_basis(basis);
-        let step = working(connection, model.step(selector)).await?;
+        // A reader that is paused while it waits keeps its place, although it takes none of the patches that come.
+        connection.set_patience(Duration::MAX);
+        let (step, mut handover) = model.step_for(connection, selector, waiter).await?;
         let held = DataResponse::Held { hold: step.lease.id(), version: step.lease.resolved.version.clone() };
         reply(connection, held, &[]).await?;
+        connection.set_patience(PEER_PATIENCE);
         let mut lent = Lent(None);
         while let Some(request) = connection.next_request().await.map_err(Failure::Broken)? {
             match request {
@@ -116,30 +147,18 @@ impl Stager {
                     drop(step);
                     return reply(connection, DataResponse::Done, &[]).await;
                 }
-                DataRequest::Stage { view, known, basis, damaged } if lent.0.is_none() => {
+                DataRequest::Stage { view, known, basis, damaged, relapse } if lent.0.is_none() => {
                     if let Some(file) = damaged {
                         model.stages.condemn(file);
                     }
-                    let Some(staging) = self.stage(connection, &model, &step, view, basis).await? else {
+                    let waiter = Waiter { view, basis };
+                    let Some((staging, reason)) =
+                        self.stage(connection, &model, &step, waiter, relapse, handover.take()).await?
+                    else {
                         reply(connection, DataResponse::Done, &[]).await?;
                         continue;
                     };
-                    let staging = lent.0.insert(staging);
-                    let digests =
-                        step.lease.resolved.manifest.extents.iter().map(|entry| entry.digest).collect();
-                    let demand =
-                        Some(staging.demand()).filter(|demand| Some(demand.hash()) != known).cloned();
-                    let buffer = staging.slots.space.id();
-                    let (live, spilled) = (model.stages.buffer_ids(), staging.spilled_sums());
-                    let order = staging.plan().order();
-                    let is_dense = !step.lease.resolved.manifest.extents.iter().any(|entry| entry.is_delta);
-                    reply(
-                        connection,
-                        DataResponse::Staged { demand, order, buffer, live, digests, spilled, is_dense },
-                        &[],
-                    )
-                    .await?;
-                    connection.send_fd(staging.slots.space.fd()).await.map_err(Failure::Broken)?;
+                    lend(connection, &model, &step, lent.0.insert(staging), (known, reason)).await?;
                 }
                 _ => {
                     return Err(Failure::Broken(Error::invalid(
@@ -151,82 +170,91 @@ impl Stager {
         Ok(())
     }
 
-    /// Sends the view's patches, or else gives a staging that has the view whole.
+    /// Sends the view's patches, or else gives a staging that has the view whole, and the reason for that.
     async fn stage(
         &self,
         connection: &mut Connection,
         model: &Model,
         step: &Step,
-        view: Hash,
-        basis: Option<Basis>,
-    ) -> Result<Option<Loan>, Failure> {
+        waiter: Waiter,
+        relapse: Option<Relapse>,
+        handover: Option<Handover>,
+    ) -> Result<Option<(Loan, &'static str)>, Failure> {
         let resolved = &step.lease.resolved;
-        if model.lag.lock().note(resolved.version.number, resolved.newest) {
+        let (number, lag) =
+            (resolved.version.number, resolved.newest.saturating_sub(resolved.version.number));
+        if model.lag.lock().note(number, resolved.newest) {
             self.views_changed.notify_one();
         }
+        model.views.lock().note_asking(waiter, lag);
         let settled = async {
-            let layout = self.session.layout(resolved.version.layout, None).await?;
+            let layout = model.stages.layout(resolved.version.layout).await?;
             for _ in 0..MAX_SETTLES {
                 let Some(wait) = model.views.lock().unsettled_for() else { break };
                 tokio::time::sleep(wait).await;
             }
             Ok(layout)
         };
-        let layout = working(connection, settled).await?;
-        let Err(reason) = self.patch(connection, model, step, view, basis, &layout).await? else {
-            model.note_patched(resolved.version.number);
-            return Ok(None);
+        let read = Read { model, step, waiter, lag, layout: working(connection, settled).await? };
+        let target = Target {
+            publish: resolved.version.publish,
+            layout: &read.layout,
+            manifests: &[&resolved.manifest],
         };
-        let has_deltas = resolved.manifest.extents.iter().any(|entry| entry.is_delta);
-        if basis.is_some() || has_deltas {
-            model.note_whole(resolved.version.number, reason);
-        }
-        // A reader that has just started mustn't make the host pull what its neighbours get as patches.
-        let others_patch =
-            basis.is_none() && has_deltas || model.stages.is_patching(resolved.version.publish);
-        working(connection, self.stage_whole(model, step, view, &layout, others_patch)).await.map(Some)
+        let staging = match self.patch(connection, &read, target, handover).await? {
+            Ok(()) => {
+                model.note_patched(number);
+                None
+            }
+            Err(reason) => {
+                let (is_dense, reason) = (target.is_dense(reason), relapse.map_or(reason, Relapse::reason));
+                let has_read_before = waiter.basis.is_some() || relapse.is_some();
+                if (has_read_before || target.has_deltas()) && model.note_whole(number, reason) {
+                    self.whole_read_count.fetch_add(has_read_before.into(), Relaxed);
+                }
+                Some((working(connection, self.stage_whole(&read, is_dense)).await?, reason))
+            }
+        };
+        let mut views = model.views.lock();
+        views.note_staged(
+            waiter,
+            Basis { publish: resolved.version.publish, layout: resolved.version.layout },
+            lag,
+        );
+        model.stages.give_notice(&read.layout, &resolved.manifest, views.all().cloned().collect());
+        Ok(staging)
     }
 
     /// Sends the view's patches, or says why it must be staged whole.
     async fn patch(
         &self,
         connection: &mut Connection,
-        model: &Model,
-        step: &Step,
-        view: Hash,
-        basis: Option<Basis>,
-        layout: &Arc<Layout>,
+        read: &Read<'_>,
+        target: Target<'_>,
+        handover: Option<Handover>,
     ) -> Result<Result<(), &'static str>, Failure> {
+        let Read { model, step, waiter, lag, .. } = read;
         let (resolved, publish) = (&step.lease.resolved, step.lease.resolved.version.publish);
-        let audience = {
-            let mut views = model.views.lock();
-            let audience = views.get(view).and(views.audience()).ok_or_else(unknown_view)?;
-            views.note_staging(view, basis.is_some());
-            Audience { basis, ..audience }
+        let views = {
+            let views = model.views.lock();
+            views.get(waiter.view).map(|_| views.patched_with(*waiter, *lag)).ok_or_else(unknown_view)?
         };
-        let patching = model.stages.patching_for(Some(view), &audience, publish, layout, &resolved.manifest);
+        let patching = model.stages.patching_for(waiter.view, waiter.basis, views, target);
         let patching = match working(connection, async { Ok(patching.await) }).await? {
             Ok(patching) => patching,
             Err(reason) => return Ok(Err(reason)),
         };
         let fill = patching.fill(step.lease.id(), resolved);
         let fill = self.waits.time(publish, patching.view_bytes(), patching.tally(), fill);
-        send_patches(connection, &patching, view, &resolved.manifest, fill).await
+        send_patches(connection, (&patching, waiter.view), handover, &resolved.manifest, fill).await
     }
 
-    async fn stage_whole(
-        &self,
-        model: &Model,
-        step: &Step,
-        view: Hash,
-        layout: &Layout,
-        others_patch: bool,
-    ) -> Result<Loan> {
-        let resolved = &step.lease.resolved;
+    async fn stage_whole(&self, read: &Read<'_>, is_dense: bool) -> Result<Loan> {
+        let resolved = &read.step.lease.resolved;
         let began = Instant::now();
         let staging = loop {
             let need = if began.elapsed() < WAIT_FOR_ROOM { Need::Reader } else { Need::ImpatientReader };
-            match model.staging_for(view, resolved.version.publish, layout, others_patch, need) {
+            match read.staging(resolved.version.publish, is_dense, need) {
                 Err(error) if error.kind == ErrorKind::Full && need == Need::Reader => {
                     self.models().iter().for_each(|(_, any)| any.stages.give_way(resolved.version.publish));
                     tokio::time::sleep(ROOM_POLL).await;
@@ -234,42 +262,43 @@ impl Stager {
                 staging => break staging?,
             }
         };
-        let fill = staging.fill(step.lease.id(), resolved);
+        let fill = staging.fill(read.step.lease.id(), resolved);
         self.waits.time(staging.publish(), staging.plan().bytes(), staging.tally(), fill).await?;
         Ok(staging)
     }
 }
 
-impl Model {
-    /// A staging that covers the view, begun if need be. If `others_patch`, it leaves out the views that can be patched.
-    fn staging_for(
-        &self,
-        view: Hash,
-        publish: PublishId,
-        layout: &Layout,
-        others_patch: bool,
-        need: Need,
-    ) -> Result<Loan> {
+/// One reader's wish for a held version.
+struct Read<'a> {
+    model: &'a Model,
+    step: &'a Step,
+    waiter: Waiter,
+    /// How far the version is behind the newest.
+    lag: u64,
+    layout: Arc<Layout>,
+}
+
+impl Read<'_> {
+    /// A staging that covers the view, begun if need be for all the readers that will take the version whole.
+    fn staging(&self, publish: PublishId, is_dense: bool, need: Need) -> Result<Loan> {
+        let Self { model: Model { stages, views, .. }, waiter, lag, layout, .. } = self;
         // Locked throughout, so that readers that come together agree on what is staged already.
-        let mut views = self.views.lock();
-        let (view, whole) = views.get(view).zip(views.demand()).ok_or_else(unknown_view)?;
+        let mut views = views.lock();
+        let (view, whole) = views.get(waiter.view).zip(views.demand()).ok_or_else(unknown_view)?;
         let of_version =
             |staging: &Staging| (staging.publish(), staging.layout()) == (publish, layout.hash());
         let serves = |staging: &Staging, view: &Demand| {
             of_version(staging) && (staging.demand().hash() == whole.hash() || staging.demand().covers(view))
         };
-        let covering = |view: &Demand| self.stages.find(|staging| serves(staging, view));
+        let covering = |view: &Demand| stages.find(|staging| serves(staging, view));
         if let Some(staging) = covering(&view) {
             return Ok(staging);
         }
         // What readers that have closed left of this version would otherwise stay until the next one.
-        self.stages.evict(|staging| of_version(staging) && !views.all().any(|view| serves(staging, view)));
+        stages.evict(|staging| of_version(staging) && !views.all().any(|view| serves(staging, view)));
         // A reader that opened late gets what the others haven't pulled.
-        let is_served = |other: &Demand| covering(other).is_some() || others_patch && views.has_basis(other);
-        let rest: Vec<_> =
-            views.all().filter(|other| other.hash() == view.hash() || !is_served(other)).collect();
-        let is_first = self.stages.find(of_version).is_none() && rest.len() == views.all().count();
-        let demand = if is_first { whole.clone() } else { Demand::union(rest) };
-        self.stages.open(publish, layout, &demand, need)
+        let mut rest = views.whole_with(*waiter, *lag, publish, is_dense);
+        rest.retain(|other| other.hash() == view.hash() || covering(other).is_none());
+        stages.open(publish, layout, &views.demand_of(&rest).expect("the view is among them"), need)
     }
 }

@@ -3,16 +3,22 @@
 //! A call only shares a step that is sent after the call began. An earlier step could give a version older
 //! than one that the caller has already seen.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
-use crate::Want;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use reshard_base::{Error, Result};
-use reshard_proto::Selector;
-use reshard_session::Lease;
-use tokio::sync::oneshot;
+use reshard_net::Connection;
+use reshard_plan::Demand;
+use reshard_proto::{PublishId, Selector, message::Waiter};
+use reshard_session::{
+    Lease,
+    serve::{Failure, working},
+};
+use tokio::sync::{oneshot, watch};
 
 use super::Model;
+use crate::{Audience, Want, patches::Handover};
 
 /// How often a waiting step checks whether all its callers have given up.
 const ABANDON_CHECK: Duration = Duration::from_millis(250);
@@ -31,15 +37,98 @@ impl Step {
     }
 }
 
-type Caller = oneshot::Sender<Result<Arc<Step>>>;
+struct Caller {
+    waiter: Option<Waiter>,
+    /// The open publish whose patches are being pulled for it.
+    ahead: watch::Sender<Option<PublishId>>,
+    answer: oneshot::Sender<Result<Arc<Step>>>,
+}
+
+impl Caller {
+    fn is_closed(&self) -> bool {
+        self.answer.is_closed()
+    }
+}
 
 /// For each selector with a task running, the callers that wait for its next step.
 #[derive(Default)]
 pub(super) struct Steps(Mutex<BTreeMap<Selector, Vec<Caller>>>);
 
+/// The host's readers, of which some wait with this selector. The version that they wait for will be the newest.
+struct Waiting<'a>(&'a Model, &'a Selector);
+
+impl Audience for Waiting<'_> {
+    fn waiters(&self) -> Option<Vec<Waiter>> {
+        let steps = self.0.steps.0.lock();
+        let views = self.0.views.lock();
+        // Whoever only holds the version probably does so for this host's readers.
+        let meant =
+            |caller: &Caller| caller.waiter.map_or_else(|| views.prompt_readers(), |waiter| vec![waiter]);
+        let waiters = steps[self.1].iter().filter(|caller| !caller.is_closed()).flat_map(meant);
+        (views.readers() > 0).then(|| waiters.filter(|waiter| views.get(waiter.view).is_some()).collect())
+    }
+
+    fn patched_with(&self, waiter: Waiter) -> Vec<Demand> {
+        self.0.views.lock().patched_with(waiter, 0)
+    }
+
+    fn whole_with(&self, waiter: Waiter, publish: PublishId, is_dense: bool) -> Option<Demand> {
+        let mut views = self.0.views.lock();
+        let joining = views.whole_with(waiter, 0, publish, is_dense);
+        views.demand_of(&joining)
+    }
+
+    fn note_patches_ahead(&self, publish: PublishId) {
+        self.0.steps.0.lock()[self.1].iter().for_each(|caller| _ = caller.ahead.send(Some(publish)));
+    }
+}
+
 impl Model {
-    pub async fn step(self: &Arc<Self>, selector: Selector) -> Result<Arc<Step>> {
-        let (caller, step) = oneshot::channel();
+    /// Resolves and holds a version for a reader, which meanwhile gets the patches that are pulled ahead for it.
+    pub async fn step_for(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        selector: Selector,
+        waiter: Option<Waiter>,
+    ) -> Result<(Arc<Step>, Option<Handover>), Failure> {
+        let (sender, mut ahead) = watch::channel(None);
+        let (mut step, mut handover) = (pin!(self.step(selector, waiter, sender)), None::<Handover>);
+        loop {
+            let next = async {
+                loop {
+                    tokio::select! {
+                        biased;
+                        step = &mut step => return step.map(Some),
+                        Some(()) = OptionFuture::from(handover.as_ref().map(Handover::wait_ahead)) => {
+                            return Ok(None);
+                        }
+                        Ok(()) = ahead.changed() => {}
+                    }
+                    if let Some((waiter, publish)) = waiter.zip(*ahead.borrow_and_update())
+                        && let Some(patching) = self.stages.patchings.of(waiter, publish)
+                    {
+                        handover = Some(Handover::new(&patching, waiter.view, handover.take()));
+                    }
+                }
+            };
+            match working(connection, next).await? {
+                Some(step) => return Ok((step, handover)),
+                None => handover.as_mut().expect("it has enough to send").send_some(connection).await?,
+            }
+        }
+    }
+
+    async fn step(
+        self: &Arc<Self>,
+        selector: Selector,
+        waiter: Option<Waiter>,
+        ahead: watch::Sender<Option<PublishId>>,
+    ) -> Result<Arc<Step>> {
+        if let (Selector::After(_), Some(waiter)) = (&selector, waiter) {
+            self.views.lock().note_asking(waiter, 0);
+        }
+        let (answer, step) = oneshot::channel();
+        let caller = Caller { waiter, ahead, answer };
         let start = |selector: &Selector| {
             self.stages.session.environment.spawn(self.clone().run_steps(selector.clone()));
             Vec::new()
@@ -65,9 +154,10 @@ impl Model {
                     }
                 }
             };
+            let audience = Waiting(&self, &selector);
             let resolved = tokio::select! {
                 biased;
-                resolved = self.stages.resolve(&selector, || self.views.lock().audience(), admit) => Some(resolved),
+                resolved = self.stages.resolve(&selector, &audience, admit) => Some(resolved),
                 () = abandoned => None,
             };
             if let Some(resolved) = resolved {
@@ -76,7 +166,7 @@ impl Model {
                     admit();
                 }
                 let step = resolved.map(|(lease, want)| Arc::new(Step { lease, pulling_ahead: want.into() }));
-                callers.into_inner().into_iter().for_each(|caller| drop(caller.send(step.clone())));
+                callers.into_inner().into_iter().for_each(|caller| drop(caller.answer.send(step.clone())));
             }
             let mut steps = self.steps.0.lock();
             if steps[&selector].is_empty() {

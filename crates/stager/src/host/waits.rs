@@ -12,13 +12,14 @@ use crate::Tally;
 
 /// How many versions are remembered. One that ends and is pushed out between two heartbeats goes unreported.
 const WAITS_KEPT: usize = 16;
+/// How many transfers of one version are counted.
+const TRANSFERS_KEPT: usize = 64;
 
-/// The wait of all readers of one version: from the first one's asking until one has it.
+/// The wait of all readers of one version: from the first one's asking until one has what the last transfer brings. A
+/// host has several transfers if its readers have different bases, or one asks again.
 struct Wait {
     publish: PublishId,
     asked: Instant,
-    needed_bytes: u64,
-    tally: Tally,
     progress: Mutex<Progress>,
 }
 
@@ -26,9 +27,25 @@ struct Wait {
 struct Progress {
     state: StagingState,
     readers: usize,
+    /// How long readers have waited, until the last time that none did.
     took: Duration,
-    /// The state that the leader was last told.
-    told: StagingState,
+    /// When readers began to wait again, if they did.
+    resumed: Option<Instant>,
+    /// Each transfer, with the bytes that it is to stage, and whether it has.
+    transfers: Vec<(Tally, u64, bool)>,
+    /// The state that the leader was last told, and the bytes that were needed by then.
+    told: (StagingState, u64),
+}
+
+impl Progress {
+    /// How long readers that first asked at `asked` have waited, if they still do.
+    fn waited(&self, asked: Instant) -> Duration {
+        self.took + self.resumed.unwrap_or(asked).elapsed()
+    }
+
+    fn needed_bytes(&self) -> u64 {
+        self.transfers.iter().map(|(_, bytes, _)| bytes).sum()
+    }
 }
 
 /// One reader that waits. The last to leave without the version abandons the wait.
@@ -39,7 +56,7 @@ impl Drop for Waiter {
         let mut progress = self.0.progress.lock();
         progress.readers -= 1;
         if progress.readers == 0 && progress.state == StagingState::Waiting {
-            (progress.state, progress.took) = (StagingState::Abandoned, self.0.asked.elapsed());
+            (progress.state, progress.took) = (StagingState::Abandoned, progress.waited(self.0.asked));
         }
     }
 }
@@ -69,8 +86,14 @@ impl Waits {
         let waiter = self.join(publish, needed_bytes, tally);
         fill.await?;
         let mut progress = waiter.0.progress.lock();
-        if progress.state != StagingState::Done {
-            (progress.state, progress.took) = (StagingState::Done, waiter.0.asked.elapsed());
+        progress
+            .transfers
+            .iter_mut()
+            .filter(|(it, ..)| it.is(tally))
+            .for_each(|(.., is_done)| *is_done = true);
+        let is_last = progress.readers == 1 || progress.transfers.iter().all(|(.., is_done)| *is_done);
+        if progress.state != StagingState::Done && is_last {
+            (progress.state, progress.took) = (StagingState::Done, progress.waited(waiter.0.asked));
             self.seconds.observe(progress.took.as_secs_f64());
         }
         Ok(())
@@ -81,30 +104,37 @@ impl Waits {
         recent
             .retain(|wait| wait.publish != publish || wait.progress.lock().state != StagingState::Abandoned);
         let wait = recent.iter().find(|wait| wait.publish == publish).cloned().unwrap_or_else(|| {
-            let tally = tally.clone();
-            let wait =
-                Wait { publish, asked: Instant::now(), needed_bytes, tally, progress: Mutex::default() };
+            let wait = Wait { publish, asked: Instant::now(), progress: Mutex::default() };
             recent.truncate(WAITS_KEPT - 1);
             recent.push_front_mut(Arc::new(wait)).clone()
         });
-        wait.progress.lock().readers += 1;
+        let mut progress = wait.progress.lock();
+        progress.readers += 1;
+        if !progress.transfers.iter().any(|(it, ..)| it.is(tally))
+            && progress.transfers.len() < TRANSFERS_KEPT
+        {
+            progress.transfers.push((tally.clone(), needed_bytes, false));
+            if progress.state == StagingState::Done {
+                (progress.state, progress.resumed) = (StagingState::Waiting, Some(Instant::now()));
+            }
+        }
+        drop(progress);
         Waiter(wait)
     }
 
     /// The waits that go on, and those whose end the leader hasn't heard.
     pub fn news(&self) -> Vec<Entry> {
         let entry = |wait: &Arc<Wait>| {
-            let (Progress { state, took, told, .. }, age) = (&*wait.progress.lock(), wait.asked.elapsed());
+            let progress = wait.progress.lock();
+            let (state, needed_bytes) = (progress.state, progress.needed_bytes());
             let took = match state {
-                StagingState::Waiting => age,
-                _ if told == state => return None,
-                _ => *took,
+                StagingState::Waiting => progress.waited(wait.asked),
+                _ if progress.told == (state, needed_bytes) => return None,
+                _ => progress.took,
             };
-            Some((
-                wait.publish,
-                age.as_millis() as u64,
-                wait.tally.report(*state, wait.asked, took, wait.needed_bytes),
-            ))
+            let tally = Tally::sum(progress.transfers.iter().map(|(tally, ..)| tally));
+            let age = wait.asked.elapsed().as_millis() as u64;
+            Some((wait.publish, age, tally.report(state, wait.asked, took, needed_bytes)))
         };
         self.recent.lock().iter().filter_map(entry).collect()
     }
@@ -113,7 +143,7 @@ impl Waits {
     pub fn told(&self, news: &[Entry]) {
         for wait in self.recent.lock().iter() {
             if let Some((.., report)) = news.iter().find(|(publish, ..)| *publish == wait.publish) {
-                wait.progress.lock().told = report.state;
+                wait.progress.lock().told = (report.state, report.needed_bytes);
             }
         }
     }

@@ -1,85 +1,116 @@
 //! Passing one view's patches from a node to its reader as they arrive, so that it verifies them while it waits for the
-//! rest. See `journal/real-size.md`.
+//! rest and for the commit. See `journal/sparse-deadline.md`.
 
-use std::pin::pin;
+use std::{
+    pin::pin,
+    sync::{Arc, Weak},
+};
 
-use reshard_base::{Hash, Result};
+use reshard_base::{Hash, Result, checksum};
 use reshard_net::Connection;
 use reshard_proto::{
     Manifest,
-    message::{DataResponse, Patch},
+    message::{DataResponse, Patch, Shapes},
 };
-use reshard_session::serve::{Failure, reply, working};
+use reshard_session::serve::{Failure, Served, reply, working};
 
-use super::Patching;
+use super::{Patching, shelf::Contents};
 
 /// A message takes no more patches once it has this many bytes.
-const MESSAGE_BYTES: u64 = 1 << 20;
-/// A reader is woken once this many more extents have arrived, and at the end.
-const EXTENTS_TO_WAKE: usize = 128;
+const MESSAGE_BYTES: u64 = 4 << 20;
+/// A reader is woken once this many more bytes have arrived for its host, and at the end.
+const BYTES_TO_WAKE: u64 = 4 << 20;
+/// Before the commit it has time to spare, and is also woken for each of this many equal parts of the parcels.
+const PARTS_AHEAD: usize = 16;
 
 /// One reader's place in the order in which a patching's extents arrive.
-struct Handover<'a> {
-    patching: &'a Patching,
+pub(crate) struct Handover {
+    /// A reader that is paused mustn't keep the host's patches in memory.
+    patching: Weak<Patching>,
     place: usize,
-    manifest: &'a Manifest,
+    /// How many parcels it has passed, and their bytes.
     sent: usize,
+    passed_bytes: u64,
 }
 
-impl Handover<'_> {
-    fn unsent(&self) -> usize {
-        self.patching.shelf.borrow().arrivals.len().saturating_sub(self.sent)
+impl Handover {
+    /// Continues the `earlier` one if that is of the same patching.
+    pub fn new(patching: &Arc<Patching>, view: Hash, earlier: Option<Self>) -> Self {
+        let (place, patching) = (patching.place_and_order(view).0, Arc::downgrade(patching));
+        let earlier = earlier.filter(|it| it.patching.ptr_eq(&patching) && it.place == place);
+        earlier.unwrap_or(Self { patching, place, sent: 0, passed_bytes: 0 })
     }
 
-    async fn has_enough(&self) -> bool {
-        let mut shelf = self.patching.shelf.clone();
-        shelf.wait_for(|shelf| shelf.arrivals.len() >= self.sent + EXTENTS_TO_WAKE).await.is_ok()
+    /// Returns once enough has arrived to wake a reader that waits for the commit, which may be never.
+    pub async fn wait_ahead(&self) {
+        let parcels = self.patching.upgrade().map_or(0, |patching| patching.orders().parcels.len());
+        self.wait_for_enough(parcels / PARTS_AHEAD + 1).await
     }
 
-    /// It leaves out what was pulled ahead and isn't what was committed, for which filling fails.
-    fn next_message(&mut self) -> Vec<(u32, Patch)> {
-        let shelf = self.patching.shelf.borrow();
+    async fn wait_for_enough(&self, parcels: usize) {
+        let is_enough = |shelf: &Contents| {
+            shelf.bytes >= self.passed_bytes + BYTES_TO_WAKE
+                || shelf.arrivals.len().saturating_sub(self.sent) >= parcels
+        };
+        if let Some(mut shelf) = self.patching.upgrade().map(|patching| patching.shelf.contents.subscribe())
+            && shelf.wait_for(is_enough).await.is_ok()
+        {
+            return;
+        }
+        std::future::pending().await
+    }
+
+    /// Sends the next patches. Even an empty message goes, since it stands for the keepalive that the wait before it
+    /// was too short for.
+    pub async fn send_some(&mut self, connection: &mut Connection) -> Served {
+        let (extents, patches): (Vec<_>, Vec<_>) = self.next_message().into_iter().unzip();
+        let (shapes, body) = Shapes::join(&patches);
+        reply(connection, DataResponse::Patches { extents, shapes, sum: checksum(&body) }, &body).await
+    }
+
+    fn next_message(&mut self) -> Vec<((u32, Hash), Patch)> {
+        let Some(patching) = self.patching.upgrade() else { return Vec::new() };
+        let shelf = patching.shelf.contents.borrow();
         let (mut patches, mut bytes) = (Vec::new(), 0);
-        while let Some(&extent) = shelf.arrivals.get(self.sent).filter(|_| bytes < MESSAGE_BYTES) {
+        while let Some(&parcel) = shelf.arrivals.get(self.sent).filter(|_| bytes < MESSAGE_BYTES) {
+            let shelved = &shelf.parcels[&parcel];
             self.sent += 1;
-            let (digest, bundle) = &shelf.bundles[&extent];
-            let is_committed =
-                self.manifest.extents.get(extent as usize).is_some_and(|it| it.digest == *digest);
-            if let Some(patch) = self.patching.patch_at(self.place, bundle).filter(|_| is_committed) {
+            self.passed_bytes += shelved.body.len() as u64;
+            if let Some((extent, patch)) = patching.patch_at(self.place, parcel, shelved) {
                 bytes += patch.bytes();
-                patches.push((extent, patch.clone()));
+                patches.push(((extent, shelved.digest), patch));
             }
         }
         patches
     }
 }
 
-/// Sends a view's patches while `fill` runs. It gives the reason if the view must be staged whole after all.
+/// Sends those of a view's patches that an `earlier` handover hasn't, while `fill` runs. It gives the reason if the
+/// view must be staged whole after all.
 pub(crate) async fn send_patches(
     connection: &mut Connection,
-    patching: &Patching,
-    view: Hash,
+    (patching, view): (&Arc<Patching>, Hash),
+    earlier: Option<Handover>,
     manifest: &Manifest,
     fill: impl Future<Output = Result<()>>,
 ) -> Result<Result<(), &'static str>, Failure> {
-    let (place, order) = patching.place_and_order(view);
     let digests = manifest.extents.iter().map(|entry| entry.digest).collect();
-    reply(connection, DataResponse::Patching { order, digests }, &[]).await?;
-    let mut handover = Handover { patching, place, manifest, sent: 0 };
+    reply(connection, DataResponse::Patching { order: patching.place_and_order(view).1, digests }, &[])
+        .await?;
+    let mut handover = Handover::new(patching, view, earlier);
     let (mut fill, mut is_filled) = (pin!(fill), false);
-    while !is_filled || handover.unsent() > 0 {
+    while !is_filled || handover.sent < patching.shelf.contents.borrow().arrivals.len() {
         if !is_filled {
             let more = async {
                 tokio::select! {
                     biased;
                     filled = &mut fill => filled.map(|()| true),
-                    true = handover.has_enough() => Ok(false),
+                    () = handover.wait_for_enough(usize::MAX) => Ok(false),
                 }
             };
             is_filled = working(connection, more).await?;
         }
-        // Even an empty message goes, since it stands for the keepalive that this wait was too short for.
-        reply(connection, DataResponse::Patches(handover.next_message()), &[]).await?;
+        handover.send_some(connection).await?;
     }
     Ok(patching.given_up().map_or(Ok(()), Err))
 }

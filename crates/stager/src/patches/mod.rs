@@ -1,82 +1,87 @@
 //! Bringing a version to a host as its changes: a patch for each view and extent, from the state that the readers'
 //! own arrays hold. The host keeps no copy of the model.
 
+mod distance;
 mod handover;
 mod orders;
 mod patching;
-mod puller;
-mod routes;
+mod shelf;
 
 use std::sync::Arc;
 
-pub(crate) use handover::send_patches;
-use orders::Orders;
+use distance::Distance;
+pub(crate) use handover::{Handover, send_patches};
+pub(crate) use orders::{Orders, RecentOrders, key_of};
 use parking_lot::Mutex;
 pub(crate) use patching::Patching;
 pub use patching::{ViewPatches, pull_pieces};
-use puller::Goal;
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Demand, Layout};
 use reshard_proto::{
     HoldId, Manifest, PublishId,
-    message::{Basis, Resolved},
+    message::{Basis, Goal, Resolved, Waiter},
 };
 use reshard_session::Recent;
+use shelf::ALWAYS_FITS_BYTES;
 
-use crate::{Stagings, Tally};
+use crate::Stagings;
 
-/// How many sets of views a model keeps the stencils of. It has several while readers come and go.
-const ORDERS_KEPT: usize = 3;
 /// How many patchings a model keeps, for readers and relays that ask late.
-const PATCHINGS_KEPT: usize = 3;
+const PATCHINGS_KEPT: usize = 8;
+/// A patching of an earlier publish isn't kept for them if it has more bytes than this.
+const MAX_EARLIER_BYTES: u64 = 128 << 20;
+/// A version is staged whole if more than this share of what the views take would come as whole pieces.
+const MAX_WHOLE_SHARE: f64 = 0.5;
 /// Why a version is staged whole if its writers sent it so.
 const DENSE: &str = "too much of the version has changed";
 
-/// The readers that one process stages a model for.
-#[derive(Clone)]
-pub struct Audience {
-    /// Their distinct views, in the same order on every host that has them.
-    pub views: Vec<Demand>,
-    /// The union of those.
-    pub demand: Demand,
-    /// The newest state that any of them can be patched from.
-    pub basis: Option<Basis>,
+/// A publish that patches may lead to.
+#[derive(Clone, Copy)]
+pub(crate) struct Target<'a> {
+    pub publish: PublishId,
+    pub layout: &'a Arc<Layout>,
+    /// Its extents that are known so far.
+    pub manifests: &'a [&'a Manifest],
 }
 
-impl Audience {
-    /// One reader.
-    pub fn of_one(view: &Demand, basis: Option<Basis>) -> Self {
-        Self { views: vec![view.clone()], demand: view.clone(), basis }
+impl Target<'_> {
+    pub fn has_deltas(&self) -> bool {
+        self.manifests.iter().flat_map(|manifest| &manifest.extents).any(|entry| entry.is_delta)
+    }
+
+    /// Whether readers with any base would take it whole, now that one does so for `reason`.
+    pub fn is_dense(&self, reason: &str) -> bool {
+        reason == DENSE || !self.has_deltas()
     }
 }
 
 /// One model's patchings.
 #[derive(Default)]
 pub(crate) struct Patchings {
-    orders: Recent<Arc<Orders>, ORDERS_KEPT>,
+    pub orders: Arc<RecentOrders>,
+    distances: Recent<Distance, PATCHINGS_KEPT>,
     /// Oldest first.
     recent: Mutex<Vec<Arc<Patching>>>,
 }
 
 impl Patchings {
-    fn find(
-        &self,
-        publish: PublishId,
-        basis: Basis,
-        wanted: impl Fn(&Orders) -> bool,
-    ) -> Option<Arc<Patching>> {
-        find(&self.recent.lock(), publish, basis, wanted)
+    pub fn find(&self, wanted: impl Fn(&Patching) -> bool) -> Option<Arc<Patching>> {
+        self.recent.lock().iter().find(|patching| wanted(patching)).cloned()
     }
-}
 
-fn find(
-    patchings: &[Arc<Patching>],
-    publish: PublishId,
-    basis: Basis,
-    wanted: impl Fn(&Orders) -> bool,
-) -> Option<Arc<Patching>> {
-    let fits = |goal: &Goal| (goal.publish, goal.basis) == (publish, Some(basis)) && wanted(&goal.orders);
-    patchings.iter().find(|patching| fits(&patching.goal)).cloned()
+    /// The patching that brings a waiting reader to this publish, if one has begun.
+    pub fn of(&self, Waiter { view, basis }: Waiter, publish: PublishId) -> Option<Arc<Patching>> {
+        let Basis { publish: base, layout } = basis?;
+        self.find(|it| {
+            (it.goal.publish, it.goal.base, it.goal.layout) == (publish, Some(base), layout)
+                && it.orders().place_of(view).is_some()
+        })
+    }
+
+    /// Whether patches of this publish are being pulled, or have been.
+    pub fn has(&self, publish: PublishId) -> bool {
+        self.find(|patching| patching.goal.publish == publish).is_some()
+    }
 }
 
 impl Stagings {
@@ -89,124 +94,140 @@ impl Stagings {
         resolved: &Resolved,
         layout: &Arc<Layout>,
     ) -> Result<Result<ViewPatches, &'static str>> {
-        let audience = Audience::of_one(view, basis);
-        match self
-            .patching_for(Some(view.hash()), &audience, resolved.version.publish, layout, &resolved.manifest)
-            .await
-        {
+        let target = Target { publish: resolved.version.publish, layout, manifests: &[&resolved.manifest] };
+        match self.patching_for(view.hash(), basis, vec![view.clone()], target).await {
             Ok(patching) => patching.fill(hold, resolved).await.map(|()| patching.patches_of(view.hash())),
             Err(reason) => Ok(Err(reason)),
         }
     }
 
-    /// A patching from the audience's basis that covers `view`, begun for the whole audience if need be. Otherwise
-    /// it says why the version is to be staged whole. `manifest` has the extents that are known so far.
+    /// A patching from `basis` that covers `view`, or else why the version is to be staged whole. This is the one place
+    /// where that is decided. If need be it begins one, for those of `views` that no other covers.
     pub(crate) async fn patching_for(
         &self,
-        view: Option<Hash>,
-        audience: &Audience,
-        publish: PublishId,
-        layout: &Arc<Layout>,
-        manifest: &Manifest,
+        view: Hash,
+        basis: Option<Basis>,
+        mut views: Vec<Demand>,
+        target @ Target { publish, layout, manifests }: Target<'_>,
     ) -> Result<Arc<Patching>, &'static str> {
-        let basis = self.usable(audience.basis, publish, layout)?;
-        // A dense model is spared the stencils.
-        if basis.publish != publish && !manifest.extents.iter().any(|entry| entry.is_delta) {
+        let goal = self.goal_from(basis, publish, layout)?;
+        // A dense model is spared the stencils. The way back from a later version takes none of the target's own deltas.
+        let needs_its_deltas = goal.base < Some(publish);
+        if needs_its_deltas && !target.has_deltas() {
             return Err(DENSE);
         }
-        let covers = |orders: &Orders| view.is_none_or(|view| orders.place_of(view).is_some());
-        let begun = self.patchings.find(publish, basis, covers);
+        let covering =
+            |view: Hash| self.patchings.find(|it| it.goal == goal && it.orders().place_of(view).is_some());
+        let begun = covering(view);
         let orders = match &begun {
-            Some(patching) => patching.goal.orders.clone(),
-            None => self.orders(layout, &audience.views).await,
+            Some(patching) => patching.orders().clone(),
+            None => {
+                views.retain(|other| other.hash() == view || covering(other.hash()).is_none());
+                self.patchings.orders.get(&self.session.environment, layout, &views).await
+            }
         };
-        if !orders.fit_requests() {
-            return Err("its readers' views overlap too much");
-        }
-        if basis.publish != publish && orders.are_mostly_whole(manifest) {
+        if needs_its_deltas && !self.may_come_whole(&orders, orders.whole_share(manifests)) {
             return Err(DENSE);
         }
-        let patching = begun.unwrap_or_else(|| self.begin_patching(orders, audience, publish, basis));
+        let patching = match begun {
+            Some(patching) => patching,
+            None => match self.distance(&goal, &orders, target).await {
+                Distance::OutOfReach => return Err("the stores have no deltas from the version that it had"),
+                distance => covering(view)
+                    .unwrap_or_else(|| self.begin_patching(goal.clone(), layout, orders, distance)),
+            },
+        };
         patching.given_up().map_or(Ok(patching), Err)
     }
 
-    /// Whether patches of this publish are being pulled, or have been.
-    pub(crate) fn is_patching(&self, publish: PublishId) -> bool {
-        let recent = self.patchings.recent.lock();
-        recent.iter().any(|patching| patching.goal.publish == publish && patching.given_up().is_none())
-    }
-
-    /// The patching that another host asks for, begun if this host has the same `views`.
+    /// The patching that a twin asks for, begun if this host's `views` have the `key` that it names.
     pub(crate) async fn patching_to_relay(
         &self,
-        views: Hash,
-        audience: Option<Audience>,
-        publish: PublishId,
-        basis: Basis,
+        goal: &Goal,
+        key: Hash,
+        views: Vec<Demand>,
     ) -> Result<Arc<Patching>> {
-        if let Some(patching) = self.patchings.find(publish, basis, |orders| orders.key == views) {
+        if let Some(patching) = self.patchings.find(|it| it.goal == *goal && it.orders().key == key) {
             return Ok(patching);
         }
-        let other_views = || Error::unavailable("this host has other views now");
-        let audience = audience.ok_or_else(other_views)?;
-        if self.patchings.recent.lock().iter().any(|patching| patching.goal.publish > publish) {
-            return Err(Error::unavailable("this host has moved on to a newer version"));
+        if key_of(&views) != key {
+            return Err(Error::unavailable("this host has other views now"));
         }
-        let layout = self.session.layout(basis.layout, None).await?;
-        self.usable(Some(basis), publish, &layout).map_err(Error::unavailable)?;
-        let orders = self.orders(&layout, &audience.views).await;
-        if orders.key != views {
-            return Err(other_views());
+        let is_in_the_way = |other: &Patching| {
+            other.goal.publish == goal.publish || Some(other.goal.publish) > goal.base.max(Some(goal.publish))
+        };
+        if self.patchings.find(is_in_the_way).is_some() {
+            return Err(Error::unavailable(
+                "this host takes other patches, or has moved on to a newer version",
+            ));
         }
-        Ok(self.begin_patching(orders, &audience, publish, basis))
+        let layout = self.session.layout(goal.layout, None).await?;
+        let basis = goal.base.map(|publish| Basis { publish, layout: goal.layout });
+        let goal = self.goal_from(basis, goal.publish, &layout).map_err(Error::unavailable)?;
+        let orders = self.patchings.orders.get(&self.session.environment, &layout, &views).await;
+        let distance = goal.base.and_then(|base| Distance::between(base, goal.publish));
+        Ok(self.begin_patching(goal, &layout, orders, distance.unwrap_or(Distance::Other)))
     }
 
-    fn usable(
+    fn goal_from(
         &self,
         basis: Option<Basis>,
         publish: PublishId,
         layout: &Layout,
-    ) -> Result<Basis, &'static str> {
+    ) -> Result<Goal, &'static str> {
         match basis {
             _ if !self.session.delta => Err("deltas are turned off"),
             None => Err("it has no earlier version to patch"),
             Some(basis) if basis.layout != layout.hash() => Err("the writers' layout has changed"),
-            Some(basis) if basis.publish > publish => Err("it has a newer version than it asks for"),
-            Some(basis) => Ok(basis),
+            Some(basis) => Ok(Goal {
+                model: self.model.clone(),
+                layout: basis.layout,
+                publish,
+                base: Some(basis.publish),
+            }),
         }
     }
 
-    async fn orders(&self, layout: &Arc<Layout>, views: &[Demand]) -> Arc<Orders> {
-        let key = Hash::of(&encode(&(layout.hash(), Vec::from_iter(views.iter().map(Demand::hash)))));
-        let plan = async {
-            let (layout, views) = (layout.clone(), views.to_vec());
-            Ok(Arc::new(self.session.environment.blocking(move || Orders::of_views(&layout, &views)).await))
+    /// Whether this share of the views may come as whole pieces, which the node and its readers keep on their heaps.
+    fn may_come_whole(&self, orders: &Orders, share: f64) -> bool {
+        let bytes = (share * orders.bytes as f64) as u64;
+        share <= MAX_WHOLE_SHARE && (bytes <= ALWAYS_FITS_BYTES || self.pool.budget().could_hold(bytes))
+    }
+
+    async fn distance(&self, goal: &Goal, orders: &Orders, target: Target<'_>) -> Distance {
+        let base = goal.base.expect("a patching for readers has a base");
+        if let Some(distance) = Distance::between(base, goal.publish) {
+            return distance;
+        }
+        let measure = async {
+            Ok(Distance::measure(&self.session, orders, base, goal.publish, target.manifests).await)
         };
-        self.patchings.orders.get_or_fetch(key, plan).await.expect("planning doesn't fail")
+        let key = Hash::of(&encode(&(goal, orders.key)));
+        self.patchings.distances.get_or_fetch(key, measure).await.expect("measuring doesn't fail")
     }
 
     fn begin_patching(
         &self,
+        goal: Goal,
+        layout: &Arc<Layout>,
         orders: Arc<Orders>,
-        audience: &Audience,
-        publish: PublishId,
-        basis: Basis,
+        distance: Distance,
     ) -> Arc<Patching> {
-        self.free_before(publish);
-        let membership = self.membership(audience.demand.hash());
+        self.free_before(goal.publish);
         let mut recent = self.patchings.recent.lock();
-        if let Some(patching) = find(&recent, publish, basis, |begun| begun.key == orders.key) {
-            return patching;
+        if let Some(patching) = recent.iter().find(|it| it.goal == goal && it.orders().key == orders.key) {
+            return patching.clone();
         }
-        let (session, model, tally) = (self.session.clone(), self.model.clone(), Tally::default());
-        let goal = Goal { session, model, publish, basis: Some(basis), orders, tally };
-        let patching = Arc::new(Patching::start(goal, membership));
         // Whoever still waits for an earlier one keeps it alive.
-        recent.retain(|earlier| earlier.goal.publish >= basis.publish);
+        recent.retain(|other| {
+            let is_last = Some(other.goal.publish) >= goal.base && other.bytes() <= MAX_EARLIER_BYTES;
+            other.goal.publish >= goal.publish || is_last
+        });
         if recent.len() == PATCHINGS_KEPT {
             recent.remove(0);
         }
-        recent.push(patching.clone());
-        patching
+        let reach = self.reach(orders.key, distance == Distance::OneStep);
+        let patching = Patching::start(&self.session, goal, layout, orders, reach, Some(self.pool.clone()));
+        recent.push_mut(Arc::new(patching)).clone()
     }
 }

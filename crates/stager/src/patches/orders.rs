@@ -1,108 +1,154 @@
 //! What a set of views takes of each extent. It stays the same from version to version.
 
-use std::collections::BTreeMap;
+use std::{ops::Range, sync::Arc};
 
 use reshard_base::{Hash, encode};
 use reshard_plan::{Demand, Layout, Plan, Stencil};
 use reshard_proto::{
     Manifest,
-    message::{BundleName, MAX_ORDER_BYTES},
+    message::{MAX_STENCIL_BYTES, ParcelName},
 };
+use reshard_session::{Environment, Recent};
 
-/// Patches are kept in memory, so past this many bytes they may be only [`LARGE_SHARE`] of the views.
-const LARGE_BYTES: u64 = 1 << 30;
-/// One in this many bytes of large views may come as patches.
-const LARGE_SHARE: u64 = 8;
-/// One in this many bytes of other views may come as patches.
-const SMALL_SHARE: u64 = 2;
+/// How many sets of views a model keeps the stencils of. It has several while readers come and go, or lag.
+const ORDERS_KEPT: usize = 6;
 
-/// The stencils of one extent.
-#[derive(Default)]
-pub(super) struct Wanted {
-    pub stencils: Vec<Stencil>,
-    /// For each stencil, its view's place in [`Orders::views`].
-    pub views: Vec<usize>,
+/// The stencils of one parcel. An extent has one parcel, unless many views overlap in it.
+pub(crate) struct Wanted {
+    pub extent: u32,
+    /// No two are equal.
+    pub stencils: Arc<[Stencil]>,
+    /// Each view's place in [`Orders::views`] and the place of its stencil, sorted.
+    pub takers: Vec<(usize, usize)>,
     /// The packed bytes of all stencils.
     pub bytes: u64,
-    hash: Hash,
 }
 
 /// One view's name and byte order.
 #[derive(Clone, Copy, serde::Serialize)]
-pub(super) struct OrderedView {
+pub(crate) struct OrderedView {
     pub view: Hash,
     pub order: Hash,
 }
 
-pub(super) struct Orders {
-    /// Equal on hosts that can relay to each other.
+pub(crate) struct Orders {
+    /// See [`key_of`].
     pub key: Hash,
+    /// Names the stencils, so that two builds that would order them differently share no parcel.
+    pub order: Hash,
     pub views: Vec<OrderedView>,
-    pub extents: BTreeMap<u32, Wanted>,
-    /// The packed bytes of all views.
+    /// In the order of their extents.
+    pub parcels: Vec<Wanted>,
+    /// The packed bytes of all parcels.
     pub bytes: u64,
 }
 
+/// Names some views. It is equal on hosts that can relay patches to each other.
+pub(crate) fn key_of<'a>(views: impl IntoIterator<Item = &'a Demand>) -> Hash {
+    Hash::of(&encode(&Vec::from_iter(views.into_iter().map(Demand::hash))))
+}
+
 impl Orders {
-    pub fn of_views(layout: &Layout, views: &[Demand]) -> Self {
+    fn of_views(layout: &Layout, views: &[Demand]) -> Self {
         let (mut ordered, mut pieces) = (Vec::new(), Vec::new());
         for (place, view) in views.iter().enumerate() {
             let plan = Plan::new(layout, view);
             ordered.push(OrderedView { view: view.hash(), order: plan.order() });
-            let piece = |(extent, _)| Some((place, extent, plan.stencil(layout, extent)?));
+            let piece = |(extent, _)| Some((extent, place, plan.stencil(layout, extent)?));
             pieces.extend(plan.extents().filter_map(piece));
         }
-        Self::new(ordered, pieces)
+        Self::new(key_of(views), ordered, pieces)
     }
 
     /// The orders of one view without a name, with at most one stencil for each extent.
     pub fn of_pieces(pieces: Vec<(u32, Stencil)>) -> Self {
-        Self::new(Vec::new(), pieces.into_iter().map(|(extent, stencil)| (0, extent, stencil)).collect())
+        let pieces = pieces.into_iter().map(|(extent, stencil)| (extent, 0, stencil));
+        Self::new(Hash::default(), Vec::new(), pieces.collect())
     }
 
-    fn new(views: Vec<OrderedView>, pieces: Vec<(usize, u32, Stencil)>) -> Self {
-        let mut extents = BTreeMap::<u32, Wanted>::new();
-        for (view, extent, stencil) in pieces {
-            let wanted = extents.entry(extent).or_default();
-            wanted.bytes += stencil.bytes();
-            wanted.stencils.push(stencil);
-            wanted.views.push(view);
-        }
-        for wanted in extents.values_mut() {
-            wanted.hash = Hash::of(&encode(&wanted.stencils));
-        }
-        let bytes = extents.values().map(|wanted| wanted.bytes).sum();
-        Self { key: Hash::of(&encode(&views)), views, extents, bytes }
+    fn new(key: Hash, views: Vec<OrderedView>, mut pieces: Vec<(u32, usize, Stencil)>) -> Self {
+        pieces.sort_by_key(|(extent, view, _)| (*extent, *view));
+        let parcels: Vec<_> =
+            pieces.chunk_by(|one, next| one.0 == next.0).flat_map(parcels_of_extent).collect();
+        let hashes = parcels.iter().map(|wanted| Hash::of(&encode(&(wanted.extent, &wanted.stencils))));
+        let order = Hash::of(&encode(&Vec::from_iter(hashes)));
+        Self { key, order, views, bytes: parcels.iter().map(|wanted| wanted.bytes).sum(), parcels }
     }
 
-    pub fn name(&self, extent: u32, digest: Hash) -> BundleName {
-        BundleName { extent, digest, stencils: self.extents[&extent].hash }
+    pub fn name(&self, index: u32, digest: Hash) -> ParcelName {
+        ParcelName { digest, demand: self.key, order: self.order, index }
     }
 
     pub fn place_of(&self, view: Hash) -> Option<usize> {
         self.views.iter().position(|ordered| ordered.view == view)
     }
 
-    /// Whether a store would take each extent's stencils in one order. Very many overlapping views may be too much.
-    pub fn fit_requests(&self) -> bool {
-        self.extents.values().all(|wanted| wanted.bytes <= MAX_ORDER_BYTES)
+    pub fn parcels_of(&self, extent: u32) -> Range<u32> {
+        let first = self.parcels.partition_point(|wanted| wanted.extent < extent);
+        first as u32..self.parcels.partition_point(|wanted| wanted.extent <= extent) as u32
     }
 
-    /// The most bytes of patches that are better than a whole transfer.
-    pub fn limit(&self) -> u64 {
-        (self.bytes / SMALL_SHARE).min(LARGE_BYTES).max(self.bytes / LARGE_SHARE)
+    /// The packed bytes that the views take of an extent.
+    pub fn bytes_of(&self, extent: u32) -> u64 {
+        self.parcels_of(extent).map(|parcel| self.parcels[parcel as usize].bytes).sum()
     }
 
-    /// Whether so much of what the views take of these extents was stored whole that patching wouldn't pay.
-    pub fn are_mostly_whole(&self, manifest: &Manifest) -> bool {
-        let (mut listed, mut whole) = (0u128, 0u128);
-        for entry in &manifest.extents {
-            let bytes = u128::from(self.extents.get(&entry.index).map_or(0, |wanted| wanted.bytes));
+    /// The share of what the views take of these extents that was stored whole.
+    pub fn whole_share(&self, manifests: &[&Manifest]) -> f64 {
+        let (mut listed, mut whole) = (0, 0);
+        for entry in manifests.iter().flat_map(|manifest| &manifest.extents) {
+            let bytes = self.bytes_of(entry.index);
             listed += bytes;
-            if !entry.is_delta {
-                whole += bytes;
-            }
+            whole += if entry.is_delta { 0 } else { bytes };
         }
-        whole * u128::from(self.bytes) > listed * u128::from(self.limit())
+        whole as f64 / listed.max(1) as f64
+    }
+}
+
+/// Views that take the same elements share a stencil, so that it crosses the link once.
+fn parcels_of_extent(pieces: &[(u32, usize, Stencil)]) -> Vec<Wanted> {
+    let mut parcels = Vec::<(Vec<Stencil>, Vec<(usize, usize)>, u64)>::new();
+    for (_, view, stencil) in pieces {
+        let known = parcels.iter_mut().find_map(|(stencils, takers, _)| {
+            Some((stencils.iter().position(|other| other == stencil)?, takers))
+        });
+        if let Some((place, takers)) = known {
+            takers.push((*view, place));
+            continue;
+        }
+        if parcels.last().is_none_or(|(.., bytes)| bytes + stencil.bytes() > MAX_STENCIL_BYTES) {
+            parcels.push(Default::default());
+        }
+        let (stencils, takers, bytes) = parcels.last_mut().expect("there is one now");
+        takers.push((*view, stencils.len()));
+        stencils.push(stencil.clone());
+        *bytes += stencil.bytes();
+    }
+    let finish = |(stencils, takers, bytes): (Vec<_>, _, _)| Wanted {
+        extent: pieces[0].0,
+        stencils: stencils.into(),
+        takers,
+        bytes,
+    };
+    parcels.into_iter().map(finish).collect()
+}
+
+/// The orders that a model has lately needed.
+#[derive(Default)]
+pub(crate) struct RecentOrders(Recent<Arc<Orders>, ORDERS_KEPT>);
+
+impl RecentOrders {
+    pub async fn get(
+        &self,
+        environment: &Environment,
+        layout: &Arc<Layout>,
+        views: &[Demand],
+    ) -> Arc<Orders> {
+        let plan = async {
+            let (layout, views) = (layout.clone(), views.to_vec());
+            Ok(Arc::new(environment.blocking(move || Orders::of_views(&layout, &views)).await))
+        };
+        let key = Hash::of(&encode(&(layout.hash(), key_of(views))));
+        self.0.get_or_fetch(key, plan).await.expect("planning doesn't fail")
     }
 }

@@ -3,30 +3,26 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use reshard_base::{Error, Hash, Result, timing::PATCHES_GATHER_FOR};
-use reshard_plan::Stencil;
+use reshard_base::{Error, Hash, Result};
+use reshard_memory::Pool;
+use reshard_plan::{Layout, Stencil};
 use reshard_proto::{
     HoldId, Located, Manifest,
-    message::{Bundle, Bundles, Patch, Resolved},
+    message::{Goal, Head, ParcelName, Patch, Resolved},
 };
 use reshard_session::Session;
-use tokio::{
-    sync::{mpsc, watch},
-    time::timeout,
-};
+use reshard_source::Parcel;
 
 use super::{
     orders::{Orders, Wanted},
-    puller::{Goal, Locate, Puller, Shelf},
+    shelf::{Shelf, Shelved},
 };
 use crate::{
     Tally,
-    pull::Membership,
-    repairs::{Progress, await_completion},
+    pull::{Pull, Reach, Transfer},
+    repairs::await_completion,
+    staging::check_same_order,
 };
-
-/// An answer to another host takes no more bundles once it has this many bytes.
-const RELAYED_BYTES: u64 = 1 << 20;
 
 /// One view's patches.
 pub struct ViewPatches {
@@ -38,66 +34,86 @@ pub struct ViewPatches {
 
 /// The patches of one publish for one set of views. Dropping it stops its pulls.
 pub(crate) struct Patching {
-    pub(super) goal: Arc<Goal>,
-    inputs: mpsc::UnboundedSender<Locate>,
-    pub(super) shelf: watch::Receiver<Shelf>,
-    progress: watch::Receiver<Progress>,
+    session: Arc<Session>,
+    pub goal: Goal,
+    pub(super) shelf: Arc<Shelf>,
+    pull: Pull,
+    tally: Tally,
 }
 
 impl Patching {
-    pub(super) fn start(goal: Goal, membership: Option<Membership>) -> Self {
-        let (goal, (inputs, receiver)) = (Arc::new(goal), mpsc::unbounded_channel());
-        let (shelf, progress) = (watch::Sender::default(), watch::Sender::default());
-        let patching =
-            Self { goal: goal.clone(), inputs, shelf: shelf.subscribe(), progress: progress.subscribe() };
-        patching.goal.session.environment.spawn(Puller::new(goal, shelf, progress).run(receiver, membership));
-        patching
+    pub(super) fn start(
+        session: &Arc<Session>,
+        goal: Goal,
+        layout: &Arc<Layout>,
+        orders: Arc<Orders>,
+        reach: Reach,
+        pool: Option<Arc<Pool>>,
+    ) -> Self {
+        let tally = Tally::default();
+        let transfer = Transfer {
+            session: session.clone(),
+            goal: goal.clone(),
+            layout: layout.clone(),
+            weights: orders.parcels.iter().map(|wanted| wanted.bytes as u32).collect(),
+            takes_patches: goal.base.is_some(),
+            reach,
+            tally: Some(tally.clone()),
+        };
+        let shelf = Arc::new(Shelf { orders, base: goal.base, pool, contents: Default::default() });
+        let pull = Pull::start(transfer, shelf.clone());
+        pull.want(true);
+        Self { session: session.clone(), goal, shelf, pull, tally }
     }
 
     /// Where its bytes have come from so far.
     pub fn tally(&self) -> &Tally {
-        &self.goal.tally
+        &self.tally
+    }
+
+    pub(super) fn orders(&self) -> &Arc<Orders> {
+        &self.shelf.orders
     }
 
     /// The packed bytes of its views.
     pub fn view_bytes(&self) -> u64 {
-        self.goal.orders.bytes
+        self.orders().bytes
+    }
+
+    /// The bytes that it has in memory.
+    pub(super) fn bytes(&self) -> u64 {
+        self.shelf.contents.borrow().bytes
     }
 
     /// Why it has stopped in favour of a whole transfer, if it has.
     pub fn given_up(&self) -> Option<&'static str> {
-        self.shelf.borrow().given_up
+        self.shelf.contents.borrow().given_up
     }
 
     /// Pulls the patches of these extents.
     pub fn locate(&self, manifest: &Manifest) {
-        if !self.inputs.is_closed() {
-            let whole =
-                manifest.extents.iter().filter(|entry| !entry.is_delta).map(|entry| entry.index).collect();
-            _ = self.inputs.send(Locate { extents: manifest.located().collect(), whole, from_stores: false });
-        }
+        self.pull.locate(manifest);
     }
 
     /// Returns once it has given up, or has the patches of exactly the extents that the commit names.
     pub async fn fill(&self, hold: HoldId, resolved: &Resolved) -> Result<()> {
-        let Goal { session, model, .. } = &*self.goal;
         self.locate(&resolved.manifest);
-        await_completion(session, model, hold, resolved, self.progress.clone(), |current| {
-            self.locate(current)
-        })
-        .await?;
-        let committed =
-            |extent: u32| resolved.manifest.extents.get(extent as usize).map(|entry| entry.digest);
-        match self
-            .shelf
-            .borrow()
-            .bundles
+        await_completion(&self.session, &self.goal.model, hold, resolved, &self.pull).await?;
+        let contents = self.shelf.contents.borrow();
+        match contents
+            .parcels
             .iter()
-            .all(|(extent, (digest, _))| committed(*extent) == Some(*digest))
+            .all(|(parcel, shelved)| self.is_in(&resolved.manifest, *parcel, shelved))
         {
             true => Ok(()),
             false => Err(Error::unavailable("what was pulled ahead isn't what was committed")),
         }
+    }
+
+    /// Whether a parcel leads to the state that a version's manifest names.
+    fn is_in(&self, manifest: &Manifest, parcel: u32, shelved: &Shelved) -> bool {
+        let extent = self.orders().parcels[parcel as usize].extent;
+        manifest.extents.get(extent as usize).is_some_and(|entry| entry.digest == shelved.digest)
     }
 
     /// A view's patches, after [`Self::fill`], or else why the view must be staged whole.
@@ -108,54 +124,38 @@ impl Patching {
 
     /// A view's place among the views, and the byte order of its plan.
     pub(super) fn place_and_order(&self, view: Hash) -> (usize, Hash) {
-        let place = self.goal.orders.place_of(view).expect("it was opened for this view");
-        (place, self.goal.orders.views[place].order)
+        let place = self.orders().place_of(view).expect("it was opened for this view");
+        (place, self.orders().views[place].order)
     }
 
     fn patches_at(&self, place: usize) -> Result<Vec<(u32, Patch)>, &'static str> {
-        let shelf = self.shelf.borrow();
-        if let Some(reason) = shelf.given_up {
-            return Err(reason);
-        }
-        let patch =
-            |(_, bundle): &(Hash, Bundle)| Some((bundle.extent, self.patch_at(place, bundle)?.clone()));
-        Ok(shelf.bundles.values().filter_map(patch).collect())
+        let contents = self.shelf.contents.borrow();
+        let patches =
+            contents.parcels.iter().filter_map(|(parcel, shelved)| self.patch_at(place, *parcel, shelved));
+        contents.given_up.map_or_else(|| Ok(patches.collect()), Err)
     }
 
-    /// A view's patch in a bundle, if it takes anything of that extent.
-    pub(super) fn patch_at<'a>(&self, place: usize, bundle: &'a Bundle) -> Option<&'a Patch> {
-        Some(&bundle.patches[self.goal.orders.extents[&bundle.extent].views.binary_search(&place).ok()?])
+    /// A view's patch in a parcel, with its extent, if it has one there.
+    pub(super) fn patch_at(&self, place: usize, parcel: u32, shelved: &Shelved) -> Option<(u32, Patch)> {
+        let Wanted { extent, takers, .. } = &self.orders().parcels[parcel as usize];
+        let (_, stencil) = takers[takers.binary_search_by_key(&place, |(view, _)| *view).ok()?];
+        Some((*extent, shelved.patches[stencil].clone()))
     }
 
-    /// Patches for another host, read through from the stores if they aren't here yet.
-    pub async fn relay(&self, extents: Vec<Located>) -> Result<Bundles> {
-        let asked: Vec<u32> = extents.iter().map(|located| located.index).collect();
-        if !asked.iter().all(|extent| self.goal.orders.extents.contains_key(extent)) {
-            return Err(Error::invalid("these views take nothing of an extent that was asked for"));
+    /// A parcel for a twin, pulled first if it isn't here yet.
+    pub async fn relay(&self, name: ParcelName, extent: Arc<Located>) -> Result<Parcel> {
+        check_same_order(self.orders().order, name.order)?;
+        if !self.orders().parcels_of(extent.index).contains(&name.index) {
+            return Err(Error::invalid(format!("extent {} has no parcel {}", extent.index, name.index)));
         }
-        _ = self.inputs.send(Locate { extents, whole: Vec::new(), from_stores: true });
-        let is_settled =
-            |shelf: &Shelf, extent| shelf.bundles.contains_key(extent) || shelf.stuck.contains(extent);
-        // If the task has ended, the shelf says why.
-        let mut shelf = self.shelf.clone();
-        drop(shelf.wait_for(|shelf| asked.iter().any(|extent| is_settled(shelf, extent))).await);
-        let all = shelf.wait_for(|shelf| asked.iter().all(|extent| is_settled(shelf, extent)));
-        drop(timeout(PATCHES_GATHER_FOR, all).await);
-        let shelf = self.shelf.borrow();
-        if let Some(reason) = shelf.given_up {
-            return Err(Error::unavailable(format!("this host takes the version whole: {reason}")));
+        if !self.shelf.contents.borrow().parcels.contains_key(&name.index) {
+            self.pull.hurry(name.index, extent).await;
         }
-        let mut bytes = 0;
-        let has_room = |bundle: &&Bundle| {
-            let before = bytes;
-            bytes += bundle.bytes();
-            before < RELAYED_BYTES
-        };
-        let here = asked.iter().filter_map(|extent| Some(&shelf.bundles.get(extent)?.1));
-        Ok(Bundles {
-            found: here.take_while(has_room).cloned().collect(),
-            lacking: asked.iter().copied().filter(|extent| shelf.stuck.contains(extent)).collect(),
-        })
+        let contents = self.shelf.contents.borrow();
+        let shelved = contents.parcels.get(&name.index).filter(|shelved| shelved.digest == name.digest);
+        let Shelved { head, body, .. } =
+            shelved.ok_or_else(|| Error::not_found("this relay didn't get the parcel"))?;
+        Ok(Parcel::new(Head::Patches(head.clone()), vec![body.clone()]))
     }
 }
 
@@ -169,20 +169,20 @@ pub async fn pull_pieces(
     pieces: Vec<(u32, Stencil)>,
 ) -> Result<Vec<Bytes>> {
     assert!(pieces.is_sorted_by(|one, next| one.0 < next.0), "pieces are in the order of their extents");
+    let layout = session.layout(resolved.version.layout, None).await?;
     let goal = Goal {
-        session: session.clone(),
         model: model.to_owned(),
+        layout: layout.hash(),
         publish: resolved.version.publish,
-        basis: None,
-        orders: Arc::new(Orders::of_pieces(pieces)),
-        tally: Tally::default(),
+        base: None,
     };
-    let patching = Patching::start(goal, None);
+    let orders = Arc::new(Orders::of_pieces(pieces));
+    let patching = Patching::start(session, goal, &layout, orders.clone(), Reach::Stores(None), None);
     patching.fill(hold, resolved).await?;
-    let patches = patching.patches_at(0).expect("without a basis it never gives up");
+    let patches = patching.patches_at(0).expect("without a budget it never gives up");
     let whole = |((_, patch), wanted): ((u32, Patch), &Wanted)| match patch {
         Patch::Whole(bytes) if bytes.len() as u64 == wanted.bytes => Ok(bytes),
         _ => Err(Error::unavailable("a store didn't send the piece that it was asked for")),
     };
-    patches.into_iter().zip(patching.goal.orders.extents.values()).map(whole).collect()
+    patches.into_iter().zip(&orders.parcels).map(whole).collect()
 }

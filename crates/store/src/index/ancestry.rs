@@ -18,7 +18,7 @@ use super::Index;
 use crate::{chain::Chain, compact::MAX_CHAIN_LENGTH, copy::ExtentCopy};
 
 /// How many deltas stay behind an open group's newest state, even if a base has replaced them, for readers that skip.
-pub(crate) const RECENT_DELTAS: usize = 8;
+const DELTAS_KEPT_FOR_READERS: usize = 24;
 /// The most states that are searched for damaged files, described to a peer, or sent to a reader as deltas.
 const MAX_ANCESTORS: usize = 2 * MAX_CHAIN_LENGTH;
 
@@ -56,8 +56,14 @@ impl Index {
         routes
     }
 
-    /// The deltas that lead from the extent's state in `base` to `state`, oldest first. They need no base.
+    /// The deltas that lead from the extent's state in `base` to `state`, in that order. They need no base. If `base` is
+    /// the later of the two, each must be undone.
     pub fn deltas_since(&self, state: State, base: PublishId) -> Option<Vec<Arc<ExtentCopy>>> {
+        if base > state.id.publish {
+            let later = self.deltas.get(&ExtentId { publish: base, ..state.id })?.state();
+            let deltas = self.deltas_since(later, state.id.publish)?;
+            return (deltas.first()?.parent() == Some(state)).then(|| deltas.into_iter().rev().collect());
+        }
         let mut deltas = Vec::new();
         for state in self.ancestors(state).take_while(|state| state.id.publish >= base) {
             if state.id.publish == base {
@@ -126,13 +132,17 @@ impl Index {
         let replaced: Vec<_> = replaced.into_iter().map(|copy| copy.state()).collect();
         replaced.into_iter().for_each(|state| self.free_replaced(state));
 
-        let (needed, mut useful_deltas) = (self.needed(), self.recent_deltas());
+        let (mut needed, mut useful_deltas) = (self.needed(), self.recent_deltas());
+        let gaps = Vec::from_iter(needed.iter().copied().filter(|id| self.is_a_gap(*id)));
+        needed.extend(self.heirlooms.below(gaps));
         useful_deltas.extend(needed.iter().filter(|id| !self.has_base(**id)));
         let wholes = self.wholes.extract_if(.., |id, _| !needed.contains(id));
         let deltas = self.deltas.extract_if(.., |id, _| !useful_deltas.contains(id));
         wholes.chain(deltas).for_each(|(_, copy)| copy.free());
         let damaged = self.damaged.extract_if(.., |id, _| !needed.contains(id));
         damaged.flat_map(|(_, copies)| copies).for_each(|copy| copy.free());
+        self.unlisted.retain(|id| needed.contains(id));
+        self.heirlooms.retain(|id| needed.contains(id));
         self.may_have_garbage = false;
     }
 
@@ -155,12 +165,44 @@ impl Index {
         needed
     }
 
+    /// Whether the extent needs an ancestor, and no file says which.
+    fn is_a_gap(&self, id: ExtentId) -> bool {
+        let mut copies = self.sound(id).chain(self.damaged.get(&id).into_iter().flatten());
+        !self.has_base(id) && copies.all(|copy| copy.link.is_none() && copy.quarantined.load(Relaxed))
+    }
+
+    /// While the store `is_tight`, only each chain's newest delta outlasts the base that has replaced it.
+    pub fn set_tight(&mut self, is_tight: bool) {
+        if std::mem::replace(&mut self.is_tight, is_tight) != is_tight && is_tight {
+            self.may_have_garbage = true;
+            self.collect();
+        }
+    }
+
+    /// The deltas that no listed extent rests on, and that a store which is tight would therefore let go.
+    pub fn kept_for_readers(&self) -> impl Iterator<Item = &Arc<ExtentCopy>> {
+        let needed = self.needed();
+        self.deltas.values().filter(move |delta| !needed.contains(&delta.seal.id))
+    }
+
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
+    }
+
     fn recent_deltas(&self) -> BTreeSet<ExtentId> {
-        let mut recent = BTreeSet::new();
+        let (mut recent, mut superseded) = (BTreeSet::new(), BTreeSet::new());
         for newest in self.listed().rev().filter(|id| self.open_groups.contains(&id.publish.group)) {
-            if !recent.contains(&newest) {
+            superseded.extend(self.deltas.get(&newest).and_then(|delta| Some(delta.parent()?.id)));
+            if !recent.contains(&newest) && !superseded.contains(&newest) {
                 let deltas = successors(self.deltas.get(&newest), |delta| self.delta(delta.parent()?));
-                recent.extend(deltas.take(RECENT_DELTAS).map(|delta| delta.seal.id));
+                // Deltas that add up to more than their extent save no reader anything.
+                let mut bytes = 0;
+                let worth_keeping = deltas.take_while(|delta| {
+                    let is_newest = bytes == 0;
+                    bytes += delta.link.as_ref().map_or(0, |link| link.len.max(1));
+                    is_newest || !self.is_tight && bytes <= delta.seal.len
+                });
+                recent.extend(worth_keeping.take(DELTAS_KEPT_FOR_READERS).map(|delta| delta.seal.id));
             }
         }
         recent

@@ -5,9 +5,12 @@ from __future__ import annotations
 from types import FrameType
 from typing import TypeVar
 
+import torch
 import torch.distributed as dist
 from torch.distributed.checkpoint.utils import _DistWrapper
 from torch.futures import Future
+
+from reshard import Error
 
 from .._team import Team
 
@@ -30,6 +33,14 @@ def team_beginning_in(frame: FrameType) -> Team | None:
     if not ranks.use_dist:
         return Team(None)
     return Team(dist.group.WORLD if ranks.group is None else ranks.group)
+
+
+def unknown_torch(what: str) -> Error:
+    """The error for a torch whose private names are not those that this back end goes by."""
+    return Error(
+        f"{what}; use dcp.save, dcp.async_save and dcp.load with the writer or reader itself, and if you "
+        f"do, this reshard doesn't support torch {torch.__version__}: upgrade reshard, or use an older torch"
+    )
 
 
 def done(value: T) -> Future[T]:

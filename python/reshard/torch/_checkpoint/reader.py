@@ -24,7 +24,7 @@ from reshard._arguments import ASK_TIMEOUT, seconds
 from .._dtypes import dtype_of
 from .._values import assign, is_direct
 from . import items
-from .calls import done, team_beginning_in
+from .calls import done, team_beginning_in, unknown_torch
 from .link import Link
 from .writer import CheckpointWriter
 
@@ -79,6 +79,8 @@ class CheckpointReader(StorageReader):
         self._wanted = version
         #: Whether the next `read_metadata` is part of a load.
         self._loading = False
+        #: Whether the ranks have met for a load that torch has yet to set up.
+        self._met = False
         #: The version that the load was planned for.
         self._planned: tuple[Held, Metadata] | None = None
 
@@ -107,7 +109,7 @@ class CheckpointReader(StorageReader):
         if team := team_beginning_in(sys._getframe(1)):
             self.version = None
             team.agree(lambda: None, self._timeout)
-            self._loading = True
+            self._loading = self._met = True
         return self._wanted if isinstance(self._wanted, str) else None
 
     def read_metadata(self) -> Metadata:
@@ -127,6 +129,9 @@ class CheckpointReader(StorageReader):
     ) -> None:
         if isinstance(metadata, _Unreadable):
             raise metadata.error
+        met, self._met = self._met, False
+        if not met:
+            raise unknown_torch("the load began unnoticed, so its timeout and its errors can't be relied on")
 
     def prepare_local_plan(self, plan: LoadPlan) -> LoadPlan:
         assert self._planned is not None
@@ -156,7 +161,7 @@ class CheckpointReader(StorageReader):
                 self._check_targets(plan, planner, metadata)
             rooms = [_room(item, chosen.info) for item in plan.items]
             with (
-                store.reader(self._name, rooms, timeout=self._timeout) as reader,
+                store._unlisted_reader(self._name, rooms, self._timeout) as reader,
                 reader.stage(version, timeout=self._timeout) as staged,
             ):
                 # Items go one by one, since a planner may hand out the same memory twice.

@@ -6,11 +6,17 @@ would fence each other or commit backwards, and saves on one process group would
 
 from __future__ import annotations
 
+import functools
 import threading
 from collections.abc import Hashable
+from concurrent.futures import ThreadPoolExecutor
+
+from torch.distributed.checkpoint._async_thread_executor import _ThreadBasedAsyncCheckpointExecutor
 
 from reshard import Timeout
 from reshard._arguments import Deadline
+
+from .calls import unknown_torch
 
 #: How torch names a thread that runs one asynchronous save and then ends.
 SAVING_THREAD_PREFIX = "AsyncCheckpointExecutor"
@@ -76,6 +82,17 @@ class Turn:
 
 def on_a_saving_thread() -> bool:
     return threading.current_thread().name.startswith(SAVING_THREAD_PREFIX)
+
+
+@functools.cache
+def check_saving_threads_are_known() -> None:
+    """Raise unless a thread that torch starts for a save is known for one. Otherwise no save would wait."""
+    executor = getattr(_ThreadBasedAsyncCheckpointExecutor(), "_executor", None)
+    if isinstance(executor, ThreadPoolExecutor):
+        with executor:
+            if executor.submit(on_a_saving_thread).result():
+                return
+    raise unknown_torch("torch's saving threads can't be told from others, so saves can't be kept in order")
 
 
 def _limit(deadline: Deadline) -> float:

@@ -22,11 +22,11 @@ from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 
 from .._team import Team, describe
 from . import pairing
-from .calls import done, team_beginning_in
+from .calls import done, team_beginning_in, unknown_torch
 from .items import to_shards
 from .link import Link
 from .staging import Announced, snapshot
-from .turns import Turn, on_a_saving_thread
+from .turns import Turn, check_saving_threads_are_known, on_a_saving_thread
 
 
 class _Seat(NamedTuple):
@@ -42,6 +42,8 @@ class _Pending(threading.local):
 
     pin: str | None = None
     begun = False
+    #: Whether the ranks have agreed on a save that torch has yet to set up.
+    agreed = False
 
     def set(self, pin: str | None) -> None:
         self.pin, self.begun = pin, False
@@ -78,6 +80,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     _synchronize_after_execute = False
 
     def __init__(self, store: Store, name: str, *, meta: Any = None, timeout: float | None = None) -> None:
+        check_saving_threads_are_known()
         self.version: int | None = None
         self._link, self._name, self._meta, self._timeout = Link(store, timeout), name, meta, timeout
         self._model, self._pending = (self._link.cluster, name), _Pending()
@@ -123,10 +126,13 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         """The id of this thread's save. A save begins when torch asks for it."""
         if team := team_beginning_in(sys._getframe(1)):
             self._begin(team)
+            self._pending.agreed = True
         return self._pending.pin
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
-        self.version = None
+        agreed, self._pending.agreed, self.version = self._pending.agreed, False, None
+        if not agreed:
+            raise unknown_torch("the save began unnoticed, so its ranks may not be making the same one")
         if not kwargs.get("use_collectives", True):
             raise InvalidArgument("the ranks of a save must agree on one version: leave use_collectives on")
 

@@ -1,11 +1,11 @@
-//! Each version is one whole publish, of a group that wasn't fenced, and the one that its caller asked for.
+//! Each version is one whole publish of a group that wasn't fenced, or a revert, and the one that its caller asked for.
 
 use reshard_client::Selector;
 
 use super::{History, Judge};
 use crate::{
     models::{Model, Stamp},
-    record::{Call, Found},
+    record::{Call, Found, Time},
     report::Rule,
 };
 
@@ -16,20 +16,16 @@ pub fn check(judge: &mut Judge, history: &mut History) {
     let mut previous = None;
     for number in Vec::from_iter(history.versions.keys().copied()) {
         let version = &history.versions[&number];
-        let mut stamps = Vec::from_iter(version.claims.iter().copied());
-        if stamps.is_empty() {
-            let possible = history.unheard_of(number).filter(|(_, publish)| {
-                !history.before(version.first_seen.to, publish.began)
-                    && publish.wanted.is_none_or(|it| it == number)
-            });
-            stamps = possible.chain(history.renumbered_as(number)).map(|(stamp, _)| stamp).collect();
-        }
+        let (stamps, began): (Vec<_>, Vec<_>) = origins(history, number).into_iter().unzip();
         let flaw = match (stamps.as_slice(), version.claims.len()) {
+            ([], _) if version.is_revert => Some("no revert that was asked for can be it".to_owned()),
             ([], _) => Some("no publish that every rank had begun can be it".to_owned()),
+            (_, 0) => None,
+            ([stamp, ..], 1) if version.is_revert => (history.publishes[stamp].numbers.contains(&number))
+                .then(|| format!("it is both a revert and {stamp:?}")),
             ([stamp], 1) => flaw(history, number, *stamp, previous.replace(*stamp))
                 .map(|it| format!("it is {stamp:?}, {it}")),
-            (_, 0) => None,
-            _ => Some(format!("it is several publishes: {stamps:?}")),
+            _ => Some(format!("it is several publishes: {:?}", version.claims)),
         };
         if let Some(flaw) = flaw {
             judge.blame(
@@ -39,9 +35,8 @@ pub fn check(judge: &mut Judge, history: &mut History) {
                 format_args!("saw version {number}, but {flaw}"),
             );
         }
-        let began = stamps.iter().map(|stamp| history.publishes[stamp].began).min();
         let version = history.versions.get_mut(&number).expect("listed above");
-        (version.began, version.stamps) = (began.unwrap_or(version.began), stamps);
+        (version.began, version.stamps) = (began.into_iter().min().unwrap_or(version.began), stamps);
     }
     for (entry, call) in &history.calls {
         if let Call::Resolve { selector, result: Ok(found) } = call
@@ -55,6 +50,25 @@ pub fn check(judge: &mut Judge, history: &mut History) {
             );
         }
     }
+}
+
+/// The contents that a version can have, each with the earliest time at which it can have committed with them.
+fn origins(history: &History, number: u64) -> Vec<(Stamp, Time)> {
+    let version = &history.versions[&number];
+    let is_as_claimed =
+        |(stamp, _): &(Stamp, Time)| version.claims.is_empty() || version.claims.contains(stamp);
+    let reverted = history.reverted_contents(number).filter(is_as_claimed);
+    if version.is_revert {
+        return reverted.collect();
+    }
+    if !version.claims.is_empty() {
+        return version.claims.iter().map(|stamp| (*stamp, history.publishes[stamp].began)).collect();
+    }
+    let unheard = history.unheard_of(number).filter(|(_, publish)| {
+        !history.before(version.first_seen.to, publish.began) && publish.wanted.is_none_or(|it| it == number)
+    });
+    let published = unheard.chain(history.renumbered_as(number));
+    published.map(|(stamp, publish)| (stamp, publish.began)).chain(reverted).collect()
 }
 
 fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -> Option<String> {
@@ -73,6 +87,10 @@ fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -
             .is_some_and(|it| history.may_be_forgotten(it.began, history.versions[&number].first_seen.to));
     // Ranks that recover go on after steps that failed.
     let before = before.filter(|it| history.model != Model::Adapter || !it.numbers.is_empty());
+    let follows = |before: &super::history::Publish| {
+        let during = (before.began, history.versions[&number].first_seen.to);
+        before.numbers.iter().any(|last| history.are_reverts_between((*last, number), during))
+    };
     if !history.is_whole(stamp) {
         Some(format!("which only ranks {:?} began", publish.ranks))
     } else if let Some(error) = publish.refusals.values().next().filter(|_| !may_be_lost) {
@@ -83,7 +101,7 @@ fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -
         Some(format!("which asked for {:?} and became {:?}", publish.wanted, publish.numbers))
     } else if before.is_some_and(|before| before.numbers.first().is_none_or(|it| *it >= number)) {
         Some("and the step before it is no earlier version".into())
-    } else if !may_skip && before.is_some_and(|it| !it.numbers.contains(&(number - 1))) {
+    } else if !may_skip && before.is_some_and(|it| !follows(it)) {
         Some("and a number was skipped that nobody asked to skip".into())
     } else if history.launches.iter().any(is_fenced_by)
         || previous.is_some_and(|previous| history.fences(previous.launch, stamp.launch))
@@ -105,6 +123,7 @@ fn is_as_asked(history: &History, selector: &Selector, found: &Found) -> bool {
         && match selector {
             Selector::Number(number) => found.version == *number,
             Selector::After(after) => found.version > *after,
+            Selector::Changed(_, from) => found.version != *from,
             // These two depend on time, and are judged with the order and with the pins.
             Selector::Latest | Selector::Pin(_) => true,
         }

@@ -94,7 +94,7 @@ pub struct Survey<'a> {
 struct Copies {
     publish: Publish,
     intact: usize,
-    /// This also counts the nodes that have its delta, on a chain that is damaged.
+    /// This also counts the nodes that can rebuild it only with the help of parity.
     stored: usize,
 }
 
@@ -102,7 +102,7 @@ struct Copies {
 #[derive(Default)]
 struct Holders<'a> {
     intact: BTreeMap<Extent, BTreeSet<&'a str>>,
-    stranded: BTreeMap<(Publish, u64), BTreeSet<&'a str>>,
+    mendable: BTreeMap<(Publish, u64), BTreeSet<&'a str>>,
 }
 
 impl Holders<'_> {
@@ -112,9 +112,9 @@ impl Holders<'_> {
             let publish = extents[0].0.publish;
             let mut fewest = Copies { publish, intact: usize::MAX, stored: usize::MAX };
             for (extent, nodes) in extents {
-                let stranded = self.stranded.get(&(publish, extent.index));
+                let mendable = self.mendable.get(&(publish, extent.index));
                 fewest.intact = fewest.intact.min(nodes.len());
-                fewest.stored = fewest.stored.min(stranded.map_or(nodes.len(), |it| it.union(nodes).count()));
+                fewest.stored = fewest.stored.min(mendable.map_or(nodes.len(), |it| it.union(nodes).count()));
             }
             let total = extents.iter().map(|(extent, _)| extent.tally).fold(0, u64::wrapping_add);
             copies.entry(total).or_default().push(fewest);
@@ -137,9 +137,9 @@ pub fn surveys(entries: &[Entry]) -> Vec<Survey<'_>> {
                 (survey.from, survey.to) = (survey.from.min(entry.from), entry.to);
                 extents.iter().for_each(|extent| _ = holders.intact.entry(*extent).or_default().insert(node));
                 chains
-                    .stranded
+                    .mendable
                     .iter()
-                    .for_each(|id| _ = holders.stranded.entry(*id).or_default().insert(node));
+                    .for_each(|id| _ = holders.mendable.entry(*id).or_default().insert(node));
             }
             _ => {}
         }
@@ -152,7 +152,7 @@ impl Survey<'_> {
     fn accepts(&self, copies: &Copies, stored_from: Option<Time>) -> bool {
         match self.harmed {
             Some((at, _)) if Some(at) >= stored_from => copies.intact >= 1,
-            // A store takes deltas on a chain until it finds the damage in it.
+            // A store takes deltas on a chain with damage that it hasn't found, but parity must mend that.
             Some((_, true)) => copies.intact >= 1 && copies.stored >= 2,
             _ => copies.intact >= 2,
         }
@@ -184,6 +184,9 @@ pub fn check_copies(judge: &mut Judge, keeping: &Keeping, surveys: &[Survey]) {
             }
             let stored_from =
                 version.stamps.iter().filter_map(|stamp| history.publishes[stamp].first_began).min();
+            // The holders confirm a revert, so no earlier harm excuses it, unless they can't know of that.
+            let is_confirmed = version.is_revert && survey.harmed.is_some_and(|(_, is_rot)| !is_rot);
+            let stored_from = if is_confirmed { Some(version.began) } else { stored_from };
             judge.report.checked.versions_on_disk += 1;
             if !found.iter().any(|copies| survey.accepts(copies, stored_from)) {
                 let (model, name) = (model.name(), survey.name);

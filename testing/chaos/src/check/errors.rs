@@ -29,6 +29,7 @@ fn error_of(call: &Call) -> Option<&Error> {
     match call {
         Call::Open { result: Err(error), .. }
         | Call::Published { result: Err(error), .. }
+        | Call::Reverted { result: Err(error), .. }
         | Call::Latest(Err(error))
         | Call::Versions(Err(error))
         | Call::Resolve { result: Err(error), .. }
@@ -40,7 +41,7 @@ fn error_of(call: &Call) -> Option<&Error> {
 fn is_fair(history: &History, entry: &Entry, call: &Call, error: &Error) -> bool {
     match (error.kind, call) {
         (ErrorKind::Unavailable | ErrorKind::Timeout | ErrorKind::Full, _) => true,
-        (ErrorKind::NotFound, Call::Resolve { .. } | Call::Read { .. }) => true,
+        (ErrorKind::NotFound, Call::Resolve { .. } | Call::Read { .. } | Call::Reverted { .. }) => true,
         (ErrorKind::Conflict, Call::Open { .. } | Call::Published { .. }) => true,
         // A client that has seen a version which a forced majority lost is refused the lower one.
         (ErrorKind::Conflict, Call::Latest(_) | Call::Versions(_) | Call::Resolve { .. }) => {

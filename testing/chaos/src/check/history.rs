@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use reshard_base::{Error, ErrorKind};
 use reshard_client::Durability;
 
-use super::forced::{Lapse, lapses};
+use super::{
+    forced::{Lapse, lapses},
+    reverts::{self, Revert},
+};
 use crate::{
     extents,
     models::{Model, Stamp},
@@ -46,6 +49,8 @@ pub struct Version<'a> {
     pub stamps: Vec<Stamp>,
     /// It can't have committed before this.
     pub began: Time,
+    /// Whether a client was told that a revert made it.
+    pub is_revert: bool,
     /// Whether a client was told that it is on disk.
     said_on_disk: bool,
 }
@@ -58,6 +63,7 @@ pub struct History<'a> {
     pub launches: BTreeMap<u64, Launch<'a>>,
     pub publishes: BTreeMap<Stamp, Publish<'a>>,
     pub versions: BTreeMap<u64, Version<'a>>,
+    pub reverts: Vec<Revert>,
 }
 
 impl<'a> History<'a> {
@@ -66,7 +72,7 @@ impl<'a> History<'a> {
             Event::Call(of, call) if *of == model => Some((entry, call)),
             _ => None,
         });
-        let (launches, publishes, versions) = Default::default();
+        let (launches, publishes, versions, reverts) = Default::default();
         let mut history = Self {
             model,
             skew,
@@ -75,12 +81,14 @@ impl<'a> History<'a> {
             launches,
             publishes,
             versions,
+            reverts,
         };
         calls.for_each(|(entry, call)| history.add(entry, call));
         history
     }
 
     fn add(&mut self, entry: &'a Entry, call: &'a Call) {
+        reverts::note(&mut self.reverts, entry, call);
         match call {
             Call::Open { launch, run, world_size, result, .. } => {
                 let new = Launch { run, world_size: *world_size, opening: entry.from, opened: None };
@@ -102,12 +110,16 @@ impl<'a> History<'a> {
             Call::Published { stamp, result: Err(error) } if error.kind != ErrorKind::Timeout => {
                 self.publishes.entry(*stamp).or_default().refusals.insert(&entry.who, error);
             }
+            Call::Reverted { result: Ok(version), .. } => self.saw_revert(entry, *version, None),
             Call::Latest(Ok(Some(version))) => self.saw(entry, *version, None),
             Call::Versions(Ok(versions)) => {
                 versions.iter().for_each(|version| self.saw(entry, *version, None))
             }
             Call::Resolve { result: Ok(Found { version, origin }), .. } => {
-                self.saw(entry, *version, origin.as_ref().and_then(|Origin { stamp, .. }| *stamp));
+                match origin {
+                    Some(Origin { stamp, is_revert: true, .. }) => self.saw_revert(entry, *version, *stamp),
+                    _ => self.saw(entry, *version, origin.as_ref().and_then(|origin| origin.stamp)),
+                }
                 if let Some(Origin { stamp: Some(stamp), publish, durability, .. }) = origin {
                     self.publishes.entry(*stamp).or_default().ids.insert(*publish);
                     let version = self.versions.get_mut(version).expect("it was just seen");
@@ -124,12 +136,21 @@ impl<'a> History<'a> {
             claims: BTreeSet::new(),
             stamps: Vec::new(),
             began: Time::MIN,
+            is_revert: false,
             said_on_disk: false,
         };
         self.versions.entry(number).or_insert(new).claims.extend(stamp);
         if let Some(stamp) = stamp {
             self.publishes.entry(stamp).or_default().numbers.insert(number);
         }
+    }
+
+    /// A revert has a publish's contents, and isn't one of that publish's numbers.
+    fn saw_revert(&mut self, entry: &'a Entry, number: u64, contents: Option<Stamp>) {
+        self.saw(entry, number, None);
+        let version = self.versions.get_mut(&number).expect("it was just seen");
+        version.is_revert = true;
+        version.claims.extend(contents);
     }
 
     /// Whether this version, or any if there is no number, has to be on disk.

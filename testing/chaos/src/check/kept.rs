@@ -39,7 +39,7 @@ pub struct Keeping<'a> {
 impl<'a> Keeping<'a> {
     pub fn new(history: &'a History<'a>) -> Self {
         let (mut claims, mut pins, mut removals) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
-        for (number, version) in &history.versions {
+        for (number, version) in history.versions.iter().filter(|(_, version)| !version.is_revert) {
             let pin = version.claims.first().and_then(|stamp| history.publishes[stamp].pin);
             pins.extend(pin.map(|pin| (pin, (*number, version.first_seen.to..Time::MAX))));
         }
@@ -109,6 +109,7 @@ impl<'a> Keeping<'a> {
                 let pin = self.pins.get(name.as_str());
                 pin.filter(|(_, during)| self.covers(during, entry.from, entry.to)).map(|_| "pinned")
             }
+            Selector::Changed(..) => None,
             // The call holds what it resolves, unless it takes so long that its lease may end.
             Selector::Latest | Selector::After(_) => {
                 let first = self.history.versions.values().next()?.first_seen.to;
@@ -123,7 +124,9 @@ impl<'a> Keeping<'a> {
     fn named_by(&self, selector: &Selector) -> Option<u64> {
         match selector {
             Selector::Number(number) => Some(*number),
-            Selector::Pin(name) => self.pins.get(name.as_str()).map(|(version, _)| *version),
+            Selector::Pin(name) | Selector::Changed(name, _) => {
+                self.pins.get(name.as_str()).map(|(version, _)| *version)
+            }
             Selector::Latest | Selector::After(_) => None,
         }
     }
@@ -165,7 +168,7 @@ fn retention(history: &History, removals: &BTreeMap<u64, Time>) -> Vec<Claim> {
     let publishes =
         history.versions.iter().map(|(number, version)| (number.saturating_sub(1), version.began));
     let newest = history.versions.keys().last().copied().unwrap_or(0);
-    let unheard = history.unheard_of(u64::MAX).count() as u64;
+    let unheard = (history.unheard_of(u64::MAX).count() + history.open_reverts().count()) as u64;
     for (ceiling, until) in answers.chain(publishes).chain([(newest.saturating_add(unheard), Time::MAX)]) {
         ceilings.entry(ceiling).and_modify(|time| *time = until.max(*time)).or_insert(until);
     }

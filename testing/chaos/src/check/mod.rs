@@ -7,8 +7,10 @@ mod errors;
 mod forced;
 mod history;
 mod kept;
+mod moves;
 mod order;
 mod reached;
+mod reverts;
 #[cfg(test)]
 mod tests;
 
@@ -62,6 +64,8 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
             | Event::Harm
             | Event::Rot
             | Event::Compacting
+            | Event::Relaying
+            | Event::Transferring
             | Event::Repaired
             | Event::Forced
             | Event::Listing { .. } => {}
@@ -76,6 +80,7 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
         commits::check(&mut judge, &mut history);
         errors::check(&mut judge, &history);
         order::check(&mut judge, &history);
+        moves::check(&mut judge, &history);
         let keeping = Keeping::new(&history);
         kept::check(&mut judge, &keeping);
         deleted::check(&mut judge, &history);

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use reshard_client::Selector;
+
 use crate::{
     record::{Call, Entry, Event, Way},
     report::Reached,
@@ -17,11 +19,19 @@ pub fn count(entries: &[Entry]) -> Reached {
                 compacted.extend(chains.compacted.iter().map(|base| (node, base)));
             }
             Event::Compacting => reached.faults_in_compaction += 1,
+            Event::Relaying => reached.faults_in_relay += 1,
+            Event::Transferring => reached.pauses_in_transfer += 1,
+            Event::Call(_, Call::Reverted { result: Ok(_), .. }) => reached.reverts += 1,
+            Event::Call(_, Call::Resolve { selector: Selector::Changed(..), result: Ok(_) }) => {
+                reached.moves_followed += 1
+            }
             Event::Call(_, Call::Came(way)) => match way {
                 Way::Whole => {}
                 Way::Spilled => reached.spills += 1,
                 Way::Patched => reached.patches += 1,
                 Way::Mended => reached.patches_of_changed_arrays += 1,
+                Way::Shared => reached.patches_of_shared_memory += 1,
+                Way::Polled => reached.patches_by_polling += 1,
                 Way::Mirrored => reached.patches_of_mirrors += 1,
             },
             _ => {}

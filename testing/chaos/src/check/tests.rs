@@ -1,5 +1,7 @@
 //! The checker passes a good record, and rejects each way of spoiling it.
 
+mod reverts;
+
 use std::collections::BTreeSet;
 
 use reshard_base::{Error, checksum};
@@ -74,7 +76,8 @@ impl Record {
 
     fn found(self, at: Time, selector: Selector, version: u64, stamp: Stamp) -> Self {
         let (publish, durability) = ((stamp.launch, stamp.step.into()), Durability::Disk);
-        let origin = Some(Origin { run: "run".into(), stamp: Some(stamp), publish, durability });
+        let origin =
+            Some(Origin { run: "run".into(), stamp: Some(stamp), publish, durability, is_revert: false });
         self.call(at, Call::Resolve { selector, result: Ok(Found { version, origin }) })
     }
 
@@ -108,10 +111,10 @@ impl Record {
         })
     }
 
-    /// A further node has the deltas of `stamp`, but not what they rest on.
-    fn stranded(self, at: Time, stamp: Stamp) -> Self {
-        let stranded = ALL.iter().map(|index| ((stamp.launch, stamp.step.into()), *index as u64)).collect();
-        let (node, chains) = ("stranded".into(), Chains { stranded, ..Default::default() });
+    /// A further node can rebuild `stamp`, but only with the help of parity.
+    fn mendable(self, at: Time, stamp: Stamp) -> Self {
+        let mendable = ALL.iter().map(|index| ((stamp.launch, stamp.step.into()), *index as u64)).collect();
+        let (node, chains) = ("mendable".into(), Chains { mendable, ..Default::default() });
         self.event(at, Event::Listing { survey: at.to_string(), node, extents: Vec::new(), chains })
     }
 
@@ -268,13 +271,13 @@ fn every_extent_must_be_on_two_nodes_unless_one_was_just_harmed() {
 }
 
 #[test]
-fn a_delta_without_its_chain_is_a_copy_only_until_rot_is_repaired() {
+fn a_chain_that_needs_its_parity_is_a_copy_only_until_rot_is_repaired() {
     let newest = stamp(1, 1);
     let after = |event| Record::good().event(150, event).survey(300, newest, &[ALL]);
-    assert_eq!(after(Event::Rot).stranded(300, newest).broken(), []);
+    assert_eq!(after(Event::Rot).mendable(300, newest).broken(), []);
     assert_eq!(after(Event::Rot).broken(), [Rule::Copies]);
-    assert_eq!(after(Event::Rot).event(170, Event::Repaired).stranded(300, newest).broken(), [Rule::Copies]);
-    assert_eq!(after(Event::Harm).stranded(300, newest).broken(), [Rule::Copies]);
+    assert_eq!(after(Event::Rot).event(170, Event::Repaired).mendable(300, newest).broken(), [Rule::Copies]);
+    assert_eq!(after(Event::Harm).mendable(300, newest).broken(), [Rule::Copies]);
 }
 
 #[test]

@@ -26,8 +26,8 @@ pub struct Part {
 /// What a node's files show besides its intact extents.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chains {
-    /// The publish and index of each sound delta that rests on something damaged or missing.
-    pub stranded: Vec<(Publish, u64)>,
+    /// The publish and index of each extent that can be rebuilt only with the help of parity.
+    pub mendable: Vec<(Publish, u64)>,
     /// The most deltas that any state was rebuilt through.
     pub longest: u64,
     /// The bases that a compaction wrote.
@@ -63,9 +63,10 @@ struct Sound {
     header: Header,
     path: PathBuf,
     bytes: Vec<u8>,
+    needs_parity: bool,
 }
 
-/// One node's files whose bytes match their checksums.
+/// One node's files whose bytes match their checksums, as they are or once they are mended.
 #[derive(Default)]
 pub struct Files {
     wholes: BTreeMap<State, Sound>,
@@ -80,10 +81,10 @@ impl Files {
     pub fn add(&mut self, path: PathBuf) {
         let Some((file, header)) = file::open(&path) else { return };
         let files = if header.link.is_some() { &mut self.deltas } else { &mut self.wholes };
-        if !files.contains_key(&header.state)
-            && let Some(bytes) = header.read_body(file)
+        if files.get(&header.state).is_none_or(|known| known.needs_parity)
+            && let Some((bytes, needs_parity)) = header.read_body(file)
         {
-            files.insert(header.state, Sound { header, path, bytes });
+            files.insert(header.state, Sound { header, path, bytes, needs_parity });
         }
     }
 
@@ -99,19 +100,26 @@ impl Files {
             }
         }
         for base in self.wholes.values() {
-            let mut pending = vec![(base, base.bytes.clone(), Vec::new())];
-            while let Some((file, bytes, mut parts)) = pending.pop() {
+            let mut pending = vec![(base, base.bytes.clone(), Vec::new(), false)];
+            while let Some((file, bytes, mut parts, below_needs_parity)) = pending.pop() {
+                let needs_parity = below_needs_parity || file.needs_parity;
                 let State { publish, index, .. } = file.header.state;
                 parts.push(Part { publish, path: file.path.clone(), body: file.header.body() });
                 for child in children.remove(&file.header.state).unwrap_or_default() {
-                    pending.extend(child.applied_to(&bytes).map(|next| (child, next, parts.clone())));
+                    pending.extend(
+                        child.applied_to(&bytes).map(|next| (child, next, parts.clone(), needs_parity)),
+                    );
                 }
                 holdings.chains.note(&file.header, &parts);
-                holdings.intact.insert(Extent { publish, index, tally: file.tally(&bytes, tallies) }, parts);
+                if needs_parity {
+                    holdings.chains.mendable.push((publish, index));
+                } else {
+                    holdings
+                        .intact
+                        .insert(Extent { publish, index, tally: file.tally(&bytes, tallies) }, parts);
+                }
             }
         }
-        let stranded = children.into_values().flatten().map(|delta| delta.header.state);
-        holdings.chains.stranded = stranded.map(|state| (state.publish, state.index)).collect();
         holdings
     }
 }

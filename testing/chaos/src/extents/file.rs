@@ -1,15 +1,19 @@
 //! The two kinds of extent file, parsed without the store's code.
 //!
-//! A header holds its own checksum, a magic, and then fields that are varints unless they are digests.
+//! A header holds its own checksum, a magic, and then fields that are varints unless they are digests. In format 2 the
+//! body is followed by its parity and by a checksum for each of its blocks.
 
-use std::{fs::File, io::Read, path::Path};
+use std::{fs::File, io::Read, ops::Range, path::Path};
 
 use reshard_base::{Hash, checksum};
 
 pub const HEADER_BYTES: usize = 4096;
 pub const CHUNK_BYTES: usize = 1 << 20;
-pub(super) const WHOLE_MAGIC: &[u8] = b"RSHDEXT\x01";
-pub(super) const DELTA_MAGIC: &[u8] = b"RSHDDLT\x01";
+pub const BLOCK_BYTES: usize = 4096;
+pub(super) const WHOLE_MAGIC: &[u8] = b"RSHDEXT\x02";
+pub(super) const DELTA_MAGIC: &[u8] = b"RSHDDLT\x02";
+/// The formats that releases have written. The last byte of the magic is the format.
+const FORMATS: [u8; 2] = [1, 2];
 
 /// The writer group, and the publish's place in it.
 pub type Publish = (u64, u64);
@@ -50,7 +54,10 @@ pub fn open(path: &Path) -> Option<(File, Header)> {
     file.read_exact(&mut bytes).ok()?;
     let (sum, rest) = bytes.split_first_chunk()?;
     let (magic, all) = rest.split_at(WHOLE_MAGIC.len());
-    if u64::from_le_bytes(*sum) != checksum(rest) || ![WHOLE_MAGIC, DELTA_MAGIC].contains(&magic) {
+    let (format, kind) = magic.split_last()?;
+    let is_known =
+        FORMATS.contains(format) && [WHOLE_MAGIC, DELTA_MAGIC].iter().any(|it| it.starts_with(kind));
+    if u64::from_le_bytes(*sum) != checksum(rest) || !is_known {
         return None;
     }
     let left = &mut &all[..];
@@ -58,7 +65,7 @@ pub fn open(path: &Path) -> Option<(File, Header)> {
     let (len, chunks) = (varint(left)?, varint(left)?);
     let sums = (0..chunks).map(|_| varint(left)).collect::<Option<_>>()?;
     let state = State { publish, index, digest: Hash::of(&all[..all.len() - left.len()]) };
-    let link = if magic == DELTA_MAGIC { Some(link(all, left)?) } else { None };
+    let link = if DELTA_MAGIC.starts_with(kind) { Some(link(all, left)?) } else { None };
     Some((file, Header { state, len, sums, link }))
 }
 
@@ -89,18 +96,53 @@ impl Header {
     }
 
     /// Where the extent or the delta is in the file.
-    pub fn body(&self) -> std::ops::Range<u64> {
+    pub fn body(&self) -> Range<u64> {
         let (skipped, len) = self.link.as_ref().map_or((0, self.len), |link| (link.fields.len(), link.len));
         let start = (HEADER_BYTES + skipped) as u64;
         start..start.saturating_add(len)
     }
 
-    /// Reads the extent or the delta that follows the header, unless it is damaged.
-    pub fn read_body(&self, file: File) -> Option<Vec<u8>> {
+    /// Reads the extent or the delta that follows the header, unless it is damaged beyond its parity. Also tells
+    /// whether it needed that parity.
+    pub fn read_body(&self, mut file: File) -> Option<(Vec<u8>, bool)> {
         let mut bytes = Vec::new();
-        file.take(self.body().end - HEADER_BYTES as u64).read_to_end(&mut bytes).ok()?;
-        let Some(link) = &self.link else { return Some(bytes).filter(|bytes| self.seals(bytes)) };
-        let delta = bytes.strip_prefix(&link.fields[..])?;
-        (delta.len() as u64 == link.len && checksum(delta) == link.sum).then(|| delta.to_vec())
+        file.read_to_end(&mut bytes).ok()?;
+        if let Some(body) = self.checked_body(&bytes) {
+            return Some((body, false));
+        }
+        mend(&mut bytes, self.body().end)?;
+        Some((self.checked_body(&bytes)?, true))
     }
+
+    /// `bytes` are all that follows the header.
+    fn checked_body(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+        let bytes = bytes.get(..self.body().end as usize - HEADER_BYTES)?;
+        let Some(link) = &self.link else { return self.seals(bytes).then(|| bytes.to_vec()) };
+        let delta = bytes.strip_prefix(&link.fields[..])?;
+        (checksum(delta) == link.sum).then(|| delta.to_vec())
+    }
+}
+
+/// Where the parity is in a file whose extent or delta ends at `body_end`.
+pub fn parity_of(body_end: u64) -> Range<usize> {
+    let start = (body_end as usize).next_multiple_of(BLOCK_BYTES);
+    let blocks = (start - HEADER_BYTES) / BLOCK_BYTES;
+    start..start + blocks.div_ceil(32).max(2).min(blocks) * BLOCK_BYTES
+}
+
+/// Makes each block whose checksum is wrong from the others of its column. `bytes` are all that follows the header.
+fn mend(bytes: &mut [u8], body_end: u64) -> Option<()> {
+    let place = parity_of(body_end);
+    let (body, tail) = bytes.split_at_mut_checked(place.start - HEADER_BYTES)?;
+    let (parity, sums) = tail.split_at_mut_checked(place.len())?;
+    for (at, byte) in body.iter().enumerate() {
+        parity[at % place.len()] ^= byte;
+    }
+    let errors = parity.chunks(BLOCK_BYTES).cycle();
+    for ((block, sum), error) in body.chunks_mut(BLOCK_BYTES).zip(sums.chunks(8)).zip(errors) {
+        if checksum(block).to_le_bytes() != sum {
+            block.iter_mut().zip(error).for_each(|(byte, error)| *byte ^= error);
+        }
+    }
+    Some(())
 }

@@ -14,7 +14,7 @@ use std::{
 
 use chain::Files;
 pub use chain::{Chains, Holdings, Part, Tallies};
-pub use file::{CHUNK_BYTES, HEADER_BYTES, Publish, State};
+pub use file::{BLOCK_BYTES, CHUNK_BYTES, HEADER_BYTES, Publish, State, parity_of};
 use reshard_base::{Context, Error, Result};
 use reshard_client::VersionInfo;
 use serde::{Deserialize, Serialize};

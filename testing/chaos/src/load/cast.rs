@@ -13,6 +13,9 @@ pub const SPILLING_HOST: usize = BARE_HOST - 1;
 /// The hosts of the keepers: one with a node and one without.
 pub const KEEPER_HOSTS: [usize; 2] = [BARE_HOST - 1, BARE_HOST];
 
+/// The model that is reverted, and has a pin that moves.
+pub(super) const PROMOTED: Model = Model::Policy;
+
 /// Every client but the trainers, as (host, part).
 pub fn cast() -> Vec<(usize, Part)> {
     use Habit::*;
@@ -21,7 +24,7 @@ pub fn cast() -> Vec<(usize, Part)> {
     let rows = |piece, pieces| Cut { by_columns: 0, piece, pieces };
     let [first, second, third] = [STORES, STORES + 1, STORES + 2];
     let mut cast = Vec::new();
-    // These hosts have the same demands, so they are cohorts and relay to each other.
+    // These hosts want the same of the policy, so they relay its cuts to each other.
     for host in [first, second, third] {
         cast.push((host, Part::Reader(Policy, columns(0, 3), Prompt)));
         cast.push((host, Part::Reader(Large, rows(1, 2), if host == third { Skipping } else { Prompt })));
@@ -50,6 +53,13 @@ pub fn cast() -> Vec<(usize, Part)> {
         (third, Part::Reader(Policy, columns(2, 3), Overwriting)),
         (first, Part::Reader(Value, columns(0, 1), Juggling)),
         (BARE_HOST, Part::Reader(Policy, rows(1, 4), Juggling)),
+        // No two hosts want the same of the large model, so each cuts for views that are not its own.
+        (first, Part::Reader(Large, columns(0, 4), Prompt)),
+        (second, Part::Reader(Large, Cut { by_columns: 0b10010, piece: 0, pieces: 3 }, Prompt)),
+        (third, Part::Reader(Large, columns(1, 4), Prompt)),
+        (second, Part::Reader(Policy, columns(0, 3), Sharing)),
+        (first, Part::Reader(Policy, columns(2, 3), PollingStage)),
+        (BARE_HOST, Part::Reader(Large, columns(1, 5), PollingFetch)),
         (third, Part::Curator(Scratch)),
         (first, Part::Curator(Policy)),
         (second, Part::Curator(Large)),
@@ -58,5 +68,10 @@ pub fn cast() -> Vec<(usize, Part)> {
     cast.extend(KEEPER_HOSTS.map(|host| (host, Part::Keeper(Adapter, host as u64 % 2))));
     // One beside each voter, so that a leader that is cut off still has someone to mislead.
     cast.extend((0..STORES).chain([BARE_HOST]).map(|host| (host, Part::Poller)));
+    cast.extend([
+        (2, Part::Promoter(PROMOTED)),
+        (second, Part::Reader(PROMOTED, columns(0, 3), Following)),
+        (BARE_HOST, Part::Reader(PROMOTED, rows(2, 4), Following)),
+    ]);
     cast
 }

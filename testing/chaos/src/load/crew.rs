@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
     thread::sleep,
@@ -12,7 +13,7 @@ use reshard_base::{Error, Result, random_u64};
 use reshard_kit::Process;
 use rustix::process::Signal;
 
-use super::{BARE_HOST, Job, Manner, Part, STORES, cast::cast, progress_file, rank::Rank};
+use super::{BARE_HOST, Job, Manner, Mark, Part, STORES, cast::cast, progress_file, rank::Rank};
 use crate::{
     args::Share,
     models::{Cut, Model},
@@ -21,7 +22,7 @@ use crate::{
 
 /// How often [`Crew::tend`] should be called.
 pub const TEND_EVERY: Duration = Duration::from_millis(50);
-const MAX_RANKS: u32 = 4;
+pub(super) const MAX_RANKS: u32 = 4;
 /// Of the launches whose restarts are counted, one in this many loses a rank at once.
 const STILLBORN_ONE_IN: u32 = 3;
 /// How long a client gets to release what it has at the end.
@@ -125,8 +126,14 @@ impl Launcher<'_> {
     }
 
     fn has_succeeded_since(&self, member: &Member, since: Time) -> bool {
-        let bytes = fs::read(progress_file(&self.out, member.seed)).unwrap_or_default();
-        bytes.try_into().is_ok_and(|bytes| Time::from_le_bytes(bytes) > since)
+        self.has_marked_since(member, Mark::LastSuccess, since)
+    }
+
+    fn has_marked_since(&self, member: &Member, mark: Mark, since: Time) -> bool {
+        let (file, mut bytes) =
+            (fs::File::open(progress_file(&self.out, member.seed)), Time::MIN.to_le_bytes());
+        file.and_then(|file| file.read_exact_at(&mut bytes, mark.offset())).is_ok()
+            && Time::from_le_bytes(bytes) > since
     }
 
     fn relaunch(&mut self, trainer: &mut Trainer) -> Result<()> {
@@ -194,6 +201,7 @@ impl<'a> Crew<'a> {
                 Part::Holder(model) => format!("{model:?}-holder"),
                 Part::Keeper(model, _) => format!("{model:?}-keeper"),
                 Part::Curator(model) => format!("{model:?}-curator"),
+                Part::Promoter(model) => format!("{model:?}-promoter"),
                 _ => "poller".into(),
             };
             let name = format!("{}-{at}-on-host{host}", what.to_lowercase());
@@ -267,6 +275,30 @@ impl<'a> Crew<'a> {
         member.process.take_if(|_| kill);
         member.process.iter_mut().for_each(|process| process.signal(Signal::STOP));
         member.name.clone()
+    }
+
+    /// Names a writer, or a reader without a node, that has begun a transfer since that time.
+    pub fn transferring_since(&self, writer: bool, since: Time) -> Option<String> {
+        let ranks = self.trainers.iter().flat_map(|trainer| &trainer.ranks).filter(|_| writer);
+        let readers = self.readers.iter().filter(|reader| !writer && reader.host == BARE_HOST);
+        let has_begun =
+            |member: &&Member| self.launcher.has_marked_since(member, Mark::LastTransferBegan, since);
+        ranks.chain(readers).find(has_begun).map(|member| member.name.clone())
+    }
+
+    /// Pauses the clients with this name until [`Self::release`].
+    pub fn pause(&mut self, name: &str) {
+        for member in self.members().filter(|member| member.name == name) {
+            member.hit = true;
+            member.process.iter_mut().for_each(|process| process.signal(Signal::STOP));
+        }
+    }
+
+    /// Lets the present clients on a host run only half of the time, or undoes that.
+    pub fn starve(&mut self, host: usize, is_starved: bool) {
+        let processes =
+            self.members().filter(|member| member.host == host).flat_map(|member| &member.process);
+        processes.for_each(|process| process.signals().starve(is_starved));
     }
 
     /// Kills half of the clients that don't train. They start again with the URL as it is now.

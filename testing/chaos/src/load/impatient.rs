@@ -17,13 +17,8 @@ const PATIENCE_EXPONENTS: std::ops::Range<f64> = 7.0..22.0;
 impl Client {
     pub(super) async fn fetch_and_cancel(&mut self, model: Model, cut: Cut) -> Result<()> {
         let regions = model.regions(cut);
-        let reader = loop {
-            match self.store.reader(model.name(), model.shards(&regions), TIMEOUT).await {
-                Err(error) if error.is_transient() => {}
-                reader => break reader?,
-            }
-        };
         let (mut arrays, mut read) = (Arrays::new(model, regions.clone(), false), None);
+        let reader = self.open_reader(&arrays).await?;
         loop {
             self.pause(model.spec().pause_ms / 2).await;
             let selector =

@@ -67,7 +67,8 @@ impl Client {
             self.pause(MEAN_PAUSE_MS).await;
             let asked = self.now();
             let listed = self.versions(model).await?;
-            for held in holds {
+            // A read that timed out in a cut would go on, and take its hold again in place of the renewals.
+            for held in holds.iter().filter(|_| listed.is_some()) {
                 _ = self.read_held(model, held).await?;
             }
             if self.now() - heard > MAX_SILENCE {

@@ -6,13 +6,17 @@ mod cast;
 mod crew;
 mod impatient;
 mod keeper;
+mod polling;
+mod promoter;
 mod rank;
 mod reader;
 mod recovering;
+mod sharing;
 mod visitors;
 
 use std::{
     fs,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -22,9 +26,11 @@ use arrays::Arrays;
 pub use cast::{BARE_HOST, HOSTS, KEEPER_HOSTS, SPILLING_HOST, STORES};
 pub use crew::{Crew, TEND_EVERY, Troupe};
 pub use keeper::RETAKEN_WITHIN;
+pub use promoter::MOVING_PIN;
 pub use recovering::Manner;
 use reshard_base::Result;
-use reshard_client::{ConnectOptions, Selector, Store, VersionInfo};
+use reshard_client::{ConnectOptions, Reader, Selector, Shard, Store, VersionInfo};
+use reshard_proto::sizing;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -50,6 +56,7 @@ pub enum Part {
     Keeper(Model, u64),
     Poller,
     Curator(Model),
+    Promoter(Model),
 }
 
 impl Part {
@@ -57,9 +64,11 @@ impl Part {
     fn model(&self) -> Option<Model> {
         match self {
             Self::Rank(rank) => Some(rank.model),
-            Self::Reader(model, ..) | Self::Holder(model) | Self::Keeper(model, _) | Self::Curator(model) => {
-                Some(*model)
-            }
+            Self::Reader(model, ..)
+            | Self::Holder(model)
+            | Self::Keeper(model, _)
+            | Self::Curator(model)
+            | Self::Promoter(model) => Some(*model),
             Self::Poller => None,
         }
     }
@@ -77,7 +86,20 @@ pub struct Job {
     out: PathBuf,
 }
 
-/// The file in which the process with this seed keeps the time of its last success.
+/// The times that a process keeps in its progress file, each in the place that its number gives.
+#[derive(Clone, Copy)]
+enum Mark {
+    LastSuccess,
+    LastTransferBegan,
+}
+
+impl Mark {
+    fn offset(self) -> u64 {
+        self as u64 * size_of::<Time>() as u64
+    }
+}
+
+/// The file in which the process with this seed keeps its marks.
 fn progress_file(out: &Path, seed: u64) -> PathBuf {
     out.join("progress").join(seed.to_string())
 }
@@ -99,7 +121,21 @@ impl Client {
     }
 
     fn note_progress(&self) -> Result<()> {
-        Ok(std::os::unix::fs::FileExt::write_all_at(&self.progress, &self.now().to_le_bytes(), 0)?)
+        self.mark(Mark::LastSuccess)
+    }
+
+    fn mark(&self, mark: Mark) -> Result<()> {
+        Ok(self.progress.write_all_at(&self.now().to_le_bytes(), mark.offset())?)
+    }
+
+    /// Waits for as long as the cluster can't be reached.
+    async fn open_reader(&self, arrays: &Arrays) -> Result<Reader> {
+        loop {
+            match self.store.reader(arrays.model.name(), arrays.shards.clone(), TIMEOUT).await {
+                Err(error) if error.is_transient() => {}
+                reader => return reader,
+            }
+        }
     }
 
     /// Mostly short pauses, with a few long ones.
@@ -134,7 +170,8 @@ impl Client {
         let result = outcome.as_ref().map(version).map_err(Clone::clone).map(|info| {
             let stamp = info.meta.as_deref().and_then(|meta| serde_json::from_str(meta).ok());
             let publish = (info.publish.group, info.publish.sequence);
-            let origin = Origin { run: info.run.clone(), stamp, publish, durability: info.durability };
+            let (durability, is_revert) = (info.durability, info.reverted_to.is_some());
+            let origin = Origin { run: info.run.clone(), stamp, publish, durability, is_revert };
             Found { version: info.number, origin: Some(origin) }
         });
         self.record(model, from, Call::Resolve { selector, result }).map(|()| outcome.ok())
@@ -172,12 +209,20 @@ impl Client {
         match part {
             Part::Rank(rank) if rank.model == Model::Adapter => self.train_and_recover(rank).await,
             Part::Reader(model, cut, reader::Habit::Impatient) => self.fetch_and_cancel(model, cut).await,
+            Part::Reader(model, cut, reader::Habit::Sharing) => self.share_memory(model, cut).await,
+            Part::Reader(model, cut, reader::Habit::PollingStage) => {
+                self.poll_for_versions(model, cut, true).await
+            }
+            Part::Reader(model, cut, reader::Habit::PollingFetch) => {
+                self.poll_for_versions(model, cut, false).await
+            }
             Part::Keeper(model, parity) => self.keep_through_cuts(model, parity).await,
             Part::Rank(rank) => self.train(rank).await,
             Part::Reader(model, cut, habit) => self.follow(model, cut, habit).await,
             Part::Holder(model) => self.keep_holding(model).await,
             Part::Poller => self.poll().await,
             Part::Curator(model) => self.curate(model).await,
+            Part::Promoter(model) => self.promote(model).await,
         }
     }
 }
@@ -221,6 +266,17 @@ pub async fn configure(store: Store, troupe: Troupe) -> Result<()> {
         store.configure(spec.name, Some(spec.retain), Some(spec.durability), RECOVER_WITHIN).await?;
     }
     Ok(())
+}
+
+/// The `--disk` that the operations guide gives for the models, in their layouts with the most ranks. A pin counts as
+/// one more retained version, and any step may be dense.
+pub fn planned_disk_bytes() -> u64 {
+    let of_model = |model: Model| {
+        let model_bytes = model.shards(&model.whole()).iter().map(Shard::bytes).sum();
+        let retain = model.spec().retain + visitors::PINS_KEPT as u32 + u32::from(model == cast::PROMOTED);
+        sizing::Job { model_bytes, extents: crew::MAX_RANKS, changed_share: 1.0, retain }.disk_bytes(STORES)
+    };
+    Model::ALL.into_iter().map(of_model).sum()
 }
 
 /// The run name of a launch that doesn't reuse the one before.

@@ -6,7 +6,7 @@ use reshard_base::{ErrorKind, Result};
 use reshard_client::{Commit, Durability, PublishOptions, Sources, Writer, WriterOptions};
 use serde::{Deserialize, Serialize};
 
-use super::{Client, TIMEOUT};
+use super::{Client, Mark, TIMEOUT};
 use crate::{
     models::{Cut, Model, Stamp},
     record::{Call, Time},
@@ -54,6 +54,7 @@ impl Client {
             self.record(model, from, Call::Publishing { stamp, rank, version, pin })?;
             let sources = Sources::contiguous(buffers.iter().map(Vec::as_slice));
             let commit = writer.publish(&sources, options, TIMEOUT).await;
+            self.mark(Mark::LastTransferBegan)?;
             // The arrays are the trainer's again as soon as `publish` returns.
             buffers.iter_mut().for_each(|buffer| buffer.fill(0));
             match self.await_outcome(model, stamp, from, commit).await? {

@@ -6,13 +6,13 @@ use reshard_base::Result;
 use reshard_client::{Reader, Selector, Staged};
 use serde::{Deserialize, Serialize};
 
-use super::{Client, MAX_SILENCE, TIMEOUT, arrays::Arrays};
+use super::{Client, MAX_SILENCE, MOVING_PIN, Mark, TIMEOUT, arrays::Arrays};
 use crate::{
     models::{Cut, Model},
     record::{Call, Time, Way},
 };
 
-const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+pub(super) const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// How many versions a juggling reader has staged at once.
 const JUGGLED: usize = 3;
 
@@ -24,6 +24,8 @@ pub enum Habit {
     Skipping,
     /// Asks by number for a version behind the latest, and so often goes backwards.
     Lagging,
+    /// Waits for the moving pin to name another version, older or newer.
+    Following,
     /// Applies long after staging, while newer versions go by.
     Slow,
     /// Fetches into the same arrays each time, and cancels most calls part of the way.
@@ -36,11 +38,16 @@ pub enum Habit {
     Overwriting,
     /// Stages several versions, applies them in any order, and copies parts of them elsewhere.
     Juggling,
+    /// Is two readers that write the same memory at once.
+    Sharing,
+    /// These call `stage` or `fetch` again and again, with a timeout that no transfer fits in.
+    PollingStage,
+    PollingFetch,
 }
 
 /// A staged version, with the times at which its call began and ended.
-struct Ready {
-    staged: Staged,
+pub(super) struct Ready {
+    pub staged: Staged,
     asked: Time,
     since: Time,
 }
@@ -50,10 +57,7 @@ impl Client {
         let (mut arrays, mut last) = (Arrays::new(model, model.regions(cut), habit == Habit::Casting), 0);
         loop {
             // Opening again changes the host's demand, and forgets what this reader had mapped.
-            let reader = match self.store.reader(model.name(), arrays.shards.clone(), TIMEOUT).await {
-                Err(error) if error.is_transient() => continue,
-                reader => reader?,
-            };
+            let reader = self.open_reader(&arrays).await?;
             arrays.version = None;
             while !self.one_in(100) {
                 let mut batch = Vec::new();
@@ -73,7 +77,7 @@ impl Client {
         }
     }
 
-    async fn stage_next(
+    pub(super) async fn stage_next(
         &mut self,
         reader: &Reader,
         model: Model,
@@ -90,8 +94,12 @@ impl Client {
                 let Some(latest) = self.latest(model).await? else { return Ok(None) };
                 Selector::Number(latest.saturating_sub(self.random.u64(..=u64::from(spec.retain))).max(1))
             }
+            Habit::Following => Selector::Changed(MOVING_PIN.into(), last),
             _ => Selector::After(last),
         };
+        if !selector.waits() {
+            self.mark(Mark::LastTransferBegan)?;
+        }
         let (asked, stage) = (self.now(), async |selector| reader.stage(selector, TIMEOUT).await);
         let staged = self.resolve(model, selector, stage, Staged::version).await?;
         Ok(staged.map(|staged| Ready { staged, asked, since: self.now() }))

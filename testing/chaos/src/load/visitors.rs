@@ -3,14 +3,14 @@
 use reshard_base::{Result, checksum};
 use reshard_client::{Durability, Held, Selector};
 
-use super::{Client, MAX_SILENCE, TIMEOUT};
+use super::{Client, MAX_SILENCE, MOVING_PIN, TIMEOUT};
 use crate::{
     models::Model,
     record::{Call, Found, SECOND},
 };
 
 /// How many pins a curator leaves on its model.
-const PINS_KEPT: usize = 2;
+pub(super) const PINS_KEPT: usize = 2;
 
 impl Client {
     /// Holds a version while newer ones push it out of retention, and goes on reading it.
@@ -98,6 +98,7 @@ impl Client {
             let summary = models.into_iter().filter(|summary| summary.name == model.name());
             let versions: Vec<_> = summary.flat_map(|summary| summary.versions).collect();
             let mut pins: Vec<_> = versions.iter().flat_map(|version| version.pins.clone()).collect();
+            pins.retain(|pin| pin != MOVING_PIN);
             self.random.shuffle(&mut pins);
             for name in pins.split_off(PINS_KEPT.min(pins.len())) {
                 self.unpin(model, name).await?;
@@ -109,7 +110,10 @@ impl Client {
             let Some((newest, older)) = versions.split_last() else { continue };
             if model == Model::Scratch && self.one_in(5) {
                 let durability = self.random.choice([Durability::Disk, Durability::Memory]);
-                _ = self.store.configure(model.name(), None, durability, TIMEOUT).await;
+                let is_set = self.store.configure(model.name(), None, durability, TIMEOUT).await.is_ok();
+                if is_set && (newest.durability, durability) == (Durability::Memory, Some(Durability::Disk)) {
+                    self.pin_first_on_disk(model, newest.number).await?;
+                }
             }
             // A version that is in memory only may be lost, and a pin would keep it listed for ever.
             if self.one_in(6) && newest.durability == Durability::Disk {
@@ -118,6 +122,17 @@ impl Client {
                 self.remove(model, victim.number).await?;
             }
         }
+    }
+
+    /// The first version for the disk rests on versions that were in memory only. A pin keeps it for the surveys.
+    async fn pin_first_on_disk(&self, model: Model, mut after: u64) -> Result<()> {
+        while let Some(held) = self.hold(model, Selector::After(after)).await? {
+            after = held.version().number;
+            if held.version().durability == Durability::Disk {
+                return self.pin(model, after).await.map(drop);
+            }
+        }
+        Ok(())
     }
 
     /// Gives the new pin's name, if it was acknowledged.

@@ -1,14 +1,20 @@
 //! How a model's elements change from step to step.
 //!
 //! Every element is a function of its place, its launch and the step. So the checker can make any publish's bytes
-//! again. One element in eight is *active*: it differs between launches, and changes in turn with the others. The
-//! rest change only at dense steps, and most launches share them, as if they had loaded the same checkpoint.
+//! again. In most launches one element in eight is *active*: it differs between launches, and changes in turn with the
+//! others. The rest change only at dense steps, and most launches share them, as if they had loaded the same checkpoint.
 
 use super::{HOT, Model, Stamp};
 
-/// One element in this many is active.
-const ACTIVE_ONE_IN: u32 = 8;
-/// An active element changes once in this many steps, so 12%, 3% or 0.8% of all change at each.
+/// The share of elements that is active is counted in these parts.
+const EIGHTHS: u32 = 8;
+/// One launch in this many takes its steps from these, as (active eighths, period). So 0.05%, 25%, 50%, 75% or all
+/// change. With no eighths given, each band has its own, so that one delta has blocks of every density.
+const UNUSUAL_ONE_IN: u32 = 3;
+const UNUSUAL: [(Option<u32>, u32); 7] =
+    [(Some(1), 256), (Some(2), 1), (Some(4), 1), (Some(6), 1), (Some(8), 1), (None, 1), (None, 4)];
+const BAND_ELEMENTS: u32 = 40_000;
+/// In the usual launches an active element changes once in this many steps, so 12%, 3% or 0.8% of all change at each.
 const PERIODS: [u32; 4] = [1, 4, 4, 16];
 /// Of the active elements, one in this many takes any bits when it changes. The others go up by one.
 const JUMPS_ONE_IN: u32 = 4;
@@ -33,6 +39,7 @@ pub(super) struct Weights {
     tick: u32,
     /// The logarithm of the period.
     period_bits: u32,
+    active_eighths: Option<u32>,
 }
 
 /// What a launch's number says about its steps.
@@ -41,17 +48,23 @@ struct Temper {
     is_restless: bool,
     is_fresh: bool,
     period: u32,
+    active_eighths: Option<u32>,
 }
 
 impl Temper {
     fn of(launch: u64) -> Self {
         let key = mix(launch as u32 ^ mix((launch >> 32) as u32 ^ 1));
         let draw = |salt: u32, count: u32| mix(key.wrapping_add(salt)) % count;
+        let (active_eighths, period) = match draw(4, UNUSUAL_ONE_IN) {
+            0 => UNUSUAL[draw(5, UNUSUAL.len() as u32) as usize],
+            _ => (Some(1), PERIODS[draw(3, PERIODS.len() as u32) as usize]),
+        };
         Self {
             key,
             is_restless: draw(1, RESTLESS_ONE_IN) == 0,
             is_fresh: draw(2, FRESH_ONE_IN) == 0,
-            period: PERIODS[draw(3, PERIODS.len() as u32) as usize],
+            period,
+            active_eighths,
         }
     }
 }
@@ -66,14 +79,22 @@ impl Weights {
         let own = if temper.is_fresh { temper.key } else { 0 };
         let family = mix(own ^ mix(((model as u32) << 8 | tensor as u32) + 1));
         let resting = mix(family ^ mix(dense_steps ^ mix(hot_steps)));
-        Self { family, resting, active: mix(resting ^ temper.key), tick, period_bits: temper.period.ilog2() }
+        Self {
+            family,
+            resting,
+            active: mix(resting ^ temper.key),
+            tick,
+            period_bits: temper.period.ilog2(),
+            active_eighths: temper.active_eighths,
+        }
     }
 
     /// The bits of the element with this index. A narrow dtype takes the lowest.
     #[inline]
     pub fn element(&self, index: u32) -> u32 {
         let place = mix(index ^ self.family);
-        let is_active = place.is_multiple_of(ACTIVE_ONE_IN);
+        let is_active =
+            place % EIGHTHS < self.active_eighths.unwrap_or(index / BAND_ELEMENTS % (EIGHTHS + 1));
         let changes = self.tick.wrapping_add(place >> 24) >> self.period_bits;
         let jumps = (place >> 8).is_multiple_of(JUMPS_ONE_IN);
         let (key, drift) = match (is_active, jumps) {
@@ -110,7 +131,8 @@ mod tests {
 
     #[test]
     fn steps_are_sparse_idle_hot_or_dense() {
-        let launch = launches(|it| it.is_restless && it.period == 4).next().unwrap();
+        let launch =
+            launches(|it| it.is_restless && (it.active_eighths, it.period) == (Some(1), 4)).next().unwrap();
         let at = |tensor, step: u32| changed_share(tensor, [(launch, step - 1), (launch, step)]);
         for tensor in [0, 1, HOT] {
             assert!((0.025..0.035).contains(&at(tensor, 4)));
@@ -121,8 +143,16 @@ mod tests {
     }
 
     #[test]
+    fn some_launch_has_steps_of_each_density() {
+        let shares = Vec::from_iter((0..100).map(|launch| changed_share(0, [(launch, 1), (launch, 2)])));
+        for wanted in [0.0005, 0.008, 0.03, 0.125, 0.25, 0.5, 0.75, 1.0] {
+            assert!(shares.iter().any(|share| (share / wanted - 1.0).abs() < 0.15), "{wanted} in {shares:?}");
+        }
+    }
+
+    #[test]
     fn launches_differ_in_some_elements_or_in_all() {
-        let mut alike = launches(|it| !it.is_fresh && !it.is_restless);
+        let mut alike = launches(|it| !it.is_fresh && !it.is_restless && it.active_eighths == Some(1));
         let [first, second] = [(); 2].map(|()| alike.next().unwrap());
         let fresh = launches(|it| it.is_fresh).next().unwrap();
         assert!((0.11..0.14).contains(&changed_share(0, [(first, 100), (second, 0)])));

@@ -23,10 +23,13 @@ use super::tool;
 
 const DISK_BYTES: u64 = 256 << 20;
 pub const LOG: &str = "catalog/log.redb";
+pub const LOG_TAIL: &str = "catalog/log.tail";
 const FILLER: &str = "filler";
 /// `EXT4_IOC_SHUTDOWN`, and its flag for writing neither the journal nor the data.
 const SHUTDOWN: u32 = 0x8004_587d;
 const NO_LOG_FLUSH: u32 = 2;
+
+use crate::extents::BLOCK_BYTES;
 
 /// Gives this thread, and all that it starts from now on, mounts that nobody else sees. They and their loop
 /// devices go away with the last such process.
@@ -159,6 +162,16 @@ pub fn flip_bits(path: &Path, count: usize, random: &mut fastrand::Rng) {
         // On a full disk even this may be refused.
         _ = file.write_all_at(&[bytes[at] ^ 1 << random.u8(..8)], at as u64);
     }
+}
+
+/// Spoils one block after the header as a disk would: nothing that the file system knows of the file changes.
+pub fn rot(path: &Path, random: &mut fastrand::Rng) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    let before = file.metadata()?;
+    if let Some(block) = random.choice(1..before.len() as usize / BLOCK_BYTES) {
+        file.write_all_at(&[random.u8(..); BLOCK_BYTES], (block * BLOCK_BYTES) as u64)?;
+    }
+    file.set_modified(before.modified()?)
 }
 
 pub fn remove(path: &Path) -> Result<()> {

@@ -8,16 +8,17 @@ use std::{
 
 use fastrand::Rng;
 use reshard_base::Result;
+use reshard_kit::DiskPace;
 
 use super::{
     Run, clock,
-    disk::{LOG, flip_bits},
+    disk::{LOG, LOG_TAIL, flip_bits, rot},
     plan::Fault,
     testbed::{host_name, set_noise},
 };
 use crate::{
     extents,
-    load::{BARE_HOST, HOSTS, STORES},
+    load::{BARE_HOST, HOSTS},
     record::{
         Event,
         FaultKind::{self, *},
@@ -25,7 +26,7 @@ use crate::{
     },
 };
 
-const ANSWER_WITHIN: Duration = Duration::from_millis(300);
+pub(super) const ANSWER_WITHIN: Duration = Duration::from_millis(300);
 const STOP_WITHIN: Duration = Duration::from_secs(60);
 /// How long a signal gets to stop every thread of a node.
 pub(super) const FREEZE: Duration = Duration::from_millis(100);
@@ -33,8 +34,8 @@ pub(super) const FREEZE: Duration = Duration::from_millis(100);
 const EXTENT_BITS_FLIPPED: [usize; 4] = [0, 1, 500, 500];
 const EXTENTS_FLIPPED_ONE_IN: [u32; 3] = [1, 1, 8];
 const LOG_BITS_FLIPPED: usize = 8;
-/// How long a fault waits for a compaction to hit.
-const COMPACTS_WITHIN: Duration = Duration::from_millis(1500);
+/// The rates of a link that trickles.
+const TRICKLE_MBIT: [f64; 3] = [1.0, 5.0, 25.0];
 
 /// A fault that is in place.
 pub struct Active {
@@ -48,13 +49,7 @@ pub struct Active {
 impl Run<'_> {
     pub(super) fn inflict(&mut self, fault: &Fault) -> Result<Active> {
         let (kind, mut random) = (fault.kind, Rng::with_seed(fault.seed));
-        let (host, on_leader) = self.pick_host(kind, &mut random);
-        let host = match kind {
-            Kill | FillDisk | PowerCut | PowerCutAll if !on_leader && random.bool() => {
-                self.await_compaction()?.unwrap_or(host)
-            }
-            _ => host,
-        };
+        let (host, on_leader) = self.aim(kind, &mut random)?;
         let (cluster, since, mut on) = (&self.bed.cluster, self.recorder.now(), host_name(host));
         match kind {
             Kill => cluster.kill(host),
@@ -70,6 +65,13 @@ impl Run<'_> {
             Partition | OneWay => on = self.partition(host, kind == Partition, &mut random)?,
             CutLink => on = self.cut_link(host, None, &mut random)?,
             Noise => set_noise(cluster.fabric()?, host, true)?,
+            Trickle => cluster.fabric()?.limit(host, random.choice(TRICKLE_MBIT))?,
+            SlowDisk => cluster.pace_disk(host, DiskPace::Slow)?,
+            HangDisk => {
+                cluster.pace_disk(host, if random.bool() { DiskPace::Hung } else { DiskPace::ReadsHang })?
+            }
+            HalfCpu => self.starve(host, true),
+            PauseTransfer => on = self.pause_in_transfer(&mut random)?,
             ClockJump => clock::set_offset(&cluster.socket(host), clock::random_offset(&mut random))?,
             KillWriter | PauseWriter | KillReader | PauseReader => {
                 let (writer, kill) =
@@ -97,37 +99,19 @@ impl Run<'_> {
             PowerCutAll => (0..BARE_HOST).try_for_each(|host| cluster.start(host))?,
             Partition | OneWay | CutLink => cluster.fabric()?.heal()?,
             Noise => set_noise(cluster.fabric()?, host, false)?,
+            Trickle => cluster.fabric()?.limit(host, None)?,
+            SlowDisk | HangDisk => cluster.pace_disk(host, DiskPace::Full)?,
+            HalfCpu => self.starve(host, false),
             ClockJump => clock::set_offset(&cluster.socket(host), 0)?,
-            KillWriter | PauseWriter | KillReader | PauseReader => self.crew.release(&on),
+            KillWriter | PauseWriter | KillReader | PauseReader | PauseTransfer => self.crew.release(&on),
             drill => unreachable!("{drill} is a drill"),
         }
         self.recorder.write(since, Event::Fault { kind, on, on_leader })
     }
 
-    /// A third of the faults that hit one node go to the leader. Also gives whether this one does.
-    fn pick_host(&self, kind: FaultKind, random: &mut Rng) -> (usize, bool) {
-        let host = match kind {
-            FlipLog | CutLink => self.any_voter(random),
-            Wipe | RollBack | FlipExtents | FillDisk | PowerCut => random.usize(..STORES),
-            Partition | OneWay | Noise => random.usize(..HOSTS),
-            _ => random.usize(..BARE_HOST),
-        };
-        let hits_one_node =
-            !matches!(kind, PowerCutAll | KillWriter | PauseWriter | KillReader | PauseReader);
-        let leader = (random.u32(..3) == 0 && hits_one_node).then(|| self.bed.find_leader()).flatten();
-        (leader.unwrap_or(host), leader.is_some())
-    }
-
-    /// Gives the first store that is seen to write a new base.
-    fn await_compaction(&self) -> Result<Option<usize>> {
-        let (began, from, disks) = (Instant::now(), self.recorder.now(), &self.bed.disks);
-        let old = disks.iter().map(|disk| extents::doubled(&disk.dir)).collect::<Result<Vec<_>>>()?;
-        for host in (0..STORES).cycle().take_while(|_| began.elapsed() < COMPACTS_WITHIN) {
-            if !extents::doubled(&disks[host].dir)?.is_subset(&old[host]) {
-                return self.recorder.write(from, Event::Compacting).map(|()| Some(host));
-            }
-        }
-        Ok(None)
+    fn starve(&mut self, host: usize, is_starved: bool) {
+        self.bed.cluster.starve(host, is_starved);
+        self.crew.starve(host, is_starved);
     }
 
     pub(super) fn any_voter(&self, random: &mut Rng) -> usize {
@@ -147,6 +131,10 @@ impl Run<'_> {
 
     pub(super) fn stop(&self, host: usize) -> Result<()> {
         let (cluster, from) = (&self.bed.cluster, self.recorder.now());
+        // No other fault is undone while this waits, and a clean stop needs its disk.
+        if self.bed.braked_hosts.contains(&host) {
+            cluster.pace_disk(host, DiskPace::Full)?;
+        }
         // One that is still starting doesn't handle the signal yet.
         if !self.answers(host) || self.was_just_full(host) {
             cluster.kill(host);
@@ -178,8 +166,12 @@ impl Run<'_> {
             // With few files damaged, most chains are sound up to one base or one delta.
             let one_in = random.choice(EXTENTS_FLIPPED_ONE_IN).expect("not empty");
             for path in extents::files(&disk.dir)? {
-                if random.u32(..one_in) == 0 {
-                    flip_bits(&path, random.choice(EXTENT_BITS_FLIPPED).expect("not empty"), random);
+                match (random.u32(..one_in), random.u8(..8)) {
+                    (1.., _) => {}
+                    // The running node may have deleted it already.
+                    (_, 0) => _ = std::fs::remove_file(&path),
+                    (_, 1..4) => _ = rot(&path, random),
+                    _ => flip_bits(&path, random.choice(EXTENT_BITS_FLIPPED).expect("not empty"), random),
                 }
             }
             self.recorder.write(from, Event::Rot)?;
@@ -192,7 +184,8 @@ impl Run<'_> {
                 Wipe => disk.wipe(),
                 RollBack => disk.restore(&disk.backup),
                 _ => {
-                    flip_bits(&disk.dir.join(LOG), LOG_BITS_FLIPPED, random);
+                    let file = random.choice([LOG, LOG_TAIL]).expect("not empty");
+                    flip_bits(&disk.dir.join(file), LOG_BITS_FLIPPED, random);
                     Ok(())
                 }
             }

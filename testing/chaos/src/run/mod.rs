@@ -1,5 +1,6 @@
 //! A whole run on one machine: a cluster, the load, and rounds of overlapping faults.
 
+mod aim;
 mod clock;
 mod disk;
 mod drills;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_client::{Durability, Info, Selector, Store, Usage};
+use reshard_client::{Durability, HoldStatus, Info, Selector, Store, Usage};
 
 use super::{Run, testbed::host_name};
 use crate::{
@@ -90,7 +90,10 @@ impl Run<'_> {
                 Err(Error::timeout(format!("a replaced voter is still a member: {:?}", status.voters)))
             }
             0 => Ok(()),
-            count => Err(Error::timeout(format!("the catalog lists {count} extents without two copies"))),
+            count => Err(Error::timeout(format!(
+                "the catalog lists {count} extents without two copies; unreadable: {:?}; holds: {:?}",
+                status.unreadable, status.holds
+            ))),
         }
     }
 
@@ -162,9 +165,14 @@ impl Run<'_> {
     /// Waits until retention has deleted what the clients held, and moved copies are gone. Then removes every model, and waits until the
     /// nodes have given back all that they took.
     pub(super) fn delete_everything(&mut self) -> Result<()> {
-        self.wait_for(Event::Leak, |run| run.bed.admin(check_retention))?;
+        // A client that dies before a new leader has its lifeline leaves its holds for an hour. A node never does.
+        let release = |store| release_silent_holds(store, |holds| holds.without_node > 0);
+        self.wait_for(Event::Leak, |run| {
+            run.bed.admin(release).and_then(|()| run.bed.admin(check_retention))
+        })?;
         self.wait_for(Event::Leak, |run| run.check_moved_copies())?;
         let freed = |run: &mut Self| {
+            run.bed.admin(release)?;
             run.bed.admin(remove_models)?;
             (0..BARE_HOST).try_for_each(|host| {
                 run.check_empty(host)
@@ -219,6 +227,16 @@ async fn describe_all_versions(store: Store) -> Result<Vec<Info>> {
         }
     }
     Ok(infos)
+}
+
+/// Ends the silent holds on each model that has some of the `chosen` kind.
+pub(super) async fn release_silent_holds(store: Store, chosen: fn(&HoldStatus) -> bool) -> Result<()> {
+    for holds in
+        store.status(ASK_WITHIN).await?.holds.iter().filter(|holds| holds.silent > 0 && chosen(holds))
+    {
+        store.release_silent(&holds.model, ASK_WITHIN).await?;
+    }
+    Ok(())
 }
 
 /// With no client left, a model has only its retained and its pinned versions.

@@ -6,7 +6,7 @@ use std::{
 
 use futures::{FutureExt, future::select_all};
 use reshard_base::Result;
-use reshard_kit::{Cluster, ClusterSpec, Fabric, HostSpec, Network, Roles};
+use reshard_kit::{Brake, Cluster, ClusterSpec, Fabric, HostSpec, Network, Roles};
 use tokio::{
     runtime::Runtime,
     time::{sleep, timeout},
@@ -41,6 +41,8 @@ pub struct Testbed {
     pub runtime: Runtime,
     /// The stores' folders.
     pub disks: Vec<Disk>,
+    /// Those whose disks can be slowed.
+    pub braked_hosts: Vec<usize>,
     /// How many nodes vote, except during a drill.
     pub voters: usize,
     pub skipped: BTreeMap<FaultKind, String>,
@@ -66,6 +68,9 @@ impl Testbed {
         let own_disks = allows(&[FillDisk, PowerCut, PowerCutAll, ReadOnlyLog], trial);
         let fabric = Fabric::new(1, None);
         allows(&[Noise], fabric.as_ref().map_err(Clone::clone).and_then(|fabric| set_noise(fabric, 0, true)));
+        allows(&[Trickle], fabric.as_ref().map_err(Clone::clone).and_then(|fabric| fabric.limit(0, None)));
+        let has_brakes = allows(&[SlowDisk, HangDisk], Brake::new().map(drop));
+        let braked_hosts = Vec::from_iter((0..STORES).filter(|_| has_brakes));
         let namespaces =
             allows(&[Partition, OneWay, CutLink, BrokenLink, CutHolders, OldBackupCut], fabric.map(drop));
         let wrapper = clock::wrapper(folder);
@@ -76,14 +81,18 @@ impl Testbed {
             HostSpec { name: host_name(host), node: (host != BARE_HOST).then_some(roles) }
         };
         let cramp = ["sh", "-c", CRAMP, &host_name(SPILLING_HOST)].map(OsString::from);
+        let disk_bytes = load::planned_disk_bytes().to_string();
         let cluster = Cluster::new(ClusterSpec {
             program: [&cramp[..], &wrapper.unwrap_or_default(), program].concat(),
             hosts: (0..HOSTS).map(host).collect(),
             network: if namespaces { Network::Namespaces { link_mbit: None } } else { Network::Loopback },
             parent: Some(folder.to_owned()),
             keep: true,
+            braked_hosts: braked_hosts.clone(),
             // Little enough memory that stores also read from their disks.
-            node_args: ["--threads", "2", "--store-memory", "48MiB"].map(OsString::from).to_vec(),
+            node_args: ["--threads", "2", "--store-memory", "48MiB", "--disk", &disk_bytes]
+                .map(OsString::from)
+                .to_vec(),
             ..Default::default()
         })?;
         let mut disks =
@@ -96,7 +105,7 @@ impl Testbed {
             cluster.wait_ready(READY_WITHIN).await?;
             cluster.admin(|store| load::configure(store, load::Troupe::Whole)).await
         })?;
-        Ok(Self { cluster, runtime, disks, voters, skipped, tallies: RefCell::default() })
+        Ok(Self { cluster, runtime, disks, braked_hosts, voters, skipped, tallies: RefCell::default() })
     }
 
     /// Runs `call` with an administrator's client.

@@ -93,8 +93,8 @@ pub fn replicas(machine: usize) -> Rc<Replicas> {
         return replicas;
     }
     let store = world.node(machine).and_then(|node| node.store.clone());
-    let in_memory = store.iter().flat_map(|store| store.only_in_memory());
     let audit = audit(machine);
+    let in_memory = store.iter().flat_map(|store| store.only_in_memory(&audit.sound_files));
     let on_disk = audit.intact.iter().filter(|(id, _)| inventory.as_ref().is_none_or(|has| lists(has, *id)));
     let replica = |durability| move |(id, digest)| (id, Replica { digest, durability });
     let all =
@@ -111,6 +111,12 @@ pub fn has_without_header(machine: usize, id: ExtentId, digest: Hash) -> bool {
     // Repair may have mended the extent as the base of a later one. That twin isn't listed yet, so the file still counts.
     let needs_a_header = !audit(machine).intact.contains(&extent) || has_headerless_file(machine, extent);
     needs_a_header && audit_of(disk).intact.contains(&extent)
+}
+
+/// Whether the synced files of these machines together give the extent.
+pub fn have_together(machines: impl Iterator<Item = usize>, id: ExtentId, digest: Hash) -> bool {
+    let disks = machines.map(|machine| world().machines[machine].disk.borrow().clone());
+    audit_of(Disk::pooled(disks)).intact.contains(&(id, digest))
 }
 
 /// Whether one of the files that have lost their header is the extent's own, whole or as a delta.
@@ -148,7 +154,11 @@ pub(super) fn unlisted_file(machine: usize) -> Option<String> {
             needed.insert(parent);
         }
     }
-    let (id, _) = audit.intact.iter().find(|(id, _)| !needed.contains(id))?;
+    // A lost extent stays as long as its version, and so does what a missing part of its chain may have rested on.
+    let is_lost = |id: &ExtentId| !has.sound.contains(*id);
+    let is_below_a_loss =
+        |id: &ExtentId| has.damaged.iter().filter(is_lost).any(|lost| lost.index == id.index && *id < lost);
+    let (id, _) = audit.intact.iter().find(|(id, _)| !needed.contains(id) && !is_below_a_loss(id))?;
     Some(format!("the file of {id} is never deleted on machine {machine}"))
 }
 

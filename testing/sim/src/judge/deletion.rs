@@ -9,7 +9,7 @@ use reshard_proto::{
     message::CatalogRequest,
 };
 
-use super::copies;
+use super::{copies, pins};
 use crate::world::{note, now, world};
 
 struct Lease {
@@ -17,6 +17,10 @@ struct Lease {
     heard: Time,
     /// Whether it has ever gone unheard of for a whole lease.
     lapsed: bool,
+    /// When a leader first heard of it.
+    taken: Time,
+    /// Whether a reader has renewed it for its node.
+    is_adopted: bool,
 }
 
 #[derive(Default)]
@@ -24,26 +28,69 @@ pub(super) struct Record {
     leases: BTreeMap<HoldId, Lease>,
     /// What a leader has given for each hold.
     granted: BTreeMap<HoldId, VersionInfo>,
-    /// What readers were told that they hold.
-    held: BTreeMap<HoldId, PublishId>,
-    /// By model and name.
-    pins: BTreeMap<(String, String), u64>,
+    /// The publish and the number that readers were told that they hold, and on which machine.
+    held: BTreeMap<HoldId, ((PublishId, u64), usize)>,
+    /// When each machine's node last died.
+    node_deaths: BTreeMap<usize, Time>,
+    /// The last time at which a store may have been short of room, or an operator ended silent holds.
+    silence_ended_holds: Option<Time>,
     /// The changes that have been made, so that a retry is passed over.
     requests: BTreeSet<u64>,
     freed: BTreeSet<PublishId>,
 }
 
 pub fn leader_hears(request: &CatalogRequest) {
-    let holds = match request {
-        CatalogRequest::Resolve { hold, .. } => std::slice::from_ref(hold),
-        CatalogRequest::Renew(holds) => holds,
+    let (holder, holds) = match request {
+        CatalogRequest::Resolve { hold, .. } => (hold.holder(), std::slice::from_ref(hold)),
+        CatalogRequest::Renew { holder, holds, .. } => (*holder, &holds[..]),
+        CatalogRequest::ReleaseSilent { .. } => return room_runs_short(),
+        CatalogRequest::Heartbeat(beat) if beat.standing.is_short || !beat.standing.refusals.is_empty() => {
+            let world = world();
+            let store = world.machines.iter().find(|machine| machine.disk.borrow().id == beat.peer.id);
+            return store
+                .filter(|store| store.disk.borrow().full)
+                .into_iter()
+                .for_each(|_| room_runs_short());
+        }
         _ => return,
     };
     for hold in holds {
-        let known = world().judge.deletion.borrow().leases.contains_key(hold);
-        let lease = Lease { heard: now(), lapsed: known && has_lapsed(*hold) };
-        world().judge.deletion.borrow_mut().leases.insert(*hold, lease);
+        let known = world().judge.deletion.borrow().leases.get(hold).map(|it| (it.taken, it.is_adopted));
+        let (taken, was_adopted) = known.unwrap_or((now(), false));
+        let (lapsed, is_adopted) =
+            (known.is_some() && has_lapsed(*hold), was_adopted || holder != hold.holder());
+        world()
+            .judge
+            .deletion
+            .borrow_mut()
+            .leases
+            .insert(*hold, Lease { heard: now(), lapsed, taken, is_adopted });
     }
+}
+
+pub fn node_dies(machine: usize) {
+    world().judge.deletion.borrow_mut().node_deaths.insert(machine, now());
+}
+
+pub fn room_runs_short() {
+    world().judge.deletion.borrow_mut().silence_ended_holds = Some(now());
+}
+
+/// Whether a live reader may lose a hold. Silence is not enough, since no run lasts an hour.
+fn may_end(hold: HoldId, machine: usize) -> bool {
+    let world = world();
+    let record = world.judge.deletion.borrow();
+    let reasons = [record.silence_ended_holds, record.node_deaths.get(&machine).copied()];
+    has_lapsed(hold) && reasons.into_iter().flatten().any(|when| when >= record.leases[&hold].taken)
+}
+
+/// A hold that a node has taken and kept. Those end by themselves, since every node comes back. A client that dies
+/// before it has a lifeline to the leader leaves its holds for an hour.
+pub(super) fn hold_of_a_node(catalog: &Catalog) -> Option<String> {
+    let world = world();
+    let leases = &world.judge.deletion.borrow().leases;
+    let mut of_nodes = catalog.holds.iter().filter(|(id, hold)| hold.by_node && !leases[id].is_adopted);
+    of_nodes.next().map(|(hold, _)| format!("{hold:?} of a node never ends"))
 }
 
 pub(super) fn has_lapsed(hold: HoldId) -> bool {
@@ -60,10 +107,12 @@ pub fn granted(hold: HoldId) -> Option<VersionInfo> {
     world().judge.deletion.borrow().granted.get(&hold).cloned()
 }
 
-pub fn hold_taken(hold: HoldId, version: &VersionInfo) {
-    let exists = world().log.borrow().catalog.version_of(version.publish).is_some();
+pub fn hold_taken(hold: HoldId, version: &VersionInfo, machine: usize) {
+    let name = (version.publish, version.number);
+    let exists = super::versions(&world().log.borrow().catalog)
+        .any(|(_, it)| (it.info.publish, it.info.number) == name);
     require!(Deletion, exists || has_lapsed(hold), "version {} went as it was being held", version.number);
-    world().judge.deletion.borrow_mut().held.insert(hold, version.publish);
+    world().judge.deletion.borrow_mut().held.insert(hold, (name, machine));
 }
 
 pub fn hold_dropped(hold: HoldId) {
@@ -76,8 +125,10 @@ pub(super) fn applied(command: &Command, outcome: &Result<Outcome>) {
     match (command, outcome) {
         (Command::Change { request, change }, Ok(_)) if record.requests.insert(*request) => {
             match change.clone() {
-                Change::Pin { model, version, name } => _ = record.pins.insert((model, name), version),
-                Change::Unpin { model, name } => _ = record.pins.remove(&(model, name)),
+                Change::Pin { model, version, name } | Change::MovePin { model, version, name } => {
+                    pins::set(&model, &name, Some(version))
+                }
+                Change::Unpin { model, name } => pins::set(&model, &name, None),
                 Change::Remove { model, version } => super::hide(&model, version),
                 _ => {}
             }
@@ -88,21 +139,26 @@ pub(super) fn applied(command: &Command, outcome: &Result<Outcome>) {
 
 pub(super) fn committed(model: &str, version: &VersionInfo, command: &Command) {
     let world = world();
-    let (mut record, publish) = (world.judge.deletion.borrow_mut(), version.publish);
+    let (record, publish) = (world.judge.deletion.borrow(), version.publish);
     require!(Deletion, !record.freed.contains(&publish), "{publish:?} committed after a store had freed it");
     if let Command::Commit(commit) = command {
-        record.pins.extend(commit.options.pin.clone().map(|pin| ((model.into(), pin), version.number)));
+        commit.options.pin.iter().for_each(|pin| pins::set(model, pin, Some(version.number)));
     }
 }
 
 pub(super) fn deleted(model: &str, version: &VersionInfo, catalog: &Catalog) {
     let (world, number) = (world(), version.number);
     let record = world.judge.deletion.borrow();
-    for (hold, _) in record.held.iter().filter(|(_, publish)| **publish == version.publish) {
+    for (hold, (_, machine)) in record.held.iter().filter(|(_, (name, _))| *name == (version.publish, number))
+    {
         note("hold lapsed", hold);
-        require!(Deletion, has_lapsed(*hold), "version {number} of {model:?} was deleted under {hold:?}");
+        require!(
+            Deletion,
+            may_end(*hold, *machine),
+            "version {number} of {model:?} was deleted under {hold:?}"
+        );
     }
-    let pin = record.pins.iter().find(|((name, _), pinned)| name == model && **pinned == number);
+    let pin = pins::on(model, number);
     require!(Deletion, pin.is_none(), "version {number} was deleted under the pin {pin:?}");
     let history = world.judge.history.borrow();
     let mut from_it_on = history.range((model.to_owned(), number)..=(model.to_owned(), u64::MAX));
@@ -135,13 +191,13 @@ fn garbage(catalog: &Catalog, machine: usize) -> Option<String> {
 /// Once everyone has left: what is still kept for no reason.
 pub(super) fn leftover(catalog: &Catalog) -> Option<String> {
     let world = world();
-    let (record, history) = (world.judge.deletion.borrow(), world.judge.history.borrow());
+    let history = world.judge.history.borrow();
     let unkept = super::versions(catalog).find(|(name, version)| {
         let (model, number) = (&catalog.models[*name], version.info.number);
         let is_shown = |number: &u64| history[&((*name).clone(), *number)].hidden.is_none();
         let newest = model.versions.keys().copied().rev().filter(is_shown);
         !newest.take(model.settings.retain as usize).any(|retained| retained == number)
-            && !record.pins.iter().any(|((model, _), pinned)| model == *name && *pinned == number)
+            && pins::on(name, number).is_none()
     });
     let layouts: BTreeSet<_> = super::versions(catalog).map(|(_, version)| version.info.layout).collect();
     let garbage = (0..world.store_count()).find_map(|machine| garbage(catalog, machine));

@@ -13,10 +13,12 @@ macro_rules! require {
 pub mod copies;
 pub mod deletion;
 pub mod order;
+mod pins;
 pub mod progress;
 pub mod reading;
 pub mod recovery;
 pub mod refusals;
+pub mod reverting;
 pub mod saving;
 
 use std::{cell::RefCell, collections::BTreeMap, fmt, sync::atomic::Ordering::Relaxed};
@@ -88,6 +90,8 @@ pub struct Judge {
     refusals: RefCell<refusals::Record>,
     deletion: RefCell<deletion::Record>,
     progress: RefCell<progress::Record>,
+    pins: RefCell<pins::Record>,
+    reverting: RefCell<reverting::Record>,
 }
 
 /// Ends the run.
@@ -132,11 +136,15 @@ pub fn applied(before: &Catalog, command: &Command, outcome: &Result<Outcome>, a
     deletion::applied(command, outcome);
     for (model, version) in versions(after).filter(|(model, new)| !has(before, model, new.info.number)) {
         note("version committed", (model, version.info.number));
-        saving::committed(version, before.models[model].settings.durability);
+        let durability = before.models[model].settings.durability;
+        match command {
+            Command::Commit(_) => saving::committed(version, durability),
+            _ => reverting::made(model, version, durability),
+        }
         order::committed(model, version.info.number);
         refusals::committed(version.info.publish);
         deletion::committed(model, &version.info, command);
-        let record = Committed { info: version.info.clone(), time: now(), hidden: None };
+        let record = Committed { info: (*version.info).clone(), time: now(), hidden: None };
         world().judge.history.borrow_mut().insert((model.clone(), version.info.number), record);
     }
     for (model, version) in versions(before).filter(|(model, old)| !has(after, model, old.info.number)) {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use reshard_base::{Error, ErrorKind};
 use reshard_proto::{ExtentId, HoldId, PublishId, Selector, VersionInfo, catalog::Version};
 
-use super::{Committed, Question, deletion, saving};
+use super::{Committed, Question, deletion, pins, saving};
 use crate::world::{note, world};
 
 #[derive(Default)]
@@ -57,6 +57,11 @@ pub(super) fn resolved(question: &Question, selector: &Selector, answer: Result<
     let right = match (selector, answer) {
         (Selector::Number(asked), Ok(number)) if number != *asked => false,
         (Selector::After(after), Ok(number)) if number <= *after => false,
+        (Selector::Changed(_, from), Ok(number)) if number == *from => false,
+        (Selector::Pin(pin) | Selector::Changed(pin, _), _) if !pins::was(question, pin, answer.ok()) => {
+            false
+        }
+        (Selector::Changed(..), Err(_)) => false,
         (_, Ok(number)) => version(number).is_some_and(|version| !version.was_gone_before(question)),
         (Selector::Number(asked), Err(_)) => {
             !version(*asked).is_some_and(|version| version.was_there_throughout(question))
@@ -68,7 +73,7 @@ pub(super) fn resolved(question: &Question, selector: &Selector, answer: Result<
 
 fn is_lost(version: &Version) -> bool {
     let id = |index| ExtentId { publish: version.info.publish, index };
-    (0..).zip(&version.extents).any(|(index, placed)| saving::good_hosts(id(index), placed).is_empty())
+    (0..).zip(&*version.extents).any(|(index, placed)| saving::good_hosts(id(index), placed).is_empty())
 }
 
 pub(super) fn deleted(version: &Version) {

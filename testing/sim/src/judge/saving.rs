@@ -23,13 +23,21 @@ struct Loss {
     replica: Replica,
     /// When its store last listed it as sound all the same, having had no reason to read it.
     unnoticed_at: Time,
+    is_silent: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Record {
     losses: BTreeMap<(ExtentId, NodeId), Loss>,
     /// The extents of which a fault has damaged or taken a file, those that are only ancestors included.
-    spoiled: BTreeSet<(ExtentId, NodeId)>,
+    /// Each has the time of that fault, and whether it was silent.
+    spoiled: BTreeMap<(ExtentId, NodeId), (Time, bool)>,
+    /// The extents that a fault has left whole on no store, but of which their holders together have every file.
+    split: BTreeSet<ExtentId>,
+    /// The copies of undecided publishes whose loss was excused when their disk was replaced, with their hosts.
+    excused_on_old_disks: BTreeMap<(ExtentId, NodeId), String>,
+    /// The holders that had a good copy of an extent when it last moved.
+    good_at_move: BTreeMap<ExtentId, Vec<NodeId>>,
     /// When the last rank first said that it was done.
     closed: BTreeMap<PublishId, Time>,
     /// The copies that their stores listed as sound at that moment, or have taken or mended since.
@@ -44,6 +52,27 @@ pub(super) struct Record {
 
 /// Runs a fault, and notes the copies that it takes from the machine.
 pub fn count_losses(machine: usize, fault: impl FnOnce()) {
+    count(machine, false, fault);
+}
+
+/// [`count_losses`] for a fault that is beyond parity, and that a running store can find only by reading the files.
+pub fn count_silent_losses(machine: usize, fault: impl FnOnce()) {
+    count(machine, true, fault);
+}
+
+/// Comes before a disk is replaced, after which its files can no longer show what a delta rested on.
+pub fn disk_goes(machine: usize) {
+    let world = world();
+    let (store, record) = (world.machines[machine].disk.borrow().id, &mut *world.judge.saving.borrow_mut());
+    let is_undecided = |id: &ExtentId| world.log.borrow().catalog.outcome(id.publish) == Ok(None);
+    let copies = record.listed_since_close.iter().filter(|(id, at)| *at == store && is_undecided(id));
+    let excused =
+        copies.filter_map(|&(id, _)| Some(((id, store), host_with_inherited_loss(record, store, id)?)));
+    let excused: Vec<_> = excused.collect();
+    record.excused_on_old_disks.extend(excused);
+}
+
+fn count(machine: usize, is_silent: bool, fault: impl FnOnce()) {
     let world = world();
     let (disk, host) = (&world.machines[machine].disk, &world.machines[machine].host);
     let (store, before) = (disk.borrow().id, copies::replicas(machine));
@@ -51,11 +80,11 @@ pub fn count_losses(machine: usize, fault: impl FnOnce()) {
     fault();
     let files_after = copies::sound_files(machine);
     let spoiled = files_before.iter().filter(|(id, count)| files_after.get(id) < Some(count));
-    world.judge.saving.borrow_mut().spoiled.extend(spoiled.map(|(id, _)| (*id, store)));
+    world.judge.saving.borrow_mut().spoiled.extend(spoiled.map(|(id, _)| ((*id, store), (now(), is_silent))));
     let after = copies::replicas(machine);
     let lost = before.iter().filter(|(id, replica)| after.get(id) != Some(replica));
     for (&id, &replica) in lost {
-        let loss = Loss { time: now(), host: host.clone(), replica, unnoticed_at: now() };
+        let loss = Loss { time: now(), host: host.clone(), replica, unnoticed_at: now(), is_silent };
         world.judge.saving.borrow_mut().losses.insert((id, store), loss);
     }
 }
@@ -75,7 +104,7 @@ pub fn rank_closes(publish: PublishId, rank: u32) {
     }
     for ((id, store), loss) in record.losses.iter_mut().filter(|((id, _), _)| id.publish == publish) {
         let is_listed = |machine| copies::inventory(machine).is_some_and(|has| has.sound.contains(*id));
-        if machine_of(*store).is_some_and(is_listed) {
+        if loss.is_silent && machine_of(*store).is_some_and(is_listed) {
             loss.unnoticed_at = now();
         }
     }
@@ -86,7 +115,15 @@ pub(super) fn became_sound(machine: usize, id: ExtentId) {
     let world = world();
     let record = &mut *world.judge.saving.borrow_mut();
     if record.closed.contains_key(&id.publish) {
-        record.listed_since_close.insert((id, world.machines[machine].disk.borrow().id));
+        let copy = (id, world.machines[machine].disk.borrow().id);
+        record.listed_since_close.insert(copy);
+        // Mending what a delta rests on doesn't read the delta, whose own silent damage stays unnoticed.
+        record
+            .losses
+            .get_mut(&copy)
+            .filter(|loss| loss.is_silent)
+            .into_iter()
+            .for_each(|loss| loss.unnoticed_at = now());
     }
 }
 
@@ -96,6 +133,26 @@ pub fn excuse_memory() {
     let record = &mut *world.judge.saving.borrow_mut();
     let in_memory = record.losses.iter().filter(|(_, loss)| loss.replica.durability == Durability::Memory);
     record.excused.extend(in_memory.map(|((extent, _), _)| extent.publish));
+}
+
+/// Comes after a fault that has hit two stores at once. What their files no longer give, even together, is excused.
+pub fn note_split() {
+    let world = world();
+    let (log, record) = (world.log.borrow(), &mut *world.judge.saving.borrow_mut());
+    for ((id, _), _) in record.losses.iter().filter(|(_, loss)| loss.time == now()) {
+        match placed(&log.catalog, *id) {
+            Some(placed) if !good_hosts(*id, placed).is_empty() => {}
+            Some(placed) if is_with_both_holders(*id, placed) => {
+                note("chain whole on no store", id);
+                record.split.insert(*id);
+            }
+            _ => _ = record.excused.insert(id.publish),
+        }
+    }
+}
+
+fn is_with_both_holders(id: ExtentId, placed: &Placed) -> bool {
+    copies::have_together(placed.holders.into_iter().filter_map(machine_of), id, placed.digest)
 }
 
 /// Whether one more store may lose its copies. If that is only because of `reckless`, all bets are off.
@@ -111,7 +168,7 @@ pub fn allow_loss(reckless: bool) -> bool {
     single || reckless
 }
 
-fn machine_of(store: NodeId) -> Option<usize> {
+pub fn machine_of(store: NodeId) -> Option<usize> {
     world().machines.iter().position(|machine| machine.disk.borrow().id == store)
 }
 
@@ -130,7 +187,11 @@ pub fn good_hosts(id: ExtentId, placed: &Placed) -> BTreeSet<String> {
 /// Whether any store has the right bytes, if only in a file without a header or in a copy that has moved.
 pub fn is_recoverable(id: ExtentId, placed: &Placed) -> bool {
     let has = |machine| copies::replicas(machine).get(&id).is_some_and(|it| it.digest == placed.digest);
-    (0..world().store_count()).any(has) || survives_without_header(id, placed)
+    (0..world().store_count()).any(has) || survives_without_header(id, placed) || survives_split(id, placed)
+}
+
+fn survives_split(id: ExtentId, placed: &Placed) -> bool {
+    world().judge.saving.borrow().split.contains(&id) && is_with_both_holders(id, placed)
 }
 
 fn survives_without_header(id: ExtentId, placed: &Placed) -> bool {
@@ -149,7 +210,12 @@ pub(super) fn applied(before: &Catalog, command: &Command, after: &Catalog) {
     if let Command::Move { extent, from, .. } = *command
         && holders(before, extent) != holders(after, extent)
     {
-        world().judge.saving.borrow_mut().moved.insert((extent, from), now());
+        let is_good = |holder: &NodeId| host_with(*holder, extent, |_| true).is_some();
+        let good = holders(after, extent).into_iter().flatten().filter(is_good).collect();
+        let world = world();
+        let mut record = world.judge.saving.borrow_mut();
+        record.moved.insert((extent, from), now());
+        record.good_at_move.insert(extent, good);
     }
 }
 
@@ -176,18 +242,30 @@ pub(super) fn discarded(machine: usize, id: ExtentId) {
     for holder in holders {
         let is_good = host_with(holder, id, |_| true).is_some();
         let was_good = record.losses.get(&(id, holder)).is_some_and(|loss| loss.time >= moved);
+        // A copy in the cache keeps the loss of a file below it from being counted as its own.
+        let is_spoiled_below = record.spoiled.iter().any(|((file, at), (time, _))| {
+            *at == holder && file.index == id.index && *file < id && *time >= moved
+        });
+        let was_good_at_move = record.good_at_move.get(&id).is_some_and(|good| good.contains(&holder));
+        let was_good = was_good || was_good_at_move && is_spoiled_below;
         require!(Saving, is_good || was_good, "{store} freed {id}, though {holder} had no good copy");
     }
 }
 
 /// The store's host, if a fault has damaged what a delta rests on, and the store took the delta for sound once all ranks
-/// were done.
+/// were done. That excuses only a fault which came after that moment, or which was silent and beyond parity.
 fn host_with_inherited_loss(record: &Record, store: NodeId, id: ExtentId) -> Option<String> {
     let machine = machine_of(store).filter(|_| record.listed_since_close.contains(&(id, store)))?;
     let intact = copies::intact(machine);
-    let is_spoiled = |ancestor| record.spoiled.contains(&(ancestor, store)) && !intact.contains(&ancestor);
-    let is_hit = |ancestor| record.losses.contains_key(&(ancestor, store)) || is_spoiled(ancestor);
-    copies::ancestors(machine, id).into_iter().any(is_hit).then(|| world().machines[machine].host.clone())
+    let excuses = |&(time, is_silent): &(Time, bool)| is_silent || time >= record.closed[&id.publish];
+    let is_hit = |ancestor| {
+        let loss = record.losses.get(&(ancestor, store)).map(|loss| (loss.time, loss.is_silent));
+        !intact.contains(&ancestor) && loss.iter().chain(record.spoiled.get(&(ancestor, store))).any(excuses)
+    };
+    // A freed file of the same extent that was still on the disk has kept the fault from being counted as a loss.
+    let was_hidden = !record.losses.contains_key(&(id, store)) && is_hit(id);
+    let is_excused = was_hidden || copies::ancestors(machine, id).into_iter().any(is_hit);
+    is_excused.then(|| world().machines[machine].host.clone())
 }
 
 /// A copy may be missing only if it went after all ranks were done: that is the one crash to survive.
@@ -195,7 +273,7 @@ pub(super) fn committed(version: &Version, asked: Durability) {
     let (world, publish, durability) = (world(), version.info.publish, version.info.durability);
     let record = world.judge.saving.borrow();
     require!(Saving, durability >= asked, "{publish:?} is less durable than its model asks");
-    for (index, placed) in (0..).zip(&version.extents) {
+    for (index, placed) in (0..).zip(&*version.extents) {
         let id = ExtentId { publish, index };
         let is_right =
             |replica: &Replica| replica.digest == placed.digest && replica.durability >= durability;
@@ -206,9 +284,32 @@ pub(super) fn committed(version: &Version, asked: Durability) {
             host_with(*holder, id, is_right)
                 .or_else(|| late.map(|loss| loss.host.clone()))
                 .or_else(|| host_with_inherited_loss(&record, *holder, id))
+                .or_else(|| record.excused_on_old_disks.get(&(id, *holder)).cloned())
         };
         let hosts: BTreeSet<_> = placed.holders.iter().filter_map(host).collect();
         require!(Saving, hosts.len() == 2, "{id} was committed with copies on {hosts:?} only");
+    }
+}
+
+/// The holders of a revert's extents have their copies, unless a fault has hit the chain `since` the revert was asked
+/// for, or silently.
+pub(super) fn reverted(version: &Version, asked: Durability, since: Time) {
+    let (world, publish, durability) = (world(), version.info.publish, version.info.durability);
+    let record = world.judge.saving.borrow();
+    require!(Saving, durability >= asked, "a revert to {publish:?} is less durable than its model asks");
+    for (index, placed) in (0..).zip(version.extents.iter()) {
+        let id = ExtentId { publish, index };
+        let is_right =
+            |replica: &Replica| replica.digest == placed.digest && replica.durability >= durability;
+        let has_it = |holder: &NodeId| {
+            let losses = record.losses.iter().map(|(copy, loss)| (copy, (loss.time, loss.is_silent)));
+            let mut hits = losses.chain(record.spoiled.iter().map(|(copy, hit)| (copy, *hit)));
+            host_with(*holder, id, is_right).is_some()
+                || hits.any(|((file, at), (time, is_silent))| {
+                    at == holder && file.index == index && *file <= id && (is_silent || time >= since)
+                })
+        };
+        require!(Saving, placed.holders.iter().all(has_it), "{id} was reverted to with under two copies");
     }
 }
 
@@ -222,7 +323,11 @@ pub(super) fn check_survival() {
     let (log, record) = (world.log.borrow(), world.judge.saving.borrow());
     for (id, placed) in log.catalog.extents() {
         let excused = record.all_excused || record.excused.contains(&id.publish);
-        let survives = || !good_hosts(id, placed).is_empty() || survives_without_header(id, placed);
+        let survives = || {
+            !good_hosts(id, placed).is_empty()
+                || survives_without_header(id, placed)
+                || survives_split(id, placed)
+        };
         require!(Saving, excused || survives(), "{id} has no good copy left");
     }
 }

@@ -151,9 +151,9 @@ async fn arrays_that_do_not_fit_are_refused_before_anything_is_written() {
     }
 }
 
-/// Cutting the file short stands for a disk that fails.
+/// Cutting the file short after its check stands for a disk that fails during the write.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_spill_file_that_fails_in_mid_write_leaves_no_version() {
+async fn a_spill_file_that_fails_in_mid_write_leaves_no_version_until_the_rest_is_pulled() {
     use crate::common::tensors::{assert_filled, cut, poisoned, shards};
     let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "1MiB"]).await;
     let models = [sized(1, 40 * MIB), sized(2, 40 * MIB)];
@@ -164,6 +164,7 @@ async fn a_spill_file_that_fails_in_mid_write_leaves_no_version() {
     reader.fetch(Selector::Latest, &mut destinations(&mut arrays), WAIT).await.unwrap();
     rig.publish(&models[1]).await.unwrap();
     let staged = reader.stage(Selector::Latest, WAIT).await.unwrap();
+    let checked = staged.check(&destinations(&mut arrays), WAIT).await.unwrap();
     let is_spill_file = |link: &std::path::PathBuf| {
         std::fs::read_link(link).is_ok_and(|target| target.starts_with(rig.data_dir(HOST)))
     };
@@ -171,9 +172,12 @@ async fn a_spill_file_that_fails_in_mid_write_leaves_no_version() {
     let spill_file = descriptors.into_iter().find(is_spill_file).expect("the reader has the file open");
     std::fs::File::options().write(true).open(spill_file).unwrap().set_len(39 * MIB).unwrap();
 
-    let error = staged.apply(&mut destinations(&mut arrays)).unwrap_err();
+    let error = checked.write(&mut destinations(&mut arrays)).unwrap_err();
     assert!(error.message.contains("spill file failed in mid-write"), "{error}");
     assert_eq!(reader.version(), None);
+    staged.apply(&mut destinations(&mut arrays)).unwrap();
+    assert_filled(&arrays, &cut(&models[1], &[]));
+    assert_eq!(reader.version(), Some(2));
     drop(staged);
     reader.fetch(Selector::Number(1), &mut destinations(&mut arrays), WAIT).await.unwrap();
     assert_filled(&arrays, &cut(&models[0], &[]));

@@ -112,11 +112,19 @@ impl Job {
         self.publish(model).await
     }
 
-    /// Publishes a version in which every byte has changed.
+    /// Publishes a version in which every byte is redrawn, so that no delta would be shorter.
     pub async fn dense_step(&mut self) -> u64 {
         let mut model = self.version(self.newest()).clone();
-        model.values_mut().flat_map(|tensor| &mut tensor.bytes).for_each(|byte| *byte ^= 2);
+        model.values_mut().for_each(|tensor| self.random.fill(&mut tensor.bytes));
         self.publish(model).await
+    }
+
+    /// Makes the next version from an earlier one. The next step then changes that version's bytes.
+    pub async fn revert(&mut self, number: u64) -> u64 {
+        let version = self.store.revert(MODEL, Selector::Number(number), WAIT).await.unwrap();
+        self.versions.push(self.version(number).clone());
+        assert_eq!(version, self.newest());
+        version
     }
 
     pub fn newest(&self) -> u64 {

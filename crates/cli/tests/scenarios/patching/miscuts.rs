@@ -2,12 +2,12 @@
 
 use std::{ops::Deref, sync::Arc};
 
-use reshard_base::{Error, Result};
-use reshard_client::{ConnectOptions, Store};
+use reshard_base::{Error, Hash, Result};
+use reshard_client::{ConnectOptions, Selector, Store};
 use reshard_memory::{Budget, Pool};
 use reshard_net::{Address, Connection, Endpoint};
 use reshard_plan::Demand;
-use reshard_proto::message::{DataRequest, DataResponse, Patch};
+use reshard_proto::message::{Basis, DataRequest, DataResponse, Patch, Shapes};
 use reshard_session::{Lease, Session};
 use reshard_stager::Stagings;
 
@@ -24,8 +24,12 @@ fn cuts(patch: &mut Patch) -> &mut Vec<impl Clone + Deref<Target = [u8]> + From<
     cuts
 }
 
+/// The node leaves out one patch, so that the reader has only the one to version 2 that it was sent while it waited.
+const ONLY_AHEAD: &str = "a patch that came ahead leads elsewhere";
+
 /// Each with what it may cost the reader. The reader is two versions behind.
-const MISTAKES: [(&str, Mistake, Cost); 6] = [
+const MISTAKES: [(&str, Mistake, Cost); 7] = [
+    (ONLY_AHEAD, |_| {}, Little),
     ("a hop is missing", |patches| drop(cuts(&mut patches[3]).pop()), Little),
     ("a hop is doubled", |patches| cuts(&mut patches[3]).extend_from_within(..1), Little),
     ("two extents' patches are swapped", |patches| patches.swap(3, 4), Little),
@@ -43,34 +47,63 @@ const MISTAKES: [(&str, Mistake, Cost); 6] = [
     ("all hops are missing", |patches| patches.fill(Patch::Cuts(Vec::new())), Whole),
 ];
 
+/// The byte order of the view, and its patches to a held version.
+async fn cut(
+    session: &Arc<Session>,
+    view: &Demand,
+    basis: Option<Basis>,
+    lease: &Lease,
+) -> Result<(Hash, Vec<(u32, Hash)>, Vec<Patch>)> {
+    let layout = session.layout(lease.resolved.version.layout, None).await?;
+    let stages = Stagings::new(session.clone(), MODEL, Pool::new(Budget::new("nothing", 0), false));
+    let cut = stages.patches(view, basis, lease.id(), &lease.resolved, &layout).await?.unwrap();
+    let with_digest = |(at, patch)| ((at, lease.resolved.manifest.extents[at as usize].digest), patch);
+    let (extents, patches) = cut.patches.into_iter().map(with_digest).unzip();
+    Ok((cut.order, extents, patches))
+}
+
+async fn send(
+    connection: &mut Connection,
+    mut extents: Vec<(u32, Hash)>,
+    mut patches: Vec<Patch>,
+) -> Result<()> {
+    extents.reverse();
+    patches.reverse();
+    let (shapes, body) = Shapes::join(&patches);
+    let patches = DataResponse::Patches { extents, shapes, sum: reshard_base::checksum(&body) };
+    connection.send_with(&Ok::<_, Error>(patches), &body).await
+}
+
 /// Serves one of a reader's connections. It refuses to stage whole versions, so the reader pulls those itself.
 async fn serve(
     mut connection: Connection,
     session: Arc<Session>,
     view: Demand,
-    mistake: Mistake,
+    (name, mistake): (&str, Mistake),
 ) -> Result<()> {
     let mut lease = None;
     while let Some(request) = connection.next_request().await? {
         let response = match request {
-            DataRequest::Hold { selector, .. } => {
+            DataRequest::Hold { selector, waiter, .. } => {
+                if let Some(basis) = waiter.and_then(|waiter| waiter.basis).filter(|_| name == ONLY_AHEAD) {
+                    let other = Lease::take(&session, MODEL, Selector::Number(2)).await?;
+                    let (_, extents, patches) = cut(&session, &view, Some(basis), &other).await?;
+                    send(&mut connection, extents, patches).await?;
+                }
                 let lease = lease.insert(Lease::take(&session, MODEL, selector).await?);
                 Ok(DataResponse::Held { hold: lease.id(), version: lease.resolved.version.clone() })
             }
             DataRequest::Stage { basis: None, .. } => Err(Error::unavailable("this node has only patches")),
             DataRequest::Stage { basis, .. } => {
                 let lease = lease.as_ref().unwrap();
-                let layout = session.layout(lease.resolved.version.layout, None).await?;
-                let stages =
-                    Stagings::new(session.clone(), MODEL, Pool::new(Budget::new("nothing", 0), false), None);
-                let cut = stages.patches(&view, basis, lease.id(), &lease.resolved, &layout).await?.unwrap();
-                let (extents, mut patches): (Vec<_>, Vec<_>) = cut.patches.into_iter().unzip();
+                let (order, mut extents, mut patches) = cut(&session, &view, basis, lease).await?;
                 mistake(&mut patches);
-                let digests = lease.resolved.manifest.extents.iter().map(|entry| entry.digest).collect();
-                let patches = DataResponse::Patches(extents.into_iter().zip(patches).rev().collect());
-                for response in [DataResponse::Patching { order: cut.order, digests }, patches] {
-                    connection.send(&Ok::<_, Error>(response)).await?;
+                if name == ONLY_AHEAD {
+                    extents.pop().zip(patches.pop()).unwrap();
                 }
+                let digests = lease.resolved.manifest.extents.iter().map(|entry| entry.digest).collect();
+                connection.send(&Ok::<_, Error>(DataResponse::Patching { order, digests })).await?;
+                send(&mut connection, extents, patches).await?;
                 Ok(DataResponse::Done)
             }
             _ => Ok(DataResponse::Done),
@@ -94,7 +127,7 @@ async fn wrong_patches_are_refused_and_their_pieces_pulled_whole() {
             while let Ok(incoming) = listener.accept().await {
                 let (session, view) = (session.clone(), view.clone());
                 tokio::spawn(async move {
-                    serve(incoming.greet().await?.establish().await?, session, view, mistake).await
+                    serve(incoming.greet().await?.establish().await?, session, view, (name, mistake)).await
                 });
             }
         });

@@ -4,4 +4,7 @@ mod bases;
 mod failures;
 mod job;
 mod miscuts;
+mod polling;
 mod random;
+mod reverts;
+mod sharing;

@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
+    sync::Arc,
 };
 
 use bytes::Bytes;
@@ -104,6 +105,16 @@ impl<Live, Stored: Stores<Live>> Stores<Vec<Live>> for Vec<Stored> {
     }
 
     fn load(self) -> Vec<Live> {
+        self.into_iter().map(Stored::load).collect()
+    }
+}
+
+impl<Live, Stored: Stores<Live>> Stores<Arc<[Live]>> for Vec<Stored> {
+    fn store(live: &Arc<[Live]>) -> Self {
+        live.iter().map(Stored::store).collect()
+    }
+
+    fn load(self) -> Arc<[Live]> {
         self.into_iter().map(Stored::load).collect()
     }
 }

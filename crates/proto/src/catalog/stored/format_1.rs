@@ -1,5 +1,5 @@
 //! The catalog's types as format 1 stored them. They describe bytes that are on users' disks, so they never
-//! change. Those that format 2 kept as they were are taken from it.
+//! change. Those that are still as they were are taken from format 3.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use reshard_base::{Hash, NodeId};
 use serde::Deserialize;
 
-use super::format_2::{Durability, Error, Hold, Outcome, Peer, Settings, Store};
+use super::format_3::{Durability, Error, Hold, Outcome, Peer, Settings, Store};
 use crate::{ExtentId, HoldId, PublishId};
 
 #[derive(Deserialize)]

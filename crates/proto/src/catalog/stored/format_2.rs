@@ -1,187 +1,171 @@
-//! The catalog's types as format 2 stores them. Once it is released they never change: a field that is added to
-//! a type in memory needs a format 3.
+//! The catalog's types as format 2 stored them, and what they mean in format 3. They describe bytes that are on users'
+//! disks, so they never change. Those that format 3 kept as they were are taken from it.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    ops::Range,
-};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use reshard_base::{Hash, NodeId};
+use serde::{Deserialize, Serialize};
 
-use super::convert::{Stores, stored_as_they_are, stored_enum, stored_struct};
-use crate::{
-    ExtentId, HoldId, PublishId,
-    catalog::{self, numbering},
+use super::{
+    format_3::{
+        self as new, Change, Durability, Error, Group, Hold, NewGroup, Numbering, Outcome, Peer, Placed,
+        PublishOptions, Settings, Store,
+    },
+    upgrade::upgrade_values,
 };
+use crate::{ExtentId, HoldId, PublishId};
 
-// Names are frozen themselves.
-stored_as_they_are!(Hash, NodeId, [NodeId; 2], PublishId, ExtentId, HoldId);
-
-stored_enum!(Command for catalog::Command {
+#[derive(Serialize, Deserialize)]
+pub(super) enum Command {
     RegisterStore { peer: Peer, host: String },
     OpenGroup { group: NewGroup, layout: Bytes },
     EndGroup { group: u64, reason: Error },
-    Commit(commit: Commit),
+    Commit(Commit),
     Hold { id: HoldId, model: String, selector: Selector, by_node: bool },
-    Release(holds: Vec<HoldId>),
+    Release(Vec<HoldId>),
     Move { extent: ExtentId, from: NodeId, to: NodeId },
     Change { request: u64, change: Change },
     NoteLoss,
-});
+}
 
-stored_enum!(Change for catalog::Change {
-    Pin { model: String, version: u64, name: String },
-    Unpin { model: String, name: String },
-    Remove { model: String, version: Option<u64> },
-    Configure { model: String, retain: Option<u32>, durability: Option<Durability> },
-    Drain { node: NodeId, draining: bool },
-    RemoveNode(node: NodeId),
-    Revoke(credential: u64),
-    MovePin { model: String, version: u64, name: String },
-});
-
-stored_enum!(Selector for crate::Selector {
+#[derive(Serialize, Deserialize)]
+pub(super) enum Selector {
     Latest,
-    Number(number: u64),
-    Pin(name: String),
-    After(number: u64),
-});
+    Number(u64),
+    Pin(String),
+    After(u64),
+}
 
-stored_enum!(Durability for crate::Durability {
-    Memory,
-    Disk,
-});
+#[derive(Serialize, Deserialize)]
+pub(super) struct Commit {
+    pub publish: PublishId,
+    pub options: PublishOptions,
+    pub time_ms: u64,
+    pub durability: Durability,
+    pub extents: Vec<Placed>,
+}
 
-stored_struct!(Peer for crate::Peer { id: NodeId, address: String });
+#[derive(Serialize, Deserialize)]
+pub(super) struct Catalog {
+    pub models: BTreeMap<String, Model>,
+    pub groups: BTreeMap<u64, Group>,
+    pub layouts: BTreeMap<Hash, Bytes>,
+    pub holds: BTreeMap<HoldId, Hold>,
+    pub stores: BTreeMap<NodeId, Store>,
+    pub revoked: BTreeSet<u64>,
+    pub published: BTreeMap<PublishId, (String, u64)>,
+    pub last_group: u64,
+    pub numbering: Numbering,
+    pub ended_groups: VecDeque<u64>,
+    pub changes: VecDeque<(u64, Result<Outcome, Error>)>,
+}
 
-stored_struct!(NewGroup for catalog::NewGroup {
-    model: String,
-    run: String,
-    layout: Hash,
-    bytes: u64,
-    tokens: Vec<u64>,
-    extents: Vec<Range<u32>>,
-    turns: Vec<u32>,
-    footing: Footing,
-});
+#[derive(Serialize, Deserialize)]
+pub(super) struct Model {
+    pub name: String,
+    pub settings: Settings,
+    pub latest: u64,
+    pub versions: BTreeMap<u64, Version>,
+    pub pins: BTreeMap<String, u64>,
+    pub group: Option<u64>,
+    pub removed: bool,
+}
 
-stored_enum!(Footing for crate::rejoin::Footing {
-    Together,
-    Reopened,
-    Apart,
-});
+#[derive(Serialize, Deserialize)]
+pub(super) struct Version {
+    pub info: VersionInfo,
+    pub extents: Vec<Placed>,
+    pub holds: u64,
+    pub removed: bool,
+}
 
-stored_struct!(Commit for catalog::Commit {
-    publish: PublishId,
-    options: PublishOptions,
-    time_ms: u64,
-    durability: Durability,
-    extents: Vec<Placed>,
-});
+#[derive(Serialize, Deserialize)]
+pub(super) struct VersionInfo {
+    pub number: u64,
+    pub meta: Option<String>,
+    pub run: String,
+    pub time_ms: u64,
+    pub pins: Vec<String>,
+    pub bytes: u64,
+    pub durability: Durability,
+    pub layout: Hash,
+    pub publish: PublishId,
+    pub step: Option<i64>,
+}
 
-stored_struct!(PublishOptions for crate::PublishOptions {
-    version: Option<u64>,
-    meta: Option<String>,
-    pin: Option<String>,
-    step: Option<i64>,
-    move_pin: bool,
-});
+impl From<Command> for new::Command {
+    fn from(command: Command) -> Self {
+        match command {
+            Command::RegisterStore { peer, host } => Self::RegisterStore { peer, host },
+            Command::OpenGroup { group, layout } => Self::OpenGroup { group, layout },
+            Command::EndGroup { group, reason } => Self::EndGroup { group, reason },
+            Command::Commit(Commit { publish, options, time_ms, durability, extents }) => {
+                Self::Commit(new::Commit { publish, options, time_ms, durability, extents, footprint: None })
+            }
+            Command::Hold { id, model, selector, by_node } => {
+                Self::Hold { id, model, selector: selector.into(), by_node }
+            }
+            Command::Release(ids) => Self::Release(ids),
+            Command::Move { extent, from, to } => Self::Move { extent, from, to },
+            Command::Change { request, change } => Self::Change { request, change },
+            Command::NoteLoss => Self::NoteLoss,
+        }
+    }
+}
 
-stored_struct!(Placed for crate::Placed { digest: Hash, holders: [NodeId; 2], is_delta: bool });
+impl From<Catalog> for new::Catalog {
+    fn from(catalog: Catalog) -> Self {
+        Self {
+            models: upgrade_values(catalog.models),
+            groups: catalog.groups,
+            layouts: catalog.layouts,
+            holds: catalog.holds,
+            stores: catalog.stores,
+            revoked: catalog.revoked,
+            published: catalog.published,
+            last_group: catalog.last_group,
+            numbering: catalog.numbering,
+            ended_groups: catalog.ended_groups,
+            changes: catalog.changes,
+        }
+    }
+}
 
-stored_struct!(Error for reshard_base::Error { kind: ErrorKind, message: String });
+impl From<Model> for new::Model {
+    fn from(Model { name, settings, latest, versions, pins, group, removed }: Model) -> Self {
+        Self { name, settings, latest, versions: upgrade_values(versions), pins, group, removed }
+    }
+}
 
-stored_enum!(ErrorKind for reshard_base::ErrorKind {
-    InvalidArgument,
-    NotFound,
-    Conflict,
-    Unavailable,
-    Timeout,
-    Denied,
-    Full,
-});
+impl From<Version> for new::Version {
+    fn from(Version { info, extents, holds, removed }: Version) -> Self {
+        let VersionInfo { number, meta, run, time_ms, pins, bytes, durability, layout, publish, step } = info;
+        let info = new::VersionInfo {
+            number,
+            meta,
+            run,
+            time_ms,
+            pins,
+            bytes,
+            durability,
+            layout,
+            publish,
+            step,
+            footprint: None,
+            reverted_to: None,
+        };
+        Self { info, extents, holds, removed }
+    }
+}
 
-stored_struct!(Catalog for catalog::Catalog {
-    models: BTreeMap<String, Model>,
-    groups: BTreeMap<u64, Group>,
-    layouts: BTreeMap<Hash, Bytes>,
-    holds: BTreeMap<HoldId, Hold>,
-    stores: BTreeMap<NodeId, Store>,
-    revoked: BTreeSet<u64>,
-    published: BTreeMap<PublishId, (String, u64)>,
-    last_group: u64,
-    numbering: Numbering,
-    ended_groups: VecDeque<u64>,
-    changes: VecDeque<(u64, Result<Outcome, Error>)>,
-});
-
-stored_struct!(Model for catalog::Model {
-    name: String,
-    settings: Settings,
-    latest: u64,
-    versions: BTreeMap<u64, Version>,
-    pins: BTreeMap<String, u64>,
-    group: Option<u64>,
-    removed: bool,
-});
-
-stored_struct!(Settings for crate::Settings { retain: u32, durability: Durability });
-
-stored_struct!(Version for catalog::Version {
-    info: VersionInfo,
-    extents: Vec<Placed>,
-    holds: u64,
-    removed: bool,
-});
-
-stored_struct!(VersionInfo for crate::VersionInfo {
-    number: u64,
-    meta: Option<String>,
-    run: String,
-    time_ms: u64,
-    pins: Vec<String>,
-    bytes: u64,
-    durability: Durability,
-    layout: Hash,
-    publish: PublishId,
-    step: Option<i64>,
-});
-
-stored_struct!(Group for catalog::Group {
-    sealed: NewGroup,
-    committed: u64,
-    last_version: u64,
-    ended: Option<Error>,
-});
-
-stored_struct!(Hold for catalog::Hold { model: String, version: u64, by_node: bool });
-
-stored_struct!(Store for catalog::Store { address: String, host: String, draining: bool });
-
-stored_enum!(Outcome for catalog::Outcome {
-    Done,
-    Group(id: u64),
-    Version(number: u64),
-    Settings(settings: Settings),
-});
-
-stored_struct!(Numbering for numbering::Numbering {
-    floor: Floor,
-    own_floors: BTreeMap<String, u64>,
-    highest: u64,
-});
-
-stored_enum!(Floor for numbering::Floor {
-    None,
-    At(floor: u64),
-    Watching(floor: u64, fork: Fork),
-});
-
-stored_struct!(Fork for catalog::Fork { end: Stamp, era: u64, groups: (u64, u64) });
-
-stored_struct!(Stamp for reshard_base::Stamp { line: Line, entries: u64, alone: bool, reach: u64 });
-
-stored_struct!(Line for reshard_base::Line { era: Era, branch: u64 });
-
-stored_struct!(Era for reshard_base::Era { number: u64, forced_at_us: u64 });
+impl From<Selector> for new::Selector {
+    fn from(selector: Selector) -> Self {
+        match selector {
+            Selector::Latest => Self::Latest,
+            Selector::Number(number) => Self::Number(number),
+            Selector::Pin(name) => Self::Pin(name),
+            Selector::After(number) => Self::After(number),
+        }
+    }
+}

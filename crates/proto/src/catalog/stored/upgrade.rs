@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 
 use super::{
     format_1 as old,
-    format_2::{
-        Catalog, Change, Command, Commit, Floor, Footing, Group, Model, NewGroup, Numbering, Placed,
-        PublishOptions, Selector, Version, VersionInfo,
-    },
+    format_2::{Catalog, Command, Commit, Model, Selector, Version, VersionInfo},
+    format_3::{Change, Floor, Footing, Group, NewGroup, Numbering, Placed, PublishOptions},
 };
 use crate::catalog::numbering::OUTLIER;
 
@@ -126,6 +124,6 @@ impl From<old::Group> for Group {
     }
 }
 
-fn upgrade_values<Key: Ord, Old: Into<New>, New>(map: BTreeMap<Key, Old>) -> BTreeMap<Key, New> {
+pub(super) fn upgrade_values<Key: Ord, Old: Into<New>, New>(map: BTreeMap<Key, Old>) -> BTreeMap<Key, New> {
     map.into_iter().map(|(key, value)| (key, value.into())).collect()
 }

@@ -14,7 +14,7 @@ use crate::{
 /// The most backups that are kept. The oldest stays, and the second oldest makes room.
 const MAX_BACKUPS: usize = 12;
 /// How long a restored node runs before the heal, and again after it.
-const RESTORED_RUNS_FOR: Duration = Duration::from_secs(10);
+const RESTORED_RUNS_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 struct Backup {

@@ -1,12 +1,6 @@
 //! The drill that damages both copies of each extent of a version, in different places.
 
-use std::{
-    collections::BTreeMap,
-    fs::File,
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-    thread::sleep,
-};
+use std::{collections::BTreeMap, fs::File, os::unix::fs::FileExt, thread::sleep};
 
 use fastrand::Rng;
 use reshard_base::{Error, Result};
@@ -14,7 +8,7 @@ use reshard_client::{Selector, VersionInfo};
 
 use super::{Run, Step};
 use crate::{
-    extents::{CHUNK_BYTES, HEADER_BYTES, Part},
+    extents::{CHUNK_BYTES, HEADER_BYTES, Part, parity_of},
     load::STORES,
     models::Model,
     record::Event,
@@ -31,12 +25,19 @@ enum Pattern {
     BaseAndDelta,
     ChunkAndHeader,
     TwoDeltas,
+    OneDelta,
 }
 
 impl Pattern {
     /// The extents of a version get these in turn.
-    const TURNS: [Self; 5] =
-        [Self::TwoChunks, Self::BaseAndDelta, Self::TwoChunks, Self::TwoDeltas, Self::ChunkAndHeader];
+    const TURNS: [Self; 6] = [
+        Self::TwoChunks,
+        Self::BaseAndDelta,
+        Self::TwoChunks,
+        Self::TwoDeltas,
+        Self::ChunkAndHeader,
+        Self::OneDelta,
+    ];
 }
 
 /// A host, with the base and the deltas of its copy.
@@ -73,7 +74,7 @@ impl Run<'_> {
             // A third copy is one that lost a race to be stored, and is about to be freed.
             let [(first, these), (second, those)] = &copies[..] else { continue };
             let (pattern, places) = places_in([these, those], pattern, random);
-            places.iter().try_for_each(|(path, at)| flip_bit(path, *at))?;
+            places.iter().try_for_each(|(part, at)| flip_bit(part, *at))?;
             hosts.extend([*first, *second]);
             patterns.push(pattern);
         }
@@ -105,7 +106,11 @@ impl Run<'_> {
 
 /// A file and an offset for each copy, such that every chunk of every state can be rebuilt from the two. Also gives
 /// their pattern, which is another than was wanted if the chains are too short for that.
-fn places_in(mut copies: [&[Part]; 2], wanted: Pattern, random: &mut Rng) -> (Pattern, [(PathBuf, u64); 2]) {
+fn places_in<'a>(
+    mut copies: [&'a [Part]; 2],
+    wanted: Pattern,
+    random: &mut Rng,
+) -> (Pattern, [(&'a Part, u64); 2]) {
     random.shuffle(&mut copies);
     // The deltas of the shorter chain are the last of the longer, which can also rebuild the shorter's base.
     copies.sort_by_key(|parts| parts.len());
@@ -115,10 +120,13 @@ fn places_in(mut copies: [&[Part]; 2], wanted: Pattern, random: &mut Rng) -> (Pa
     random.shuffle(&mut deltas);
     let mut chunks = Vec::from_iter(short[0].body.clone().step_by(CHUNK_BYTES));
     random.shuffle(&mut chunks);
-    let mut within = |part: &Part| (part.path.clone(), random.u64(part.body.clone()));
-    let in_bases = |first, second| [(short[0].path.clone(), first), (long[0].path.clone(), second)];
+    let mut within = |part: &'a Part| (part, random.u64(part.body.clone()));
+    let in_bases = |first, second| [(&short[0], first), (&long[0], second)];
     match (wanted, &deltas[..], &chunks[..]) {
         (Pattern::TwoDeltas, [first, second, ..], _) => (wanted, [within(first.0), within(second.1)]),
+        (Pattern::OneDelta, [(first, second), ..], _) if first.body.end - first.body.start > 200 => {
+            (wanted, [(first, first.body.start + 2), (second, second.body.end - 1)])
+        }
         (Pattern::TwoDeltas | Pattern::BaseAndDelta, [delta, ..], _) => {
             (Pattern::BaseAndDelta, [within(&short[0]), within(delta.1)])
         }
@@ -129,9 +137,12 @@ fn places_in(mut copies: [&[Part]; 2], wanted: Pattern, random: &mut Rng) -> (Pa
     }
 }
 
-fn flip_bit(path: &Path, at: u64) -> Result<()> {
-    let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+/// The file's parity goes too, so that only the other copy can mend it.
+fn flip_bit(part: &Part, at: u64) -> Result<()> {
+    let (file, mut byte) = (File::options().read(true).write(true).open(&part.path)?, [0]);
     file.read_exact_at(&mut byte, at)?;
     file.write_all_at(&[byte[0] ^ 1], at)?;
+    let parity = parity_of(part.body.end);
+    file.write_all_at(&vec![0; parity.len()], parity.start as u64)?;
     Ok(file.sync_data()?)
 }

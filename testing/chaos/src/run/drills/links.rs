@@ -9,6 +9,7 @@ use super::{Run, Step};
 use crate::{
     load::{KEEPER_HOSTS, RETAKEN_WITHIN},
     record::Event,
+    run::recovery::release_silent_holds,
 };
 
 /// The documented lease of a hold is 30 s.
@@ -34,10 +35,13 @@ impl Run<'_> {
         Ok(link)
     }
 
-    /// Lets the keepers' leases end, and then gives them the calm in which to see what became of their holds.
+    /// Lets the keepers' holds fall silent, ends them as an operator could, and then gives them the calm in which to see what became of their holds.
     pub(super) fn cut_holders(&mut self) -> Step<String> {
         self.bed.cut_off(&KEEPER_HOSTS)?;
         self.pass(OUTLASTS_LEASE)?;
+        self.require(Event::Stall, "with the keepers cut off", |run| {
+            run.bed.admin(|store| release_silent_holds(store, |_| true))
+        })?;
         self.bed.cluster.fabric()?.heal()?;
         self.require_progress("after the heal")?;
         self.pass(Duration::from_nanos(RETAKEN_WITHIN as u64) + KEEPERS_NEED)?;

@@ -1,0 +1,201 @@
+//! The small files that travel with a model, such as its config and its tokenizer.
+//!
+//! In a version each is a tensor of bytes, so it is committed with the weights and needs no format of its own.
+
+use std::{collections::BTreeMap, fs, path::Path, time::Duration};
+
+use reshard_base::{Error, Result};
+use reshard_client::{DType, Destinations, Held, Shard};
+
+use super::{
+    meta,
+    source::{ADAPTER_CONFIG_FILE, CONFIG_FILE, FILE_SUFFIX, WEIGHTS_KEY, is_index, visible},
+};
+use crate::{
+    files::{self, Draft, ORDINARY, path_error},
+    output,
+};
+
+/// A tensor whose name starts with this is a file. The Python package knows it too.
+const PREFIX: &str = ".files/";
+/// The largest tokenizers are half of this.
+const MAX_FILE_BYTES: u64 = 64 << 20;
+/// These stop an import of a folder that holds much else besides a model.
+const MAX_TOTAL_BYTES: u64 = 256 << 20;
+const MAX_FILES: usize = 1000;
+/// Files with these endings hold other weights or an optimiser's state, which loaders must never mistake for
+/// a later version's.
+const WEIGHTS_SUFFIXES: [&str; 13] = [
+    FILE_SUFFIX,
+    ".bin",
+    ".ckpt",
+    ".distcp",
+    ".gguf",
+    ".h5",
+    ".index.json",
+    ".msgpack",
+    ".onnx",
+    ".ot",
+    ".pt",
+    ".pth",
+    ".tflite",
+];
+
+/// The name of the file that a tensor holds, if it holds one.
+pub fn file_in(tensor: &str) -> Option<&str> {
+    tensor.strip_prefix(PREFIX)
+}
+
+/// Each file's contents, by its path in the folder.
+#[derive(Default)]
+pub struct Extras(BTreeMap<String, Vec<u8>>);
+
+impl Extras {
+    /// Reads the files of a folder, and of the folders directly in it that have no weights. It also returns why
+    /// each file that should have come was left out.
+    pub fn in_folder(folder: &Path) -> Result<(Self, Vec<String>)> {
+        let (mut names, mut inner) = (Vec::new(), Vec::new());
+        for name in visible(folder)? {
+            if !folder.join(&name).is_dir() {
+                names.push(name);
+                continue;
+            }
+            let found = visible(&folder.join(&name)).unwrap_or_default();
+            if !found.iter().any(|file| holds_weights(file)) {
+                inner.extend(found.iter().map(|file| format!("{name}/{file}")));
+            }
+        }
+        // The names that loaders look for come first, so that the limits never cost those.
+        names.sort_by_key(|name| !(name.contains("config") || name.contains("token")));
+        let (mut extras, mut total, mut left_out) = (Self::default(), 0, Vec::new());
+        for name in names.into_iter().chain(inner).filter(|name| !holds_weights(name)) {
+            let path = folder.join(&name);
+            let room = if extras.0.len() < MAX_FILES { MAX_TOTAL_BYTES - total } else { 0 };
+            match read_if_small(&path, room.min(MAX_FILE_BYTES)) {
+                Ok(Some(bytes)) => {
+                    total += bytes.len() as u64;
+                    extras.0.insert(name, bytes);
+                }
+                Ok(None) => {}
+                Err(error) => left_out.push(error.message),
+            }
+        }
+        Ok((extras, left_out))
+    }
+
+    /// Reads the files of a version, as they must be for an exported folder to load.
+    pub async fn in_version(held: &Held, timeout: Duration) -> Result<Self> {
+        let mut extras = Self::default();
+        for tensor in held.layout().tensors() {
+            let Some(name) = file_in(tensor.name) else { continue };
+            let is_plain = name.split('/').all(|part| !part.is_empty() && !part.starts_with('.'));
+            let is_ours = name.ends_with(FILE_SUFFIX) || is_index(name);
+            let (true, false, DType::U8, &[length]) = (is_plain, is_ours, tensor.dtype, tensor.shape) else {
+                return Err(Error::invalid(format!(
+                    "tensor {:?} is no file that an export may write; name a {FILE_SUFFIX} file to export \
+                     only the weights",
+                    tensor.name
+                )));
+            };
+            extras.0.insert(name.to_owned(), vec![0; length as usize]);
+        }
+        let shards: Vec<Shard> = extras.tensors().map(|(shard, _)| shard).collect();
+        if !shards.is_empty() {
+            let arrays: Vec<&mut [u8]> = extras.0.values_mut().map(Vec::as_mut_slice).collect();
+            held.read(&shards, &mut Destinations::contiguous(arrays), timeout).await?;
+        }
+        if let Some(config) = extras.0.get_mut(CONFIG_FILE) {
+            forget_weights_file(config);
+        }
+        Ok(extras)
+    }
+
+    /// Each file as a tensor, with its bytes.
+    pub fn tensors(&self) -> impl Iterator<Item = (Shard, &[u8])> {
+        self.0.iter().map(|(name, bytes)| {
+            (Shard::whole(format!("{PREFIX}{name}"), DType::U8, &[bytes.len() as u64]), bytes.as_slice())
+        })
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(String::as_str)
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.0.contains_key(name)
+    }
+
+    /// Whether the tensors that these files come with are an adapter for PEFT.
+    pub fn are_an_adapters(&self) -> bool {
+        self.has(ADAPTER_CONFIG_FILE)
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.0.remove(name);
+    }
+
+    /// Synced drafts of all the files, for this folder.
+    pub fn drafts(&self, folder: &Path) -> Result<Vec<Draft>> {
+        let draft = |(name, bytes): (&String, &Vec<u8>)| {
+            let path = folder.join(name);
+            let parent = files::parent(&path);
+            if parent != folder {
+                fs::create_dir_all(parent).map_err(|error| path_error("create", parent, error))?;
+                Draft::remove_abandoned(parent);
+            }
+            let draft = Draft::with_bytes(&path, ORDINARY, bytes)?;
+            draft.sync().map(|()| draft)
+        };
+        self.0.iter().map(draft).collect()
+    }
+
+    /// Whether the folder has all these files already, with the same contents.
+    pub fn are_in(&self, folder: &Path) -> bool {
+        self.names().all(|name| self.is_in(folder, name))
+    }
+
+    /// The same for only the files that say what the weights are. Others, such as logs, may well be growing.
+    pub fn config_is_in(&self, folder: &Path) -> bool {
+        [CONFIG_FILE, ADAPTER_CONFIG_FILE].iter().all(|name| self.is_in(folder, name))
+    }
+
+    fn is_in(&self, folder: &Path, name: &str) -> bool {
+        self.0.get(name).is_none_or(|bytes| {
+            read_if_small(&folder.join(name), bytes.len() as u64)
+                .is_ok_and(|found| found.as_ref() == Some(bytes))
+        })
+    }
+}
+
+fn holds_weights(name: &str) -> bool {
+    is_index(name) || WEIGHTS_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+}
+
+/// It gives `None` for a folder, a pipe or anything else that is no regular file.
+fn read_if_small(path: &Path, limit: u64) -> Result<Option<Vec<u8>>> {
+    let cannot_read = |error| path_error("read", path, error);
+    let found = fs::metadata(path).map_err(cannot_read)?;
+    if !found.is_file() {
+        return Ok(None);
+    }
+    let too_large = || {
+        let (each, all) = (output::size(MAX_FILE_BYTES), output::size(MAX_TOTAL_BYTES));
+        Error::invalid(format!(
+            "{path:?} is beyond the limits of {each} a file, {all} in all and {MAX_FILES} files"
+        ))
+    };
+    if found.len() > limit {
+        return Err(too_large());
+    }
+    let bytes = fs::read(path).map_err(cannot_read)?;
+    if bytes.len() as u64 > limit { Err(too_large()) } else { Ok(Some(bytes)) }
+}
+
+/// A config may name the file that its weights were in, and an export puts them in others.
+fn forget_weights_file(config: &mut Vec<u8>) {
+    if let Some(mut fields) = str::from_utf8(config).ok().and_then(|text| meta::parse(text).ok())
+        && fields.remove(WEIGHTS_KEY).is_some()
+    {
+        *config = serde_json::to_vec_pretty(&fields).expect("its keys are text");
+    }
+}

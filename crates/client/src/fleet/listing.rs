@@ -1,0 +1,125 @@
+//! A reader's line in the cluster's list of readers.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use reshard_base::{Result, timing::PATIENCE};
+use reshard_proto::message::{ReaderReport, Subject};
+use tokio::sync::{Notify, SetOnce};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::reports;
+use crate::Store;
+
+/// How a reader is listed.
+#[derive(Clone, Debug)]
+pub struct ListingOptions {
+    /// The default is [`Store::default_reader_name`].
+    pub name: Option<String>,
+    /// Its place in a group.
+    pub rank: u32,
+    /// The size of its group, by default 1. The ranks give one name, and are listed as one reader, which has a version
+    /// only while all of them do.
+    pub ranks: u32,
+}
+
+impl Default for ListingOptions {
+    fn default() -> Self {
+        Self { name: None, rank: 0, ranks: 1 }
+    }
+}
+
+/// What the owner of a target and the task that reports on it share.
+#[derive(Default)]
+pub(super) struct Target {
+    /// Its version, and how many writes to it are under way.
+    state: Mutex<(Option<u64>, u32)>,
+    pub changed: Notify,
+    /// Set once the leader has heard of it.
+    pub is_listed: SetOnce<()>,
+}
+
+impl Target {
+    pub fn version(&self) -> Option<u64> {
+        let (version, writes) = *self.state.lock();
+        version.filter(|_| writes == 0)
+    }
+}
+
+/// Lists one reader for [`Store::readers`] and [`Store::wait_applied`], until it is dropped.
+///
+/// A [`Reader`](crate::Reader) has its own. One is made by hand for a target that takes a further step after a read,
+/// such as a copy to an accelerator. None of its calls blocks.
+pub struct Listing {
+    name: String,
+    target: Arc<Target>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Listing {
+    /// The reader's name.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// Says which version all of the target holds, or that it holds none.
+    pub fn set(&self, version: Option<u64>) {
+        self.target.state.lock().0 = version;
+        self.target.changed.notify_one();
+    }
+
+    /// Lists the target as holding no version until the result is dropped.
+    pub fn begin_write(&self) -> BeingWritten {
+        // Nobody is woken, which would cost the reader's pause: a roll call finds the write if that matters.
+        self.target.state.lock().1 += 1;
+        BeingWritten(self.target.clone())
+    }
+}
+
+/// A write to a listed target that is under way.
+pub struct BeingWritten(Arc<Target>);
+
+impl BeingWritten {
+    /// Says which version the target holds once this is dropped. The default is the one that it had.
+    pub fn leaves(&self, version: Option<u64>) {
+        self.0.state.lock().0 = version;
+    }
+}
+
+impl Drop for BeingWritten {
+    fn drop(&mut self) {
+        self.0.state.lock().1 -= 1;
+        self.0.changed.notify_one();
+    }
+}
+
+impl Store {
+    /// The name of a reader that is given none: this machine's name and this process's id.
+    pub fn default_reader_name(&self) -> String {
+        self.session().environment.name()
+    }
+
+    /// Lists a reader that holds no version yet. It waits briefly for the leader to hear of it, and if that is out of
+    /// reach goes on trying in the background.
+    pub async fn listing(&self, model: &str, options: ListingOptions, timeout: Duration) -> Result<Listing> {
+        let environment = &self.session().environment;
+        let name = options.name.unwrap_or_else(|| self.default_reader_name());
+        let report = ReaderReport {
+            id: environment.random_u64(),
+            model: model.to_owned(),
+            name: name.clone(),
+            host: environment.host_id()?,
+            rank: options.rank,
+            ranks: options.ranks,
+            ..ReaderReport::default()
+        };
+        report.check()?;
+        // The leader would refuse it, and the reports of this process's other readers with it.
+        Subject::Model(model.to_owned()).check_alone(self.url().scope())?;
+        let target = Arc::<Target>::default();
+        let task =
+            AbortOnDropHandle::new(environment.spawn(reports::run(self.clone(), report, target.clone())));
+        _ = tokio::time::timeout(timeout.min(PATIENCE), target.is_listed.wait()).await;
+        Ok(Listing { name, target, _task: task })
+    }
+}

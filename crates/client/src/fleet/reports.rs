@@ -1,0 +1,119 @@
+//! Reporting on one reader: through its host's node, or straight to the leader while there is none that answers.
+
+use std::{convert::Infallible, pin::pin, sync::Arc};
+
+use reshard_base::{
+    Result,
+    timing::{NODE_PATIENCE, READER_REPORTS_EVERY},
+};
+use reshard_net::{Connection, Lane};
+use reshard_proto::message::{DataRequest, DataResponse, ReaderReport, Roll};
+use reshard_session::{Session, expect};
+use tokio::time::{sleep, timeout};
+
+use super::listing::Target;
+use crate::Store;
+
+struct Reports {
+    session: Arc<Session>,
+    target: Arc<Target>,
+    last: ReaderReport,
+    /// The sequence of the last report that this process made itself, until the leader has a later one from the node.
+    direct: Option<u64>,
+}
+
+/// Reports until it is dropped.
+pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>) {
+    let mut reports = Reports { session: store.session().clone(), target, last: first, direct: None };
+    let Some(node) = store.node() else { return reports.directly_until(std::future::pending()).await };
+    let (endpoint, model) = (&store.session().endpoint, reports.last.model.clone());
+    let connect = || endpoint.connect(&node.address, Lane::Data, NODE_PATIENCE);
+    let mut connected = connect().await;
+    loop {
+        if let Ok(connection) = connected.and_then(|connection| connection.trusted_with(Some(&model))) {
+            let Err(error) = reports.through_node(connection).await;
+            tracing::debug!(%error, "a reader reports without its node");
+        }
+        let reconnect = async {
+            sleep(READER_REPORTS_EVERY).await;
+            connect().await
+        };
+        connected = reports.directly_until(reconnect).await;
+    }
+}
+
+impl Reports {
+    /// Looks at the target. It must be called after `roll` was heard, since the leader relies on that order.
+    fn refresh(&mut self, roll: Roll, has_changed_ways: bool) -> ReaderReport {
+        let version = self.target.version();
+        if has_changed_ways || (version, roll) != (self.last.version, self.last.roll) {
+            (self.last.sequence, self.last.version, self.last.roll) = (self.last.sequence + 1, version, roll);
+        }
+        self.last.clone()
+    }
+
+    /// Returns only when the node has hung up or refused. It never gives up on a silent node: one that woke up would
+    /// take the end of the connection for the reader's.
+    async fn through_node(&mut self, mut connection: Connection) -> Result<Infallible> {
+        let (mut roll, mut has_changed_ways) = (Roll::default(), true);
+        loop {
+            connection.send(&DataRequest::Report(self.refresh(roll, has_changed_ways))).await?;
+            has_changed_ways = timeout(NODE_PATIENCE, connection.has_news()).await.is_err();
+            if has_changed_ways {
+                self.directly_until(connection.has_news()).await;
+                continue;
+            }
+            let mut period = pin!(sleep(READER_REPORTS_EVERY));
+            while roll == self.last.roll {
+                tokio::select! {
+                    biased;
+                    () = connection.has_news() => roll = self.hear(connection.recv::<Result<_>>().await??)?,
+                    () = self.target.changed.notified() => break,
+                    () = &mut period => break,
+                }
+            }
+        }
+    }
+
+    fn hear(&mut self, response: DataResponse) -> Result<Roll> {
+        let (roll, listed, host) =
+            expect!(response, DataResponse::Heard { roll, listed, host } => (roll, listed, host))?;
+        self.last.host = host;
+        if listed > 0 {
+            _ = self.target.is_listed.set(());
+        }
+        if self.direct.take_if(|direct| listed > *direct).is_some() {
+            self.session.withdraw_reader(self.last.id);
+        }
+        Ok(roll)
+    }
+
+    async fn directly_until<T>(&mut self, end: impl Future<Output = T>) -> T {
+        let (mut end, mut news, mut edit) = (pin!(end), self.session.heard(), 0);
+        loop {
+            let heard = *news.borrow_and_update();
+            let report = self.refresh(heard.roll, self.direct != Some(self.last.sequence));
+            if self.direct.replace(report.sequence) != Some(report.sequence) {
+                let made = self.session.report_reader(report);
+                edit = if edit == 0 { made } else { edit };
+            }
+            if heard.edit >= edit && edit > 0 {
+                _ = self.target.is_listed.set(());
+            }
+            tokio::select! {
+                biased;
+                output = &mut end => return output,
+                () = self.target.changed.notified() => {}
+                _ = news.changed() => {}
+            }
+        }
+    }
+}
+
+impl Drop for Reports {
+    fn drop(&mut self) {
+        if self.direct.is_some() {
+            self.session.withdraw_reader(self.last.id);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Bringing a version through the host's node.
+
+use std::sync::Arc;
+
+use reshard_base::{Error, Result};
+use reshard_net::Connection;
+use reshard_plan::{Demand, Plan};
+use reshard_proto::{
+    Relapse, Selector,
+    message::{DataRequest, DataResponse, Waiter},
+};
+use reshard_session::unexpected_answer;
+use reshard_stager::{Spilled, check_order};
+use tokio::time::Instant;
+
+use super::{
+    base::{Contents, State},
+    patches::Received,
+    plans::{Bound, Wanted},
+    registration::Mappings,
+    supply::{Arrival, BaseNow, Hold, verify},
+    whole::Buffer,
+};
+use crate::{
+    Store,
+    hold::Keeper,
+    local::{LocalNode, NodeHold},
+};
+
+/// One conversation with the node.
+pub(super) struct ByNode<'a> {
+    pub store: &'a Store,
+    pub node: &'a LocalNode,
+    pub wanted: &'a Wanted,
+    pub mappings: &'a Mappings,
+    /// Why the reader has no base to offer, if it has read before.
+    pub relapse: Option<Relapse>,
+}
+
+impl ByNode<'_> {
+    pub async fn arrive(&self, selector: &Selector, base: BaseNow<'_>) -> Result<(Arc<Hold>, Arrival)> {
+        let model = &self.wanted.model;
+        let first_base = base();
+        let basis = first_base.as_ref().map(|base| base.contents.basis);
+        let waiter = Waiter { view: self.wanted.demand.hash(), basis };
+        let (mut asked, mut response) = self.node.ask_for_hold(model, selector, Some(waiter)).await?;
+        let mut ahead = None;
+        if let (DataResponse::Patches { .. }, Some(base)) = (&response, first_base) {
+            let bound = self.wanted.bind(self.store, base.contents.basis.layout).await?;
+            let received = Received::new(base, None);
+            let (received, next) = self.receive(&mut asked.connection, &bound, received, response).await?;
+            (ahead, response) = (Some(received), next);
+        }
+        let mut held = asked.into_hold(response)?;
+        let since = Instant::now();
+        let bound = self.wanted.bind(self.store, held.version.layout).await?;
+        let arrival = self.stage(&mut held, &bound, base(), ahead).await?;
+        let (id, version) = (held.id, held.version.clone());
+        let keeper = Keeper::Node(held.keep(self.store.session(), model));
+        Ok((Arc::new(Hold { id, version, bound, keeper, since }), arrival))
+    }
+
+    /// Verifies patches for as long as they come, from this `response` on, and gives the answer that follows them.
+    async fn receive(
+        &self,
+        connection: &mut Connection,
+        bound: &Arc<Bound>,
+        mut received: Received,
+        mut response: DataResponse,
+    ) -> Result<(Received, DataResponse)> {
+        while let DataResponse::Patches { extents, shapes, sum } = response {
+            let patches = self.node.patches(connection, extents, &shapes, sum).await?;
+            received = verify(self.store.session(), bound, received, patches).await?;
+            response = self.node.next_answer(connection).await?;
+        }
+        Ok((received, response))
+    }
+
+    /// `ahead` are the patches that came while the version was waited for.
+    async fn stage(
+        &self,
+        held: &mut NodeHold,
+        bound: &Arc<Bound>,
+        base: Option<Arc<State>>,
+        ahead: Option<Received>,
+    ) -> Result<Arrival> {
+        let known = bound.known_demand();
+        let request = DataRequest::Stage {
+            view: self.wanted.demand.hash(),
+            known: known.as_ref().map(Demand::hash),
+            basis: base.as_ref().map(|base| base.contents.basis),
+            damaged: *bound.damaged_spill.lock(),
+            relapse: self.relapse,
+        };
+        let mut response = self.node.exchange(&mut held.connection, &request).await?;
+        if let DataResponse::Patching { order, digests } = response {
+            let base = base.filter(|base| base.contents.basis.layout == held.version.layout);
+            let received = Received::new(base.ok_or_else(unexpected_answer)?, ahead);
+            check_order(bound.own_plan(), order)?;
+            let first = self.node.next_answer(&mut held.connection).await?;
+            let (received, last) = self.receive(&mut held.connection, bound, received, first).await?;
+            if let DataResponse::Done = last {
+                return Ok(Arrival::Patches(
+                    received.into_draft(bound, Contents::new(&held.version, digests)),
+                ));
+            }
+            response = last;
+        }
+        let DataResponse::Staged { demand, order, buffer, live, digests, spilled, is_dense, reason } =
+            response
+        else {
+            return Err(unexpected_answer());
+        };
+        let descriptor = held.connection.recv_fd().await?;
+        let demand =
+            demand.or(known).ok_or_else(|| Error::unavailable("the node didn't say what it staged"))?;
+        let planned = bound.plan_for(&demand, || Arc::new(Plan::new(&bound.layout, &demand)))?;
+        check_order(&planned.plan, order)?;
+        let contents = Contents::new(&held.version, digests.clone());
+        let buffer = match spilled {
+            Some(sums) => Buffer::spilled(
+                Spilled::new(descriptor, sums, demand.hash(), digests, planned.plan.clone()),
+                buffer,
+            ),
+            None => Buffer::Shared(self.mappings.open(buffer, descriptor, &live)?),
+        };
+        Ok(Arrival::Whole { contents, planned, buffer, is_dense, reason })
+    }
+}

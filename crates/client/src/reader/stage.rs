@@ -1,0 +1,144 @@
+//! What this process has of one staged version. It outlasts the calls that time out.
+
+use std::{convert::identity, sync::Arc};
+
+use parking_lot::Mutex;
+use reshard_base::Result;
+use reshard_proto::Relapse;
+
+use super::{
+    base::State,
+    last_read::Meter,
+    mirror::Mirror,
+    patches::Patches,
+    source::Source,
+    supply::{Hold, Supply},
+    whole::{Buffer, Whole},
+};
+use crate::errands::Errands;
+
+/// What has to be pulled before anything can be written.
+pub(super) enum Lack {
+    /// These pieces, which the patches don't fit.
+    Pieces(Arc<Patches>, Vec<usize>, Relapse),
+    /// These pieces, which can't be read from the spill file.
+    Damaged(Arc<Whole>, Vec<usize>),
+    /// Patches from this state, to which the reader has moved since the version was staged.
+    PatchesFrom(Arc<State>),
+    Everything(Relapse),
+}
+
+/// How far the checks since the last write have come.
+#[derive(Clone)]
+pub(super) struct Progress {
+    pub supply: Supply,
+    pub was_overwritten: bool,
+    pub has_rebased: bool,
+}
+
+/// Which runtime a pull runs on. A call that blocks must not wait for the runtime that it may be blocking.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Runner {
+    Callers,
+    Aside,
+}
+
+pub(super) struct Stage {
+    pub hold: Arc<Hold>,
+    /// The version as it was staged.
+    pub supply: Supply,
+    pub meter: Arc<Meter>,
+    /// Shared with the reader's other staged versions, so that they can be counted.
+    siblings: Arc<()>,
+    /// The mirror that parts of this version are copied from, even after the reader's own has moved on.
+    pub mirror: Mutex<Option<Arc<Mirror>>>,
+    progress: Mutex<Option<Progress>>,
+    pulls: Errands<Runner, Result<Progress>>,
+}
+
+impl Stage {
+    pub fn new(hold: Arc<Hold>, supply: Supply, siblings: Arc<()>) -> Self {
+        Self {
+            meter: Meter::of_staging(&hold, &supply),
+            hold,
+            supply,
+            siblings,
+            mirror: Mutex::default(),
+            progress: Mutex::default(),
+            pulls: Errands::default(),
+        }
+    }
+
+    /// Whether the reader has no other version staged.
+    pub fn is_alone(&self) -> bool {
+        Arc::strong_count(&self.siblings) <= 2
+    }
+
+    pub fn progress(&self) -> Progress {
+        let as_staged =
+            || Progress { supply: self.supply.clone(), was_overwritten: false, has_rebased: false };
+        self.progress.lock().clone().unwrap_or_else(as_staged)
+    }
+
+    /// Whether a call has left a pull unfinished.
+    pub fn is_pulling(&self) -> bool {
+        !self.pulls.is_empty()
+    }
+
+    /// Whether all that it has is a buffer which the node lends, and would lend again with no pulling.
+    pub fn is_only_a_loan(&self) -> bool {
+        let is_lent = matches!(&self.supply, Supply::Whole(whole) if !matches!(whole.buffer, Buffer::Own(_)));
+        is_lent && !self.is_pulling() && self.progress.lock().is_none()
+    }
+
+    /// Frees what was pulled after staging.
+    pub fn forget_progress(&self) {
+        *self.progress.lock() = None;
+        [Runner::Callers, Runner::Aside].iter().for_each(|runner| self.pulls.forget(runner));
+    }
+
+    /// Finishes the pull that an earlier call left, or else pulls what is lacking.
+    pub async fn pull(
+        &self,
+        source: &Arc<Source>,
+        runner: Runner,
+        from: Progress,
+        lack: Lack,
+    ) -> Result<Progress> {
+        let (environment, hold) = (&source.session().environment, self.hold.clone());
+        let pull = self.pulls.resume(environment, &runner).unwrap_or_else(|| {
+            let (source, meter) = (source.clone(), self.meter.clone());
+            let pull = async move {
+                Ok(Progress { supply: Box::pin(pull(&source, &hold, lack, &meter)).await?, ..from })
+            };
+            self.pulls.begin(environment, runner, pull, identity)
+        });
+        let progress = pull.await?;
+        Ok(self.progress.lock().insert(progress).clone())
+    }
+}
+
+async fn pull(source: &Source, hold: &Arc<Hold>, lack: Lack, meter: &Meter) -> Result<Supply> {
+    let count_pieces =
+        |pieces: &[usize], why| meter.add(hold.bound.bytes_of(pieces.iter().copied()), Some(why));
+    let (base, why) = match lack {
+        Lack::Pieces(patches, pieces, why) => {
+            let supply = source.mend(hold, patches.reopen(), &pieces, why).await?;
+            match &supply {
+                Supply::Patches(_) => count_pieces(&pieces, why),
+                Supply::Whole(_) => meter.add_supply(hold, &supply, why),
+            }
+            return Ok(supply);
+        }
+        Lack::Damaged(whole, pieces) => match source.pull_pieces(hold, &pieces).await? {
+            Some(pulled) => {
+                count_pieces(&pieces, Relapse::SpillFailed);
+                return whole.mend(&pieces, pulled).map(|()| Supply::Whole(whole));
+            }
+            None => (None, Relapse::SpillFailed),
+        },
+        Lack::PatchesFrom(base) => (Some(base), Relapse::MovedOn),
+        Lack::Everything(why) => (None, why),
+    };
+    source.stage_again(hold, base, why).await.inspect(|supply| meter.add_supply(hold, supply, why))
+}

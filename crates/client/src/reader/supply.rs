@@ -1,0 +1,53 @@
+//! A held version, and the forms in which it comes to this process.
+
+use std::sync::Arc;
+
+use reshard_base::{Hash, Result};
+use reshard_proto::{HoldId, VersionInfo, message::Patch};
+use reshard_session::Session;
+use tokio::time::Instant;
+
+use super::{
+    base::{Contents, State},
+    patches::{Draft, Patches, Received},
+    plans::{Bound, Planned},
+    whole::{Buffer, Whole},
+};
+use crate::hold::Keeper;
+
+/// A version that is held, with the view bound to its layout.
+pub(super) struct Hold {
+    pub id: HoldId,
+    pub version: VersionInfo,
+    pub bound: Arc<Bound>,
+    pub keeper: Keeper,
+    /// When the wait for the version ended, and staging began.
+    pub since: Instant,
+}
+
+/// A version as it is on this host, verified.
+#[derive(Clone)]
+pub(super) enum Supply {
+    Whole(Arc<Whole>),
+    Patches(Arc<Patches>),
+}
+
+/// A version as it has arrived.
+pub(super) enum Arrival {
+    Whole { contents: Contents, planned: Arc<Planned>, buffer: Buffer, is_dense: bool, reason: String },
+    Patches(Draft),
+}
+
+/// Gives the reader's base at that moment. It may move while a version is waited for.
+pub(super) type BaseNow<'a> = &'a (dyn Fn() -> Option<Arc<State>> + Sync);
+
+/// [`Received::add`] on a thread that may block.
+pub(super) async fn verify(
+    session: &Session,
+    bound: &Arc<Bound>,
+    mut received: Received,
+    patches: Vec<((u32, Hash), Patch)>,
+) -> Result<Received> {
+    let bound = bound.clone();
+    session.environment.blocking(move || received.add(&bound, patches).map(|()| received)).await
+}

@@ -1,0 +1,38 @@
+//! Going back to an earlier version, under a new number.
+
+use std::time::Duration;
+
+use reshard_base::{Result, timing::HEARTBEAT};
+use reshard_proto::{
+    Selector,
+    message::{CatalogRequest, CatalogResponse},
+};
+use reshard_session::{expect, unexpected_answer};
+
+use crate::Store;
+
+impl Store {
+    /// Commits an earlier version's contents under a new number, and returns that. It copies no bytes, and writers stay open.
+    ///
+    /// Like any commit, it waits until two stores have confirmed each part. After a `Timeout` it may still commit.
+    pub async fn revert(&self, model: &str, selector: Selector, timeout: Duration) -> Result<u64> {
+        let session = self.session();
+        let request = session.environment.random_u64();
+        let revert = CatalogRequest::Revert { request, model: model.to_owned(), selector };
+        let mut awaited = "the catalog and the version's stores".to_owned();
+        let attempts = async {
+            loop {
+                match session.call(&revert).await? {
+                    CatalogResponse::Unconfirmed(what) => awaited = what,
+                    response => return Ok(response),
+                }
+                // The leader has no news of the stores any sooner.
+                tokio::time::sleep(HEARTBEAT).await;
+            }
+        };
+        let answer: Result<Result<_>, _> = tokio::time::timeout(timeout, attempts).await;
+        let what = format!("in a revert that may still commit, waiting for {awaited}");
+        let response = answer.map_err(|_| session.timed_out(timeout, &what))??;
+        expect!(response, CatalogResponse::Numbers(numbers) => numbers)?.pop().ok_or_else(unexpected_answer)
+    }
+}

@@ -1,0 +1,95 @@
+//! Whether some of this process's addresses are the only way to their memory.
+
+use std::{fs, ops::Range};
+
+/// Who else can reach some memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sharing {
+    /// Only this process, and only by these addresses.
+    Private,
+    /// Other processes or other mappings may write it.
+    Shared,
+    /// Some of it is shared, and lies at two of these addresses.
+    Aliased,
+}
+
+impl Sharing {
+    /// Asks the kernel about `spans`, which must be sorted and apart. Memory counts as shared if it can't be asked.
+    pub fn of(spans: &[Range<usize>]) -> Self {
+        let maps = fs::read("/proc/thread-self/maps").ok();
+        maps.and_then(|maps| Self::by_maps(&String::from_utf8_lossy(&maps), spans)).unwrap_or(Self::Shared)
+    }
+
+    fn by_maps(maps: &str, spans: &[Range<usize>]) -> Option<Self> {
+        let hex = |text| usize::from_str_radix(text, 16).ok();
+        // Each entry is a file, and a range of offsets in it that some span reaches.
+        let mut reached = Vec::new();
+        for line in maps.lines() {
+            let mut fields = line.split_ascii_whitespace();
+            let (start, end) = fields.next()?.split_once('-')?;
+            let (start, end) = (hex(start)?, hex(end)?);
+            let later = &spans[spans.partition_point(|span| span.end <= start)..];
+            if later.first().is_none_or(|span| span.start >= end) {
+                continue;
+            }
+            let (mode, offset) = (fields.next()?, hex(fields.next()?)?);
+            let file @ (_device, inode) = (fields.next()?, fields.next()?);
+            // A private mapping of a file counts as shared, since each page follows the file until it is written.
+            if mode.ends_with('p') && inode == "0" {
+                continue;
+            }
+            let in_file = |address: usize| offset.wrapping_add(address.clamp(start, end) - start);
+            let inside = later.iter().take_while(|span| span.start < end);
+            reached.extend(inside.map(|span| (file, in_file(span.start), in_file(span.end))));
+        }
+        reached.sort_unstable();
+        let is_aliased = reached.windows(2).any(|pair| pair[0].0 == pair[1].0 && pair[1].1 < pair[0].2);
+        Some(match is_aliased {
+            true => Self::Aliased,
+            false if reached.is_empty() => Self::Private,
+            false => Self::Shared,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Sharing::*, *};
+    use crate::Memory;
+
+    const MAPS: &str = "\
+1000-3000 rw-p 00000000 00:00 0 [heap]
+3000-5000 rw-s 00000000 00:01 7 /dev/shm/a file (deleted)
+5000-7000 rw-s 00001000 00:01 7 /dev/shm/a file (deleted)
+7000-8000 rw-s 00000000 00:02 7 /other
+8000-9000 rw-p 00000000 08:01 9 /weights
+9000-a000 rw-s 00000000 00:01 0 /SYSV00000000 (deleted)
+";
+
+    #[test]
+    fn only_anonymous_private_mappings_are_private() {
+        let cases: [(&[(usize, usize)], _); 8] = [
+            (&[], Private),
+            (&[(0x1000, 0x1800), (0x2000, 0x3000)], Private),
+            (&[(0x2000, 0x3001)], Shared),
+            (&[(0x8000, 0x8001)], Shared),
+            (&[(0x9000, 0x9001)], Shared),
+            (&[(0x3000, 0x4000), (0x5000, 0x8000)], Shared),
+            (&[(0x3000, 0x4001), (0x5000, 0x5001)], Aliased),
+            (&[(0x3000, 0x7000)], Aliased),
+        ];
+        for (spans, sharing) in cases {
+            let spans: Vec<_> = spans.iter().map(|&(start, end)| start..end).collect();
+            assert_eq!(Sharing::by_maps(MAPS, &spans), Some(sharing), "{spans:x?}");
+        }
+    }
+
+    #[test]
+    fn the_kernel_tells_them_apart() {
+        for (memory, sharing) in [(Memory::private(4096), Private), (Memory::shared(4096), Shared)] {
+            let memory = memory.unwrap();
+            let span = memory.as_ptr().addr()..memory.as_ptr().addr() + 4096;
+            assert_eq!(Sharing::of(&[span]), sharing);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! What each request needs of its sender's credential: a role, and a scope that has all that the request names.
+//!
+//! The matches have no wildcard arm, so a request can't be added without deciding this.
+
+use reshard_base::Result;
+use reshard_net::{Access, Role};
+use reshard_proto::{
+    Condition,
+    catalog::Change,
+    message::{CatalogRequest, DataRequest, Heartbeat, Subject},
+};
+
+pub(crate) struct Needs {
+    role: Role,
+    /// It is empty if the answer tells of no model, or is narrowed to the caller's scope where it is made.
+    pub subjects: Vec<Subject>,
+}
+
+fn needs(role: Role, subjects: impl IntoIterator<Item = Subject>) -> Needs {
+    Needs { role, subjects: subjects.into_iter().collect() }
+}
+
+fn named(model: &str) -> Subject {
+    Subject::Model(model.to_owned())
+}
+
+impl Needs {
+    /// Checks the role. The subjects are left to the caller, since most of them take the catalog.
+    pub fn check_role(&self, access: &Access) -> Result<()> {
+        access.role.covers(self.role).then_some(()).ok_or_else(|| access.too_weak_for(self.role))
+    }
+
+    /// For the catalog lane. `from_store` tells whether a heartbeat has the id of a registered store.
+    pub fn of_catalog(request: &CatalogRequest, access: &Access, from_store: bool) -> Self {
+        use CatalogRequest::*;
+        use Role::*;
+        match request {
+            Ping | Lifeline(_) => needs(Reader, []),
+            // The leader leaves other scopes' models and holds out of these.
+            Models | Names | Fleets | Status | Timeline { .. } | Renew { .. } => needs(Reader, []),
+            // The request inside is checked in its place, and the leader refuses one that is wrapped twice.
+            ByHash(_) => needs(Reader, []),
+            Watch { model, .. } | WatchPin { model, .. } | Upcoming { model } | Info { model, .. } => {
+                needs(Reader, [named(model)])
+            }
+            Latest { model } | Versions { model } | NextNumber { model } => needs(Reader, [named(model)]),
+            Resolve { model, hold, .. } => needs(Reader, [named(model), Subject::Hold(*hold)]),
+            Release(hold) => needs(Reader, [Subject::Hold(*hold)]),
+            Layout(hash) => needs(Reader, [Subject::Layout(*hash)]),
+            Answer(hash) => needs(Reader, [Subject::Answer(*hash)]),
+            IsLost(extent) => needs(Reader, [Subject::Group(extent.publish.group)]),
+            Open(opening) => needs(Writer, [named(&opening.model)]),
+            Attend { group, .. } | Leave { group, .. } => needs(Writer, [Subject::Group(*group)]),
+            Align { publish, .. } => needs(Writer, [Subject::Group(publish.group)]),
+            Receipt(receipt) => needs(Writer, [Subject::Group(receipt.publish.group)]),
+            Awaited { model, .. } | Revert { model, .. } => needs(Writer, [named(model)]),
+            ReleaseSilent { model } => needs(Admin, [named(model)]),
+            Change { change, .. } => Self::of_change(change, access),
+            Heartbeat(beat) => Self::of_heartbeat(beat, from_store),
+            Readers { model } | WaitApplied { model, .. } => needs(Reader, [named(model)]),
+            // The ids of reporters and readers are random, and only voters are ever told them.
+            Report(report) => needs(Reader, report.changed.iter().map(|reader| named(&reader.model))),
+            AwaitRoll { .. } => needs(Reader, []),
+            Census { .. } => needs(Node, [Subject::Cluster]),
+            Vet { subject, .. } => needs(Stager, [subject.clone()]),
+        }
+    }
+
+    fn of_change(change: &Change, access: &Access) -> Self {
+        use Change::*;
+        match change {
+            Pin { model, .. } | MovePin { model, .. } | Unpin { model, .. } => {
+                needs(Role::Writer, [named(model)])
+            }
+            // A lower `retain` deletes versions, so a writer may set it only for models that it was given as its own.
+            Configure { model, .. } if access.scope.is_limited() => needs(Role::Writer, [named(model)]),
+            Configure { model, .. } | Remove { model, .. } => needs(Role::Admin, [named(model)]),
+            Drain { .. } | RemoveNode(_) | Revoke(_) => needs(Role::Admin, [Subject::Cluster]),
+        }
+    }
+
+    /// Every field is named, so that a report can't be added without deciding its scope either.
+    fn of_heartbeat(beat: &Heartbeat, from_store: bool) -> Self {
+        let Heartbeat {
+            peer,
+            host: _,
+            store,
+            inventory,
+            standing: _,
+            readings,
+            revoked: _,
+            usage: _,
+            condition,
+        } = beat;
+        // The leader drops the stagings of other scopes. An honest one may be of a group that it has forgotten.
+        let Condition { version: _, unready: _, scrub_overdue: _, disk_trouble: _, whole_reads, stagings: _ } =
+            condition;
+        if *store || inventory.is_some() || from_store {
+            return needs(Role::Node, [Subject::Cluster]);
+        }
+        let models = readings.keys().map(|key| &key.model).chain(whole_reads.iter().map(|read| &read.model));
+        needs(Role::Stager, models.map(|model| named(model)).chain([Subject::Node(peer.id)]))
+    }
+
+    /// For the data lane.
+    pub fn of_data(request: &DataRequest) -> Self {
+        use DataRequest::*;
+        use Role::*;
+        match request {
+            // A caller with a limited scope is told no counters.
+            Stats | Voters | Stranded => needs(Reader, []),
+            // These follow a `Hold` on its connection, and concern the version that it holds.
+            Stage { .. } | Ping | Release => needs(Reader, []),
+            Register { model, .. } | Hold { model, .. } => needs(Reader, [named(model)]),
+            Adopt { model, hold, .. } => needs(Reader, [named(model), Subject::Hold(*hold)]),
+            Report(report) => needs(Reader, [named(&report.model)]),
+            Expect(notice) => needs(Reader, [named(&notice.model)]),
+            Layout(hash) => needs(Reader, [Subject::Layout(*hash)]),
+            Answer(hash) => needs(Reader, [Subject::Answer(*hash)]),
+            // A store finds extents by the publish, and a stager by the model. A base only picks among a chain's
+            // earlier states, and `Put` sees to it that those are the same scope's.
+            Ask(ask) => needs(Reader, [named(&ask.goal.model), Subject::Group(ask.goal.publish.group)]),
+            CountHops { states, .. } => {
+                needs(Reader, states.iter().map(|state| Subject::Group(state.id.publish.group)))
+            }
+            Put { seal, base, .. } => {
+                let base = base.as_ref().map(|descent| descent.base.publish);
+                needs(Writer, base.into_iter().chain([seal.id.publish]).map(|it| Subject::Group(it.group)))
+            }
+            Confirm { .. } | Testify { .. } | Repair { .. } | Survey { .. } | Lineage(_) => {
+                needs(Node, [Subject::Cluster])
+            }
+            ReadExtent { .. } | ReadChunk { .. } | ReadDelta(_) | ReadScraps(_) => {
+                needs(Node, [Subject::Cluster])
+            }
+        }
+    }
+}

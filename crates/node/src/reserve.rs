@@ -1,0 +1,40 @@
+//! Keeping file descriptors in reserve, so that a crowd of clients can't take those that the catalog, the store's files
+//! and the other nodes need. A leader with none would go on leading, and answer nobody.
+
+use reshard_base::{Error, Result, timing::PATIENCE};
+use reshard_net::{Connection, Lane, Role};
+use reshard_proto::message::{DataRequest, DataResponse};
+use reshard_session::{CatalogCall, CatalogReply};
+
+/// The share of the descriptors up to which the host's own clients are served. They can do without their node.
+const FOR_LOCAL_CLIENTS: f64 = 5.0 / 8.0;
+/// The same for other hosts' reads and writes, which have another store to turn to.
+const FOR_DATA: f64 = 6.0 / 8.0;
+/// The same for calls to the catalog. The rest is for voters, stores and files.
+const FOR_THE_CATALOG: f64 = 7.0 / 8.0;
+
+/// Whether a connection that came while this share of the descriptors was in use may stay.
+pub(crate) fn admits(connection: &Connection, share_in_use: f64) -> bool {
+    match connection.lane() {
+        _ if connection.peer_access().role == Role::Node => true,
+        Lane::Data if connection.is_local() => share_in_use < FOR_LOCAL_CLIENTS,
+        Lane::Data => share_in_use < FOR_DATA,
+        Lane::Catalog => share_in_use < FOR_THE_CATALOG,
+        Lane::Raft => true,
+    }
+}
+
+/// Answers the first request with the reason, and hangs up.
+pub(crate) async fn turn_away(mut connection: Connection, address: &str) -> Result<()> {
+    let error = Error::unavailable(format!(
+        "the node at {address} has too many open files; raise its limit, as with `ulimit -n` or LimitNOFILE"
+    ));
+    connection.set_patience(PATIENCE);
+    if connection.lane() == Lane::Catalog {
+        connection.recv::<CatalogCall>().await?;
+        connection.send(&CatalogReply::unstamped(Err(error), Vec::new())).await
+    } else {
+        connection.recv::<DataRequest>().await?;
+        connection.send(&Err::<DataResponse, _>(error)).await
+    }
+}

@@ -1,0 +1,42 @@
+//! Small files in a node's folder that have a checksum, and that the node can do without.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    path::Path,
+};
+
+use reshard_base::{checksum, decode, encode};
+use serde::{Serialize, de::DeserializeOwned};
+
+const SUM_BYTES: usize = size_of::<u64>();
+
+/// What the file holds. One that can't be trusted counts as none. `what` completes "this node forgets ...".
+pub(crate) fn load<T: DeserializeOwned + Default>(path: &Path, what: &str) -> T {
+    read(path).unwrap_or_else(|error| {
+        if error.kind() != ErrorKind::NotFound {
+            tracing::warn!("cannot use {path:?}, so this node forgets {what}: {error}");
+        }
+        T::default()
+    })
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
+    let bytes = fs::read(path)?;
+    match bytes.split_first_chunk::<SUM_BYTES>() {
+        Some((sum, record)) if u64::from_le_bytes(*sum) == checksum(record) => {
+            decode(record, "its record").map_err(io::Error::other)
+        }
+        _ => Err(io::Error::other("it is damaged")),
+    }
+}
+
+/// Replaces the file in one step.
+pub(crate) fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let (record, draft_path) = (encode(value), path.with_extension("new"));
+    let mut draft = File::create(&draft_path)?;
+    draft.write_all(&[&checksum(&record).to_le_bytes()[..], &record].concat())?;
+    draft.sync_all()?;
+    fs::rename(draft_path, path)?;
+    File::open(path.parent().expect("the file is in a folder"))?.sync_all()
+}

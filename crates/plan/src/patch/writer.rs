@@ -1,0 +1,155 @@
+//! Sums, patches and fills one piece, wherever it is.
+
+use super::{
+    PatchPlan, Piece, SCRATCH, Scratch,
+    parts::{Holder, Part},
+};
+use crate::{
+    Sum, cut,
+    kernel::{Addend, Boxes, Buffer, Held, Packing},
+    stencil::WIDTHS,
+};
+
+/// Where a piece's bytes are.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Home<'a> {
+    Arrays(Held<'a>),
+    /// They are packed, from this byte of the buffer on.
+    Packed(Buffer<'a>, u64),
+}
+
+/// The only access to one piece's elements in the destinations.
+#[derive(Debug)]
+pub struct PieceWriter<'a> {
+    pub(super) plan: &'a PatchPlan,
+    pub(super) piece: &'a Piece,
+    /// Pieces share no element, so each writer may write its own.
+    pub(super) home: Home<'a>,
+}
+
+/// Those of a part's boxes that follow one another, in arrays that are alike.
+struct Stretch<'a> {
+    part: &'a Part,
+    holders: &'a [Holder],
+    /// The first one's number in the part.
+    first: usize,
+}
+
+impl PieceWriter<'_> {
+    /// The sum of the piece as it is now.
+    pub fn sum(&self) -> Sum {
+        let mut sum = Sum::default();
+        SCRATCH.with_borrow_mut(|Scratch { summer, .. }| {
+            self.for_boxes(|Stretch { part, holders, .. }, boxes| {
+                let strides = part.axes.iter().map(|axis| axis.extent);
+                sum += summer.sum(&boxes, strides, holders.iter().map(|&holder| part.extent_of(holder)));
+            });
+        });
+        sum
+    }
+
+    /// Adds a cut's steps to the elements.
+    ///
+    /// # Panics
+    /// If the cut can't be decoded, which [`PatchPlan::verify`] rules out. It then writes nothing.
+    pub fn patch(&mut self, cut: &[u8]) {
+        self.add(cut, false);
+    }
+
+    /// Undoes [`PieceWriter::patch`], whatever the elements were.
+    pub fn unpatch(&mut self, cut: &[u8]) {
+        self.add(cut, true);
+    }
+
+    fn add(&mut self, cut: &[u8], is_undoing: bool) {
+        SCRATCH.with_borrow_mut(|Scratch { codec, changes, .. }| {
+            let (level, stencil) = (codec.lists.level, &self.piece.stencil);
+            cut::read(codec, cut, stencil, changes).expect("the cut was verified");
+            if is_undoing {
+                changes.list.steps.iter_mut().for_each(|step| *step = -*step);
+            }
+            if changes.list.is_empty() && changes.layers().is_empty() {
+                return;
+            }
+            self.for_boxes(|stretch, boxes| {
+                let packing = stretch.part.packing(stretch.first);
+                let width = stretch.part.element_bytes.min(WIDTHS[0]);
+                // A higher digit only says that the lane has wrapped around.
+                for (layer, number) in changes.layers().iter().zip(0..width) {
+                    let unit = 1u32 << (8 * number);
+                    let factor = if is_undoing { unit.wrapping_neg() } else { unit };
+                    let addend = Addend { layer: layer.indexed(), factor };
+                    boxes.add_layer(level, &self.in_lanes(&packing, width), addend);
+                }
+                if !changes.list.is_empty() {
+                    boxes.add_list(level, &packing, &changes.list);
+                }
+            });
+        });
+    }
+
+    /// Counts a packing in the stencil's lanes, and not in its bytes.
+    fn in_lanes(&self, packing: &Packing, width: u32) -> Packing {
+        let section = self.piece.stencil.sections().find(|section| section.width == width);
+        let section = section.expect("a stencil has a section for every width");
+        Packing {
+            first: section.first_lane + (packing.first - section.first_byte) / width,
+            stride: packing.stride / width,
+            strides: packing.strides.iter().map(|stride| stride / width).collect(),
+        }
+    }
+
+    /// Replaces the piece by its packed bytes.
+    ///
+    /// # Panics
+    /// If they don't have the stencil's length. It then writes nothing.
+    pub fn write(&mut self, packed: &[u8]) {
+        assert_eq!(
+            packed.len() as u64,
+            self.piece.stencil.bytes(),
+            "the bytes must have the stencil's length"
+        );
+        self.for_boxes(|stretch, boxes| boxes.fill_from(&stretch.in_buffer(Buffer::of(packed), 0), None));
+    }
+
+    /// Copies the piece's packed bytes into `copy`, and lets `work` sum and patch them there. That is the way for
+    /// memory that others may write at the same time.
+    pub fn with_copy<T>(&self, copy: &mut Vec<u8>, work: impl FnOnce(&mut PieceWriter<'_>) -> T) -> T {
+        copy.resize(self.piece.stencil.bytes() as usize, 0);
+        let copy = Buffer::of_mut(copy);
+        self.for_boxes(|stretch, boxes| stretch.in_buffer(copy, 0).fill_from(&boxes, None));
+        work(&mut PieceWriter { plan: self.plan, piece: self.piece, home: Home::Packed(copy, 0) })
+    }
+
+    fn for_boxes(&self, mut visit: impl FnMut(&Stretch<'_>, Boxes<'_>)) {
+        for part in &self.piece.parts {
+            let mut stretch = Stretch { part, holders: &self.plan.holders[part.holders.clone()], first: 0 };
+            match self.home {
+                Home::Packed(buffer, start) => visit(&stretch, stretch.in_buffer(buffer, start)),
+                Home::Arrays(arrays) => {
+                    for alike in stretch.holders.chunk_by(|a, b| arrays.are_alike(a.shard, b.shard)) {
+                        stretch.holders = alike;
+                        visit(&stretch, stretch.in_arrays(arrays));
+                        stretch.first += alike.len();
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Stretch<'_> {
+    fn in_arrays<'a>(&self, arrays: Held<'a>) -> Boxes<'a> {
+        let (shards, axes) = (self.holders.iter().map(|holder| holder.shard), &self.part.axes);
+        let (size, origin) = (axes.iter().map(|axis| axis.count.into()), axes.iter().map(|axis| axis.origin));
+        Boxes::in_arrays(arrays, shards, size, [origin])
+    }
+
+    /// The piece's packed bytes begin at `start`.
+    fn in_buffer<'a>(&self, buffer: Buffer<'a>, start: u64) -> Boxes<'a> {
+        let axes = self.part.axes.iter().map(|axis| (axis.count.into(), axis.packed.into()));
+        let starts =
+            (self.first..self.first + self.holders.len()).map(|number| self.part.packed_of(number).into());
+        Boxes::in_buffer(buffer, self.part.element_bytes as usize, axes, starts, [start])
+    }
+}

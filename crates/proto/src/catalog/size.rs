@@ -1,0 +1,42 @@
+//! How large the catalog is. Every voter keeps all of it in memory, and a voter that joins gets it in one message.
+
+use reshard_base::{Error, Result};
+
+use super::Catalog;
+use crate::limits::MAX_CATALOG_BYTES;
+
+/// More than one extent of a manifest takes in a snapshot.
+const BYTES_PER_EXTENT: u64 = 40;
+/// More than a pin takes besides its name.
+const BYTES_PER_PIN: u64 = 12;
+/// More than a version or a model takes besides its names, its `meta` and its extents.
+const BYTES_PER_RECORD: u64 = 160;
+
+impl Catalog {
+    /// About how many bytes its models and layouts take in a snapshot. The rest is bounded by the clients that live.
+    pub fn bytes(&self) -> u64 {
+        let models = self.models.iter().map(|(name, model)| {
+            let versions = model.versions.values().map(|version| {
+                let text =
+                    name.len() + version.info.run.len() + version.info.meta.as_ref().map_or(0, String::len);
+                BYTES_PER_RECORD + text as u64 + BYTES_PER_EXTENT * version.extents.len() as u64
+            });
+            let pins = model.pins.by_name().keys().map(|pin| BYTES_PER_PIN + pin.len() as u64);
+            BYTES_PER_RECORD + name.len() as u64 + versions.chain(pins).sum::<u64>()
+        });
+        models.chain(self.layouts.values().map(|layout| layout.len() as u64)).sum()
+    }
+}
+
+/// Refuses more for a catalog of this size.
+pub fn check_size(bytes: u64) -> Result<()> {
+    if bytes <= MAX_CATALOG_BYTES {
+        return Ok(());
+    }
+    Err(Error::full(format!(
+        "the catalog has {} MiB of versions, metadata and pins, and its limit is {} MiB; `unpin` or `rm` old \
+         versions, or lower `retain`",
+        bytes.div_ceil(1 << 20),
+        MAX_CATALOG_BYTES >> 20
+    )))
+}

@@ -1,0 +1,166 @@
+//! The open readers, as their reporters last told of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reshard_base::{
+    Error, Result,
+    timing::{READER_FORGOTTEN_AFTER, READER_SILENT_AFTER},
+};
+
+use crate::{
+    Time,
+    leader::{Call, Step, holds::Holds},
+    limits::MAX_READERS,
+    message::{CatalogResponse, Census, ReaderReport, Report, Roll},
+};
+
+#[derive(Debug, Default)]
+struct Reporter {
+    heard: Time,
+    /// That of its last report to this leader.
+    sequence: Option<u64>,
+    lifeline: Option<u64>,
+    /// The last roll call that concerned it.
+    called: u64,
+    listening: Option<Call>,
+}
+
+#[derive(Debug)]
+struct Entry {
+    reporter: u64,
+    report: ReaderReport,
+}
+
+/// One reader or rank, as the leader judges it now.
+pub(super) struct Member<'a> {
+    pub report: &'a ReaderReport,
+    pub is_silent: bool,
+    /// The last of this leader's roll calls that it has answered.
+    pub answered: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Register {
+    roll: Roll,
+    /// Counts the changes of who is open, and of who reports for whom.
+    revision: u64,
+    entries: BTreeMap<u64, Entry>,
+    reporters: BTreeMap<u64, Reporter>,
+}
+
+impl Register {
+    pub fn new(term: u64) -> Self {
+        let (entries, reporters) = Default::default();
+        Self { roll: Roll { term, number: 0 }, revision: 0, entries, reporters }
+    }
+
+    /// Takes over the last leader's readers. Each gets the full time to be heard from.
+    pub fn inherit(&mut self, census: Census, now: Time) {
+        for (reporter, report) in census.readers {
+            self.reporters.insert(reporter, Reporter { heard: now, ..Reporter::default() });
+            self.entries.insert(report.id, Entry { reporter, report });
+        }
+    }
+
+    /// The census, unless it is the `known` one.
+    pub fn census(&self, known: (u64, u64)) -> Option<Census> {
+        let revision = (self.roll.term, self.revision);
+        let copy = |Entry { reporter, report }: &Entry| {
+            (*reporter, ReaderReport { version: None, roll: Roll::default(), ..report.clone() })
+        };
+        (revision != known).then(|| Census { revision, readers: self.entries.values().map(copy).collect() })
+    }
+
+    pub fn report(&mut self, now: Time, holds: &Holds, report: Report) -> Result<CatalogResponse> {
+        report.changed.iter().try_for_each(ReaderReport::check)?;
+        let last = self.reporters.get(&report.reporter).and_then(|reporter| reporter.sequence);
+        let has_all = report.follows.is_none_or(|term| term == self.roll.term && last.is_some());
+        let lifeline = report.lifeline.filter(|name| holds.has_lifeline(*name));
+        // A copy that the network has delayed may come after later reports.
+        if has_all && last < Some(report.sequence) {
+            let opened = report.changed.iter().filter(|it| !self.entries.contains_key(&it.id)).count();
+            if self.entries.len() + opened > MAX_READERS + report.closed.len() {
+                return Err(Error::full(format!("a cluster lists at most {MAX_READERS} open readers")));
+            }
+            let reporter = self.reporters.entry(report.reporter).or_default();
+            (reporter.heard, reporter.sequence, reporter.lifeline) = (now, Some(report.sequence), lifeline);
+            self.take_in(report);
+        }
+        Ok(CatalogResponse::Reported { roll: self.roll, has_all, has_lifeline: lifeline.is_some() })
+    }
+
+    /// A reader belongs to whoever has brought its newest report, and only that reporter can close it.
+    fn take_in(&mut self, Report { reporter, follows, changed, mut closed, .. }: Report) {
+        if follows.is_none() {
+            let open: BTreeSet<u64> = changed.iter().map(|report| report.id).collect();
+            let own = self.entries.iter().filter(|(_, entry)| entry.reporter == reporter);
+            closed = own.map(|(id, _)| *id).filter(|id| !open.contains(id)).collect();
+        }
+        for id in closed {
+            if self.entries.get(&id).is_some_and(|entry| entry.reporter == reporter) {
+                self.entries.remove(&id);
+                self.revision += 1;
+            }
+        }
+        for report in changed {
+            let known = self.entries.get(&report.id);
+            if known.is_none_or(|known| known.report.sequence <= report.sequence) {
+                self.revision += u64::from(known.is_none_or(|known| known.reporter != reporter));
+                self.entries.insert(report.id, Entry { reporter, report });
+            }
+        }
+    }
+
+    /// Keeps the call until a roll call after `heard` concerns the reporter.
+    pub fn listen(&mut self, step: &mut Step, call: Call, reporter: u64, heard: Roll) {
+        let answered = match self.reporters.get_mut(&reporter) {
+            Some(reporter) if heard.term == self.roll.term && heard.number >= reporter.called => {
+                reporter.listening.replace(call)
+            }
+            _ => Some(call),
+        };
+        answered.into_iter().for_each(|call| step.reply(call, Ok(CatalogResponse::Roll(self.roll))));
+    }
+
+    /// The number that the next roll call will have.
+    pub fn next_roll(&self) -> u64 {
+        self.roll.number + 1
+    }
+
+    /// Has the readers of these models report again.
+    pub fn call_roll(&mut self, step: &mut Step, models: &BTreeSet<String>) {
+        self.roll.number += 1;
+        for entry in self.entries.values().filter(|entry| models.contains(&entry.report.model)) {
+            let reporter = self.reporters.get_mut(&entry.reporter).expect("readers go with their reporter");
+            reporter.called = self.roll.number;
+            if let Some(call) = reporter.listening.take() {
+                step.reply(call, Ok(CatalogResponse::Roll(self.roll)));
+            }
+        }
+    }
+
+    /// Forgets the reporters that have died or been silent for too long, and their readers.
+    pub fn expire(&mut self, step: &mut Step, holds: &Holds) {
+        let (now, before) = (step.now, self.entries.len());
+        let is_gone = |_: &u64, reporter: &mut Reporter| {
+            now > reporter.heard + READER_FORGOTTEN_AFTER
+                || reporter.lifeline.is_some_and(|name| !holds.has_lifeline(name))
+        };
+        let gone: BTreeMap<_, _> = self.reporters.extract_if(.., is_gone).collect();
+        for call in gone.values().filter_map(|reporter| reporter.listening) {
+            step.reply(call, Ok(CatalogResponse::Roll(self.roll)));
+        }
+        if !gone.is_empty() {
+            self.entries.retain(|_, entry| !gone.contains_key(&entry.reporter));
+            self.revision += (before - self.entries.len()) as u64;
+        }
+    }
+
+    pub fn members(&self, now: Time) -> impl Iterator<Item = Member<'_>> {
+        self.entries.values().map(move |Entry { reporter, report }| Member {
+            report,
+            is_silent: report.is_silent || now > self.reporters[reporter].heard + READER_SILENT_AFTER,
+            answered: if report.roll.term == self.roll.term { report.roll.number } else { 0 },
+        })
+    }
+}

@@ -1,0 +1,157 @@
+//! Making sure that a version has its two copies, before a revert commits it again.
+//!
+//! Each call is one attempt. If a holder fails it, the caller hears which, and asks again until its timeout. The next
+//! attempt goes to the holders that repair has chosen by then.
+//!
+//! A refusal goes through the log like a commit. So a deposed leader gives none, and all attempts of a request get the
+//! same answer, even if an earlier one is still on its way.
+
+use std::collections::BTreeMap;
+
+use reshard_base::{Error, NodeId, Result, timing::NODE_DEAD_AFTER};
+
+use super::{Call, Pending, Step, Ticket, confirming::Confirmation, nodes::Nodes, repair::Repair, response};
+use crate::{
+    ExtentId, Placed, Selector,
+    catalog::{Command, Version},
+    message::CatalogResponse,
+};
+
+/// What a caller has asked for.
+#[derive(Debug)]
+pub(super) struct Wish {
+    pub request: u64,
+    pub model: String,
+    pub selector: Selector,
+}
+
+/// A revert of one version: what the wish's selector meant when the attempt began.
+#[derive(Debug)]
+struct Attempt {
+    call: Call,
+    request: u64,
+    model: String,
+    version: u64,
+}
+
+impl Attempt {
+    /// Tells the caller to ask again, and why, unless no wait would bring the version back.
+    fn fail(&self, step: &mut Step, nodes: &Nodes, repair: &Repair, obstacle: &str) {
+        let Self { call, request, ref model, version: number } = *self;
+        let version = step.catalog.models.get(model).and_then(|model| model.versions.get(&number));
+        if version.is_some_and(|version| is_lost(step, nodes, repair, version)) {
+            let reason = Error::not_found(format!(
+                "version {number} of model {model:?} is lost: both copies of a part are gone or damaged beyond repair, \
+                 so nothing was committed; revert to another version"
+            ));
+            return step.propose(Pending::Reply(call), Command::Refuse { request, reason });
+        }
+        let awaited = format!("two copies of version {number}: {obstacle}");
+        step.reply(call, Ok(CatalogResponse::Unconfirmed(awaited)));
+    }
+}
+
+/// The attempts whose holders are being asked.
+#[derive(Debug, Default)]
+pub(super) struct Reverts {
+    open: BTreeMap<Call, (Attempt, Confirmation)>,
+}
+
+impl Reverts {
+    pub fn begin(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair, call: Call, wish: Wish) {
+        let (catalog, Wish { request, model, selector }) = (step.catalog, wish);
+        if let Some(outcome) = catalog.outcome_of(request) {
+            return step.reply(call, outcome.map(response));
+        }
+        let Version { info, extents, .. } = match catalog.revertible(&model, &selector) {
+            Ok(version) => version,
+            Err(reason) => return step.propose(Pending::Reply(call), Command::Refuse { request, reason }),
+        };
+        let attempt = Attempt { call, request, model, version: info.number };
+        // The other holders are spared their work while the attempt can't succeed.
+        let holders = extents.iter().flat_map(|placed| placed.holders);
+        if let Some(obstacle) = silent(step, nodes, holders).or_else(|| sharing_a_host(step, extents)) {
+            return attempt.fail(step, nodes, repair, &obstacle);
+        }
+        // The new version inherits this durability, which is at least the model's.
+        let pending = |holder| Pending::Revert(call, holder);
+        let round =
+            Confirmation::start(step, info.publish, (0..).zip(extents.iter()), info.durability, pending);
+        self.commit_if_confirmed(step, attempt, round);
+    }
+
+    /// Takes a holder's answer, with the ticket and the store that it is from.
+    pub fn confirmed(
+        &mut self,
+        step: &mut Step,
+        nodes: &Nodes,
+        repair: &Repair,
+        call: Call,
+        (ticket, store, result): (Ticket, NodeId, Result<()>),
+    ) {
+        let Some((attempt, mut round)) = self.open.remove(&call) else { return };
+        round.note_answer(ticket);
+        match result {
+            Ok(()) => self.commit_if_confirmed(step, attempt, round),
+            Err(error) => {
+                let obstacle = format!("{} didn't confirm its own: {error}", name(step, store));
+                attempt.fail(step, nodes, repair, &obstacle);
+            }
+        }
+    }
+
+    /// Proposes the revert, or keeps the attempt until the other holders have answered.
+    fn commit_if_confirmed(&mut self, step: &mut Step, attempt: Attempt, round: Confirmation) {
+        if round.is_complete() {
+            let Attempt { call, request, model, version } = attempt;
+            let command = Command::Revert { request, model, version, time_ms: step.unix_ms };
+            step.propose(Pending::Reply(call), command);
+        } else {
+            self.open.insert(attempt.call, (attempt, round));
+        }
+    }
+
+    /// Ends the attempts whose request has been decided by another, and those that wait for a store that hangs.
+    pub fn settle(&mut self, step: &mut Step, nodes: &Nodes, repair: &Repair) {
+        self.open.retain(|call, (attempt, round)| {
+            if let Some(outcome) = step.catalog.outcome_of(attempt.request) {
+                step.reply(*call, outcome.map(response));
+            } else if let Some(obstacle) = silent(step, nodes, round.awaited()) {
+                attempt.fail(step, nodes, repair, &obstacle);
+            } else {
+                return true;
+            }
+            false
+        });
+    }
+
+    pub fn hangup(&mut self, call: Call) {
+        self.open.remove(&call);
+    }
+}
+
+fn is_lost(step: &Step, nodes: &Nodes, repair: &Repair, version: &Version) -> bool {
+    (0..).zip(&*version.extents).any(|(index, placed)| {
+        let extent = ExtentId { publish: version.info.publish, index };
+        // The first question is much the cheaper, and settles nearly every extent.
+        !placed.holders.iter().any(|holder| nodes.serves(step, *holder, extent))
+            && repair.is_beyond_repair(step, nodes, extent)
+    })
+}
+
+/// Names the first of these stores that has gone silent, or whose disk hangs.
+fn silent(step: &Step, nodes: &Nodes, mut stores: impl Iterator<Item = NodeId>) -> Option<String> {
+    let store = stores.find(|store| nodes.silence(step, *store) > NODE_DEAD_AFTER)?;
+    Some(format!("{} is down, or its disk hangs", name(step, store)))
+}
+
+/// Names two holders of one extent that have come to be on one host.
+fn sharing_a_host(step: &Step, extents: &[Placed]) -> Option<String> {
+    let placed = extents.iter().find(|placed| !step.catalog.are_apart(placed.holders))?;
+    let [first, second] = placed.holders.map(|holder| name(step, holder));
+    Some(format!("{first} and {second} are on one host"))
+}
+
+fn name(step: &Step, store: NodeId) -> String {
+    format!("store {store} at {}", step.catalog.address(store))
+}

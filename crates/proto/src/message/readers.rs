@@ -1,0 +1,100 @@
+//! How readers report what they hold. `journal/who-has-what.md` has the reasons.
+
+use reshard_base::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ReaderStatus,
+    limits::{check_name, check_rank},
+};
+
+/// One of a leader's roll calls. A report that names it was made after the call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roll {
+    /// The leader's term.
+    pub term: u64,
+    /// It grows within the term.
+    pub number: u64,
+}
+
+/// What one reader, or one rank of a group, says of itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReaderReport {
+    /// Random, and kept for as long as the reader is open.
+    pub id: u64,
+    /// Grows with each change, which orders reports that reach the leader by different ways.
+    pub sequence: u64,
+    /// The model.
+    pub model: String,
+    /// The reader's name.
+    pub name: String,
+    /// Its host.
+    pub host: String,
+    /// Its place in its group.
+    pub rank: u32,
+    /// The size of its group.
+    pub ranks: u32,
+    /// The version that its whole target holds.
+    pub version: Option<u64>,
+    /// The last roll call that it has heard.
+    pub roll: Roll,
+    /// Set by its node, once it has stopped reporting with its connection still open.
+    pub is_silent: bool,
+}
+
+impl ReaderReport {
+    /// Checks the names and the rank.
+    pub fn check(&self) -> Result<()> {
+        check_name("model", &self.model)?;
+        check_name("reader", &self.name)?;
+        check_name("host", &self.host)?;
+        check_rank(self.rank, self.ranks)
+    }
+}
+
+/// The news of a *reporter*: a node for its host's readers, or a process for those that have no node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Random for each reporter.
+    pub reporter: u64,
+    /// Counts its reports.
+    pub sequence: u64,
+    /// The term of the leader that has all its earlier reports. With none, `changed` has all its readers.
+    pub follows: Option<u64>,
+    /// The readers that have opened or changed.
+    pub changed: Vec<ReaderReport>,
+    /// The ids of those that it no longer reports.
+    pub closed: Vec<u64>,
+    /// The lifeline whose end would show that its readers are dead. A node has none, since they outlive it.
+    pub lifeline: Option<u64>,
+}
+
+/// The readers that a leader knows, without their versions. Voters keep a copy, so that the next leader misses none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    /// The leader's term, and how often its list had changed.
+    pub revision: (u64, u64),
+    /// Each reader, after its reporter.
+    pub readers: Vec<(u64, ReaderReport)>,
+}
+
+/// How far a wait for readers has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortfall {
+    /// How many readers match.
+    pub matching: u64,
+    /// How many of them count.
+    pub applied: u64,
+    /// The first of the others.
+    pub behind: Vec<ReaderStatus>,
+    /// Whether the leader is so new that it may not know every reader.
+    pub is_settling: bool,
+}
+
+/// Parses a pattern for readers' names.
+pub fn name_pattern(text: &str) -> Result<glob::Pattern> {
+    check_name("reader", text)?;
+    glob::Pattern::new(text).map_err(|error| {
+        Error::invalid(format!("{text:?} is no pattern for names: {}; write [[] for a plain [", error.msg))
+    })
+}

@@ -1,0 +1,74 @@
+//! How much disk and memory a job needs. `docs/operations.md` explains the parts.
+
+/// The most that a delta takes for each changed byte: the new value, and its place.
+const DELTA_BYTES_PER_CHANGED_BYTE: f64 = 1.25;
+/// Versions that are stored whole beside the chains: one that is dense, and the first of a new layout.
+const UPSETS: f64 = 2.0;
+/// Versions that are stored beside the retained ones: the one that arrives, and one that a reader still holds.
+const VERSIONS_IN_TRANSIT: f64 = 2.0;
+/// A store may have this much more than the mean before levelling moves any of it.
+const UNEVENNESS: f64 = 9.0 / 8.0;
+/// What a file takes for each of its bytes, with its parity and checksums.
+const FILE_BYTES_PER_BYTE: f64 = 1.04;
+/// What a file takes besides, for its header and its padding.
+const BYTES_PER_FILE: f64 = 20480.0;
+/// A store calls itself short of room once more than this part of its disk is in use.
+const USABLE: f64 = 7.0 / 8.0;
+/// How many versions' changes a host keeps for its readers.
+const VERSIONS_STAGED: f64 = 3.0;
+
+/// What the sizes follow from.
+#[derive(Clone, Copy, Debug)]
+pub struct Job {
+    /// The size of one version.
+    pub model_bytes: u64,
+    /// How many extents that is.
+    pub extents: u32,
+    /// The share of those bytes that changes in the densest of its usual steps.
+    pub changed_share: f64,
+    /// How many versions are retained.
+    pub retain: u32,
+}
+
+impl Job {
+    fn delta_share(&self) -> f64 {
+        (DELTA_BYTES_PER_CHANGED_BYTE * self.changed_share).min(1.0)
+    }
+
+    /// The `--disk` of each of so many stores. It outlasts a dense step, a new layout and the loss of a store, all at once.
+    pub fn disk_bytes(&self, stores: usize) -> u64 {
+        let part_of_the_model = (UNEVENNESS * 2.0 / stores.saturating_sub(1).max(2) as f64).min(1.0);
+        let extents = (part_of_the_model * f64::from(self.extents)).ceil();
+        let versions = f64::from(self.retain) + VERSIONS_IN_TRANSIT;
+        let wholes = (1.0 + UPSETS + (versions - 1.0) * self.delta_share()).min(versions);
+        let extent_bytes = self.model_bytes as f64 / f64::from(self.extents.max(1));
+        let bytes =
+            extents * (wholes * extent_bytes * FILE_BYTES_PER_BYTE + (versions + UPSETS) * BYTES_PER_FILE);
+        (bytes / USABLE).ceil() as u64
+    }
+
+    /// The `--stage-memory` of one of so many reader `hosts`: a whole version of its demand and of the extents that it
+    /// takes for the others, and the changes of the next few.
+    pub fn stage_memory_bytes(&self, demand_bytes: u64, hosts: usize) -> u64 {
+        let whole_bytes = demand_bytes + self.model_bytes.div_ceil(hosts.max(1) as u64);
+        (whole_bytes as f64 * (1.0 + VERSIONS_STAGED * self.delta_share()).min(VERSIONS_STAGED)).ceil() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sparse_job_has_room_for_three_whole_versions_and_a_dense_one_for_all() {
+        let shares = |changed_share, stores| {
+            let job = Job { model_bytes: 140_000_000_000, extents: 4352, changed_share, retain: 4 };
+            let share_bytes = 2.0 * job.model_bytes as f64 / stores as f64;
+            (10.0 * job.disk_bytes(stores) as f64 / share_bytes).round() / 10.0
+        };
+        assert_eq!(
+            [shares(0.02, 2), shares(0.02, 32), shares(0.3, 32), shares(1.0, 32)],
+            [3.7, 4.3, 6.7, 8.3]
+        );
+    }
+}

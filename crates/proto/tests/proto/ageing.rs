@@ -1,0 +1,49 @@
+//! A catalog with many pins, or past its limit.
+
+use bytes::Bytes;
+use reshard_base::{ErrorKind, Hash};
+use reshard_proto::{
+    PublishId, PublishOptions,
+    catalog::Change,
+    limits::MAX_CATALOG_BYTES,
+    message::{CatalogRequest, CatalogResponse},
+};
+
+use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, opening};
+
+#[test]
+fn its_measured_size_is_a_little_over_that_of_its_snapshot() {
+    let mut rig = Rig::with_group(1);
+    for sequence in 0..1000 {
+        let (meta, pin) = (Some("7".repeat(1000)), Some(format!("step-{sequence}")));
+        let options = PublishOptions { meta, pin, ..Default::default() };
+        rig.send(closing(PublishId { sequence, ..FIRST }, 0, [1, 2], options));
+        rig.confirm_all();
+    }
+    let (measured, stored) = (rig.catalog.bytes(), rig.catalog.to_stored().len() as u64);
+    assert!(rig.catalog.models[MODEL].versions.len() == 1000 && (stored..stored * 5 / 4).contains(&measured));
+}
+
+#[test]
+fn past_its_limit_it_takes_no_version_or_pin_until_it_has_shrunk() {
+    let (mut rig, layout) = (Rig::with_version(), Bytes::from(vec![0; 1 << 20]));
+    let ballast = (0..MAX_CATALOG_BYTES >> 20).map(|place| Hash::of(&place.to_le_bytes()));
+    rig.catalog.layouts.extend(ballast.clone().map(|hash| (hash, layout.clone())));
+    rig.pass(1, &[]);
+    let refused = rig.ask(closing(PublishId { sequence: 1, ..FIRST }, 0, [1, 2], Default::default()));
+    assert_refused(refused, ErrorKind::Full, "its limit is 1024 MiB");
+    let change = Change::Pin { model: MODEL.into(), version: 1, name: "best".into() };
+    assert_refused(rig.ask(CatalogRequest::Change { request: 1, change }), ErrorKind::Full, "`unpin`");
+    assert!(rig.status().problems().iter().any(|problem| problem.contains("the catalog has")));
+    assert_eq!(
+        rig.ask(CatalogRequest::Latest { model: MODEL.into() }),
+        Ok(CatalogResponse::Numbers(vec![1]))
+    );
+
+    ballast.for_each(|hash| drop(rig.catalog.layouts.remove(&hash)));
+    rig.pass(1, &[]);
+    rig.send(opening("b", 0, 1, 9));
+    rig.send(closing(PublishId { group: 2, sequence: 0 }, 0, [1, 2], Default::default()));
+    rig.confirm_all();
+    assert_eq!(rig.catalog.latest(MODEL), Some(2));
+}

@@ -1,0 +1,96 @@
+//! One extent's deltas, and the cuts that have been made of them.
+#![expect(clippy::disallowed_types, reason = "the cuts are only looked up, and dropping them wakes nobody")]
+
+use std::{collections::HashMap, sync::Arc};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reshard_base::{Error, Result};
+use reshard_plan::{Cutter, Delta, Stencil};
+use reshard_proto::message::{Head, Hop, Patch};
+
+use crate::Parcel;
+
+/// The deltas that lead an extent from a base to a publish. Each stencil is cut from them once, and its one cut
+/// has all their changes merged.
+pub struct Deltas {
+    /// Oldest first.
+    hops: Vec<(Hop, Bytes)>,
+    cuts: Mutex<HashMap<Stencil, Bytes>>,
+    /// The stencils that hosts wait for. Whoever cuts next cuts them all.
+    asked: Mutex<Vec<Arc<[Stencil]>>>,
+    /// Held while they are being cut. It tells whether the stencils on notice have been.
+    pub(crate) cutting: Arc<tokio::sync::Mutex<bool>>,
+}
+
+impl Deltas {
+    /// Takes the deltas, oldest first.
+    pub fn new(hops: Vec<(Hop, Bytes)>) -> Self {
+        Self { hops, cuts: Mutex::default(), asked: Mutex::default(), cutting: Arc::default() }
+    }
+
+    /// The bytes of the deltas.
+    pub fn bytes(&self) -> u64 {
+        self.hops.iter().map(|(_, delta)| delta.len() as u64).sum()
+    }
+
+    /// The deltas as a parcel for an owner.
+    pub fn uncut(&self) -> Parcel {
+        let (hops, deltas) = self.hops.iter().cloned().unzip();
+        Parcel::new(Head::Hops(hops), deltas)
+    }
+
+    /// Checks each delta against its writer's checksum.
+    pub fn check(&self) -> Result<()> {
+        match self.hops.iter().all(|(hop, delta)| hop.matches(delta)) {
+            true => Ok(()),
+            false => Err(Error::not_found("a delta is not what its writer sent")),
+        }
+    }
+
+    /// The length of their extent, unless there are none.
+    pub(crate) fn extent_len(&self) -> Result<Option<u64>> {
+        self.hops.first().map(|(_, delta)| Ok(Delta::parse(delta)?.extent_len() as u64)).transpose()
+    }
+
+    /// The patches of these stencils, if all have been cut.
+    pub(crate) fn patches(&self, stencils: &[Stencil]) -> Option<Vec<Patch>> {
+        let cuts = self.cuts.lock();
+        stencils.iter().map(|stencil| Some(Patch::Cuts(vec![cuts.get(stencil)?.clone()]))).collect()
+    }
+
+    pub(crate) fn ask(&self, stencils: Arc<[Stencil]>) {
+        self.asked.lock().push(stencils);
+    }
+
+    pub(crate) fn take_asked(&self) -> Vec<Arc<[Stencil]>> {
+        std::mem::take(&mut self.asked.lock())
+    }
+
+    /// Cuts those of the stencils that have no cut yet. The deltas must have just passed [`Self::check`].
+    pub(crate) fn cut<'a>(
+        &self,
+        cutter: &mut Cutter,
+        stencils: impl Iterator<Item = &'a Stencil>,
+    ) -> Result<()> {
+        let (mut places, mut new) = (HashMap::new(), Vec::new());
+        let made = self.cuts.lock();
+        for stencil in stencils.filter(|stencil| !made.contains_key(*stencil)) {
+            places.entry(stencil).or_insert_with(|| new.push(stencil));
+        }
+        drop(made);
+        if new.is_empty() {
+            return Ok(());
+        }
+        let path = self.hops.iter().map(|(hop, delta)| Ok((Delta::parse(delta)?, hop.from, hop.to)));
+        cutter.load_path(&path.collect::<Result<Vec<_>>>()?)?;
+        let mut all = Vec::with_capacity(2 * self.hops[0].1.len());
+        let ranges = cutter.cut_all(&new, &mut all)?;
+        all.shrink_to_fit();
+        let all = Bytes::from(all);
+        self.cuts
+            .lock()
+            .extend(new.into_iter().cloned().zip(ranges.into_iter().map(|range| all.slice(range))));
+        Ok(())
+    }
+}

@@ -1,0 +1,17 @@
+//! What every source of parcels does, be it a store, an owner or a relay: cutting and packing on request, and sending
+//! the answers in turn. Where the extents come from is the caller's business.
+
+#![forbid(unsafe_code)]
+#![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
+
+mod answer;
+mod cuts;
+mod notices;
+mod outlet;
+mod parcel;
+mod workshop;
+
+pub use cuts::Deltas;
+pub use outlet::Outlet;
+pub use parcel::Parcel;
+pub use workshop::{Workshop, check_stencils};

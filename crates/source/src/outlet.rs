@@ -1,0 +1,113 @@
+//! Sending parcels a few at a time, which keeps the link's queue short.
+//!
+//! A host's own requests and acknowledgements wait in that queue, so with a long one it falls behind as a
+//! receiver. Askers who wait here get keepalives, where in the queue they would hear nothing and give up.
+
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use reshard_base::Error;
+use reshard_net::Connection;
+use reshard_proto::message::{DataResponse, Head};
+use reshard_session::serve::{Failure, Served, working};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
+
+use crate::Parcel;
+
+/// How many parcels a stager has on their way out at a time.
+const STAGER_SENDS: usize = 8;
+/// How many a store has. It pulls nothing itself, and its acknowledgements may be slow while writers fill its link.
+const STORE_SENDS: usize = 32;
+/// How long a slow or paused asker can keep one of those turns.
+const TURN_LASTS: Duration = Duration::from_secs(1);
+/// How long a parcel that its asker doesn't take keeps others from being packed.
+const PERMIT_LASTS: Duration = Duration::from_millis(100);
+
+/// The most that one slow asker makes the outlet expect of the next.
+const MAX_EXPECTED_DRAIN: Duration = Duration::from_millis(160);
+
+/// The turns in which one role sends its parcels.
+pub struct Outlet {
+    turns: Semaphore,
+    sent_bytes: AtomicU64,
+    counts_own_host: bool,
+    /// How long the last parcel took to drain.
+    drain_time: Mutex<Duration>,
+}
+
+impl Outlet {
+    /// The outlet of a stager.
+    pub fn of_stager() -> Self {
+        Self::new(STAGER_SENDS, false)
+    }
+
+    /// The outlet of a store.
+    pub fn of_store() -> Self {
+        Self::new(STORE_SENDS, true)
+    }
+
+    fn new(turns: usize, counts_own_host: bool) -> Self {
+        Self {
+            turns: Semaphore::new(turns),
+            sent_bytes: AtomicU64::new(0),
+            counts_own_host,
+            drain_time: Mutex::default(),
+        }
+    }
+
+    /// The bytes of all payloads that it has sent.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Relaxed)
+    }
+
+    /// Sends the parcel for the order at `place` when its turn comes.
+    pub(crate) async fn send(&self, connection: &mut Connection, place: u32, parcel: Parcel) -> Served {
+        // Loopback has no queue, and patches are too short to fill one.
+        if connection.is_loopback() || !matches!(parcel.head, Head::Packed { .. } | Head::Extent(_)) {
+            return self.write(connection, place, parcel).await;
+        }
+        let turn = working(connection, async { Ok(self.turns.acquire().await) }).await?;
+        let mut send = pin!(async {
+            self.write(connection, place, parcel).await?;
+            let (began, expected) = (Instant::now(), *self.drain_time.lock());
+            _ = timeout(TURN_LASTS, connection.drained(expected.min(MAX_EXPECTED_DRAIN))).await;
+            *self.drain_time.lock() = began.elapsed();
+            Ok(())
+        });
+        let sent = timeout(TURN_LASTS, &mut send).await;
+        drop(turn);
+        if let Ok(sent) = sent { sent } else { send.await }
+    }
+
+    async fn write(&self, connection: &mut Connection, order: u32, parcel: Parcel) -> Served {
+        // What an owner hands to its own host has been counted by the store that sent it.
+        let bytes = if self.counts_own_host || !connection.is_local() { parcel.bytes() } else { 0 };
+        let Parcel { head, body, is_pooled, permit } = parcel;
+        let response = Ok::<_, Error>(DataResponse::Parcel { order, head });
+        let mut write = pin!(async {
+            let (first, rest) = body.split_first().map_or((&[][..], &[][..]), |(first, rest)| (first, rest));
+            match is_pooled {
+                true => connection.lend(&response, first).await?,
+                false => connection.send_with(&response, first).await?,
+            }
+            for part in rest {
+                connection.send_payload(part).await?;
+            }
+            Ok(())
+        });
+        let early = match permit {
+            Some(_permit) => timeout(PERMIT_LASTS, &mut write).await.ok(),
+            None => None,
+        };
+        if let Some(written) = early { written } else { write.await }.map_err(Failure::Broken)?;
+        self.sent_bytes.fetch_add(bytes, Relaxed);
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! A parcel that is ready to be sent.
+
+use bytes::Bytes;
+use reshard_base::Result;
+use reshard_plan::Stencil;
+use reshard_proto::{
+    PublishId,
+    message::{Head, ParcelName, Patch, PatchesHead},
+};
+use tokio::sync::OwnedSemaphorePermit;
+
+/// A head and the bytes that follow it.
+pub struct Parcel {
+    pub(crate) head: Head,
+    pub(crate) body: Vec<Bytes>,
+    /// Whether the bytes are in a pool's buffer, whose pages the kernel may send without copying them.
+    pub(crate) is_pooled: bool,
+    /// Counts its memory while it waits for the link.
+    pub(crate) permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Parcel {
+    /// A parcel whose bytes are on the heap.
+    pub fn new(head: Head, body: Vec<Bytes>) -> Self {
+        Self { head, body, is_pooled: false, permit: None }
+    }
+
+    /// A parcel whose bytes are in a pool's buffer.
+    pub fn pooled(head: Head, body: impl AsRef<[u8]> + Send + 'static) -> Self {
+        Self { is_pooled: true, ..Self::new(head, vec![Bytes::from_owner(body)]) }
+    }
+
+    /// A parcel of patches.
+    pub fn of_patches(name: ParcelName, base: Option<PublishId>, patches: &[Patch]) -> Self {
+        let (head, body) = PatchesHead::join(name, base, patches);
+        Self::new(Head::Patches(head), vec![body])
+    }
+
+    /// A parcel in which each stencil's piece of `extent` comes whole. It may take some milliseconds.
+    pub fn of_pieces(
+        name: ParcelName,
+        base: Option<PublishId>,
+        extent: &[u8],
+        stencils: &[Stencil],
+    ) -> Result<Self> {
+        crate::check_stencils(stencils, extent.len() as u64)?;
+        let pack = |stencil: &Stencil| {
+            let mut piece = vec![0; stencil.bytes() as usize];
+            stencil.pack_window(extent, 0, &mut piece);
+            Patch::Whole(piece.into())
+        };
+        Ok(Self::of_patches(name, base, &Vec::from_iter(stencils.iter().map(pack))))
+    }
+
+    /// Keeps `permit` until the parcel is on its way.
+    pub fn counted_by(self, permit: Option<OwnedSemaphorePermit>) -> Self {
+        Self { permit, ..self }
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.body.iter().map(|part| part.len() as u64).sum()
+    }
+}

@@ -1,0 +1,165 @@
+//! The means of cutting and packing. A store has them, and so has a stager.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use reshard_base::{Error, Result, timing::CUTS_LAST};
+use reshard_memory::{Budget, Buffer, Pool};
+use reshard_plan::{Cutter, Gather, Stencil};
+use reshard_proto::message::{Goal, Head, MAX_STENCIL_BYTES, Notice, ParcelName, Patch};
+use reshard_session::Environment;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
+
+use crate::{
+    Deltas, Parcel,
+    notices::{Notices, worth_cutting},
+};
+
+/// The most deltas that are being cut at a time. Each has a cutter of some megabytes.
+const MAX_CUTTERS: usize = 8;
+/// How many packed parcels wait for the link at a time, which bounds their memory.
+const PACKED_AT_ONCE: usize = 32;
+/// How long the buffers for packing outlast the last request.
+const SCRATCH_KEPT_FOR: Duration = Duration::from_secs(2);
+
+/// Cuts deltas and packs extents.
+pub struct Workshop {
+    environment: Environment,
+    notices: Mutex<Notices>,
+    cutting_turns: Arc<Semaphore>,
+    cutters: Mutex<Vec<Cutter>>,
+    packing_turns: Arc<Semaphore>,
+    reading_turns: Arc<Semaphore>,
+    scratch: Arc<Pool>,
+    used: Mutex<Instant>,
+}
+
+/// A part of a pool's buffer.
+struct Part(Arc<Buffer>, std::ops::Range<usize>);
+
+impl AsRef<[u8]> for Part {
+    fn as_ref(&self) -> &[u8] {
+        &self.0[self.1.clone()]
+    }
+}
+
+impl Workshop {
+    /// A workshop that cuts on the environment's threads.
+    pub fn new(environment: &Environment) -> Arc<Self> {
+        Arc::new(Self {
+            environment: environment.clone(),
+            notices: Mutex::default(),
+            cutting_turns: Semaphore::new(environment.threads().min(MAX_CUTTERS)).into(),
+            cutters: Mutex::default(),
+            packing_turns: Semaphore::new(PACKED_AT_ONCE).into(),
+            reading_turns: Semaphore::new(PACKED_AT_ONCE).into(),
+            scratch: Pool::new(Budget::new("the memory for packing", u64::MAX), false),
+            used: Mutex::new(Instant::now()),
+        })
+    }
+
+    /// Notes the stencils that a host will ask for.
+    pub fn expect(&self, notice: Notice) {
+        self.notices.lock().note(notice);
+    }
+
+    /// Frees what no request has needed for a while.
+    pub fn trim(&self) {
+        self.notices.lock().expire();
+        let idle = self.used.lock().elapsed();
+        if idle > SCRATCH_KEPT_FOR {
+            self.scratch.keep_spares(|_| false);
+        }
+        if idle > CUTS_LAST {
+            self.cutters.lock().clear();
+        }
+    }
+
+    /// Waits until there is memory for one more parcel that may have to be read from a disk. Those have turns of
+    /// their own, so that a slow disk holds up nothing that is in memory.
+    pub async fn reading_turn(&self) -> Option<OwnedSemaphorePermit> {
+        self.reading_turns.clone().acquire_owned().await.ok()
+    }
+
+    /// Packs a parcel from the first `len` bytes of `extent`. One contiguous run isn't copied.
+    pub async fn pack(
+        &self,
+        extent: Arc<Buffer>,
+        len: u32,
+        name: ParcelName,
+        gather: &Gather,
+    ) -> Result<Parcel> {
+        let packed_len = gather.check(len.into())? as usize;
+        let (part, permit) = match gather.as_range() {
+            Some(range) => (Part(extent, range), None),
+            None => {
+                let permit = self.packing_turns.clone().acquire_owned().await.ok();
+                *self.used.lock() = Instant::now();
+                // Few sizes, so that buffers are reused.
+                let mut buffer = self.scratch.take(packed_len.next_power_of_two())?;
+                gather.pack(&extent, 0, &mut buffer[..packed_len]);
+                (Part(Arc::new(buffer), 0..packed_len), permit)
+            }
+        };
+        Ok(Parcel::pooled(Head::Packed { sum: name.checksum(part.as_ref()) }, part).counted_by(permit))
+    }
+
+    /// The cuts of an extent's deltas for some stencils. Decoding a delta costs as much as dozens of narrow cuts, so
+    /// the first call also cuts for every stencil on notice, and calls that wait together share one pass.
+    pub async fn cut(
+        self: &Arc<Self>,
+        goal: &Goal,
+        extent: u32,
+        deltas: &Arc<Deltas>,
+        stencils: &Arc<[Stencil]>,
+    ) -> Result<Vec<Patch>> {
+        let Some(extent_len) = deltas.extent_len()? else {
+            return Ok(vec![Patch::Cuts(Vec::new()); stencils.len()]);
+        };
+        check_stencils(stencils, extent_len)?;
+        if let Some(patches) = deltas.patches(stencils).filter(|_| !stencils.is_empty()) {
+            return Ok(patches);
+        }
+        deltas.ask(stencils.clone());
+        let mut has_cut_on_notice = deltas.cutting.clone().lock_owned().await;
+        if let Some(patches) = deltas.patches(stencils).filter(|_| *has_cut_on_notice) {
+            return Ok(patches);
+        }
+        let turn = self.cutting_turns.clone().acquire_owned().await;
+        let on_notice = if *has_cut_on_notice { Vec::new() } else { self.notices.lock().of(goal, extent) };
+        let (workshop, deltas, own) = (self.clone(), deltas.clone(), stencils.clone());
+        let cut = move || {
+            let (_turn, asked) = (turn, deltas.take_asked());
+            *has_cut_on_notice = true;
+            let others =
+                asked.iter().flat_map(|list| list.iter()).chain(worth_cutting(&on_notice, extent_len));
+            let mut cutter = workshop.cutters.lock().pop().unwrap_or_default();
+            deltas.check()?;
+            // Another host's bad stencil mustn't fail this one's request.
+            deltas
+                .cut(&mut cutter, own.iter().chain(others))
+                .or_else(|_| deltas.cut(&mut cutter, own.iter()))?;
+            workshop.cutters.lock().push(cutter);
+            *workshop.used.lock() = Instant::now();
+            Ok(deltas.patches(&own).expect("each was just cut"))
+        };
+        self.environment.blocking(cut).await
+    }
+}
+
+/// Checks stencils that a peer has sent, and gives their packed bytes.
+pub fn check_stencils(stencils: &[Stencil], extent_len: u64) -> Result<u64> {
+    let mut bytes = 0;
+    for stencil in stencils {
+        bytes += u64::from(stencil.check(extent_len)?);
+        if bytes > MAX_STENCIL_BYTES {
+            return Err(Error::invalid(format!(
+                "the stencils of one parcel take at most {MAX_STENCIL_BYTES} bytes"
+            )));
+        }
+    }
+    Ok(bytes)
+}

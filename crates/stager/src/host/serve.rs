@@ -1,0 +1,82 @@
+//! Serving other hosts: as the owner of an extent, or as a twin's relay.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use reshard_base::{Error, Result, timing::OWNER_WAITS_FOR_READERS};
+use reshard_net::Connection;
+use reshard_proto::message::{Ask, Form, Goal, Notice, Order, ParcelName, Tier};
+use reshard_session::serve::{Served, working};
+use reshard_source::Parcel;
+use tokio::time::Instant;
+
+use super::{Model, Stager};
+use crate::{Loan, depot::Intake};
+
+/// How often an owner looks whether its own readers want the version that it is asked for.
+const READERS_POLL: Duration = Duration::from_millis(5);
+
+impl Stager {
+    /// Sends the parcels that a host asks for.
+    pub async fn answer(&self, connection: &mut Connection, Ask { tier, goal, orders, .. }: Ask) -> Served {
+        let model =
+            self.models.lock().get(&goal.model).and_then(Weak::upgrade).filter(|_| self.relay_as.is_some());
+        let model = model.ok_or_else(|| Error::unavailable("this host doesn't relay the model"))?;
+        if tier == Tier::Relay {
+            return self.outlet.answer(connection, orders, |order| model.relay(&goal, order)).await;
+        }
+        let intake = working(connection, model.intake(&goal)).await?;
+        let is_for_own_host = connection.is_local();
+        self.outlet.answer(connection, orders, |order| intake.parcel(order, is_for_own_host)).await
+    }
+
+    /// Notes the stencils that a host will ask for.
+    pub fn expect(&self, notice: Notice) {
+        self.workshop.expect(notice);
+    }
+}
+
+impl Model {
+    /// Only a host that makes the same kind of transfer serves any of it. Otherwise one reader could make a fleet pull.
+    async fn own_readers_want(&self, goal: &Goal) -> Result<()> {
+        let began = Instant::now();
+        while !self.stages.is_pulling(goal) {
+            if self.stages.patchings.has(goal.publish) || began.elapsed() >= OWNER_WAITS_FOR_READERS {
+                return Err(Error::unavailable("no reader of this host wants that transfer"));
+            }
+            tokio::time::sleep(READERS_POLL).await;
+        }
+        Ok(())
+    }
+
+    async fn intake(&self, goal: &Goal) -> Result<Arc<Intake>> {
+        let depot = &self.stages.peers.as_ref().expect("the host relays").depot;
+        if let Some(intake) = depot.find(goal) {
+            return Ok(intake);
+        }
+        self.own_readers_want(goal).await?;
+        Ok(depot.open(goal, &self.stages.session.layout(goal.layout, None).await?))
+    }
+
+    /// A parcel with the checksum that it was given when it was cut.
+    async fn relay(&self, goal: &Goal, Order { extent, form }: Order) -> Result<Parcel> {
+        match form {
+            Form::Packed(name, _) => self.staging_to_relay(goal, name).await?.relay(name, extent).await,
+            Form::Patches(name, _) => {
+                let views = self.views.lock().all().cloned().collect();
+                self.stages.patching_to_relay(goal, name.demand, views).await?.relay(name, extent).await
+            }
+            Form::Uncut => Err(Error::invalid("only a store gives an extent uncut")),
+        }
+    }
+
+    async fn staging_to_relay(&self, goal: &Goal, name: ParcelName) -> Result<Loan> {
+        self.own_readers_want(goal).await?;
+        let wanted = (goal.publish, goal.layout, name.demand);
+        self.stages
+            .find(|staging| (staging.publish(), staging.layout(), staging.demand().hash()) == wanted)
+            .ok_or_else(|| Error::unavailable("this host has another demand now"))
+    }
+}

@@ -1,0 +1,81 @@
+//! Finding out, before anything is pulled, whether the stores have deltas from a reader's base.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use reshard_base::{Result, timing::SOURCE_LATE_AT_LEAST};
+use reshard_proto::{
+    ExtentId, Manifest, PublishId,
+    chain::State,
+    message::{DataRequest, DataResponse},
+};
+use reshard_session::{Session, exchange, expect};
+
+use super::orders::Orders;
+
+/// How many extents stand for all.
+const SAMPLE: usize = 16;
+
+/// How far a publish is from a base.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Distance {
+    /// One delta leads there, which is as short uncut as cut. So owners may take it.
+    OneStep,
+    /// None or several do, or no store has told. A store merges several, so only twins share them.
+    Other,
+    /// The stores lack the deltas for most of what the views take.
+    OutOfReach,
+}
+
+impl Distance {
+    /// The distance, if the two publishes' names tell it.
+    pub fn between(base: PublishId, publish: PublishId) -> Option<Self> {
+        let is_next = base.group == publish.group && base.sequence.checked_add(1) == Some(publish.sequence);
+        if is_next { Some(Self::OneStep) } else { (base == publish).then_some(Self::Other) }
+    }
+
+    /// Asks the holders of a few extents.
+    pub async fn measure(
+        session: &Session,
+        orders: &Orders,
+        base: PublishId,
+        publish: PublishId,
+        manifests: &[&Manifest],
+    ) -> Self {
+        let extents = manifests.iter().flat_map(|manifest| manifest.located());
+        let extents: Vec<_> = extents.filter(|extent| orders.bytes_of(extent.index) > 0).collect();
+        let mut by_holder = BTreeMap::<&str, Vec<State>>::new();
+        for extent in extents.iter().step_by(extents.len().div_ceil(SAMPLE).max(1)) {
+            let state = State { id: ExtentId { publish, index: extent.index }, digest: extent.digest };
+            by_holder.entry(&extent.holders[extent.index as usize % 2]).or_default().push(state);
+        }
+        let ask = async |(holder, states): (&str, Vec<State>)| {
+            let hops =
+                tokio::time::timeout(SOURCE_LATE_AT_LEAST, count_hops(session, holder, base, &states)).await;
+            Vec::from_iter(states.into_iter().zip(hops.ok().and_then(Result::ok).unwrap_or_default()))
+        };
+        let answers: Vec<_> = join_all(by_holder.into_iter().map(ask)).await.concat();
+        let bytes = |is_lacking: bool| -> u64 {
+            let alike = answers.iter().filter(|(_, hops)| hops.is_none() == is_lacking);
+            alike.map(|(state, _)| orders.bytes_of(state.id.index)).sum()
+        };
+        match answers.iter().filter_map(|(_, hops)| *hops).max() {
+            _ if bytes(true) > bytes(false) => Self::OutOfReach,
+            Some(1) => Self::OneStep,
+            _ => Self::Other,
+        }
+    }
+}
+
+async fn count_hops(
+    session: &Session,
+    holder: &str,
+    base: PublishId,
+    states: &[State],
+) -> Result<Vec<Option<u32>>> {
+    let mut connection = session.connect(holder, SOURCE_LATE_AT_LEAST).await?;
+    let response =
+        exchange(&mut connection, &DataRequest::CountHops { base, states: states.to_vec() }).await?;
+    connection.recycle();
+    expect!(response, DataResponse::Hops(hops) => hops)
+}

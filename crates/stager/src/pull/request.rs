@@ -1,0 +1,131 @@
+//! One request to one source.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use reshard_base::{Context, Error, Result};
+use reshard_proto::{
+    Located,
+    message::{Ask, DataRequest, DataResponse, Head, Order, Tier},
+    pull::{Ending, RequestId},
+};
+use reshard_session::expect;
+use tokio::{sync::mpsc, time::Instant};
+
+use super::{Sink, Transfer};
+
+/// A parcel that is in the sink.
+pub(super) struct Arrival {
+    pub request: RequestId,
+    pub parcel: u32,
+    pub bytes: u64,
+    pub has_crossed_link: bool,
+}
+
+pub(super) struct Request<S> {
+    pub id: RequestId,
+    pub transfer: Arc<Transfer>,
+    pub sink: Arc<S>,
+    pub tier: Tier,
+    pub is_optional: bool,
+    pub address: String,
+    pub parcels: Vec<(u32, Arc<Located>)>,
+    pub patience: Duration,
+    pub arrivals: mpsc::UnboundedSender<Arrival>,
+}
+
+/// Logs how a request went once it has ended, however it does.
+struct Span<'a, S> {
+    request: &'a Request<S>,
+    began: Instant,
+    parcels: usize,
+    bytes: u64,
+    ending: String,
+}
+
+impl<S> Drop for Span<'_, S> {
+    fn drop(&mut self) {
+        let Self {
+            request: Request { transfer, tier, address, parcels: asked, .. },
+            parcels,
+            bytes,
+            ending,
+            ..
+        } = self;
+        tracing::trace!(
+            sequence = transfer.goal.publish.sequence,
+            uncut = transfer.tally.is_none(),
+            ?tier,
+            address,
+            extent = asked[0].1.index,
+            asked = asked.len(),
+            parcels,
+            bytes,
+            ms = self.began.elapsed().as_millis(),
+            ending,
+        );
+    }
+}
+
+impl<S: Sink> Request<S> {
+    /// Succeeds once the source has answered every order, also if it lacks some, or has declined.
+    pub async fn run(self) -> Result<Ending> {
+        let mut span =
+            Span { request: &self, began: Instant::now(), parcels: 0, bytes: 0, ending: "cancelled".into() };
+        let result = self.exchange(&mut span).await;
+        span.ending = result
+            .as_ref()
+            .map_or_else(|error| error.message.clone(), |ending| format!("{ending:?}").to_lowercase());
+        result.context(|| format!("pulling parcel {} from {}", self.parcels[0].0, self.address))
+    }
+
+    async fn exchange(&self, span: &mut Span<'_, S>) -> Result<Ending> {
+        let Transfer { session, goal, tally, weights, .. } = &*self.transfer;
+        tally.iter().for_each(|tally| tally.asked(&self.address));
+        let mut connection = session.connect_for(&goal.model, &self.address, self.patience).await?;
+        let order = |(parcel, extent): &(u32, Arc<Located>)| Order {
+            extent: extent.clone(),
+            form: self.sink.form(*parcel, extent.digest, self.tier),
+        };
+        let ask = Ask {
+            tier: self.tier,
+            is_optional: self.is_optional,
+            goal: goal.clone(),
+            orders: self.parcels.iter().map(order).collect(),
+        };
+        connection.send(&DataRequest::Ask(ask)).await?;
+        let (mut unanswered, mut lacks_some) = (Vec::from_iter(self.parcels.iter().map(Some)), false);
+        let (has_crossed_link, mut ending) = (!connection.is_local(), Ending::Answered);
+        for _ in 0..self.parcels.len() {
+            let response = connection.recv::<Result<DataResponse>>().await??;
+            if self.is_optional && matches!(response, DataResponse::Declined) {
+                ending = Ending::Declined;
+                break;
+            }
+            let (order, head) = expect!(response, DataResponse::Parcel { order, head } => (order, head))?;
+            let asked = unanswered.get_mut(order as usize).and_then(Option::take);
+            let (parcel, extent) =
+                asked.ok_or_else(|| Error::unavailable("a parcel came that wasn't asked for"))?;
+            if matches!(head, Head::Lacking) {
+                session
+                    .note(&Error::not_found(format!("{} can't give extent {}", self.address, extent.index)));
+                lacks_some = true;
+                continue;
+            }
+            let bytes = self.sink.receive(*parcel, extent, head, &mut connection).await?;
+            (span.parcels, span.bytes) = (span.parcels + 1, span.bytes + bytes);
+            if let Some(tally) = tally {
+                let weight = u64::from(weights[*parcel as usize]);
+                // What this host cuts for itself has come from a store.
+                tally.received(&self.address, self.tier == Tier::Store || !has_crossed_link, bytes, weight);
+                session.counters.staged_bytes.fetch_add(weight, Relaxed);
+            }
+            _ = self.arrivals.send(Arrival { request: self.id, parcel: *parcel, bytes, has_crossed_link });
+        }
+        connection.recycle();
+        tally.iter().filter(|_| !lacks_some).for_each(|tally| tally.answered(&self.address));
+        Ok(ending)
+    }
+}

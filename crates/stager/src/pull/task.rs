@@ -1,0 +1,306 @@
+//! The task that carries out a transfer's schedule.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use reshard_base::{Result, timing::PATIENCE};
+use reshard_proto::{
+    Located,
+    message::{PullTime, Roster},
+    pull::{Action, Circumstances, Ending, Meter, RequestId, Routes, Scheduler},
+};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    task::{self, AbortHandle, JoinError, JoinSet},
+    time::{Instant, MissedTickBehavior},
+};
+
+use super::{
+    Input, Reach, Sink, Transfer,
+    request::{Arrival, Request},
+};
+use crate::{depot::Due, repairs::Progress};
+
+/// How often requests in flight are checked for falling behind.
+const CHECK_EVERY: Duration = Duration::from_millis(50);
+/// Until some have come, patches are taken to have this share of the bytes that they stand for.
+const GUESSED_DENSITY: f64 = 1.0 / 32.0;
+
+/// The process's link, which all its transfers share.
+struct Link {
+    began: Instant,
+    meter: Mutex<Meter>,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self { began: Instant::now(), meter: Mutex::default() }
+    }
+}
+
+/// How far one parcel is.
+#[derive(Clone, Default)]
+enum Stage {
+    #[default]
+    Unlocated,
+    Located(Arc<Located>),
+    Here,
+}
+
+pub(super) struct Puller<S> {
+    transfer: Arc<Transfer>,
+    sink: Arc<S>,
+    progress: watch::Sender<Progress>,
+    scheduler: Scheduler,
+    routes: Routes,
+    link: Arc<Link>,
+    stages: Vec<Stage>,
+    /// How many parcels have been located, and how many have come.
+    located: usize,
+    here: usize,
+    wants: usize,
+    /// An extent has gone, as after an aborted publish. Pulling rests until extents are located again.
+    is_halted: bool,
+    requests: JoinSet<Result<Ending>>,
+    running: BTreeMap<task::Id, (RequestId, AbortHandle)>,
+    arrivals: (mpsc::UnboundedSender<Arrival>, mpsc::UnboundedReceiver<Arrival>),
+    waiters: BTreeMap<u32, Vec<oneshot::Sender<()>>>,
+    /// The bytes that have come, and for how long a request has been out.
+    bytes: u64,
+    busy: Duration,
+}
+
+impl<S: Sink> Puller<S> {
+    pub fn new(transfer: Transfer, sink: Arc<S>, progress: watch::Sender<Progress>) -> Self {
+        let environment = &transfer.session.environment;
+        let density = if transfer.goal.base.is_some() { GUESSED_DENSITY } else { 1.0 };
+        Self {
+            scheduler: Scheduler::new(density, environment.random_u64() as u32 as usize),
+            routes: Routes::direct(transfer.takes_patches),
+            link: environment.global(),
+            stages: vec![Stage::default(); transfer.weights.len()],
+            transfer: Arc::new(transfer),
+            sink,
+            progress,
+            located: 0,
+            here: 0,
+            wants: 0,
+            is_halted: false,
+            requests: JoinSet::new(),
+            running: BTreeMap::new(),
+            arrivals: mpsc::unbounded_channel(),
+            waiters: BTreeMap::new(),
+            bytes: 0,
+            busy: Duration::ZERO,
+        }
+    }
+
+    fn now(&self) -> Duration {
+        self.link.began.elapsed()
+    }
+
+    pub async fn run(mut self, mut inputs: mpsc::UnboundedReceiver<Input>) {
+        let mut roster = match &self.transfer.reach {
+            Reach::Peers { peers, .. } => Some(peers.roster.subscribe()),
+            Reach::Stores(_) => None,
+        };
+        self.plan(&mut roster).await;
+        let mut check = tokio::time::interval(CHECK_EVERY);
+        check.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while self.here < self.stages.len() && !self.sink.has_failed() {
+            self.act();
+            let (before, is_asking) = (Instant::now(), !self.requests.is_empty());
+            tokio::select! {
+                biased;
+                Some(arrival) = self.arrivals.1.recv() => self.arrived(arrival),
+                Some(ended) = self.requests.join_next_with_id() => self.ended(ended),
+                input = inputs.recv() => match input {
+                    Some(input) => self.take(input),
+                    None => return,
+                },
+                Some(Ok(())) = OptionFuture::from(roster.as_mut().map(watch::Receiver::changed)) => {
+                    self.plan(&mut roster).await;
+                }
+                _ = check.tick(), if self.scheduler.needs_time() => {}
+            }
+            self.busy += if is_asking { before.elapsed() } else { Duration::ZERO };
+        }
+        self.finish().await;
+    }
+
+    async fn finish(mut self) {
+        if self.sink.has_failed() {
+            self.requests.abort_all();
+        } else if let Reach::Peers { peers, .. } = &self.transfer.reach {
+            let (publish, busy_ms) = (self.transfer.goal.publish, self.busy.as_millis() as u64);
+            peers.note_pull(PullTime { publish, bytes: self.bytes, busy_ms });
+        }
+        // Let go of the sink first: whoever hears of the end may want to reuse its buffer at once.
+        while self.requests.join_next().await.is_some() {}
+        let progress = self.progress.clone();
+        drop(self);
+        progress.send_replace(Progress::Complete);
+    }
+
+    /// Routes the parcels that haven't come by the newest roster.
+    async fn plan(&mut self, roster: &mut Option<watch::Receiver<Arc<Roster>>>) {
+        let Transfer { reach, layout, weights, takes_patches, .. } = &*self.transfer;
+        let (Reach::Peers { peers, key, has_owners }, Some(roster)) = (reach, roster) else { return };
+        let roster = roster.borrow_and_update().clone();
+        self.routes = peers.routes(roster, layout, *has_owners, *key, weights, *takes_patches).await;
+        self.scheduler.set_ring(self.routes.ring());
+        self.routes.me().inspect(|me| self.scheduler.set_own_address(me));
+        Vec::from_iter(self.scheduler.missing()).into_iter().for_each(|parcel| self.route(parcel));
+    }
+
+    fn route(&mut self, parcel: u32) {
+        if let Stage::Located(extent) = &self.stages[parcel as usize] {
+            let weight = self.transfer.weights[parcel as usize].into();
+            self.scheduler.route(self.link.began.elapsed(), parcel, weight, self.routes.of(parcel, extent));
+        }
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Wake => {}
+            Input::Locate(extents) => {
+                self.is_halted = false;
+                let mut owned = Vec::new();
+                for extent in extents.into_iter().map(Arc::new) {
+                    if self.locate(&extent)
+                        && let Some(wanted_by_others) = self.routes.owns(&extent)
+                    {
+                        let own =
+                            self.sink.parcels_of(extent.index).map(|it| self.transfer.weights[it as usize]);
+                        owned.push((
+                            Located::clone(&extent),
+                            Due::new(own.map(u64::from).sum(), wanted_by_others),
+                        ));
+                    }
+                }
+                if let Reach::Peers { peers, .. } = &self.transfer.reach {
+                    peers.depot.take_ahead(&self.transfer.goal, &self.transfer.layout, owned);
+                }
+            }
+            Input::Want(more) => self.wants = if more { self.wants + 1 } else { self.wants - 1 },
+            Input::Hurry(parcel, extent, waiter) => {
+                if matches!(self.stages[parcel as usize], Stage::Unlocated) {
+                    self.locate(&extent);
+                }
+                if matches!(self.stages[parcel as usize], Stage::Located(_)) {
+                    self.waiters.entry(parcel).or_default().push(waiter);
+                    self.scheduler.hurry(self.now(), parcel);
+                }
+            }
+        }
+    }
+
+    /// Tells whether the extent has parcels whose place is news.
+    fn locate(&mut self, extent: &Arc<Located>) -> bool {
+        let mut is_news = false;
+        for parcel in self.sink.parcels_of(extent.index) {
+            match &self.stages[parcel as usize] {
+                Stage::Here => continue,
+                Stage::Located(known) if known == extent => continue,
+                Stage::Located(_) => {}
+                Stage::Unlocated => self.located += 1,
+            }
+            (self.stages[parcel as usize], is_news) = (Stage::Located(extent.clone()), true);
+            self.route(parcel);
+        }
+        is_news
+    }
+
+    fn act(&mut self) {
+        let (now, mut windows) = (self.now(), self.routes.windows(self.located, self.stages.len()));
+        if let Reach::Stores(Some(window)) = self.transfer.reach {
+            windows.tiers = [window; 3];
+        }
+        self.scheduler.set_eager(self.wants > 0 && !self.is_halted && !self.sink.is_sated());
+        let has_room = self.link.meter.lock().has_room(now);
+        let (is_all_located, takes_patches) =
+            (self.located == self.stages.len(), self.transfer.takes_patches);
+        for action in
+            self.scheduler.poll(now, Circumstances { windows, has_room, is_all_located, takes_patches })
+        {
+            self.obey(action);
+        }
+    }
+
+    fn extent_of(&self, parcel: u32) -> &Arc<Located> {
+        let Stage::Located(extent) = &self.stages[parcel as usize] else {
+            unreachable!("the scheduler has only parcels that are located")
+        };
+        extent
+    }
+
+    fn obey(&mut self, action: Action) {
+        let session = &self.transfer.session;
+        match action {
+            Action::Ask { request: id, tier, address, parcels, round, is_optional } => {
+                let request = Request {
+                    id,
+                    transfer: self.transfer.clone(),
+                    sink: self.sink.clone(),
+                    tier,
+                    is_optional,
+                    address,
+                    parcels: parcels
+                        .into_iter()
+                        .map(|parcel| (parcel, self.extent_of(parcel).clone()))
+                        .collect(),
+                    patience: PATIENCE * (round + 1),
+                    arrivals: self.arrivals.0.clone(),
+                };
+                let handle = session.environment.spawn_in(&mut self.requests, request.run());
+                self.running.insert(handle.id(), (id, handle));
+            }
+            Action::Cancel(request) => {
+                session.counters.cancelled.fetch_add(1, Relaxed);
+                self.running.values().filter(|(id, _)| *id == request).for_each(|(_, handle)| handle.abort());
+            }
+            Action::Stuck { parcel, lacking } => {
+                self.waiters.remove(&parcel);
+                let lacking = lacking.then(|| self.extent_of(parcel).index);
+                if !self.is_halted {
+                    self.progress.send_replace(Progress::Stuck { lacking });
+                }
+                self.is_halted |= lacking.is_some();
+            }
+        }
+    }
+
+    fn arrived(&mut self, Arrival { request, parcel, bytes, has_crossed_link }: Arrival) {
+        let now = self.now();
+        (self.stages[parcel as usize], self.here, self.bytes) =
+            (Stage::Here, self.here + 1, self.bytes + bytes);
+        self.waiters.remove(&parcel);
+        self.scheduler.arrived(now, request, parcel, bytes);
+        if has_crossed_link {
+            self.link.meter.lock().record(now, bytes);
+        }
+    }
+
+    /// A task is only joined once its future has been dropped, so it has stopped writing to the sink.
+    fn ended(&mut self, ended: Result<(task::Id, Result<Ending>), JoinError>) {
+        while let Ok(arrival) = self.arrivals.1.try_recv() {
+            self.arrived(arrival);
+        }
+        let (task, ending) = match ended {
+            Ok((task, Ok(ending))) => (task, ending),
+            Ok((task, Err(error))) => {
+                self.transfer.session.note(&error);
+                (task, Ending::Failed)
+            }
+            Err(error) if error.is_cancelled() => (error.id(), Ending::Cancelled),
+            Err(error) => std::panic::resume_unwind(error.into_panic()),
+        };
+        let (request, _) = self.running.remove(&task).expect("every request is listed");
+        self.scheduler.ended(self.now(), request, ending);
+    }
+}

@@ -1,0 +1,112 @@
+//! Pacing the copying of chains, so that a source that is slow holds up only what must come from it.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use reshard_base::timing::REPAIR_YIELDS_AT_MOST;
+use reshard_proto::ExtentId;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
+};
+
+use super::share::Share;
+
+/// Repair gets one part in this many of a busy store's time.
+const SHARE_ONE_IN: u32 = 4;
+/// How many chains are taken over from one store at a time.
+const TAKEN_OVER_AT_ONCE: usize = 4;
+/// How long a source that has failed is asked last by repair, and not at all by hand-overs.
+const SHUN_FOR: Duration = Duration::from_secs(10);
+
+/// Semaphores by name, each of which exists while somebody holds or awaits it.
+struct Gates<K>(Mutex<BTreeMap<K, Weak<Semaphore>>>);
+
+impl<K: Ord> Gates<K> {
+    async fn enter(&self, name: K, permits: usize) -> OwnedSemaphorePermit {
+        let gate = {
+            let mut gates = self.0.lock();
+            gates.retain(|_, gate| gate.strong_count() > 0);
+            let gate =
+                gates.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| Semaphore::new(permits).into());
+            gates.insert(name, Arc::downgrade(&gate));
+            gate
+        };
+        gate.acquire_owned().await.expect("it is never closed")
+    }
+}
+
+pub(super) struct Copying {
+    pub repair_share: Share,
+    /// By the source's address.
+    takeovers: Gates<String>,
+    /// By writer group and extent.
+    turns: Gates<(u64, u32)>,
+    /// When each source last failed.
+    failures: Mutex<BTreeMap<String, Instant>>,
+}
+
+impl Default for Copying {
+    fn default() -> Self {
+        Self {
+            repair_share: Share::new(SHARE_ONE_IN, REPAIR_YIELDS_AT_MOST),
+            takeovers: Gates(Mutex::default()),
+            turns: Gates(Mutex::default()),
+            failures: Mutex::default(),
+        }
+    }
+}
+
+impl Copying {
+    /// Waits until no other version of the same chain is being copied, so that what they share is fetched once.
+    pub async fn turn(&self, id: ExtentId) -> OwnedSemaphorePermit {
+        self.turns.enter((id.publish.group, id.index), 1).await
+    }
+
+    /// Waits for the earlier hand-overs from this source, and gives `None` if one of them has found it failing.
+    pub async fn permit_to_take_from(&self, source: &str) -> Option<OwnedSemaphorePermit> {
+        let permit = self.takeovers.enter(source.to_owned(), TAKEN_OVER_AT_ONCE).await;
+        (!self.is_shunned(source)).then_some(permit)
+    }
+
+    pub fn shun(&self, source: &str) {
+        let mut failures = self.failures.lock();
+        failures.retain(|_, when| when.elapsed() < SHUN_FOR);
+        failures.insert(source.to_owned(), Instant::now());
+    }
+
+    pub fn is_shunned(&self, source: &str) -> bool {
+        self.failures.lock().get(source).is_some_and(|when| when.elapsed() < SHUN_FOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use reshard_proto::PublishId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_copy_that_is_stuck_holds_up_only_its_own_chain_and_its_own_source() {
+        let copying = Copying::default();
+        let turn =
+            |group, sequence| copying.turn(ExtentId { publish: PublishId { group, sequence }, index: 0 });
+        let _stuck = turn(1, 5).await;
+        assert!(turn(1, 6).now_or_never().is_none() && turn(2, 5).now_or_never().is_some());
+
+        let stuck =
+            futures::future::join_all((0..TAKEN_OVER_AT_ONCE).map(|_| copying.permit_to_take_from("a")))
+                .await;
+        assert!(copying.permit_to_take_from("b").now_or_never().flatten().is_some());
+        let mut waiting = copying.permit_to_take_from("a").boxed();
+        assert!((&mut waiting).now_or_never().is_none());
+        copying.shun("a");
+        drop(stuck);
+        assert!(waiting.await.is_none());
+    }
+}

@@ -1,0 +1,96 @@
+//! Taking charge of the files that are on the disk at the start.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use reshard_base::{Context, Result};
+use reshard_proto::{Seal, chain::Link};
+use tokio::time::Instant;
+
+use super::{
+    ExtentFile, Files, Slot,
+    reading::{read_header, unreadable},
+};
+use crate::{
+    disk::Disk,
+    fault::Fault,
+    header::{DeltaFrame, HEADER_BYTES, HEADER_START_BYTES, Header, Label, read_link},
+    parity::{MAX_BODY_BYTES, Shape},
+};
+
+/// A file that was on the disk at the start.
+pub(crate) enum Found {
+    /// It is known which extent or delta it holds. Its bytes aren't checked yet, but it may have a `flaw` already.
+    Named { seal: Seal, link: Option<Link>, file: ExtentFile, flaw: Option<String> },
+    /// Its header and the copy of that are wrong or unreadable. `claim` is what stands in the seal's place.
+    Nameless { claim: Option<Seal>, file: ExtentFile, why: String },
+}
+
+impl Files {
+    /// Finds out what a file holds. A spare is deleted.
+    pub(super) fn adopt(self: &Arc<Self>, path: PathBuf) -> Result<Option<Found>> {
+        let mut file_len = 0;
+        let header = self.disk.read(&path).and_then(|file| {
+            file_len = (file.size()? as usize).min(Shape { body_len: MAX_BODY_BYTES }.file_len());
+            read_header(&*file)
+        });
+        let (mut label, mut has_tail, mut flaw) = match header.map_err(|error| unreadable(&path, error)) {
+            Ok(header) => (header.label().context(|| format!("reading {path:?}"))?, header.has_tail(), None),
+            Err(Fault::Damaged(why)) => (Label::Damaged(None), false, Some(why)),
+            Err(fault) => return Err(fault.into()),
+        };
+        if let Label::Damaged(_) = label {
+            flaw.get_or_insert_with(|| format!("the header of {path:?} is wrong"));
+            let second = self.second_header(&path, file_len).or_else(|| self.link_in_body(&path, file_len));
+            (label, has_tail) = second.unwrap_or((label, false));
+        }
+        let (seal, link) = match label {
+            Label::Extent(seal) => (seal, None),
+            Label::Delta(link) => (link.seal.clone(), Some(link)),
+            Label::Damaged(claim) => {
+                let file = self.account_for(path, file_len.saturating_sub(HEADER_BYTES), false);
+                return Ok(Some(Found::Nameless { claim, file, why: flaw.unwrap_or_default() }));
+            }
+            Label::Spare => {
+                self.remove(&path);
+                return Ok(None);
+            }
+        };
+        let body_len = link.as_ref().map_or(seal.len as usize, |link| DeltaFrame::of(link).len());
+        let file = self.account_for(path, body_len, has_tail);
+        link.as_ref().inspect(|_| file.never_reuse());
+        let is_short = (file_len as u64) < file.bytes();
+        let flaw = flaw.or(is_short.then(|| format!("{:?} is too short", file.path())));
+        Ok(Some(Found::Named { seal, link, file, flaw }))
+    }
+
+    fn account_for(self: &Arc<Self>, path: PathBuf, len: usize, has_tail: bool) -> ExtentFile {
+        let slot = Slot { path, len, has_tail, since: Instant::now() };
+        if self.budget.claim(slot.bytes()).is_err() {
+            *self.overdraft.lock() += slot.bytes();
+        }
+        self.hold(slot)
+    }
+
+    /// What the header's copy in the file's tail says, and that there is a tail.
+    fn second_header(&self, path: &Path, file_len: usize) -> Option<(Label, bool)> {
+        let (place, mut header) = (Shape::of_file(file_len)?.second_header(), Header([0; HEADER_BYTES]));
+        let start = &mut header.0[..HEADER_START_BYTES];
+        self.disk.read(path).and_then(|file| file.read_at(start, place.start)).ok()?;
+        let label = header.label().ok().filter(|label| matches!(label, Label::Extent(_) | Label::Delta(_)));
+        Some((label?, true))
+    }
+
+    /// The link at the start of the body if the file is a delta's, and whether the file has a tail.
+    fn link_in_body(&self, path: &Path, file_len: usize) -> Option<(Label, bool)> {
+        let mut start = vec![0; file_len.checked_sub(HEADER_BYTES)?.min(HEADER_BYTES)];
+        self.disk.read(path).and_then(|file| file.read_at(&mut start, HEADER_BYTES)).ok()?;
+        let link = read_link(&start)?;
+        let body_len = DeltaFrame::of(&link).len();
+        // A whole extent's bytes could look like a link, but hardly like one that also gives the file's length.
+        let has_tail = Shape { body_len }.file_len() == file_len;
+        (has_tail || HEADER_BYTES + body_len == file_len).then_some((Label::Delta(link), has_tail))
+    }
+}

@@ -1,0 +1,120 @@
+//! Which part of a chain to replace with a base, and what that frees. `journal/chain-length.md` has the measurements.
+//!
+//! There are two reasons to fold. One is length: every so many deltas of a chain, one is a *mark*, and the chain is
+//! folded once a mark is among the deltas that may be folded. Marks follow from what the files say, so a restart or a
+//! hand-over neither misses nor bunches them. The other is room, where the deltas of deleted versions take it.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use reshard_proto::chain::{Link, State};
+
+use super::{chain::Chain, copy::ExtentCopy, index::Index};
+
+/// How many deltas lie between two marks, if they are short.
+pub(super) const CHAIN_LENGTH: u32 = 32;
+/// The fewest deltas between two marks. Long deltas have marks closer together, but never so close that the new bases
+/// add more than an eighth of the extent to each version's writes.
+const MIN_CHAIN_LENGTH: u32 = 8;
+/// A fold for length leaves at most this many deltas on its new base.
+pub(super) const RECENT_DELTAS: usize = 8;
+/// 2³² over the golden ratio. Its multiples spread evenly, whichever indices a store holds.
+const GOLDEN: u32 = 0x9e37_79b9;
+
+fn is_mark(link: &Link) -> bool {
+    let deltas_per_extent = (link.seal.len / link.len.max(1)).clamp(MIN_CHAIN_LENGTH, CHAIN_LENGTH);
+    let period = 1 << deltas_per_extent.ilog2();
+    let phase = link.seal.id.index.wrapping_mul(GOLDEN) >> (u32::BITS - CHAIN_LENGTH.ilog2());
+    link.count.wrapping_add(phase).is_multiple_of(period)
+}
+
+pub(super) fn has_mark(deltas: &[Arc<ExtentCopy>]) -> bool {
+    deltas.iter().filter_map(|delta| delta.link.as_ref()).any(is_mark)
+}
+
+/// The part of a chain to make a base of.
+pub(super) struct Fold {
+    pub chain: Chain,
+    /// The bytes of the copies that the new base makes needless.
+    pub freed_bytes: u64,
+}
+
+impl Fold {
+    /// What lies between the chain's head and the last listed state before it goes.
+    fn of(index: &Index, chain: Chain) -> Self {
+        let below = chain.copies().rev().skip(1).take_while(|copy| !index.is_listed(copy.seal.id));
+        Self { freed_bytes: below.map(|copy| copy.bytes()).sum(), chain }
+    }
+
+    /// The fold that keeps the chain of `head` short, if it has a mark or is `longest` deltas long.
+    ///
+    /// The new base is the oldest recent state that is still listed, so that one base serves all retained versions.
+    /// It is never the head, whose publish may not be committed.
+    pub fn for_length(index: &Index, head: State, longest: usize) -> Option<Self> {
+        let mut chain = index.chain(head)?;
+        let length = chain.deltas.len();
+        let is_listed: Vec<_> = chain.copies().map(|copy| index.is_listed(copy.seal.id)).collect();
+        let mut recent = length.saturating_sub(RECENT_DELTAS)..length;
+        let folded = recent.find(|place| is_listed[*place]).or(length.checked_sub(1))?;
+        chain.deltas.truncate(folded);
+        let fold = Self::of(index, chain);
+        // Above a pinned version the new base is one more, and a store that is tight needs the room for deltas.
+        let is_affordable = !index.is_tight() || fold.gain_bytes() > 0;
+        (has_mark(&fold.chain.deltas) && is_affordable || length >= longest).then_some(fold)
+    }
+
+    /// Every fold that frees more than it writes. Each makes a base of a listed state whose parent is no longer listed.
+    pub fn for_room(index: &Index) -> impl Iterator<Item = Self> {
+        let listed = || index.listed().filter_map(|id| index.sound(id).next());
+        let parents: BTreeSet<_> = listed().filter_map(|copy| copy.parent()).collect();
+        let oldest = listed().filter(|copy| copy.parent().is_some_and(|parent| !index.is_listed(parent.id)));
+        let folds = oldest.filter_map(move |copy| {
+            let mut fold = Self::of(index, index.chain(copy.state())?);
+            // A chain's newest delta stays for its readers, and any other goes.
+            fold.freed_bytes += if parents.contains(&copy.state()) { copy.bytes() } else { 0 };
+            Some(fold)
+        });
+        folds.filter(|fold| fold.gain_bytes() > 0)
+    }
+
+    /// How much more it frees than it writes.
+    pub fn gain_bytes(&self) -> u64 {
+        self.freed_bytes.saturating_sub(self.chain.base.bytes())
+    }
+
+    /// A chain that is only in memory stays there.
+    pub fn is_on_disk(&self) -> bool {
+        self.chain.head().is_on_disk()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reshard_base::Hash;
+    use reshard_proto::{ExtentId, Seal};
+
+    use super::*;
+
+    fn link(index: u32, count: u32, percent: u32) -> Link {
+        let id = ExtentId { publish: Default::default(), index };
+        let seal = Seal { id, len: 100 << 10, sums: Vec::new() };
+        Link { seal, parent: State { id, digest: Hash::of(&[]) }, count, len: percent << 10, sum: 0 }
+    }
+
+    #[test]
+    fn each_version_marks_a_small_part_of_a_stores_extents() {
+        // A store holds runs of neighbours, or one extent in so many.
+        for stride in [1, 2, 16, 17, 32] {
+            for count in 1..=CHAIN_LENGTH {
+                let marks = (0..272).filter(|place| is_mark(&link(place * stride, count, 1))).count();
+                assert!(marks <= 2 * 272 / CHAIN_LENGTH as usize, "{marks} at {count}, stride {stride}");
+            }
+        }
+    }
+
+    #[test]
+    fn long_deltas_are_folded_sooner_but_at_most_every_eighth_version() {
+        for (percent, marks) in [(0, 2), (2, 2), (5, 4), (10, 8), (50, 8), (100, 8)] {
+            assert_eq!((1..=64).filter(|count| is_mark(&link(7, *count, percent))).count(), marks);
+        }
+    }
+}

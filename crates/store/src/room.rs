@@ -1,0 +1,261 @@
+//! Keeping room for the next publishes, and saying why there is none. `journal/room.md` has the reasons.
+//!
+//! The deltas of deleted versions stay for as long as a later version rests on them, and only compaction frees them.
+//! So room is a reason to compact: in the background while the next two publishes wouldn't fit, and at once for a write
+//! that doesn't. The fold that gains most goes first, which lets chains grow as long as the disk allows.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use parking_lot::Mutex;
+use reshard_base::{Error, ErrorKind, Result};
+use reshard_proto::{Durability, PublishId, Standing, chain::Link};
+
+use super::{Offer, Store, copy::ExtentCopy, fault::Fault, fold::Fold, index::Index};
+
+/// A store is short of room with less than one part in this many of its disk, or of its memory, left.
+const SHORT_BELOW_ONE_IN: u64 = 8;
+/// How many publishes compaction keeps room for. One arrives while the version that it replaces is still there.
+const PUBLISHES_AHEAD: u64 = 2;
+/// The most writer groups whose refusals are remembered.
+const REFUSALS_KEPT: usize = 16;
+const MIB: f64 = (1 << 20) as f64;
+
+/// The use of the disk, or of the memory by copies that have no file.
+#[derive(Clone, Copy, Default)]
+struct Account {
+    kept_bytes: u64,
+    free_bytes: u64,
+    /// What compaction could add to that.
+    gain_bytes: u64,
+    /// What should be free, for the deltas of the next publishes.
+    wanted_bytes: u64,
+}
+
+impl Account {
+    fn room_bytes(&self) -> u64 {
+        self.free_bytes.saturating_add(self.gain_bytes)
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.kept_bytes.saturating_add(self.free_bytes)
+    }
+
+    fn is_tight(&self) -> bool {
+        self.free_bytes < self.wanted_bytes
+    }
+
+    fn is_short(&self) -> bool {
+        self.room_bytes() < self.wanted_bytes.max(self.capacity_bytes() / SHORT_BELOW_ONE_IN)
+    }
+}
+
+/// A publish that didn't fit.
+struct Refusal {
+    publish: PublishId,
+    on_disk: bool,
+    /// The least room that it needs, with what it had been given.
+    needs_bytes: u64,
+    reason: String,
+}
+
+#[derive(Default)]
+pub(super) struct Room {
+    /// The disk's account and the memory's, as they were last made. Heartbeats must not wait for a disk.
+    accounts: Mutex<[Account; 2]>,
+    /// The bases from other stores that are being written.
+    incoming_bytes: Mutex<u64>,
+    /// By writer group.
+    refusals: Mutex<BTreeMap<u64, Refusal>>,
+}
+
+impl Store {
+    /// How it is doing, for the leader.
+    pub fn standing(&self) -> Standing {
+        let [disk, memory] = *self.room.accounts.lock();
+        let refusals = self.room.refusals.lock().values().map(|it| (it.publish, it.reason.clone())).collect();
+        let index = self.index.lock();
+        Standing {
+            process: index.process(),
+            unchecked_files: index.all_sound().filter(|copy| !copy.checked.load(Relaxed)).count() as u64,
+            capacity_bytes: disk.capacity_bytes(),
+            room_bytes: disk.room_bytes(),
+            is_short: [disk, memory].iter().any(|account| account.kept_bytes > 0 && account.is_short()),
+            refusals,
+        }
+    }
+
+    /// After each heartbeat, folds chains until the next publishes fit.
+    pub(super) async fn keep_room(self: Arc<Self>) {
+        let mut open_groups = self.open_groups.subscribe();
+        loop {
+            match self.fold_if_tight().await {
+                Ok(true) => continue,
+                Err(Fault::Failed(error)) => tracing::warn!(%error, "can't make room, and will try again"),
+                // Damage is counted and logged where it is found.
+                Ok(false) | Err(_) => {}
+            }
+            if open_groups.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn fold_if_tight(self: &Arc<Self>) -> Result<bool, Fault> {
+        let [disk, memory] = self.blocking(Self::take_stock).await?;
+        self.index.lock().set_tight(disk.is_tight() || memory.is_tight());
+        let [on_disk, in_memory] = [disk, memory].map(|account| account.is_tight() && account.gain_bytes > 0);
+        if !on_disk && !in_memory {
+            return Ok(false);
+        }
+        self.compaction.share.run(&self.traffic, self.fold(|index| best_fold(index, on_disk))).await
+    }
+
+    /// Comes before a delta that is to stay in memory. Folding there can't overdraw, so the delta must leave room for a
+    /// base, or the store could never free anything again.
+    pub(super) async fn make_room_in_memory(self: &Arc<Self>, link: &Link) -> Result<()> {
+        let needed_bytes = u64::from(link.seal.len) + 2 * u64::from(link.len);
+        let fits = |used_bytes: u64| used_bytes.saturating_add(needed_bytes) <= self.memory.limit();
+        let kept_bytes = || copies(&self.index.lock(), false).map(|copy| copy.bytes()).sum();
+        while !fits(self.memory.used()) && !fits(kept_bytes()) {
+            self.index.lock().set_tight(true);
+            if !self.fold(|index| best_fold(index, false)).await? && !fits(kept_bytes()) {
+                return Err(self.memory.refusal(needed_bytes));
+            }
+        }
+        Ok(())
+    }
+
+    /// [`Self::save_making_room`] for a copy from another store. A base that replaces no damaged file must leave room for
+    /// the next deltas of the chains that are here. Those would be handed to other stores too, and fill them in turn.
+    pub(super) fn save_copied(&self, copy: &ExtentCopy, credit_bytes: u64) -> Result<()> {
+        if copy.link.is_some() || credit_bytes > 0 {
+            return self.save_making_room(copy, credit_bytes);
+        }
+        let len = u64::from(copy.seal.len);
+        {
+            let mut incoming_bytes = self.room.incoming_bytes.lock();
+            let [disk, _] = self.take_stock()?;
+            if disk.wanted_bytes > 0 && disk.room_bytes() < *incoming_bytes + len + disk.wanted_bytes {
+                let (kept, capacity) = (disk.kept_bytes, disk.capacity_bytes());
+                return Err(Error::full(format!(
+                    "another chain doesn't fit in the store's --disk: {kept} of {capacity} bytes are in use"
+                )));
+            }
+            *incoming_bytes += len;
+        }
+        let saved = self.save_making_room(copy, 0);
+        *self.room.incoming_bytes.lock() -= len;
+        saved
+    }
+
+    /// Writes a copy to the disk. If that is full, it folds chains until the copy fits or no fold frees any more.
+    pub(super) fn save_making_room(&self, copy: &ExtentCopy, credit_bytes: u64) -> Result<()> {
+        let is_full = |saved: &Result<()>| saved.as_ref().is_err_and(|error| error.kind == ErrorKind::Full);
+        let mut saved = copy.save(&self.files, credit_bytes);
+        if !is_full(&saved) {
+            return saved;
+        }
+        let _turn = self.compaction.disk_turn.lock();
+        self.index.lock().set_tight(true);
+        loop {
+            saved = copy.save(&self.files, credit_bytes);
+            let fold = is_full(&saved).then(|| best_fold(&self.index.lock(), true)).flatten();
+            // A chain that turns out to be damaged is in quarantine now, and another may do.
+            if !matches!(fold.map(|fold| self.fold_on_disk(fold)), Some(Ok(()) | Err(Fault::Damaged(_)))) {
+                return saved;
+            }
+        }
+    }
+
+    /// Adds to the error of a full store what takes its room and how to get some, and remembers it for the status.
+    pub(super) async fn refuse(self: &Arc<Self>, offer: &Offer, full: Error) -> Error {
+        let (publish, len) = (offer.seal.id.publish, u64::from(offer.seal.len));
+        let on_disk = offer.durability == Durability::Disk;
+        let Ok([disk, memory]) = self.blocking(Self::take_stock).await else { return full };
+        let (given_bytes, contents) = {
+            let index = self.index.lock();
+            (bytes_of(&index, publish, on_disk), describe_contents(&index, on_disk))
+        };
+        let reason = format!(
+            "{}. {contents}. To get room, lower `retain`, `unpin` or `rm` versions, close readers that hold old ones, \
+             add a store, or raise the limit to what `reshard plan` prints",
+            full.message
+        );
+        let needs_bytes = if on_disk { disk } else { memory }.room_bytes().saturating_add(given_bytes + len);
+        let mut refusals = self.room.refusals.lock();
+        refusals.insert(publish.group, Refusal { publish, on_disk, needs_bytes, reason: reason.clone() });
+        if refusals.len() > REFUSALS_KEPT {
+            refusals.pop_first();
+        }
+        Error::full(reason)
+    }
+
+    /// Makes the accounts of the disk and of the memory, and forgets the refusals that there is room for now.
+    fn take_stock(&self) -> Result<[Account; 2]> {
+        let (free_bytes, open_groups) = (self.files.free_bytes()?, self.open_groups.borrow().clone());
+        let index = self.index.lock();
+        let [mut disk, mut memory] = [true, false].map(|on_disk| account(&index, &open_groups, on_disk));
+        disk.free_bytes = free_bytes;
+        memory.free_bytes = self.memory.limit().saturating_sub(memory.kept_bytes);
+        // Folding in memory can't overdraw, so its new base needs room too.
+        let in_memory = index.all_sound().filter(|copy| copy.link.is_some() && !copy.is_on_disk());
+        memory.wanted_bytes += in_memory.map(|copy| u64::from(copy.seal.len)).max().unwrap_or(0);
+        // What a failed publish gives back is no news. It would take that again.
+        self.room.refusals.lock().retain(|_, Refusal { publish, on_disk, needs_bytes, .. }| {
+            let room_bytes = if *on_disk { disk } else { memory }.room_bytes();
+            room_bytes.saturating_add(bytes_of(&index, *publish, *on_disk)) < *needs_bytes
+        });
+        *self.room.accounts.lock() = [disk, memory];
+        Ok([disk, memory])
+    }
+}
+
+fn best_fold(index: &Index, on_disk: bool) -> Option<Fold> {
+    Fold::for_room(index).filter(|fold| fold.is_on_disk() == on_disk).max_by_key(Fold::gain_bytes)
+}
+
+fn copies(index: &Index, on_disk: bool) -> impl Iterator<Item = &Arc<ExtentCopy>> {
+    index.all_sound().filter(move |copy| copy.is_on_disk() == on_disk)
+}
+
+fn bytes_of(index: &Index, publish: PublishId, on_disk: bool) -> u64 {
+    copies(index, on_disk).filter(|copy| copy.seal.id.publish == publish).map(|copy| copy.bytes()).sum()
+}
+
+/// All of an account but what is free.
+fn account(index: &Index, open_groups: &BTreeSet<u64>, on_disk: bool) -> Account {
+    // The next delta of a chain is taken to be as long as its last.
+    let mut last_deltas = BTreeMap::new();
+    for copy in copies(index, on_disk).filter(|copy| copy.link.is_some()) {
+        let id = copy.seal.id;
+        if open_groups.contains(&id.publish.group) && index.is_listed(id) {
+            last_deltas.insert((id.publish.group, id.index), copy.bytes());
+        }
+    }
+    let folds = Fold::for_room(index).filter(|fold| fold.is_on_disk() == on_disk);
+    let for_readers = index.kept_for_readers().filter(|delta| delta.is_on_disk() == on_disk);
+    Account {
+        kept_bytes: copies(index, on_disk).map(|copy| copy.bytes()).sum(),
+        free_bytes: 0,
+        gain_bytes: folds.map(|fold| fold.gain_bytes()).chain(for_readers.map(|delta| delta.bytes())).sum(),
+        wanted_bytes: PUBLISHES_AHEAD * last_deltas.values().sum::<u64>(),
+    }
+}
+
+fn describe_contents(index: &Index, on_disk: bool) -> String {
+    let mib = |is_delta: bool| {
+        let of_kind = copies(index, on_disk).filter(|copy| copy.link.is_some() == is_delta);
+        of_kind.map(|copy| copy.bytes()).sum::<u64>() as f64 / MIB
+    };
+    let versions = index.listed().map(|id| id.publish).collect::<BTreeSet<_>>().len();
+    format!(
+        "It has {:.1} MiB of whole extents and {:.1} MiB of deltas for {versions} versions that are retained, pinned, \
+         held or being published, and {:.1} MiB of files that await repair",
+        mib(false),
+        mib(true),
+        index.bytes_awaiting_repair() as f64 / MIB
+    )
+}

@@ -1,0 +1,216 @@
+//! Giving extents out: as parcels for readers' hosts, uncut for their owners, or whole for repair.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reshard_base::{Hash, Result, timing::CUTS_LAST};
+use reshard_net::Connection;
+use reshard_plan::{Gather, Stencil};
+use reshard_proto::{
+    ExtentId, PublishId,
+    chain::State,
+    message::{Ask, DataResponse, Form, Goal, Head, Notice, Order, ParcelName, Patch},
+};
+use reshard_session::serve::{Served, reply, working};
+use reshard_source::{Deltas, Parcel, check_stencils};
+use tokio::{sync::OnceCell, time::Instant};
+
+use super::{
+    ExtentCopy, Store,
+    read::{Span, Whole},
+};
+
+/// Deltas and cuts of up to this many bytes are sent even if whole bytes are shorter, since those cost a rebuild.
+const MIN_WHOLE_BYTES: u64 = 4096;
+/// For how many pairs of a base and a publish one chain keeps its cuts.
+const CUT_PER_CHAIN: usize = 2;
+
+/// How long after a request has been answered its bytes may still be on the link, and the next one on its way.
+const DUTY_LINGERS: Duration = Duration::from_millis(60);
+
+/// The deltas between two states of a chain, unless the store lacks some.
+struct Kept {
+    between: (PublishId, State),
+    deltas: Arc<OnceCell<Option<Arc<Deltas>>>>,
+    asked: Instant,
+}
+
+/// The deltas that this store has lately cut, by writer group and extent. Their cuts wait here for their hosts.
+#[derive(Default)]
+pub(super) struct LatelyCut(Mutex<BTreeMap<(u64, u32), Vec<Kept>>>);
+
+impl LatelyCut {
+    pub fn trim(&self) {
+        self.0.lock().retain(|_, kept| {
+            kept.retain(|kept| kept.asked.elapsed() < CUTS_LAST);
+            !kept.is_empty()
+        });
+    }
+
+    fn cell(&self, base: PublishId, state: State) -> Arc<OnceCell<Option<Arc<Deltas>>>> {
+        let mut chains = self.0.lock();
+        let kept = chains.entry((state.id.publish.group, state.id.index)).or_default();
+        let known = kept.extract_if(.., |kept| kept.between == (base, state)).next();
+        let deltas = known.map(|known| known.deltas).unwrap_or_default();
+        kept.insert(0, Kept { between: (base, state), deltas: deltas.clone(), asked: Instant::now() });
+        kept.truncate(CUT_PER_CHAIN);
+        deltas
+    }
+
+    fn forget(&self, id: ExtentId) {
+        self.0.lock().remove(&(id.publish.group, id.index));
+    }
+}
+
+/// The requests that only this store can answer.
+#[derive(Default)]
+pub(super) struct Duties(Mutex<(usize, Option<Instant>)>);
+
+struct Duty<'a>(&'a Duties);
+
+impl Duties {
+    fn begin(&self) -> Duty<'_> {
+        self.0.lock().0 += 1;
+        Duty(self)
+    }
+
+    /// Whether optional requests would take the link from them.
+    fn are_pressing(&self) -> bool {
+        let (open, last_ended) = *self.0.lock();
+        open > 0 || last_ended.is_some_and(|ended| ended.elapsed() < DUTY_LINGERS)
+    }
+}
+
+impl Drop for Duty<'_> {
+    fn drop(&mut self) {
+        let (open, last_ended) = &mut *self.0.0.lock();
+        (*open, *last_ended) = (*open - 1, Some(Instant::now()));
+    }
+}
+
+impl AsRef<[u8]> for Whole {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Store {
+    /// Sends the parcels that a host asks for.
+    pub async fn answer(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        Ask { goal, orders, is_optional, .. }: Ask,
+    ) -> Served {
+        if is_optional && self.duties.are_pressing() {
+            return reply(connection, DataResponse::Declined, &[]).await;
+        }
+        let _duty = (!is_optional).then(|| self.duties.begin());
+        self.traffic.note();
+        self.outlet.answer(connection, orders, |order| self.parcel(&goal, order)).await
+    }
+
+    /// Notes the stencils that a host will ask for.
+    pub fn expect(&self, notice: Notice) {
+        self.workshop.expect(notice);
+    }
+
+    /// How many deltas lead from `base` to each state, if this store has them all.
+    pub fn count_hops(&self, base: PublishId, states: &[State]) -> Vec<Option<u32>> {
+        let index = self.index.lock();
+        states.iter().map(|state| Some(index.deltas_since(*state, base)?.len() as u32)).collect()
+    }
+
+    async fn parcel(self: &Arc<Self>, goal: &Goal, Order { extent, form }: Order) -> Result<Parcel> {
+        let copy =
+            self.find_readable(ExtentId { publish: goal.publish, index: extent.index }, extent.digest)?;
+        match form {
+            Form::Uncut => self.uncut(goal.base, &copy).await,
+            Form::Packed(name, gather) => self.packed(&copy, name, &gather).await,
+            Form::Patches(name, stencils) => self.patches(goal, &copy, name, stencils).await,
+        }
+    }
+
+    async fn uncut(self: &Arc<Self>, base: Option<PublishId>, copy: &Arc<ExtentCopy>) -> Result<Parcel> {
+        if let Some(base) = base
+            && let Some(hops) = self.deltas_since(copy.state(), base).await?
+            && let deltas = Deltas::new(hops)
+            && deltas.bytes() <= MIN_WHOLE_BYTES.max(copy.seal.len.into())
+        {
+            return Ok(deltas.uncut());
+        }
+        Ok(Parcel::pooled(Head::Extent(copy.seal.clone()), self.read_once(copy).await?))
+    }
+
+    async fn packed(
+        self: &Arc<Self>,
+        copy: &Arc<ExtentCopy>,
+        name: ParcelName,
+        gather: &Gather,
+    ) -> Result<Parcel> {
+        gather.check(copy.seal.len.into())?;
+        let is_on_disk = copy.memory.lock().is_none();
+        let permit = if is_on_disk { self.workshop.reading_turn().await } else { None };
+        match self.read(copy, gather).await? {
+            Span::Memory(extent) => {
+                drop(permit);
+                self.workshop.pack(extent, copy.seal.len, name, gather).await
+            }
+            Span::Packed(bytes) => {
+                Ok(Parcel::new(Head::Packed { sum: name.checksum(&bytes) }, vec![bytes.into()])
+                    .counted_by(permit))
+            }
+        }
+    }
+
+    async fn patches(
+        self: &Arc<Self>,
+        goal: &Goal,
+        copy: &Arc<ExtentCopy>,
+        name: ParcelName,
+        stencils: Arc<[Stencil]>,
+    ) -> Result<Parcel> {
+        let (whole_bytes, base) = (check_stencils(&stencils, copy.seal.len.into())?, goal.base);
+        if let Some(patches) = self.cuts(goal, copy.state(), &stencils).await?
+            && patches.iter().map(Patch::bytes).sum::<u64>() <= whole_bytes.max(MIN_WHOLE_BYTES)
+        {
+            return Ok(Parcel::of_patches(name, base, &patches));
+        }
+        let permit = self.workshop.reading_turn().await;
+        let extent = self.read_whole(copy).await?;
+        let parcel =
+            self.environment.blocking(move || Parcel::of_pieces(name, base, &extent, &stencils)).await?;
+        Ok(parcel.counted_by(permit))
+    }
+
+    async fn cuts(
+        self: &Arc<Self>,
+        goal: &Goal,
+        state: State,
+        stencils: &Arc<[Stencil]>,
+    ) -> Result<Option<Vec<Patch>>> {
+        let Some(base) = goal.base else { return Ok(None) };
+        // The deltas are copied, or keeping their cuts would keep memory from the next publish.
+        let read = async || {
+            let copied = |(hop, delta): (_, Bytes)| (hop, Bytes::copy_from_slice(&delta));
+            let hops = self.deltas_since(state, base).await?;
+            Result::<_>::Ok(hops.map(|hops| Arc::new(Deltas::new(hops.into_iter().map(copied).collect()))))
+        };
+        let cell = self.lately_cut.cell(base, state);
+        let Some(deltas) = cell.get_or_try_init(read).await? else { return Ok(None) };
+        let patches = self.workshop.cut(goal, state.id.index, deltas, stencils).await;
+        patches.map(Some).inspect_err(|_| self.lately_cut.forget(state.id))
+    }
+
+    /// Sends a whole extent with its seal.
+    pub async fn send_extent(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        id: ExtentId,
+        digest: Hash,
+    ) -> Served {
+        let copy = self.find_readable(id, digest)?;
+        let bytes = working(connection, async { Ok(self.read_once(&copy).await?) }).await?;
+        reply(connection, DataResponse::Extent(copy.seal.clone()), &bytes).await
+    }
+}

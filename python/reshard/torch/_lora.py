@@ -1,0 +1,213 @@
+"""A PEFT model's weights as they would be with its LoRA merged in.
+
+PEFT's own `merge` does the arithmetic, on a copy of one layer at a time. Merging into the live weights and
+out again would change them, since both steps round.
+"""
+
+from __future__ import annotations
+
+import itertools
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from peft import PeftMixedModel, PeftModel
+from peft.tuners import lora
+from peft.tuners.lora.variants import DoraLinearVariant
+from peft.tuners.tuners_utils import BaseTuner, BaseTunerLayer
+from peft.utils.other import AuxiliaryTrainingWrapper, ModulesToSaveWrapper
+from torch.distributed.device_mesh import DeviceMesh
+from torch.distributed.tensor import DTensor
+from torch.nn import Module
+
+from reshard import InvalidArgument
+
+from . import _names
+from ._bare import Bare, inside_torch_wrapper, with_tensors
+from ._boxes import Box, Cut, cut_of, views, whole_cut
+from ._values import values_of
+
+#: The layers whose `merge` adds to plain weights. Those for quantised weights would quantise the sum again.
+MERGEABLE = (lora.Linear, lora.Embedding, lora.layer.Conv1d, lora.Conv2d, lora.Conv3d, lora.ParamWrapper)
+#: About this much of the LoRA's own tensors is gathered at once. One collective for each would cost more than
+#: all the merging.
+GATHERED_BYTES = 64 << 20
+
+
+class Merge:
+    """The LoRA layers of a model, at one moment."""
+
+    def __init__(self, model: Module, state: Mapping[str, Any]) -> None:
+        self.bare = Bare(model, _inside_any_wrapper, without=["_hf_peft_config_loaded"])
+        self._state = state
+        self._layers = [
+            _Layer(path, it) for path, it in self.bare.wrappers.items() if isinstance(it, lora.LoraLayer)
+        ]
+        if not self._layers:
+            raise InvalidArgument("merge_lora=True needs a model with LoRA layers, and this one has none")
+        for layer in self._layers:
+            layer.check(state)
+
+    def keys(self) -> set[str]:
+        """The live model's keys whose values merging changes."""
+        return {key for layer in self._layers for key in layer.keys}
+
+    def values(self) -> Iterator[tuple[str, torch.Tensor]]:
+        """This rank's merged part of each of `keys`. It gathers the LoRA's own tensors, if sharded."""
+        # Every rank takes the same layers in the same order, also one that has none of a weight.
+        for batch in self._batches():
+            factors = _gathered({key: self._state[key] for layer in batch for key in layer.own_keys})
+            for layer in batch:
+                yield from layer.merged(self._state, factors).items()
+
+    def _batches(self) -> Iterator[list[_Layer]]:
+        batch, total = [], 0
+        for layer in self._layers:
+            batch.append(layer)
+            total += sum(self._state[key].nbytes for key in layer.own_keys)
+            if total >= GATHERED_BYTES:
+                yield batch
+                batch, total = [], 0
+        yield batch
+
+
+class _Layer:
+    def __init__(self, path: str, live: Any) -> None:
+        self._path, self._live, self._prefix = path, live, _names.key_prefix(path)
+        base = live.get_base_layer()
+        self._base_prefix = next(
+            _names.key_prefix(at) for at, it in live.named_modules(prefix=path) if it is base
+        )
+        names = [
+            getattr(live, "parameter_name", "weight"),
+            *(["bias"] if any(live.lora_bias.values()) else []),
+        ]
+        #: The base layer's tensors that this layer adds to. The first is the weight.
+        self.keys = [self._base_prefix + name for name in names]
+        self.own_keys = [
+            _names.key_prefix(f"{path}.{name}")[:-1]
+            for name, _ in live.named_parameters(remove_duplicate=False)
+            if not _names.key_prefix(name).startswith("base_layer.")
+        ]
+
+    def check(self, state: Mapping[str, Any]) -> None:
+        weight = state[self.keys[0]]
+        if not isinstance(self._live, MERGEABLE) or not weight.is_floating_point():
+            kind = f"{type(self._live).__module__}.{type(self._live).__name__}"
+            problem = f"it is a {kind} on {weight.dtype}"
+        elif not all(self._works_on(_cut(weight), it) for it in self._live.lora_variant.values()):
+            problem = "its variant of LoRA needs more of the weight than one rank has"
+        else:
+            return
+        raise InvalidArgument(
+            f"merge_lora can't merge layer {self._prefix[:-1]!r}, since {problem}; publish the adapter by "
+            "itself, without merge_lora"
+        )
+
+    def _works_on(self, cut: Cut, variant: object) -> bool:
+        by_rows = isinstance(variant, DoraLinearVariant) and not self._live.fan_in_fan_out
+        return cut.local_shape == cut.shape or (by_rows and cut.local_shape[1:] == cut.shape[1:])
+
+    @torch.no_grad()
+    def merged(
+        self, state: Mapping[str, Any], factors: Mapping[str, torch.Tensor]
+    ) -> dict[str, torch.Tensor]:
+        box = self._only_box(_cut(state[self.keys[0]]))
+        bases = {
+            key: _local(key, state[key]).clone() if box else _spread(key, state[key]) for key in self.keys
+        }
+
+        def tensor_of(key: str) -> torch.Tensor | None:
+            if key not in self.own_keys:
+                return bases.get(key)
+            return factors[key] if box is None else self._factor_for(box, key, factors[key])
+
+        twin = with_tensors(self._live, self._path, tensor_of)
+        waiting = [name for name in twin.active_adapters if name not in twin.merged_adapters]
+        if waiting and not twin.disable_adapters:
+            twin.merge(adapter_names=waiting)
+        merged = {
+            key: getattr(twin.get_base_layer(), key.removeprefix(self._base_prefix)) for key in self.keys
+        }
+        return merged if box else {key: _own_part(it, _cut(state[key])) for key, it in merged.items()}
+
+    def _only_box(self, cut: Cut) -> Box | None:
+        """The rank's box, if that can be merged as a smaller layer. Otherwise the whole layer is merged."""
+        simple = isinstance(self._live, lora.Linear) and not self._live.lora_variant and len(self.keys) == 1
+        return cut.boxes[0] if simple and len(cut.boxes) == 1 else None
+
+    def _factor_for(self, box: Box, key: str, whole: torch.Tensor) -> torch.Tensor:
+        is_output_side = key.startswith(self._prefix + "lora_B.")
+        dim = int(is_output_side == self._live.fan_in_fan_out)
+        return whole.narrow(0 if is_output_side else 1, box.offset[dim], box.size[dim])
+
+
+def _inside_any_wrapper(module: Any) -> str | None:
+    if isinstance(module, PeftModel | PeftMixedModel) and not module.active_peft_config.is_prompt_learning:
+        return "base_model"
+    if isinstance(module, BaseTuner):
+        return "model"
+    if isinstance(module, lora.LoraLayer):
+        return "base_layer"
+    if isinstance(module, ModulesToSaveWrapper):
+        active = [] if module.disable_adapters else module.active_adapters
+        return next(
+            (f"modules_to_save.{it}" for it in active if it in module.modules_to_save), "original_module"
+        )
+    if isinstance(module, PeftModel | BaseTunerLayer | AuxiliaryTrainingWrapper):
+        raise InvalidArgument(
+            f"merge_lora merges only LoRA, and the model has a {type(module).__name__} of another kind; "
+            "publish the adapter by itself, without merge_lora"
+        )
+    return inside_torch_wrapper(module)
+
+
+def _gathered(tensors: Mapping[str, torch.Tensor]) -> dict[str, torch.Tensor]:
+    """The whole tensors, with one collective for each dimension of a mesh that cuts some of them."""
+    wholes = {key: _spread(key, it) for key, it in tensors.items()}
+    alike: dict[tuple[DeviceMesh, tuple[bool, ...], torch.dtype], list[torch.Tensor]] = {}
+    for key, it in tensors.items():
+        if isinstance(it, DTensor) and it.device_mesh.get_coordinate() is not None:
+            cutting = tuple(not placement.is_replicate() for placement in it.placements)
+            alike.setdefault((it.device_mesh, cutting, it.dtype), []).append(wholes[key].view(-1))
+    for (mesh, cutting, _), group in alike.items():
+        flat = torch.cat(group)
+        for dim in itertools.compress(range(mesh.ndim), cutting):
+            # Each byte is zero on all ranks but one, so the sum is exact.
+            dist.all_reduce(flat.view(torch.uint8), group=mesh.get_group(dim))
+        for whole, values in zip(group, torch.split(flat, [len(it) for it in group]), strict=True):
+            whole.copy_(values)
+    return wholes
+
+
+def _cut(tensor: torch.Tensor) -> Cut:
+    if not isinstance(tensor, DTensor):
+        return whole_cut(tuple(tensor.shape))
+    size = tuple(tensor._local_tensor.shape)
+    cut = cut_of(tensor._spec, size)
+    return Cut(tuple(tensor.shape), size, cut.boxes if cut else ())
+
+
+def _local(key: str, tensor: torch.Tensor) -> torch.Tensor:
+    return values_of(key, tensor._local_tensor if isinstance(tensor, DTensor) else tensor)
+
+
+def _spread(key: str, tensor: torch.Tensor) -> torch.Tensor:
+    """A new whole tensor that has this rank's boxes, and zeros elsewhere."""
+    local, cut = _local(key, tensor), _cut(tensor)
+    whole = local.new_zeros(cut.shape)
+    for box, view in zip(cut.boxes, views(local, cut), strict=True):
+        whole[_index(box)] = view
+    return whole
+
+
+def _own_part(whole: torch.Tensor, cut: Cut) -> torch.Tensor:
+    local = whole.new_empty(cut.local_shape)
+    for box, view in zip(cut.boxes, views(local, cut), strict=True):
+        view.copy_(whole[_index(box)])
+    return local
+
+
+def _index(box: Box) -> tuple[slice, ...]:
+    return tuple(slice(start, start + length) for start, length in zip(box.offset, box.size, strict=True))

@@ -1,0 +1,159 @@
+"""Scanning a module under other names than those of its state dict."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Hashable, Iterator, Mapping
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias
+
+import torch
+
+from reshard import InvalidArgument
+from reshard._arguments import refuse
+
+from . import _pretrained
+from ._bare import Bare
+from ._boxes import Cut
+from ._state import Entry, Local, Scan, Scanner, stem
+from ._tracing import boxes_from, inputs_of, stand_in
+
+if TYPE_CHECKING:
+    from ._lora import Merge
+
+Names: TypeAlias = Literal["module", "checkpoint"]
+
+
+class _Form(NamedTuple):
+    """One of a bare model's tensors, and this rank's part in it."""
+
+    key: str
+    shape: tuple[int, ...]
+    dtype: torch.dtype
+    cut: Cut | None
+
+
+#: For each name, the keys of the tensors that this rank has its elements in, and where.
+_Plan: TypeAlias = dict[str, list[tuple[str, Cut]]]
+
+
+def scanner(names: Names, *, publishes: bool, merge_lora: bool = False) -> Scanner:
+    """What looks at a source or target for a caller who gave these arguments."""
+    if names not in ("module", "checkpoint"):
+        raise refuse("names", '"module" or "checkpoint"', names)
+    if names == "module" and not merge_lora:
+        return Scan
+    return _Naming(names == "checkpoint", publishes, merge_lora).scan
+
+
+class _Naming:
+    def __init__(self, as_checkpoint: bool, publishes: bool, merge_lora: bool) -> None:
+        self.as_checkpoint, self.publishes, self._merge_lora = as_checkpoint, publishes, merge_lora
+        #: The last plan, with what it was made for. Tensors that were only reloaded keep it.
+        self._planned: tuple[list[_Form], _Plan] | None = None
+
+    def scan(self, state: Mapping[str, Any], module: torch.nn.Module | None) -> Scan:
+        if module is None:
+            asked = "merge_lora=True" if self._merge_lora else 'names="checkpoint"'
+            raise InvalidArgument(f"{asked} needs the model itself, since a dict doesn't say what it is from")
+        if not self._merge_lora:
+            return _RenamedScan(state, module, self, None)
+        if "peft" not in sys.modules:
+            raise InvalidArgument("merge_lora=True needs a model with LoRA layers, and this one has none")
+        from ._lora import Merge
+
+        merge = Merge(module, state)
+        return _RenamedScan(
+            {key: it for key, it in state.items() if merge.bare.key(key)}, module, self, merge
+        )
+
+    def plan(self, model: torch.nn.Module, forms: list[_Form]) -> _Plan:
+        if self._planned is None or self._planned[0] != forms:
+            self._planned = forms, _plan(model, forms)
+        return self._planned[1]
+
+
+def _plan(model: torch.nn.Module, forms: list[_Form]) -> _Plan:
+    inputs = {form.key: stand_in(number, form.shape, form.dtype) for number, form in enumerate(forms)}
+    origins = [it.origins for it in inputs.values()]
+    plan: _Plan = {}
+    for name, saved in _pretrained.saved_form(model, inputs).items():
+        plan[name] = []
+        for number in sorted(inputs_of(saved.origins)):
+            key, _, _, cut = forms[number]
+            if cut is None:
+                continue
+            if saved.origins == origins[number]:
+                plan[name].append((key, cut))
+            elif boxes := [it for held in cut.boxes for it in boxes_from(saved.origins, number, held)]:
+                plan[name].append((key, Cut(saved.origins.shape, cut.local_shape, tuple(boxes))))
+    return plan
+
+
+class _RenamedScan(Scan):
+    """It looks at the same tensors as any scan. Only its entries differ."""
+
+    def __init__(
+        self, state: Mapping[str, Any], live: torch.nn.Module, naming: _Naming, merge: Merge | None
+    ) -> None:
+        super().__init__(state)
+        self.has_module_keys = False
+        self._state, self._live, self._naming, self._merge = state, live, naming, merge
+        self._positions = {key: position for position, (key, *_) in enumerate(self.fingerprint)}
+        if merge is not None:
+            self.computed = {self._positions[key] for key in merge.keys()}  # noqa: SIM118
+
+    def compute(self) -> Iterator[tuple[int, torch.Tensor]]:
+        for key, values in self._merge.values() if self._merge else ():
+            yield self._positions[key], values
+
+    def entries(self) -> dict[str, Entry]:
+        bare = self._bare()
+        own = self._own_entries(bare)
+        if not self._naming.as_checkpoint:
+            return {key: entry for key, (entry, _) in own.items()}
+        forms = [
+            _Form(key, tuple(given.shape), given.dtype, entry.locals[0].cut if entry.locals else None)
+            for key, (entry, given) in own.items()
+        ]
+        return {
+            name: self.entry(name, [Local(own[key][0].locals[0].position, cut) for key, cut in places])
+            for name, places in self._naming.plan(bare.module, forms).items()
+        }
+
+    def declared_ties(self) -> Mapping[str, str]:
+        return _pretrained.ties(self._bare().module)
+
+    def files(self, dtype: torch.dtype | None) -> dict[str, str]:
+        if not self._naming.as_checkpoint:
+            return {}
+        return _pretrained.config_files(self._bare().module, dtype, self._adapted())
+
+    def _adapted(self) -> set[str]:
+        """The bare model's keys whose values come from an adapter, and so are tied to no others."""
+        if self._merge is None:
+            return set()
+        live = self._merge.keys() | {key for key in self._state if ".modules_to_save." in key}
+        return {key for key in map(self._merge.bare.key, live) if key}
+
+    def _bare(self) -> Bare:
+        return self._merge.bare if self._merge else Bare(self._live)
+
+    def _own_entries(self, bare: Bare) -> dict[str, tuple[Entry, torch.Tensor]]:
+        """The entries by the bare model's keys, each with its tensor as it was given."""
+        own: dict[str, tuple[Entry, torch.Tensor]] = {}
+        memory: dict[str, Hashable] = {}
+        for live_key, entry in super().entries().items():
+            if stem(live_key) != live_key:
+                raise InvalidArgument(
+                    f'tensor {stem(live_key)!r} is quantised, so it has no plain form; use names="module"'
+                )
+            if (key := bare.key(live_key)) is not None:
+                own[key] = entry, self._state[live_key]
+                has_elements = any(local.cut.boxes for local in entry.locals)
+                # An empty shard has no address, and all ranks must leave out the same keys.
+                memory[key] = entry.memory if has_elements else id(self._state[live_key])
+        # A target keeps all its names for a tied tensor, since a version may have any of them.
+        if self._naming.as_checkpoint and self._naming.publishes:
+            for key in _pretrained.left_out_for_ties(bare.module, memory, self._adapted()):
+                del own[key]
+        return own

@@ -1,0 +1,126 @@
+"""What `save_pretrained` of transformers or PEFT would write, by their own tables and code."""
+
+from __future__ import annotations
+
+import copy
+import json
+import sys
+from collections.abc import Collection, Mapping
+from typing import Any
+
+import torch
+
+from reshard import InvalidArgument
+
+from ._tracing import Computes, StandIn
+
+#: What PEFT's files put before a model's keys.
+ADAPTER_PREFIX = "base_model.model."
+
+
+def saved_form(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn]:
+    """Run the conversions of saving on stand-ins for a bare model's tensors."""
+    if not (_is_peft(model) or _is_instance(model, "transformers", "PreTrainedModel")):
+        raise InvalidArgument(
+            f'names="checkpoint" needs a model of transformers or PEFT, not a {type(model).__name__}; '
+            "pass the model that has save_pretrained"
+        )
+    try:
+        return _adapter(model, state) if _has_adapter(model) else _converted(model, state)
+    except Computes as reason:
+        raise InvalidArgument(
+            f"the checkpoint of a {type(model).__name__} is not just its tensors rearranged, since "
+            f'{reason}; use names="module" on both sides'
+        ) from reason
+    except (AttributeError, KeyError, RuntimeError, TypeError, ValueError) as error:
+        if isinstance(error, InvalidArgument):
+            raise
+        raise InvalidArgument(
+            f"a {type(model).__name__} can't be converted to its checkpoint's form ({error!r}); "
+            'use names="module" on both sides'
+        ) from error
+
+
+def ties(model: Any) -> Mapping[str, str]:
+    """The keys that the model's config ties to others, each with that other."""
+    return {} if _has_adapter(model) else getattr(model, "all_tied_weights_keys", {})
+
+
+def left_out_for_ties(model: Any, memory: Mapping[str, object], adapted: Collection[str]) -> set[str]:
+    """The keys that are not saved because loading ties them again. `memory` is equal for tied keys."""
+    tied = {} if _unties(model, adapted) else ties(model)
+    return {key for key, to in tied.items() if key != to and key in memory and memory[key] == memory.get(to)}
+
+
+def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]) -> dict[str, str]:
+    """The files that say how to load the weights. `adapted` are the keys that a merged adapter changes."""
+    if _has_adapter(model):
+        return {"adapter_config.json": _adapter_config(model)}
+    config = copy.deepcopy(model.config)
+    config.architectures, config.dtype = [type(model).__name__], dtype or config.dtype
+    # These describe the files and the ranks that the model was loaded from.
+    for name in ("transformers_weights", "distributed_config"):
+        vars(config).pop(name, None)
+    if _unties(model, adapted):
+        for it in (config, config.get_text_config()):
+            it.tie_word_embeddings = False
+    files = {"config.json": config.to_json_string()}
+    if model.can_generate():
+        files["generation_config.json"] = model.generation_config.to_json_string()
+    return files
+
+
+def _unties(model: Any, adapted: Collection[str]) -> bool:
+    """A config ties all of a model's tensors or none, so an adapter on one of them unties all."""
+    return any(key in adapted or to in adapted for key, to in ties(model).items())
+
+
+def _converted(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn]:
+    try:
+        from transformers.core_model_loading import revert_weight_conversion
+    except ImportError as error:
+        raise InvalidArgument(f'names="checkpoint" needs transformers 5: {error}') from error
+    ignored = model._keys_to_ignore_on_save or ()
+    kept: Any = {key: it for key, it in state.items() if key not in ignored}
+    saved: Mapping[str, StandIn] = revert_weight_conversion(model, kept)
+    return saved
+
+
+def _adapter(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn]:
+    from peft import get_peft_model_state_dict
+
+    saved = get_peft_model_state_dict(model, dict(state), _active_adapter(model))
+    if not all(isinstance(it, StandIn) for it in saved.values()):
+        raise Computes("PEFT works this kind of adapter out when it saves")
+    return {("" if _is_peft(model) else ADAPTER_PREFIX) + key: it for key, it in saved.items()}
+
+
+def _adapter_config(model: Any) -> str:
+    settings = model.peft_config[_active_adapter(model)].to_dict() | {"inference_mode": True}
+    if settings["task_type"] is None and _is_peft(model):
+        kind = type(model.get_base_model())
+        settings["auto_mapping"] = {"base_model_class": kind.__name__, "parent_library": kind.__module__}
+    return json.dumps(settings, indent=2, sort_keys=True, default=sorted)
+
+
+def _active_adapter(model: Any) -> str:
+    names: list[str] = model.active_adapters if _is_peft(model) else model.active_adapters()
+    if len(names) != 1:
+        raise InvalidArgument(
+            f"a checkpoint has one adapter, and {names} are active; choose one with set_adapter, or pass "
+            "merge_lora=True"
+        )
+    return names[0]
+
+
+def _has_adapter(model: Any) -> bool:
+    return _is_peft(model) or getattr(model, "_hf_peft_config_loaded", False)
+
+
+def _is_peft(model: Any) -> bool:
+    return _is_instance(model, "peft", "PeftModel")
+
+
+def _is_instance(model: object, package: str, kind: str) -> bool:
+    """Whoever has such a model has imported its package."""
+    return package in sys.modules and isinstance(model, getattr(sys.modules[package], kind))

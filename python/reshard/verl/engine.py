@@ -1,0 +1,92 @@
+"""Sends a verl trainer's weights straight to the workers of its vLLM servers. Importing this registers it."""
+
+from __future__ import annotations
+
+import time
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from verl.checkpoint_engine.base import CheckpointEngineRegistry
+from verl.checkpoint_engine.vllm_weight_transfer import (
+    VLLM_NATIVE_BACKENDS,
+    VLLMWeightTransferCheckpointEngine,
+    _iter_engine_params,
+)
+
+import reshard
+
+
+class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
+    """verl stops its servers' requests before each sync, and resets their caches after it.
+
+    Args:
+        model: The name that its versions get in the store.
+        url: The cluster's URL, for the trainer. The default is `$RESHARD_URL`.
+        timeout: Seconds for each wait of a sync.
+    """
+
+    vllm_backend = "reshard"
+
+    def __init__(
+        self,
+        bucket_size: int,
+        model: str = "policy",
+        url: str | None = None,
+        timeout: float | None = None,
+        **options: Any,
+    ) -> None:
+        super().__init__(bucket_size, **options)
+        if self.trainer_kwargs:
+            raise reshard.InvalidArgument(
+                f"engine_kwargs.reshard has no setting {min(self.trainer_kwargs)!r}"
+            )
+        self._settings = model, url, timeout
+
+    async def send_weights(self, engine: Any, global_steps: int | None = None) -> dict[str, float] | None:
+        start = time.perf_counter()
+        version = self._ensure_trainer_engine(engine).send_weights(global_steps)
+        seconds = time.perf_counter() - start
+        metrics = {"checkpoint_engine/sync_time_s": seconds, "checkpoint_engine/version": version}
+        return metrics if self.is_master else None
+
+    def _ensure_trainer_engine(self, engine: Any) -> Any:
+        # verl also runs without vLLM, and imports this module then too.
+        from reshard.vllm._precision import Precision
+        from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
+
+        if self._trainer_engine is None:  # type: ignore[has-type]
+            init = ReshardTrainerInitInfo(
+                *self._settings, rank=dist.get_rank() if dist.is_initialized() else 0
+            )
+            chunks = engine.module if isinstance(engine.module, list) else [engine.module]
+            precision = Precision(torch.nn.ModuleList(chunks), self.rollout_dtype)
+            if _has_plain_shards(engine):
+                source = engine.module
+                options = {"merge_lora": hasattr(source, "peft_config"), "store_as": precision.store_as()}
+                init.publisher = {"names": "checkpoint", **options}
+            else:
+
+                def source() -> Any:
+                    exported = _iter_engine_params(engine, layered_summon=self.layered_summon)
+                    # A quantiser's scales are f32 matrices, and must stay so.
+                    return exported if _quantises(engine) else precision.cast(exported)
+
+            self._trainer_engine = TrainerEngine(init, self._client, source)
+        return self._trainer_engine
+
+
+def _has_plain_shards(engine: Any) -> bool:
+    """Whether the model is one of transformers' under FSDP2. For the rest, verl gathers each tensor."""
+    # verl's own export refuses a LoRA that the servers expect as an adapter.
+    is_adapter = hasattr(engine.module, "peft_config") and not engine.model_config.lora.get("merge", False)
+    return bool(engine.engine_config.strategy == "fsdp2") and not is_adapter and not _quantises(engine)
+
+
+def _quantises(engine: Any) -> bool:
+    return getattr(engine, "_rollout_weight_quantizer", None) is not None
+
+
+# The second has verl start its vLLM servers with our back end.
+CheckpointEngineRegistry.register("reshard")(CheckpointEngine)
+VLLM_NATIVE_BACKENDS["reshard"] = "reshard"

@@ -1,0 +1,101 @@
+"""Keeps a rank's host buffers at a model's newest version, while the engine serves an older one."""
+
+from __future__ import annotations
+
+import logging
+import threading
+
+import reshard
+from reshard._arguments import Deadline
+
+# vLLM only shows the logs of names under its own.
+logger = logging.getLogger("vllm.reshard")
+
+#: The pause after a failed pull, so that an outage doesn't make the thread spin.
+RETRY_S = 1.0
+
+
+class Follower:
+    """A reader, and the thread that gives it each new version. Only one of them uses the reader at a time."""
+
+    def __init__(self, reader: reshard.Reader, frozen_at: int) -> None:
+        self._reader = reader
+        self._changed = threading.Condition()
+        #: What the thread is pulling or waiting for, which is a version above the buffers'.
+        self._staging: reshard.Staged | None = None
+        #: The only version that the buffers may take for now, because the engine is about to copy them.
+        self._frozen_at: int | None = frozen_at
+        self._info: reshard.Info | None = None
+        #: Why the thread's last pull failed, if it did.
+        self._failure: str | None = None
+        self._closed = False
+        self._thread = threading.Thread(target=self._run, name="reshard-follower", daemon=True)
+        self._thread.start()
+
+    def is_pulling(self, version: int) -> bool:
+        """Whether the buffers are on their way to a committed version. It never waits."""
+        return self._failure is None and self._frozen_at is None and (self._reader.version or 0) < version
+
+    def freeze(self, version: int) -> reshard.Info | None:
+        """Let no other version into the buffers until `thaw`. Describe this one, if they have it."""
+        with self._changed:
+            self._frozen_at = version
+            return self._info if self._reader.version == version else None
+
+    def fetch(self, info: reshard.Info, deadline: Deadline) -> None:
+        """Freeze the buffers at a version that the caller holds, and bring them to it."""
+        with self._changed:
+            self._frozen_at = info.version
+            # A thread that waits for something newer than the buffers is most likely pulling this one.
+            if info.version > (self._reader.version or 0):
+                self._changed.wait_for(lambda: self._staging is None, deadline.left())
+            if self._staging is not None:
+                self._staging.close()
+                self._changed.wait_for(lambda: self._staging is None)
+            if self._reader.version != info.version:
+                self._reader.fetch(info.version, timeout=deadline.left())
+                self._info, self._failure = info, None
+
+    def thaw(self) -> None:
+        """Follow the newest version again."""
+        with self._changed:
+            self._frozen_at = None
+            self._changed.notify_all()
+
+    def close(self) -> None:
+        with self._changed:
+            self._closed = True
+            self._reader.close()
+            self._changed.notify_all()
+        self._thread.join()
+
+    def _run(self) -> None:
+        while not self._closed:
+            try:
+                self._take_next()
+                self._failure = None
+            except reshard.Error as error:
+                with self._changed:
+                    # The engine cancels a pull by closing it, which is no failure.
+                    if self._closed or self._frozen_at is not None:
+                        continue
+                    if str(error) != self._failure:
+                        logger.warning("reshard can't stage the next version, and keeps trying: %s", error)
+                    self._failure = str(error)
+                    self._changed.wait(RETRY_S)
+
+    def _take_next(self) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self._frozen_at is None or self._closed)
+            self._staging = staging = self._reader.stage(after=self._reader.version or 0, wait=False)
+        try:
+            info = staging.info
+            with self._changed:
+                if self._frozen_at in (None, info.version):
+                    staging.apply()
+                    self._info = info
+        finally:
+            staging.close()
+            with self._changed:
+                self._staging = None
+                self._changed.notify_all()

@@ -1,0 +1,118 @@
+"""Which boxes of a checkpoint one rank needs, the host buffers that they wait in, and where they go."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterable
+from typing import Any
+
+import psutil
+import torch
+from vllm.distributed.weight_transfer.base import ParamMeta
+from vllm.model_executor.model_loader.reload import check_plannable, start_reload
+from vllm.utils.cpu_resource_utils import get_cgroup_memory_limit
+
+import reshard
+from reshard.torch._dtypes import dtype_of
+from reshard.torch._mirrors import Mirrors
+
+from . import _reload
+from ._copies import Copies
+from ._follower import logger
+
+#: A rank keeps whole tensors only within this share of its host's memory, so that eight ranks leave half.
+WHOLE_SHARE = 1 / 16
+
+
+class Load:
+    """One rank's way to load every version that has the same tensors. Making it leaves the model as it was.
+
+    Attributes:
+        shards: The host buffers, for a reader to fill.
+        streamed: The tensors that have none, because their loaders need them whole and there is no room.
+        proven: Whether a version has been loaded this way.
+    """
+
+    def __init__(self, model: torch.nn.Module, device: torch.device, info: reshard.Info) -> None:
+        self._model, self._layout, self._tensors = model, info.layout, _forms(info)
+        self.shards: list[reshard.Shard] = []
+        self.streamed: set[str] = set()
+        self.proven = False
+        #: The parameters that the planned boxes are in.
+        self._written: set[str] = set()
+        #: The host buffers of tensors whose loaders do more than copy.
+        self._whole: dict[str, torch.Tensor] = {}
+
+        metas = [ParamMeta(it.name, dtype_of(it), it.shape) for it in info.tensors.values()]
+        plan = _plan(model, metas)
+        planned = {it.name: it for it in metas if plan is not None and plan.get_dest(it.name) is not None}
+        self._copies = self._add_boxes(plan, planned.values(), device)
+        self._add_whole([it for it in metas if it.name not in planned])
+
+    def fits(self, info: reshard.Info) -> bool:
+        """Whether a version has the same tensors, however its trainer cut them."""
+        if info.layout != self._layout and _forms(info) != self._tensors:
+            return False
+        self._layout = info.layout
+        return True
+
+    def write(self, streamed: Iterable[tuple[str, torch.Tensor]]) -> set[str] | None:
+        """Load the buffers into the model, between `start_reload` and `finish_reload`.
+
+        Return the names of the parameters that were loaded, or None if the model doesn't tell.
+        """
+        # `finish_reload` waits for the device.
+        self._copies.start()
+        _reload.mark_loaded(self._model, self._written)
+        if not (self._whole or self.streamed):
+            return self._written
+        # A loader may keep or change what it is given.
+        whole = streamed if self.streamed else ((name, it.clone()) for name, it in self._whole.items())
+        loaded = self._model.load_weights(whole)  # type: ignore[operator]
+        return None if loaded is None else self._written.union(loaded)
+
+    def _add_boxes(self, plan: Any, metas: Iterable[ParamMeta], device: torch.device) -> Copies:
+        boxes = [(meta, box, live) for meta in metas for box, live in plan.get_dest(meta.name)]
+        forms = [
+            torch.empty([stop - start for start, stop in box], dtype=meta.dtype, device="meta")
+            for meta, box, _ in boxes
+        ]
+        on_host = device.type == "cpu"
+        buffers = [torch.empty_like(it, device="cpu") for it in forms] if on_host else Mirrors(forms).buffers
+        pairs = []
+        for (meta, box, live), host in zip(boxes, buffers, strict=True):
+            self.shards.append(reshard.Shard(meta.name, host, [start for start, _ in box], meta.shape))
+            pairs.append((live, host.view(live.shape)))
+            writes = plan.entries[meta.name].writes
+            self._written.update(f"{write.module}.{write.tensor}".removeprefix(".") for write in writes)
+        return Copies(pairs)
+
+    def _add_whole(self, metas: list[ParamMeta]) -> None:
+        needed = sum(math.prod(it.shape) * it.dtype.itemsize for it in metas)
+        if needed > WHOLE_SHARE * min(psutil.virtual_memory().total, get_cgroup_memory_limit() or math.inf):
+            logger.warning(
+                "reshard has no room on each rank for %.1f GB of whole tensors. So every update reads "
+                "them from the stores while the engine waits, without deltas or the relay.",
+                needed / 1e9,
+            )
+            self.streamed = {it.name for it in metas}
+        else:
+            self._whole = {it.name: torch.empty(it.shape, dtype=it.dtype, device="cpu") for it in metas}
+            self.shards += [reshard.Shard(name, buffer) for name, buffer in self._whole.items()]
+
+
+def _plan(model: torch.nn.Module, metas: list[ParamMeta]) -> Any:
+    """vLLM's load plan, or None if it refuses the model or one of its loaders."""
+    try:
+        check_plannable(model)
+        # vLLM plans only within a reload, but the boxes must be known while the old weights still serve.
+        with _reload.undone(model):
+            start_reload(model)
+            return _reload.plan_with_casts(model, metas)
+    except RuntimeError as reason:
+        logger.warning("reshard reads whole tensors on every rank: %s", reason)
+        return None
+
+
+def _forms(info: reshard.Info) -> dict[str, tuple[str, tuple[int, ...]]]:
+    return {it.name: (it.dtype, it.shape) for it in info.tensors.values()}

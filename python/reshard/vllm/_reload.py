@@ -1,0 +1,88 @@
+"""What the adapter needs of vLLM's reloading beyond its public calls. All that differs by release is here."""
+
+from __future__ import annotations
+
+import contextlib
+import re
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+from fnmatch import fnmatchcase
+from typing import Any
+
+import torch
+from vllm.config import ModelConfig
+from vllm.distributed.weight_transfer.base import ParamMeta
+from vllm.model_executor.model_loader.reload import direct, lifecycle, plan_loads
+
+import reshard
+
+
+def is_direct(model: torch.nn.Module) -> bool:
+    """Whether vLLM reloads this model in place, rather than by making each layer anew."""
+    return hasattr(model, "_ckpt_param_names")
+
+
+def plan_with_casts(model: torch.nn.Module, metas: list[ParamMeta]) -> Any:
+    """vLLM's load plan. vLLM 0.34 plans no cast, so it is asked again with the dtypes that it wants."""
+    plan = plan_loads(model, metas)
+    wanted = {
+        name: getattr(torch, advice[1])
+        for name, entry in plan.entries.items()
+        if (advice := re.search(r"send it as torch\.(\w+) to make it direct", entry.reason or ""))
+    }
+    if not wanted:
+        return plan
+    return plan_loads(model, [replace(it, dtype=wanted.get(it.name, it.dtype)) for it in metas])
+
+
+def mark_loaded(model: torch.nn.Module, names: Iterable[str]) -> None:
+    """Tell vLLM of parameters that were written without `load_weights`. vLLM 0.34 keeps no such record."""
+    if hasattr(direct, "mark_loaded"):
+        for name in names:
+            direct.mark_loaded(model, name)
+
+
+def check_complete(model: torch.nn.Module, config: ModelConfig, loaded: set[str] | None) -> None:
+    """Raise if the reload has left out a parameter, as `finish_reload` would when it is too late to undo."""
+    if hasattr(direct, "_check_update_complete"):
+        direct._check_update_complete(model, config)
+    elif loaded is not None and config.quantization is None:
+        # vLLM 0.34 has no such check. A quantised model has scales that a checkpoint may lack.
+        parameters = dict(model.named_parameters(remove_duplicate=False))
+        covered = {parameters[name] for name in loaded if name in parameters}
+        for name, parameter in parameters.items():
+            preserved = any(fnmatchcase(name, it) for it in config.sleep_preserve_parameter_names or ())
+            if hasattr(parameter, "_ckpt") and parameter not in covered and not preserved:
+                raise reshard.InvalidArgument(f"the version has no tensor for the parameter {name!r}")
+
+
+@contextlib.contextmanager
+def undone(model: torch.nn.Module, *, only_on_failure: bool = False) -> Iterator[None]:
+    """Take back a direct reload that the block starts and doesn't finish, which vLLM itself cannot.
+
+    Starting one changes the tensors' layouts and attributes, and zeroes some. So this keeps a copy of the
+    rank's weights in host memory while the block runs.
+    """
+    tensors = [(it, it.data, dict(vars(it))) for _, it in direct.loadable_tensors(model) if not it.is_meta]
+    memory = {it.untyped_storage().data_ptr(): _bytes(it) for it, _, _ in tensors}
+    copies = [(live, live.to("cpu", copy=True)) for live in memory.values()]
+    succeeded = False
+    try:
+        yield
+        succeeded = True
+    finally:
+        if not (succeeded and only_on_failure):
+            for live, copy in copies:
+                live.copy_(copy)
+            for tensor, data, attributes in tensors:
+                tensor.data = data
+                vars(tensor).clear()
+                vars(tensor).update(attributes)
+            vars(model).pop("_direct_reload_begun", None)
+            vars(model).pop("_loaded_params", None)
+            lifecycle._weight_update_active = False
+
+
+def _bytes(tensor: torch.Tensor) -> torch.Tensor:
+    """All of a tensor's storage, of which its checkpoint layout may use more than its present one."""
+    return torch.empty(0, dtype=torch.uint8, device=tensor.device).set_(tensor.untyped_storage())

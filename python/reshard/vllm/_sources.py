@@ -1,0 +1,52 @@
+"""vLLM's `WeightSource`, as a source for a `Publisher`."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from vllm.distributed.weight_transfer.base import ModuleSource, ParamMeta, Shard, WeightSource
+
+from reshard.torch import Part
+
+
+def publishable(source: Any, rank: int) -> Any:
+    """This rank's boxes of a `WeightSource`. Any other source is one that a `Publisher` takes as it is."""
+    if type(source) is ModuleSource:
+        # Its own iterators gather, and reshard can read any DTensor where it lies.
+        return lambda: dict(source._module.named_parameters())
+    if not isinstance(source, WeightSource):
+        return source
+    metas = {meta.name: meta for meta in source.metadata}
+    # A subclass of ModuleSource that changes only what `iter_full` gives means that, and not the parameters.
+    methods = (
+        name for kind in type(source).__mro__ for name in ("iter_local", "iter_full") if name in vars(kind)
+    )
+    local = next(methods) == "iter_local"
+
+    def boxes() -> Iterator[tuple[str, torch.Tensor | Part]]:
+        for name, tensor in source.iter_local() if local else source.iter_full():
+            meta = metas[name]
+            is_piece = local and meta.placements
+            yield (
+                name,
+                Part(tensor, _offset(meta, meta.owners.index(rank)), meta.shape) if is_piece else tensor,
+            )
+
+    return boxes
+
+
+def _offset(meta: ParamMeta, index: int) -> list[int]:
+    """Where the piece of the owner at `index` of the mesh starts. Axes are cut as `torch.chunk` does."""
+    offset, size = [0] * len(meta.shape), list(meta.shape)
+    for axis, placement in enumerate(meta.placements):
+        if isinstance(placement, Shard):
+            place = index // math.prod(meta.mesh_shape[axis + 1 :]) % meta.mesh_shape[axis]
+            length = size[placement.dim]
+            step = -(-length // meta.mesh_shape[axis])
+            start = min(place * step, length)
+            offset[placement.dim] += start
+            size[placement.dim] = min(step, length - start)
+    return offset

@@ -1,0 +1,203 @@
+"""The back end in the trainer, for vLLM's `WeightTransferTrainerFactory`. Importing this registers it."""
+
+from __future__ import annotations
+
+import contextlib
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, ClassVar, Self
+
+import requests
+import torch.distributed as dist
+from vllm.distributed.weight_transfer.base import (
+    TrainerInitInfo,
+    TrainerWeightTransferEngine,
+    VLLMWeightSyncClient,
+)
+from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient, RayVLLMWeightSyncClient
+from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactory
+
+import reshard
+from reshard._arguments import TRANSFER_TIMEOUT, Deadline
+from reshard.torch import Publisher
+from reshard.torch._team import Team
+
+from ._sources import publishable
+
+#: The pause between two questions to the workers is this share of the time waited, within these bounds.
+POLL_SHARE, POLL_MIN_S, POLL_MAX_S = 0.05, 0.001, 0.1
+
+
+@dataclass
+class ReshardTrainerInitInfo(TrainerInitInfo):
+    """Takes the place of `NCCLTrainerInitInfo`. Workers find the cluster through their own `$RESHARD_URL`.
+
+    Attributes:
+        model: The model's name.
+        url: The cluster's URL, for the trainer alone. The default is `$RESHARD_URL`.
+        timeout: Seconds for each wait: for the other ranks, the commit, and the workers' staging.
+        group: The ranks that hold the model between them. The default is all.
+        publisher: More keywords for `reshard.torch.Publisher`, such as `store_as` and `names`.
+    """
+
+    backend: ClassVar[str] = "reshard"
+
+    model: str = "policy"
+    url: str | None = field(default=None, repr=False)
+    timeout: float | None = None
+    group: dist.ProcessGroup | None = None
+    publisher: dict[str, Any] = field(default_factory=dict)
+
+
+class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
+    """Publishes the trainer's weights, and has vLLM load them. Every rank makes every call.
+
+    A failure on any rank raises on all, and the next call starts afresh.
+    """
+
+    init_info_cls = ReshardTrainerInitInfo
+
+    def __init__(self, init: ReshardTrainerInitInfo, client: VLLMWeightSyncClient, source: Any) -> None:
+        super().__init__(client=client, source=source, is_sender=init.is_sender, rank=init.rank)
+        self._init = init
+        self._team = Team(dist.group.WORLD if init.group is None and dist.is_initialized() else init.group)
+        self._publisher: Publisher | None = None
+        self._sends = 0
+        self._staged: int | None = None
+        #: Whether the workers have planned for this publisher's tensors, as far as the sender knows.
+        self._prepared = False
+        self._workers = {"model": init.model, "timeout": init.timeout}
+        self._team.agree(self._connect, init.timeout)
+
+    @classmethod
+    def trainer_init(
+        cls, init_info: ReshardTrainerInitInfo, *, client: VLLMWeightSyncClient, source: Any = None
+    ) -> Self:
+        """`source` is a `WeightSource`, or anything that a `Publisher` takes."""
+        if source is None:
+            raise reshard.InvalidArgument("the reshard back end needs a `source` of weights")
+        return cls(init_info, client, source)
+
+    def stage_weights(self, step: int | None = None) -> int:
+        """Publish the weights, and wait until the workers have them in host memory. They serve meanwhile.
+
+        The next `send_weights` then only loads this version, so pause the engines between the two calls.
+        `step` is stored with the version, and by default counts the publishes.
+        """
+        version = self._commit(step)
+        self._on_sender(lambda: self._stage(version))
+        self._staged = version
+        return version
+
+    def send_weights(self, step: int | None = None) -> int:
+        """Stage the weights unless `stage_weights` has, load them, and return the version's number.
+
+        That number is also vLLM's `weight_version`. Resetting the prefix cache is the caller's part.
+        """
+        staged, self._staged = self._staged, None
+        version = self._commit(step) if staged is None else staged
+
+        def load() -> None:
+            if staged is None:
+                self._stage(version)
+            self._update(version)
+
+        self._on_sender(load)
+        return version
+
+    def shutdown(self) -> None:
+        self._drop_publisher()
+        self._store.close()
+
+    def _connect(self) -> None:
+        if self._init.rank != self._team.rank:
+            raise reshard.InvalidArgument(
+                f"`rank` is {self._init.rank}, but this is rank {self._team.rank} of the process group"
+            )
+        self._store = reshard.connect(self._init.url)
+        if self.is_sender:
+            self.client.init_weight_transfer_engine(self._workers)
+
+    def _commit(self, step: int | None) -> int:
+        self._staged = None
+        self._sends += 1
+        try:
+            return self._team.agree(lambda: self._publish(self._sends if step is None else step))[0]
+        except BaseException:
+            self._drop_publisher()
+            raise
+
+    def _publish(self, step: int) -> int:
+        init = self._init
+        if self._publisher is None:
+            self._prepared = False
+            source = publishable(self.source, self._team.rank)
+            self._publisher = Publisher(
+                self._store, init.model, source, group=init.group, timeout=init.timeout, **init.publisher
+            )
+        return self._publisher.publish(step=step, timeout=init.timeout).wait(init.timeout)
+
+    def _on_sender(self, calls: Callable[[], None]) -> None:
+        """Make calls to vLLM on one rank, while the others wait for the outcome."""
+        try:
+            self._team.agree(lambda: calls() if self.is_sender else None)
+        except BaseException:
+            self._prepared = False
+            raise
+
+    def _stage(self, version: int) -> None:
+        start, deadline = time.monotonic(), Deadline(self._init.timeout, TRANSFER_TIMEOUT)
+        workers = _ask_workers(self.client, version)
+        # A server that has restarted, or that another trainer has used, reads no model or another.
+        if not self._prepared or any(it["model"] != self._init.model for it in workers):
+            self.client.init_weight_transfer_engine({**self._workers, "version": version})
+            self._prepared, workers = True, _ask_workers(self.client, version)
+        while any(it["staging"] for it in workers):
+            if not deadline.left():
+                raise reshard.Timeout(
+                    f"vLLM's workers haven't staged version {version}, and keep their weights"
+                )
+            time.sleep(min(max(POLL_MIN_S, POLL_SHARE * (time.monotonic() - start)), POLL_MAX_S))
+            workers = _ask_workers(self.client, version)
+
+    def _update(self, version: int) -> None:
+        try:
+            self.client.start_weight_update()
+        except Exception:
+            # An earlier trainer, or a failure on another replica, may have left an update open.
+            with contextlib.suppress(Exception):
+                self.client.finish_weight_update()
+            self.client.start_weight_update()
+        self.client.update_weights({"version": version, "model": self._init.model})
+        self.client.finish_weight_update(str(version))
+
+    def _drop_publisher(self) -> None:
+        publisher, self._publisher = self._publisher, None
+        if publisher is not None:
+            # Every commit has been waited for, so a failure here was raised already.
+            with contextlib.suppress(reshard.Error):
+                publisher.close(timeout=0)
+
+
+def _ask_workers(client: VLLMWeightSyncClient, version: int) -> list[dict[str, Any]]:
+    """For each worker, the model that it has planned for, and whether it is still pulling the version.
+
+    The four calls that every client has return nothing. So with a client other than these, the update itself
+    waits for the rest of the pull.
+    """
+    call = {"method": "reshard_staging", "args": [str(version)]}
+    if isinstance(client, HTTPVLLMWeightSyncClient):
+        response = requests.post(f"{client.base_url}/collective_rpc", json=call, timeout=client.timeout)
+        response.raise_for_status()
+        replicas = [response.json()["results"]]
+    elif isinstance(client, RayVLLMWeightSyncClient):
+        import ray
+
+        replicas = ray.get([handle.collective_rpc.remote(**call) for handle in client.handles])
+    else:
+        return []
+    return [worker for workers in replicas for worker in workers]
+
+
+WeightTransferTrainerFactory.register_engine("reshard", TrainerEngine)

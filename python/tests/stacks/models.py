@@ -1,0 +1,45 @@
+"""Tiny models with random weights."""
+
+import tokenizers
+import torch
+import transformers
+
+SIZES = {"vocab_size": 1024, "num_hidden_layers": 2, "hidden_size": 256, "num_attention_heads": 4}
+
+
+def llama(seed: int, **changes) -> torch.nn.Module:
+    # One KV head, so that both of two ranks need the same one.
+    sizes = {**SIZES, "intermediate_size": 512, "num_key_value_heads": 1, "tie_word_embeddings": True}
+    return _random(transformers.LlamaConfig(**{**sizes, **changes}), seed)
+
+
+def mixture(seed: int) -> torch.nn.Module:
+    experts = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
+    return _random(transformers.Qwen3MoeConfig(**SIZES, **experts, num_key_value_heads=2, head_dim=64), seed)
+
+
+def _random(config, seed: int) -> torch.nn.Module:
+    torch.manual_seed(seed)
+    model = transformers.AutoModelForCausalLM.from_config(config)
+    for parameter in model.parameters():
+        torch.nn.init.normal_(parameter, mean=1 if parameter.ndim == 1 else 0, std=0.05)
+    return model
+
+
+def save(model: torch.nn.Module, folder) -> None:
+    """Save it with a tokenizer whose words are the numbers of its tokens."""
+    model.save_pretrained(folder)
+    words = tokenizers.models.WordLevel({str(it): it for it in range(SIZES["vocab_size"])}, unk_token="0")
+    tokenizer = tokenizers.Tokenizer(words)
+    tokenizer.pre_tokenizer = tokenizers.pre_tokenizers.WhitespaceSplit()
+    special = {"pad_token": "0", "eos_token": "2"}
+    transformers.PreTrainedTokenizerFast(tokenizer_object=tokenizer, **special).save_pretrained(folder)
+
+
+@torch.no_grad()
+def nudge(model: torch.nn.Module, share: float = 0.02, by: float = 0.001) -> None:
+    """Change some elements of each trained tensor, as an optimiser's step does."""
+    for parameter in filter(lambda it: it.requires_grad, model.parameters()):
+        values = (parameter.to_local() if hasattr(parameter, "to_local") else parameter).view(-1)
+        chosen = torch.randint(len(values), [max(1, int(len(values) * share))])
+        values[chosen] += by * torch.randn(len(chosen), dtype=values.dtype)

@@ -1,0 +1,177 @@
+"""One of two tensor-parallel ranks of a model in vLLM, which is loaded and never run, for a `Pair`."""
+
+import hashlib
+import os
+import time
+from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
+
+import torch
+import vllm.v1.worker.cpu_worker  # noqa: F401 It stands in for the calls of torch that need a GPU.
+from vllm.config import VllmConfig, WeightTransferConfig, set_current_vllm_config
+from vllm.distributed import init_distributed_environment, initialize_model_parallel
+from vllm.distributed.weight_transfer.factory import WeightTransferEngineFactory
+from vllm.engine.arg_utils import EngineArgs
+from vllm.model_executor.model_loader import get_model
+from vllm.model_executor.model_loader import utils as loading
+from vllm.model_executor.model_loader.reload import weight_update_active
+
+import reshard.vllm
+
+now = SimpleNamespace(engine=None, patches=[])
+
+
+def awkwardly(model, weights, load):
+    """Adds what other architectures' loaders do: arithmetic, which can't be planned, and interleaving."""
+    interleaved = set()
+
+    def others():
+        for name, weight in weights:
+            if name.endswith("input_layernorm.weight"):
+                model.get_parameter(name).data.view(-1, 2).copy_(weight.view(2, -1).t())
+                interleaved.add(name)
+            else:
+                yield name, weight + 1 if name == "model.norm.weight" else weight
+
+    return load(model, others()) | interleaved
+
+
+def combining(model, weights, load):
+    """Makes one parameter of two tensors, for which vLLM refuses to plan at all."""
+    weights = dict(weights)
+    first, second = (f"model.layers.{layer}.input_layernorm.weight" for layer in (0, 1))
+    summed = weights.pop(first) + weights.pop(second)
+    model.get_parameter(first).data.copy_(summed)
+    model.get_parameter(second).data.fill_(1)
+    return load(model, weights.items()) | {first, second}
+
+
+def repack(layer, process):
+    """Changes a weight's layout after loading, in its own memory, as the kernels for GPUs do."""
+    process(layer)
+    weight = layer.weight
+    weight.data = weight.data.view(weight.shape[::-1]).copy_(weight.data.t().clone())
+
+
+def configure(checkpoint: Path, **options) -> VllmConfig:
+    return EngineArgs(
+        model=str(checkpoint),
+        dtype="bfloat16",
+        tensor_parallel_size=2,
+        skip_tokenizer_init=True,
+        enforce_eager=True,
+        weight_transfer_config=WeightTransferConfig(backend="reshard"),
+        **options,
+    ).create_engine_config()
+
+
+def join(rank: int, checkpoint: Path, meeting: Path) -> None:
+    # Without a node, every byte crosses the client's own counters.
+    os.environ["RESHARD_SOCKET"] = str(meeting.with_name("none"))
+    for _ in range(2):
+        reshard.vllm.register()
+    with set_current_vllm_config(configure(checkpoint)):
+        init_distributed_environment(2, rank, f"file://{meeting}", rank, "gloo")
+        initialize_model_parallel(2)
+
+
+def cold_start(config: VllmConfig) -> torch.nn.Module:
+    with set_current_vllm_config(config):
+        return get_model(vllm_config=config)
+
+
+def boot(
+    rank: int, checkpoint: Path, init: dict, mode="direct", loader=None, repacks=False, room=True
+) -> None:
+    """Start a new engine from a checkpoint."""
+    if now.engine:
+        now.engine.shutdown()
+    mock.patch.stopall()
+    os.environ["VLLM_RELOAD_MODE"] = mode
+    config = configure(checkpoint)
+    with set_current_vllm_config(config):
+        kind, _ = loading.get_model_architecture(config.model_config)
+    if loader:
+        load = kind.load_weights
+        mock.patch.object(kind, "load_weights", lambda model, weights: loader(model, weights, load)).start()
+    if repacks:
+        from vllm.model_executor.layers.linear import UnquantizedLinearMethod as Method
+
+        process = Method.process_weights_after_loading
+        hook = lambda method, layer: repack(layer, lambda it: process(method, it))  # noqa: E731
+        mock.patch.object(Method, "process_weights_after_loading", hook).start()
+    # On CPUs vLLM packs experts for its kernel at a cold start, and forgets to after any back end's update.
+    packer = "vllm.model_executor.layers.fused_moe.experts.cpu_moe.cpu_prepack_moe_weight"
+    mock.patch(packer, lambda weight, _: weight.data).start()
+    if not room:
+        mock.patch("reshard.vllm._load.WHOLE_SHARE", 0).start()
+    model = cold_start(config)
+    if repacks:
+        for parameter in model.parameters():
+            parameter.fill_on_reload = True
+    now.config = config
+    now.engine = WeightTransferEngineFactory.create_engine(
+        config.weight_transfer_config, config, torch.device("cpu"), model
+    )
+    initialise(rank, init)
+
+
+def initialise(rank: int, init: dict) -> None:
+    now.engine.init_transfer_engine(now.engine.parse_init_info(init))
+
+
+def update(rank: int, *versions) -> None:
+    """Make the three calls of an update, with one version for both ranks, or one for each."""
+    receive(rank, versions[rank % len(versions)])
+    finish(rank)
+
+
+def receive(rank: int, version) -> None:
+    with set_current_vllm_config(now.config):
+        now.engine.start_weight_update()
+        now.engine.update_weights({"version": version})
+
+
+def finish(rank: int) -> None:
+    with set_current_vllm_config(now.config):
+        now.engine.finish_weight_update()
+
+
+def process_id(rank: int) -> int:
+    return os.getpid()
+
+
+def digests(model: torch.nn.Module) -> dict:
+    def digest(tensor):
+        return tuple(tensor.shape), hashlib.sha256(
+            tensor.detach().contiguous().view(torch.uint8).numpy()
+        ).digest()
+
+    found = {name: digest(it) for name, it in model.named_parameters()}
+    assert found and all(0 not in shape for shape, _ in found.values())
+    return found
+
+
+def weights(rank: int) -> dict:
+    assert not weight_update_active() and not now.engine.torn
+    return digests(now.engine.model)
+
+
+def weights_of(rank: int, checkpoint: Path) -> dict:
+    return digests(cold_start(configure(checkpoint)))
+
+
+def received(rank: int) -> int:
+    return now.engine._session[0].traffic().received
+
+
+def ways(rank: int) -> set[str]:
+    load = now.engine._load
+    used = {"planned": load._copies.pairs, "whole": load._whole, "streamed": load.streamed}
+    return {way for way, tensors in used.items() if tensors}
+
+
+def wait_until_staged(rank: int, version: int) -> None:
+    while now.engine._follower._reader.version != version:
+        time.sleep(0.01)

@@ -1,0 +1,73 @@
+"""A real `vllm serve` on the CPU."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Iterator
+
+import requests
+import torch
+
+
+class Server:
+    def __init__(self, url: str) -> None:
+        self.url = url
+
+    def post(self, path: str, **body) -> dict | None:
+        response = requests.post(f"{self.url}/{path}", json=body)
+        response.raise_for_status()
+        return response.json() if response.content else None
+
+    def version(self) -> str:
+        return requests.get(f"{self.url}/weight_info").json()["weight_version"]
+
+    def checksums(self) -> dict[str, str]:
+        return self.post("weight_checker", action="checksum")["checksums"]
+
+    def answer(self, prompt: list[int]) -> dict[int, float]:
+        """The logarithms of the probabilities of the likeliest next tokens."""
+        options = {"max_tokens": 1, "temperature": 0, "logprobs": 5, "return_tokens_as_token_ids": True}
+        (choice,) = self.post("v1/completions", prompt=prompt, **options)["choices"]
+        (likeliest,) = choice["logprobs"]["top_logprobs"]
+        return {int(token.removeprefix("token_id:")): value for token, value in likeliest.items()}
+
+    def answers_as(self, model: torch.nn.Module, prompt: list[int]) -> bool:
+        """Whether the server's answer is the model's, within what bf16 allows."""
+        with torch.no_grad():
+            expected = model(torch.tensor([prompt])).logits[0, -1].float().log_softmax(0)
+        return all(abs(expected[token] - value) < 0.1 for token, value in self.answer(prompt).items())
+
+
+@contextlib.contextmanager
+def serving(checkpoint, *options: str) -> Iterator[Server]:
+    # The port stays bound, without listening, so that no other process is given it while vLLM starts.
+    reserved = socket.socket()
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reserved.bind(("127.0.0.1", 0))
+    port = reserved.getsockname()[1]
+    command = ["vllm", "serve", str(checkpoint), "--host", "127.0.0.1", "--port", str(port), *options]
+    command += ["--weight-transfer-config", json.dumps({"backend": "reshard"}), "--enforce-eager"]
+    command += ["--dtype", "bfloat16", "--max-model-len", "512", "--kv-cache-memory-bytes", "100000000"]
+    # vLLM 0.34 reloads in place only when it is told to.
+    environment = {"VLLM_RELOAD_MODE": "direct", **os.environ, "VLLM_SERVER_DEV_MODE": "1"}
+    with reserved, subprocess.Popen(command, env=environment, start_new_session=True) as process:
+        try:
+            server = Server(f"http://127.0.0.1:{port}")
+            while not _is_up(server):
+                assert process.poll() is None, "vllm serve has exited"
+                time.sleep(0.2)
+            yield server
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+def _is_up(server: Server) -> bool:
+    try:
+        return requests.get(f"{server.url}/health").ok
+    except requests.ConnectionError:
+        return False

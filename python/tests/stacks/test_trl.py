@@ -1,0 +1,91 @@
+"""TRL's own trainers, against a real `vllm serve`."""
+
+import re
+import subprocess
+import sys
+from pathlib import Path
+from unittest import mock
+
+import pytest
+import torch
+from transformers import AutoModelForCausalLM
+from trl.generation.vllm_client import VLLMClient
+
+import reshard
+from reshard.torch import iter_weights
+
+from . import trainers, trl_job
+from .models import llama, save
+from .server import serving
+
+
+@pytest.fixture(scope="module")
+def checkpoint(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("llama")
+    save(llama(0), folder)
+    return str(folder)
+
+
+@pytest.fixture(scope="module")
+def server(cluster, checkpoint):
+    with serving(checkpoint, "--load-format", "dummy", "--logprobs-mode", "processed_logprobs") as server:
+        yield server
+
+
+def test_the_example_finds_each_steps_weights_on_the_server(server, checkpoint):
+    example = Path(__file__).parents[3] / "examples/trl_grpo.py"
+    command = [sys.executable, example, "--model", checkpoint, "--server", server.url, "--steps", "4"]
+    steps = re.findall(
+        r"^step (\d): .*\((\w+)\), with all 14", subprocess.check_output(command, text=True), re.M
+    )
+    assert [step for step, _ in steps] == list("0123")
+    assert len({digest for _, digest in steps}) == 4
+
+
+@pytest.mark.parametrize(("ranks", "job"), [(2, ["grpo", "lora"]), (1, ["rloo"])])
+def test_a_trainer_leaves_its_last_weights_on_the_server(
+    server, checkpoint, store, model, tmp_path, ranks, job
+):
+    torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr", "127.0.0.1"]
+    job = [trl_job.__file__, checkpoint, server.url, model, tmp_path, *job]
+    subprocess.run([*torchrun, f"--nproc-per-node={ranks}", *job], check=True)
+    assert [store.info(model, it).step for it in store.versions(model)] == [0, 1, 2, 3]
+    assert server.version() == str(store.latest(model))
+    # Matrices go in the server's dtype, so that they have deltas.
+    assert {(it.ndim, it.dtype) for _, it in iter_weights(store, model)} == {
+        (2, torch.bfloat16),
+        (1, torch.float32),
+    }
+
+    synced, trained = server.checksums(), AutoModelForCausalLM.from_pretrained(tmp_path)
+    for weights, same in [(llama(0), False), (trained, True)]:
+        engine = trainers.engine(0, server.url, f"{model}-check", weights)
+        engine.send_weights()
+        engine.shutdown()
+        assert (server.checksums() == synced) == same
+
+
+def test_a_model_without_plain_shards_goes_through_trls_own_gathering(
+    server, checkpoint, store, model, tmp_path
+):
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "grpo")
+    trainer.model.load_state_dict(llama(5).state_dict())
+    trainer.model.is_quantized = True
+    trainer.vllm_generation.sync_weights()
+    assert server.answers_as(trainer.model, [5, 17, 400])
+    assert store.info(model).tensors["model.embed_tokens.weight"].dtype == "bf16"
+
+
+def test_a_trainer_that_cannot_sync_is_refused_with_the_remedy(server, checkpoint, model, tmp_path):
+    check = VLLMClient._check_weight_transfer
+    with pytest.raises(reshard.InvalidArgument, match="use_vllm=True"):
+        trl_job.make(checkpoint, server.url, model, tmp_path, "grpo", use_vllm=False)
+    info = VLLMClient(server.url).get_server_info()
+    with (
+        mock.patch.object(
+            VLLMClient, "get_server_info", return_value={**info, "weight_transfer_config": None}
+        ),
+        pytest.raises(reshard.InvalidArgument, match="--weight-transfer-config"),
+    ):
+        trl_job.make(checkpoint, server.url, model, tmp_path, "grpo")
+    assert VLLMClient._check_weight_transfer is check

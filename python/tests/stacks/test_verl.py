@@ -1,0 +1,69 @@
+"""verl's own workers and servers, and vLLM's client for Ray."""
+
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from .models import llama, save
+from .verl_job import THE_LINE
+
+#: Ray asks the addresses at which clouds keep their metadata, so it gets a network with only loopback.
+#: Its processes also end with the namespace.
+ALONE = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
+LORA = ["actor_rollout_ref.model.lora_rank=8", "actor_rollout_ref.model.lora.merge=true"]
+NAME = "+actor_rollout_ref.rollout.checkpoint_engine.engine_kwargs.reshard.model=team-a"
+
+
+def seen_by(job: str, folder: Path, *arguments: str):
+    save(llama(0), folder)
+    command = [
+        "sh",
+        "-c",
+        'ip link set lo up && exec "$@"',
+        "-",
+        sys.executable,
+        "-m",
+        f"stacks.{job}",
+        folder,
+    ]
+    ran = subprocess.run(
+        [*ALONE, *command, *arguments], cwd=Path(__file__).parents[1], stdout=subprocess.PIPE
+    )
+    assert ran.returncode == 0, ran.stdout.decode()
+    return json.loads(re.search(rb"^seen (.*)", ran.stdout, re.MULTILINE)[1])
+
+
+# The job starts six processes that each import verl or vLLM, which takes minutes on two cores.
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize(
+    ("settings", "name"), [([], "policy"), ([*LORA, NAME], "team-a")], ids=["full", "lora"]
+)
+def test_one_line_has_a_replica_follow_the_trainer(tmp_path, settings, name):
+    syncs = seen_by("verl_job", tmp_path, THE_LINE, *settings)
+    assert [it["step"] for it in syncs] == [0, 1, 2, 1, 2, 3]
+    for sync in syncs:
+        assert (sync["models"], sync["dtypes"]) == ([name], ["bf16"])
+        # These are the largest errors in the logarithms of sampled tokens' probabilities.
+        assert sync["after"] < 0.05 < sync["before"]
+
+
+def test_vllms_client_for_ray_drives_an_actor(tmp_path):
+    first, second = seen_by("ray_job", tmp_path)
+    assert first[0] == first[1] != second[0] == second[1]
+
+
+def test_a_process_that_only_imports_verl_pays_nothing():
+    program = """
+import sys, verl
+assert "reshard.verl" in sys.modules and not {"verl.checkpoint_engine", "vllm"} & set(sys.modules)
+from verl.checkpoint_engine import CheckpointEngineRegistry
+try:
+    CheckpointEngineRegistry.new("reshard", bucket_size=1, modle="policy")
+except ValueError as error:
+    print(error)
+"""
+    assert "has no setting 'modle'" in subprocess.check_output([sys.executable, "-c", program], text=True)

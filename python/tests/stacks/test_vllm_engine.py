@@ -1,0 +1,224 @@
+"""The workers' side, against vLLM's real loaders on two ranks. An update must equal a cold start."""
+
+import socket
+
+import pytest
+from conftest import listed
+from safetensors.torch import load_file
+
+import reshard
+from reshard.torch import Publisher
+
+from . import rank
+from .models import llama, mixture, nudge
+from .pair import Pair
+
+
+@pytest.fixture(scope="module")
+def pair(cluster, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("pair")
+    # vLLM makes the groups that experts need only if its first model has some.
+    mixture(0).save_pretrained(folder)
+    pair = Pair()
+    try:
+        pair.run(rank.join, folder, folder / "meeting")
+        yield pair
+    finally:
+        pair.stop()
+
+
+@pytest.fixture
+def publish(store, model, tmp_path):
+    """Saves a model in a new folder, publishes the same tensors, and returns the version and the folder."""
+
+    def publish(trainer, store=store):
+        folder = tmp_path / str(len(list(tmp_path.iterdir())))
+        trainer.save_pretrained(folder)
+        with Publisher(store, model, load_file(folder / "model.safetensors")) as publisher:
+            return publisher.publish().wait(), folder
+
+    return publish
+
+
+@pytest.fixture
+def start(tmp_path):
+    llama(0).save_pretrained(tmp_path / "start")
+    return tmp_path / "start"
+
+
+WAYS = {
+    "planned": ({}, {"planned"}, (0.5, 0.6)),
+    "awkward": ({"loader": rank.awkwardly}, {"planned", "whole"}, (0.5, 0.6)),
+    "repacked": ({"repacks": True}, {"planned"}, (0.5, 0.6)),
+    "refused": ({"loader": rank.combining, "repacks": True}, {"whole"}, (1.0, 1.3)),
+    "layerwise": ({"mode": "layerwise"}, {"whole"}, (1.0, 1.3)),
+    "little room": ({"loader": rank.awkwardly, "room": False}, {"planned", "streamed"}, (0.5, 0.6)),
+    "no room": ({"mode": "layerwise", "room": False}, {"streamed"}, (1.0, 1.3)),
+}
+
+
+@pytest.mark.parametrize(("options", "ways", "share"), WAYS.values(), ids=WAYS)
+def test_an_update_equals_a_cold_start(pair, store, model, publish, start, options, ways, share):
+    pair.run(rank.boot, start, {"model": model}, **options)
+    for seed in (1, 2):
+        before, old = pair.run(rank.received), pair.run(rank.weights)
+        trainer = llama(seed)
+        trainer.save_pretrained(start.with_name(f"seed-{seed}"))
+        # As a module, it has the tied head under a name of its own.
+        with Publisher(store, model, trainer) as publisher:
+            pair.run(rank.update, publisher.publish().wait())
+        new = pair.run(rank.weights)
+        assert new == pair.run(rank.weights_of, start.with_name(f"seed-{seed}"))
+        assert sum(new[0][name] == it for name, it in old[0].items()) == (
+            options.get("loader") is rank.combining
+        )
+        for earlier, later in zip(before, pair.run(rank.received), strict=True):
+            # The first version can't come as a delta.
+            assert (seed == 1) * share[0] <= (later - earlier) / store.info(model).nbytes <= share[1]
+    assert pair.run(rank.ways) == [ways, ways]
+
+
+def test_a_mixture_of_experts_equals_a_cold_start(pair, model, publish):
+    (_, first), (version, second) = publish(mixture(0)), publish(mixture(1))
+    pair.run(rank.boot, first, {"model": model})
+    assert pair.run(rank.weights) != pair.run(rank.weights_of, second)
+    pair.run(rank.update, version)
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, second)
+    assert pair.run(rank.ways) == [{"planned"}] * 2
+
+
+@pytest.mark.parametrize("way", ["planned", "repacked", "refused", "layerwise"])
+def test_a_step_comes_as_a_delta_before_it_is_asked_for(pair, store, model, start, way):
+    pair.run(rank.boot, start, {"model": model}, **WAYS[way][0])
+    trainer = llama(1).bfloat16()
+    with Publisher(store, model, trainer) as publisher:
+        pair.run(rank.update, publisher.publish().wait())
+        for _ in range(3):
+            before, old = pair.run(rank.received), pair.run(rank.weights)
+            nudge(trainer)
+            version = publisher.publish().wait()
+            pair.run(rank.wait_until_staged, version)
+            assert pair.run(rank.weights) == old
+            pair.run(rank.update, version)
+            for earlier, later in zip(before, pair.run(rank.received), strict=True):
+                assert later - earlier < 0.1 * store.info(model).nbytes
+    trainer.save_pretrained(start.with_name("last"))
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, start.with_name("last"))
+
+
+@pytest.mark.parametrize("way", ["repacked", "refused", "layerwise"])
+def test_even_a_first_version_is_staged_with_the_model_untouched(
+    pair, own_cluster, model, publish, start, way
+):
+    init = {"model": model, "url": own_cluster.url, "timeout": 5}
+    pair.run(rank.boot, start, init, **WAYS[way][0])
+    old = pair.run(rank.weights)
+    with reshard.connect(own_cluster.url) as store:
+        version, folder = publish(llama(1), store)
+    pair.run(rank.initialise, {**init, "version": version})
+    pair.run(rank.wait_until_staged, version)
+    assert pair.run(rank.weights) == old
+    # The update is only a copy, so it needs nothing of the cluster.
+    with own_cluster.paused():
+        pair.run(rank.update, version)
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+def errors(pair, *versions):
+    return [type(future.exception()) for future in pair.start(rank.update, *versions)]
+
+
+@pytest.mark.parametrize("way", ["repacked", "layerwise", "no room"])
+def test_a_missing_version_leaves_every_rank_as_it_was(pair, store, model, publish, start, way):
+    pair.run(rank.boot, start, {"model": model}, **WAYS[way][0])
+    old = pair.run(rank.weights)
+    assert errors(pair, 1) == [reshard.NotFound] * 2
+    assert pair.run(rank.weights) == old
+    for seed in (1, 2):
+        version, folder = publish(llama(seed))
+        assert errors(pair, version + 1) == [reshard.NotFound] * 2
+        assert errors(pair, "latest") == [reshard.InvalidArgument] * 2
+        assert errors(pair, version, version + 1) == [reshard.Unavailable, reshard.NotFound]
+        assert pair.run(rank.weights) == old
+        pair.run(rank.update, version)
+        old = pair.run(rank.weights)
+        assert old == pair.run(rank.weights_of, folder)
+
+
+def test_ranks_that_are_given_different_versions_take_neither(pair, model, publish, start):
+    pair.run(rank.boot, start, {"model": model})
+    old = pair.run(rank.weights)
+    assert errors(pair, publish(llama(1))[0], publish(llama(2))[0]) == [reshard.InvalidArgument] * 2
+    assert pair.run(rank.weights) == old
+
+
+@pytest.mark.parametrize(
+    "changes", [{"num_hidden_layers": 3}, {"hidden_size": 128}, {"num_hidden_layers": 1}]
+)
+def test_another_models_version_leaves_every_rank_as_it_was(pair, model, publish, start, changes):
+    pair.run(rank.boot, start, {"model": model}, repacks=True)
+    pair.run(rank.update, publish(llama(1))[0])
+    old = pair.run(rank.weights)
+    assert type(None) not in errors(pair, publish(llama(2, **changes))[0])
+    assert pair.run(rank.weights) == old
+    version, folder = publish(llama(3))
+    pair.run(rank.update, version)
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+def test_an_older_version_than_the_staged_one_is_loaded(pair, model, publish, start):
+    pair.run(rank.boot, start, {"model": model})
+    versions = [publish(llama(seed)) for seed in (1, 2, 3)]
+    for index in (0, 1, 0, 2, 2, 1):
+        pair.run(rank.update, versions[index][0])
+        assert pair.run(rank.weights) == pair.run(rank.weights_of, versions[index][1])
+        if index == 0:
+            pair.run(rank.wait_until_staged, versions[-1][0])
+
+
+def test_an_outage_fails_an_update_whole_and_staging_goes_on_after_it(
+    pair, own_cluster, model, publish, start
+):
+    init = {"model": model, "url": own_cluster.url, "timeout": 3}
+    pair.run(rank.boot, start, init, repacks=True)
+    old = pair.run(rank.weights)
+    with reshard.connect(own_cluster.url) as store:
+        version, _ = publish(llama(1), store)
+        with own_cluster.paused():
+            assert set(errors(pair, version)) <= {reshard.Timeout, reshard.Unavailable}
+        assert pair.run(rank.weights) == old
+        pair.run(rank.initialise, {**init, "timeout": None})
+        pair.run(rank.update, version)
+        own_cluster.kill(0)
+        version, folder = publish(llama(2), store)
+        pair.run(rank.wait_until_staged, version)
+        pair.run(rank.update, version)
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+@pytest.mark.parametrize("way", ["planned", "layerwise", "no room"])
+def test_a_replica_is_one_reader_with_the_version_that_its_model_holds(
+    pair, store, model, publish, start, way
+):
+    pair.run(rank.boot, start, {"model": model}, **WAYS[way][0])
+    name = f"{socket.gethostname()}:{pair.run(rank.process_id)[0]}"
+    listed(store, model, {name: None})
+    first, _ = publish(llama(1))
+    pair.run(rank.update, first)
+    second, _ = publish(llama(2))
+    pair.run(rank.receive, second)
+    store.wait_applied(model, first, count=1)
+    listed(store, model, {name: first})
+    pair.run(rank.finish)
+    listed(store, model, {name: second})
+
+    assert errors(pair, second + 1) == [reshard.NotFound] * 2
+    pair.run(rank.initialise, {"model": model})
+    store.wait_applied(model, second, count=1)
+    # Only a direct reload can be taken back.
+    assert type(None) not in errors(pair, publish(llama(3, hidden_size=128))[0])
+    listed(store, model, {name: second if way == "planned" else None})
+
+    pair.run(rank.initialise, {"model": f"{model}-other"})
+    listed(store, model, {})
+    listed(store, f"{model}-other", {name: None})

@@ -1,0 +1,219 @@
+"""A trainer and a real `vllm serve` on two tensor-parallel ranks."""
+
+import re
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import requests
+import torch
+from vllm.distributed.weight_transfer import ModuleSource
+
+from reshard.torch import Publisher
+
+from . import trainers
+from .models import llama, save
+from .pair import Pair
+from .server import serving
+
+PROMPT = [5, 17, 400, 23, 999]
+#: The prefix cache keeps whole blocks of 128 tokens.
+LONG_PROMPT = list(range(3, 303))
+TRAINER_RECIPE, OFFLINE_RECIPE = re.findall(
+    r"```python\n(from vllm.*?)```", (Path(__file__).parents[3] / "docs/stacks.md").read_text(), re.DOTALL
+)
+
+
+@pytest.fixture(scope="module")
+def checkpoint(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("llama")
+    save(llama(0), folder)
+    return folder
+
+
+@pytest.fixture(scope="module")
+def server(cluster, checkpoint):
+    with serving(checkpoint, "--tensor-parallel-size", "2") as server:
+        server.cold_start = server.checksums()
+        yield server
+
+
+@pytest.fixture(scope="module")
+def pair(cluster, tmp_path_factory):
+    pair = Pair()
+    try:
+        pair.run(trainers.join, tmp_path_factory.mktemp("pair") / "meeting")
+        yield pair
+    finally:
+        pair.stop()
+
+
+@pytest.fixture
+def trainer():
+    return llama(1)
+
+
+@pytest.fixture
+def engine(server, model, trainer):
+    engine = trainers.engine(0, server.url, model, ModuleSource(trainer))
+    yield engine
+    engine.shutdown()
+
+
+def test_the_server_takes_each_version_exactly(server, store, model, trainer, engine):
+    for step, seed in enumerate((1, 2, 0), 1):
+        trainer.load_state_dict(llama(seed).state_dict())
+        assert not server.answers_as(trainer, PROMPT)
+        version = engine.send_weights()
+        assert server.answers_as(trainer, PROMPT)
+        assert (server.version(), store.info(model, version).step) == (str(version), step)
+        assert (server.checksums() == server.cold_start) == (seed == 0)
+        store.wait_applied(model, version, count=1)
+        assert [it.version for it in store.readers(model)] == [version]
+
+
+def test_the_server_answers_from_one_version_at_a_time_while_it_stages_and_loads(server, trainer, engine):
+    expected = []
+    for seed in (1, 2):
+        trainer.load_state_dict(llama(seed).state_dict())
+        engine.send_weights()
+        expected.append(server.answer(PROMPT))
+    done, answers = threading.Event(), []
+
+    def ask():
+        while not done.is_set():
+            answers.append(server.answer(PROMPT))
+
+    with ThreadPoolExecutor(1) as pool:
+        asking = pool.submit(ask)
+        try:
+            for turn in range(6):
+                trainer.load_state_dict(llama(1 + turn % 2).state_dict())
+                version = engine.stage_weights()
+                workers = server.post("collective_rpc", method="reshard_staging", args=[str(version)])
+                assert [it["staging"] for it in workers["results"]] == [False] * 2
+                seen = len(answers)
+                while len(answers) < seen + 2 and not asking.done():
+                    done.wait(0.01)
+                assert answers[-1] == expected[(turn + 1) % 2]
+                assert engine.send_weights() == version
+        finally:
+            done.set()
+        asking.result()
+    assert {expected.index(answer) for answer in answers} == {0, 1}
+
+
+def test_a_missing_version_leaves_the_server_as_it_was(server, trainer, engine):
+    version = engine.send_weights()
+    before = server.checksums()
+    server.post("start_weight_update")
+    with pytest.raises(requests.HTTPError):
+        server.post("update_weights", update_info={"version": version + 1})
+    assert server.post("collective_rpc", method="has_incomplete_weight_update") == {"results": ["False"] * 2}
+    assert (server.checksums(), server.version()) == (before, str(version))
+    assert server.answers_as(trainer, PROMPT)
+    trainer.load_state_dict(llama(0).state_dict())
+    engine.send_weights()
+    assert server.checksums() == server.cold_start
+
+
+def test_the_server_works_on_after_each_kind_of_failed_call(server, model, trainer, engine):
+    engine.send_weights()
+    before = server.checksums()
+    stranger = trainers.engine(0, server.url, model, ModuleSource(llama(3, hidden_size=128)))
+    calls = [
+        stranger.send_weights,
+        lambda: server.post("finish_weight_update"),
+        lambda: server.post("update_weights", update_info={"version": 1}),
+        lambda: server.post("init_weight_transfer_engine", init_info={"model": model, "version": 99}),
+        lambda: server.post("init_weight_transfer_engine", init_info={"modle": model}),
+    ]
+    for call in calls:
+        with pytest.raises(requests.HTTPError):
+            call()
+        assert server.checksums() == before
+        assert server.answers_as(trainer, PROMPT)
+    stranger.shutdown()
+
+
+@pytest.mark.parametrize("calls", [1, 2])
+def test_an_update_that_a_dead_trainer_left_open_blocks_no_other(server, model, engine, calls):
+    version = engine.send_weights()
+    for path, body in [
+        ("start_weight_update", {}),
+        ("update_weights", {"update_info": {"version": version}}),
+    ][:calls]:
+        server.post(path, **body)
+    successor = trainers.engine(0, server.url, model, ModuleSource(llama(0)))
+    successor.send_weights()
+    successor.shutdown()
+    assert server.checksums() == server.cold_start
+
+
+def test_a_server_that_has_forgotten_the_trainer_joins_again(server, trainer, engine):
+    engine.send_weights()
+    server.post("shutdown_weight_transfer_engine")
+    trainer.load_state_dict(llama(0).state_dict())
+    engine.send_weights()
+    assert server.checksums() == server.cold_start
+
+
+def test_a_server_that_was_given_to_another_model_never_loads_that_ones_number(
+    server, model, trainer, engine
+):
+    other = trainers.engine(0, server.url, f"{model}-other", ModuleSource(llama(2)))
+    engine.stage_weights()
+    other.send_weights()
+    other.shutdown()
+    with pytest.raises(requests.HTTPError):
+        engine.send_weights()
+    engine.send_weights()
+    assert server.answers_as(trainer, PROMPT)
+
+
+@pytest.mark.parametrize("source", [trainers.sharded, trainers.Whole, trainers.Columns, trainers.Stages])
+def test_two_ranks_send_any_source_without_gathering(server, pair, model, source):
+    for seed in (1, 0):
+        first, second = pair.run(trainers.send, server.url, model, source, seed)
+        assert str(first) == str(second) == server.version()
+        assert (server.checksums() == server.cold_start) == (seed == 0)
+
+
+def test_a_failure_on_one_rank_raises_on_both_and_the_next_send_works(server, pair, model):
+    for errors in pair.run(trainers.send_after_failures, server.url, model, -1):
+        assert len(errors) == 2 and "iter_full" in errors[0] and "update_weights" in errors[1]
+    assert server.checksums() == server.cold_start
+
+
+def test_the_recipe_leaves_no_old_weights_in_the_prefix_cache(server, trainer, engine):
+    engine.send_weights()
+    server.post("reset_prefix_cache")
+    assert server.answers_as(trainer, LONG_PROMPT)
+    trainer.load_state_dict(llama(2).state_dict())
+    engine.send_weights()
+    assert not server.answers_as(trainer, LONG_PROMPT), "the test must use the cache"
+    names = {"model": trainer, "rank": 0, "step": 7, "url": server.url}
+    exec(TRAINER_RECIPE, names)
+    names["engine"].shutdown()
+    assert server.answers_as(trainer, LONG_PROMPT)
+
+
+def test_the_recipe_for_an_engine_in_this_process_runs(store, checkpoint, trainer):
+    with Publisher(store, "policy", trainer) as publisher:
+        publisher.publish()
+    options = "enforce_eager=True, max_model_len=512, kv_cache_memory_bytes=10**8"
+    options += ", distributed_executor_backend='uni'"
+    program = f"""
+import functools, os, reshard, vllm
+os.environ["VLLM_ENABLE_V1_MULTIPROCESSING"] = "0"
+vllm.LLM = functools.partial(vllm.LLM, {options})
+checkpoint, store = {str(checkpoint)!r}, reshard.connect()
+{OFFLINE_RECIPE}
+(output,) = llm.generate({{"prompt_token_ids": {PROMPT}}}, vllm.SamplingParams(max_tokens=1, temperature=0))
+print("token", *output.outputs[0].token_ids)
+"""
+    output = subprocess.check_output([sys.executable, "-c", program], text=True)
+    assert f"token {trainer(torch.tensor([PROMPT])).logits[0, -1].argmax()}\n" in output

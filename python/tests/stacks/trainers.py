@@ -1,0 +1,97 @@
+"""Two ranks of a trainer, for a `Pair`."""
+
+from functools import cached_property
+from unittest import mock
+
+import torch.distributed as dist
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import DTensor, init_device_mesh
+from vllm.distributed.weight_transfer import HTTPVLLMWeightSyncClient, WeightTransferTrainerFactory
+from vllm.distributed.weight_transfer.base import ModuleSource, ParamMeta, Shard, WeightSource
+
+from reshard.vllm.trainer import ReshardTrainerInitInfo
+
+from .models import llama
+
+
+def join(rank: int, meeting) -> None:
+    dist.init_process_group("gloo", f"file://{meeting}", rank=rank, world_size=2)
+
+
+def sharded(rank: int, seed: int) -> ModuleSource:
+    return ModuleSource(fully_shard(llama(seed), mesh=init_device_mesh("cpu", (2,))))
+
+
+class Whole(WeightSource):
+    """Every rank has every tensor."""
+
+    def __init__(self, rank: int, seed: int) -> None:
+        self.rank, self.tensors = rank, dict(llama(seed).requires_grad_(False).named_parameters())
+
+    @cached_property
+    def metadata(self):
+        return [ParamMeta(name, it.dtype, it.shape) for name, it in self.tensors.items()]
+
+    def iter_full(self):
+        yield from ((name, it.clone()) for name, it in self.tensors.items())
+
+
+class Columns(Whole):
+    """Each rank has half of each tensor's last axis, and rank 1 has the first half."""
+
+    @cached_property
+    def metadata(self):
+        return [
+            ParamMeta(name, it.dtype, it.shape, owners=(1, 0), placements=(Shard(it.ndim - 1),))
+            for name, it in self.tensors.items()
+        ]
+
+    def iter_local(self):
+        yield from ((name, it.chunk(2, -1)[1 - self.rank]) for name, it in self.tensors.items())
+
+
+class Stages(Whole):
+    """Each rank has every other tensor."""
+
+    @cached_property
+    def metadata(self):
+        pairs = enumerate(self.tensors.items())
+        return [ParamMeta(name, it.dtype, it.shape, owners=(index % 2,)) for index, (name, it) in pairs]
+
+    def iter_full(self):
+        yield from ((name, self.tensors[name]) for name in self.owned_names(self.rank))
+
+
+def engine(rank: int, url: str, name: str, source):
+    init = ReshardTrainerInitInfo(name, rank=rank)
+    return WeightTransferTrainerFactory.trainer_init(
+        init, client=HTTPVLLMWeightSyncClient(url), source=source
+    )
+
+
+def send(rank: int, url: str, name: str, make_source, seed: int) -> int:
+    with mock.patch.object(DTensor, "full_tensor", side_effect=AssertionError("a tensor was gathered")):
+        sender = engine(rank, url, name, make_source(rank, seed))
+        try:
+            return sender.send_weights()
+        finally:
+            sender.shutdown()
+
+
+def send_after_failures(rank: int, url: str, name: str, seed: int) -> list[str]:
+    """Fails in one rank's source and then in the call to vLLM, and sends at last. Returns the errors."""
+    source = Whole(rank, seed)
+    sender, errors = engine(rank, url, name, source), []
+    sender.send_weights()
+    faults = [(1, source, "iter_full"), (0, sender.client, "update_weights")]
+    for culprit, owner, method in faults:
+        original = getattr(owner, method)
+        with mock.patch.object(owner, method, side_effect=OSError(method) if rank == culprit else original):
+            try:
+                sender.send_weights()
+            except Exception as error:
+                errors.append(str(error))
+    source.tensors = Whole(rank, seed + 1).tensors
+    sender.send_weights()
+    sender.shutdown()
+    return errors

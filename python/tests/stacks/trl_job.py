@@ -1,0 +1,41 @@
+"""A few steps of a trainer of TRL's, on the ranks that torchrun starts. It saves its last model.
+
+Usage: trl_job.py CHECKPOINT SERVER NAME FOLDER grpo|rloo [lora]
+"""
+
+import sys
+
+import datasets
+import peft
+import trl
+
+import reshard.trl
+
+
+def make(checkpoint, server, name, folder, kind, lora=False, **changes):
+    trainer, config = (getattr(trl, f"{kind.upper()}{part}") for part in ("Trainer", "Config"))
+    options = {"use_vllm": True, "vllm_mode": "server", "vllm_server_base_url": server, "max_steps": 3}
+    options |= {"per_device_train_batch_size": 2, "num_generations": 2, "max_completion_length": 8}
+    options |= {
+        "learning_rate": 1e-3,
+        "use_cpu": True,
+        "bf16": False,
+        "save_strategy": "no",
+        "report_to": "none",
+    }
+    return reshard.trl.synced(trainer, name)(
+        model=checkpoint,
+        reward_funcs=lambda completion_ids, **_: [sum(it) / 1000 for it in completion_ids],
+        args=config(folder, **{**options, **changes}),
+        train_dataset=datasets.Dataset.from_dict({"prompt": ["5 17 400", "9 8 7", "30 31", "77"] * 4}),
+        peft_config=peft.LoraConfig(target_modules="all-linear") if lora else None,
+    )
+
+
+if __name__ == "__main__":
+    trainer = make(*sys.argv[1:])
+    trainer.train()
+    trainer.vllm_generation.sync_weights()
+    if trainer.accelerator.is_main_process:
+        model = trainer.model.merge_and_unload() if "lora" in sys.argv else trainer.model
+        model.save_pretrained(sys.argv[4])

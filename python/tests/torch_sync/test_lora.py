@@ -1,0 +1,144 @@
+"""PEFT models: merged against `merge_and_unload`, and as adapters against `save_pretrained`."""
+
+import json
+
+import peft
+import pytest
+import torch
+import torch.distributed as dist
+import transformers
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
+
+import reshard
+from reshard.torch import Publisher, Subscriber
+
+from .families import assert_same, build, logits, randomised, saved, stored, under_fsdp, wholes
+from .ranks import mesh
+from .traits import publish
+
+ATTENTION = ["q_proj", "k_proj", "o_proj"]
+KINDS = {
+    "plain": ("llama", {"target_modules": "all-linear", "use_rslora": True}),
+    "dora": ("llama", {"target_modules": ATTENTION, "use_dora": True}),
+    "bias": ("llama", {"target_modules": ATTENTION, "lora_bias": True}),
+    "embedding and head": ("llama", {"target_modules": ["embed_tokens"], "modules_to_save": ["lm_head"]}),
+    "experts": (
+        "mixtral",
+        {"target_modules": ["v_proj"], "target_parameters": ["gate_up_proj", "down_proj"]},
+    ),
+}
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning:peft")
+
+
+def adapted(kind: str, seed: int = 1, dtype: torch.dtype = torch.float32):
+    family, settings = KINDS[kind]
+    base = build(family, seed, attention_bias=True).to(dtype)
+    return randomised(peft.get_peft_model(base, peft.LoraConfig(r=3, lora_alpha=5, **settings)))
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_merged_model_is_published_and_the_live_one_left_alone(store, model, tmp_path, kind, dtype):
+    trainer = adapted(kind, 1, dtype)
+    with Publisher(store, model, trainer, names="checkpoint", merge_lora=True) as publisher:
+        for seed in (1, 2):
+            trainer.load_state_dict(before := wholes(adapted(kind, seed, dtype)))
+            publisher.publish().wait()
+            assert_same(stored(store, model), saved(adapted(kind, seed, dtype).merge_and_unload(), tmp_path))
+            assert_same(wholes(trainer), before)
+            assert torch.equal(logits(trainer), logits(adapted(kind, seed, dtype)))
+
+
+def publish_merged(store, model: str, kind: str, how: str) -> None:
+    trainer = adapted(kind)
+    if how == "tp":
+        plan = {"q_proj.base_layer": ColwiseParallel(), "o_proj.base_layer": RowwiseParallel()}
+        for layer in trainer.base_model.model.model.layers:
+            parallelize_module(layer.self_attn, mesh((2, 4))["b"], plan)
+    under_fsdp(trainer, mesh((2, 4))["a"] if how == "tp" else None)
+    publish(store, model, trainer, names="checkpoint", merge_lora=True)
+    assert_same(wholes(trainer), wholes(adapted(kind)))
+
+
+@pytest.mark.parametrize(
+    ("kind", "how"), [*((kind, "fsdp") for kind in KINDS), ("plain", "tp"), ("bias", "tp")]
+)
+def test_each_rank_merges_its_own_shard(ranks, store, model, tmp_path, kind, how):
+    ranks.run(publish_merged, model, kind, how)
+    # A smaller matrix product may sum in another order.
+    expected = saved(adapted(kind).merge_and_unload(), tmp_path)
+    torch.testing.assert_close(stored(store, model), expected, rtol=0, atol=1e-6)
+
+
+@pytest.mark.gpu
+def test_a_sharded_lora_is_merged_over_nccl(store, model, tmp_path):
+    expected = saved(adapted("plain").cuda().merge_and_unload(), tmp_path)
+    dist.init_process_group("nccl", f"file://{tmp_path}/world", rank=0, world_size=1)
+    try:
+        trainer = under_fsdp(adapted("plain").cuda(), init_device_mesh("cuda", (1,)))
+        publish(store, model, trainer, names="checkpoint", merge_lora=True)
+    finally:
+        dist.destroy_process_group()
+    assert_same(stored(store, model), expected)
+
+
+def test_a_lora_on_one_of_two_tied_tensors_unties_them(store, model):
+    trainer = randomised(
+        peft.get_peft_model(build("tied llama", 1), peft.LoraConfig(target_modules=["lm_head"]))
+    )
+    publish(store, model, trainer, names="checkpoint", merge_lora=True)
+    with store.hold(model) as held:
+        worker = transformers.LlamaForCausalLM(
+            transformers.LlamaConfig(**json.loads(held.files()["config.json"]))
+        )
+    Subscriber(store, model, worker, names="checkpoint").fetch()
+    torch.testing.assert_close(logits(worker), logits(trainer))
+
+
+def test_the_adapters_that_are_in_use_are_merged_once(store, model):
+    trainer, worker = adapted("plain"), build("llama", 2, attention_bias=True)
+    trainer.add_adapter("other", peft.LoraConfig(target_modules=ATTENTION))
+    randomised(trainer)
+    changes = [
+        lambda: trainer.set_adapter("other"),
+        lambda: trainer.base_model.set_adapter(["default", "other"]),
+        trainer.base_model.disable_adapter_layers,
+        trainer.base_model.enable_adapter_layers,
+        trainer.merge_adapter,
+    ]
+    with Publisher(store, model, trainer, merge_lora=True) as publisher:
+        for change in changes:
+            change()
+            Subscriber(store, model, worker).fetch(publisher.publish().wait())
+            torch.testing.assert_close(logits(worker), logits(trainer), rtol=0, atol=1e-3)
+
+
+def sync_adapter(store, model: str, kind: str) -> None:
+    trainer, worker = under_fsdp(adapted(kind)), adapted(kind)
+    with torch.no_grad():
+        for parameter in worker.parameters():
+            parameter.mul_(0 if parameter.requires_grad else 1)
+    version = publish(store, model, trainer, names="checkpoint")
+    Subscriber(store, model, under_fsdp(worker, mesh((2, 4))), names="checkpoint").fetch(version)
+    assert_same(wholes(worker), wholes(trainer))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_without_merging_the_checkpoint_is_the_adapter(ranks, store, model, tmp_path, kind):
+    ranks.run(sync_adapter, model, kind)
+    assert_same(stored(store, model), saved(adapted(kind), tmp_path))
+
+
+@pytest.mark.parametrize(
+    ("config", "message"),
+    [
+        (None, "this one has none"),
+        (peft.IA3Config(), "merges only LoRA"),
+        (peft.PromptTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=2), "merges only LoRA"),
+    ],
+)
+def test_what_is_no_lora_is_refused(store, model, config, message):
+    trainer = build("llama", 1) if config is None else peft.get_peft_model(build("llama", 1), config)
+    with pytest.raises(reshard.InvalidArgument, match=message):
+        Publisher(store, model, trainer, names="checkpoint", merge_lora=True)

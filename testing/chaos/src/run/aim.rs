@@ -1,0 +1,102 @@
+//! Picking the host that a fault hits, and waiting for the worst moment.
+
+use std::{
+    ops::Range,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use fastrand::Rng;
+use reshard_base::Result;
+
+use super::{Run, faults::ANSWER_WITHIN};
+use crate::{
+    extents,
+    load::{BARE_HOST, HOSTS, STORES},
+    record::{
+        Event,
+        FaultKind::{self, *},
+    },
+};
+
+const STAGERS: Range<usize> = STORES..BARE_HOST;
+/// How long a fault waits for a compaction, a relay or a transfer to hit.
+const MOMENT_COMES_WITHIN: Duration = Duration::from_millis(1500);
+const LOOK_EVERY: Duration = Duration::from_micros(200);
+/// A client is paused up to this many microseconds after its transfer began.
+const INTO_TRANSFER_US: u64 = 3000;
+
+impl Run<'_> {
+    /// A third of the faults that hit one node go to the leader. Also gives whether this one does.
+    pub(super) fn aim(&self, kind: FaultKind, random: &mut Rng) -> Result<(usize, bool)> {
+        let host = match kind {
+            FlipLog | CutLink => self.any_voter(random),
+            Wipe | RollBack | FlipExtents | FillDisk | PowerCut | SlowDisk | HangDisk => {
+                random.usize(..STORES)
+            }
+            Partition | OneWay | Noise | HalfCpu => random.usize(..HOSTS),
+            Trickle if random.bool() => random.usize(STAGERS),
+            _ => random.usize(..BARE_HOST),
+        };
+        let hits_one_node = !matches!(
+            kind,
+            PowerCutAll | KillWriter | PauseWriter | KillReader | PauseReader | PauseTransfer
+        );
+        if let Some(leader) =
+            (random.u32(..3) == 0 && hits_one_node).then(|| self.bed.find_leader()).flatten()
+        {
+            return Ok((leader, true));
+        }
+        let busy_host = match kind {
+            Kill | FillDisk | PowerCut | PowerCutAll if random.bool() => self.await_compaction()?,
+            Kill | Pause | Trickle if STAGERS.contains(&host) => self.await_relay(host)?,
+            _ => None,
+        };
+        Ok((busy_host.unwrap_or(host), false))
+    }
+
+    /// Gives the first store that is seen to write a new base.
+    fn await_compaction(&self) -> Result<Option<usize>> {
+        let (began, from, disks) = (Instant::now(), self.recorder.now(), &self.bed.disks);
+        let old = disks.iter().map(|disk| extents::doubled(&disk.dir)).collect::<Result<Vec<_>>>()?;
+        for host in (0..STORES).cycle().take_while(|_| began.elapsed() < MOMENT_COMES_WITHIN) {
+            if !extents::doubled(&disks[host].dir)?.is_subset(&old[host]) {
+                return self.recorder.write(from, Event::Compacting).map(|()| Some(host));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Gives the host once it is seen to send to another stager.
+    fn await_relay(&self, host: usize) -> Result<Option<usize>> {
+        let relayed = || {
+            let stats = self.bed.runtime.block_on(self.bed.cluster.stats(host, ANSWER_WITHIN));
+            stats.ok().map(|stats| stats.relay_sent_bytes)
+        };
+        let (from, Some(before)) = (self.recorder.now(), relayed()) else { return Ok(None) };
+        let seen = await_moment(|| relayed().filter(|&now| now > before));
+        seen.map(|_| self.recorder.write(from, Event::Relaying).map(|()| host)).transpose()
+    }
+
+    /// Pauses the first writer, or the first reader without a node, that begins to move bytes. Gives its name.
+    pub(super) fn pause_in_transfer(&mut self, random: &mut Rng) -> Result<String> {
+        let (from, writer) = (self.recorder.now(), random.bool());
+        let Some(name) = await_moment(|| self.crew.transferring_since(writer, from)) else {
+            return Ok(self.crew.hit(writer, random.usize(..), false));
+        };
+        sleep(Duration::from_micros(random.u64(..INTO_TRANSFER_US)));
+        self.crew.pause(&name);
+        self.recorder.write(from, Event::Transferring).map(|()| name)
+    }
+}
+
+fn await_moment<T>(mut look: impl FnMut() -> Option<T>) -> Option<T> {
+    let began = Instant::now();
+    while began.elapsed() < MOMENT_COMES_WITHIN {
+        if let Some(seen) = look() {
+            return Some(seen);
+        }
+        sleep(LOOK_EVERY);
+    }
+    None
+}
