@@ -1,0 +1,1 @@
+"""Real nodes and clients on hosts of their own, under faults. `rig` builds the cluster."""
