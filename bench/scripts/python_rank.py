@@ -139,6 +139,7 @@ class Rank:
 
     def fill(self, version: int) -> None:
         """Give a writer the version's bits, and a reader their complement."""
+        self.step = version
         for part in self.parts:
             for bits, expected in part.batches(version):
                 bits[:] = expected if self.launch else ~expected
@@ -146,7 +147,7 @@ class Rank:
     def publish(self, at_ns: int) -> object:
         time.sleep(max(0, at_ns - time.monotonic_ns()) / 1e9)
         called = time.monotonic_ns()
-        commit = self.writer.publish(timeout=self.timeout)
+        commit = self.writer.publish(step=self.step, timeout=self.timeout)
         returned = time.monotonic_ns()
         version = commit.wait(self.timeout)
         times = {"called_ns": called, "returned_ns": returned, "committed_ns": time.monotonic_ns()}

@@ -8,6 +8,8 @@ verl, needs a network namespace that has only loopback, and so a `--model` that 
 
 import argparse
 import asyncio
+import functools
+import itertools
 import json
 import multiprocessing
 import os
@@ -59,14 +61,15 @@ def plain_ways(checkpoint: str, on_trainers: Callable[[Callable], object]) -> di
         ours, theirs = context.Pipe()
         context.Process(target=subscribe, args=(checkpoint, name, mirror, theirs), daemon=True).start()
         ours.recv()
+        steps = itertools.count()
 
-        def publish(owner, model: torch.nn.Module) -> None:
+        def publish(step: int, owner, model: torch.nn.Module) -> None:
             if not hasattr(owner, name):
                 setattr(owner, name, Publisher(reshard.connect(), name, model, store_as=torch.bfloat16))
-            getattr(owner, name).publish()
+            getattr(owner, name).publish(step=step)
 
         def sync() -> None:
-            on_trainers(publish)
+            on_trainers(functools.partial(publish, next(steps)))
             ours.recv()
 
         return sync

@@ -60,7 +60,7 @@ def write(options: argparse.Namespace, folder: str, rank: int, pipe: Connection)
         for version in range(1, options.versions + 2):
             torch.cat([block(options, version, rank, column) for column in range(options.tp)], 2, out=slab)
             start = await_start(pipe)
-            commit = publisher.publish()
+            commit = publisher.publish(step=version)
             blocked = time.monotonic() - start
             commit.wait()
             pipe.send({"trainer_blocked_s": blocked, "commit_s": time.monotonic() - start})

@@ -38,7 +38,6 @@ class Writer(ClosingAfterCommits):
         self._store = store  # Dropping the store would close this writer.
         self._native = native
         self._arrays = arrays
-        self._publishes = native.publishes()
 
     def publish(
         self,
@@ -55,12 +54,12 @@ class Writer(ClosingAfterCommits):
 
         Any failure, Ctrl-C included, ends the group, since this rank would be a step behind the others from
         then on. All ranks then open a new writer. They may hear of the failure one step apart: with `step`,
-        those that are behind skip publishes until they have caught up. Without it, ranks that may be apart
-        are refused.
+        those that are behind skip publishes until they have caught up.
 
         Args:
             shards: Other arrays with the same boxes, for this publish only.
-            step: The training step, kept with the version. If one rank gives it, all must give the same.
+            step: The training step, kept with the version. All ranks must give the same. In a group of
+                several ranks, each must give this or `version`.
             version: A number higher than any before. The default is the next one.
             meta: Anything that JSON can hold, kept with the version.
             pin: A pin to set in the same commit.
@@ -68,9 +67,7 @@ class Writer(ClosingAfterCommits):
             timeout: Seconds to wait for the previous commit.
         """
         self._native.check_open()
-        before = self._publishes
         try:
-            self._publishes = before + 1
             deadline = Deadline(timeout, TRANSFER_TIMEOUT)
             arrays = self._arrays if shards is None else self._like_opened(shards)
             options = {
@@ -84,7 +81,7 @@ class Writer(ClosingAfterCommits):
             self._native.ready(deadline.left())
             return Commit(self._native.publish(arrays, options, deadline.left()))
         except BaseException as error:
-            self._fail_publish(error, before)
+            self._fail_publish(error)
             raise
 
     def rebind(self, shards: Iterable[Shard]) -> None:
@@ -100,11 +97,8 @@ class Writer(ClosingAfterCommits):
         """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet."""
         self._native.close(seconds(timeout, TRANSFER_TIMEOUT))
 
-    def _fail_publish(self, error: BaseException, before: int | None = None) -> None:
-        """End the group, and count the publish that followed `before` others. The default is a new one."""
-        before = self._publishes if before is None else before
-        self._publishes = before + 1
-        self._native.fail_publish(before, _shorten(str(error) if isinstance(error, Error) else repr(error)))
+    def _fail_publish(self, error: BaseException) -> None:
+        self.abandon(str(error) if isinstance(error, Error) else repr(error))
 
     def _like_opened(self, shards: Iterable[Shard]) -> _native.Arrays:
         arrays = examine(shards, writable=False)

@@ -38,7 +38,7 @@ def rows(ranks, whole=WHOLE):
 
 def test_rows_are_read_as_columns_of_a_fused_buffer(store, model):
     # Of four ranks, the last has no rows.
-    commits = [writer.publish(meta={"step": 41}) for writer in open_ranks(store, model, rows(4))]
+    commits = [writer.publish(step=41, meta={"step": 41}) for writer in open_ranks(store, model, rows(4))]
     assert [commit.wait() for commit in commits] == [1] * 4
 
     fused = np.zeros((6, 5), np.float32)
@@ -68,7 +68,7 @@ def test_a_reader_follows_a_change_of_layout(store, model):
     reader = store.reader(model, [Shard("w", out, offset=(0, 2))])
     for version, ranks in ((1, 2), (2, 3)):
         for writer in open_ranks(store, model, rows(ranks, WHOLE * version), run=f"launch {version}"):
-            writer.publish()
+            writer.publish(step=version)
         assert reader.fetch(after=version - 1) == version
         assert np.array_equal(out, WHOLE[:, 2:5] * version)
     assert store.info(model, 1).layout != store.info(model, 2).layout
@@ -173,21 +173,21 @@ def test_a_failure_that_nobody_saw_is_raised_once_by_close(store, model):
 @pytest.mark.parametrize(
     ("fail", "cause"),
     [
-        (lambda writer: writer.publish(meta={"step": object()}), "JSON"),
-        (lambda writer: writer.publish([]), "0 shards"),
-        (lambda writer: writer.publish(timeout=-1), "timeout"),
-        (lambda writer: (writer.abandon("out of data"), writer.publish()), "out of data"),
+        (lambda writer: writer.publish(step=41, meta={"step": object()}), "JSON"),
+        (lambda writer: writer.publish([], step=41), "0 shards"),
+        (lambda writer: writer.publish(step=41, timeout=-1), "timeout"),
+        (lambda writer: (writer.abandon("out of data"), writer.publish(step=41)), "out of data"),
     ],
 )
 def test_a_rank_that_fails_in_python_ends_the_group(store, model, fail, cause):
     healthy, failing = open_ranks(store, model, rows(2))
-    commit = healthy.publish()
+    commit = healthy.publish(step=41)
     with pytest.raises(reshard.Error, match=cause):
         fail(failing)
     with pytest.raises(reshard.Error, match=f"rank 1.*{cause}"):
         commit.wait(timeout=60)
     with pytest.raises(reshard.Conflict):
-        failing.publish()
+        failing.publish(step=41)
     assert store.latest(model) is None
 
 
@@ -195,7 +195,7 @@ def test_closing_a_store_does_not_wait_for_its_own_idle_rank(cluster, model):
     for busy in (0, 1):
         store = reshard.connect(cluster.url)
         writers = open_ranks(store, model, rows(2), run=f"launch {busy}")
-        writers[busy].publish()
+        writers[busy].publish(step=41)
         with pytest.raises(reshard.Conflict, match="its store was closed"):
             store.close(timeout=60)
 

@@ -138,7 +138,7 @@ idle = threading.Thread(target=lambda: globals().update(
     other=reshard.connect().writer(model, [], rank=1, world_size=2, run='two')))
 idle.start()
 with store, store.writer(model, shards, rank=0, world_size=2, run='two') as writer:
-    writer.publish().wait()""",
+    writer.publish(step=1).wait()""",
     ],
 )
 def test_ctrl_c_ends_a_wait(cluster, model, wait):
@@ -203,7 +203,7 @@ def test_a_forked_child_does_not_keep_its_dead_parents_rank_alive(store, model):
         time.sleep(600)
     """
     process = start(script, model)
-    commit = store.writer(model, [], rank=0, world_size=2, run="run").publish()
+    commit = store.writer(model, [], rank=0, world_size=2, run="run").publish(step=1)
     process.stdout.readline()
     os.kill(process.pid, signal.SIGKILL)
     try:

@@ -1,5 +1,7 @@
 """Trainers that open a new writer after a failure, as the docs say. No version may hold two steps."""
 
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -28,7 +30,6 @@ class Trainer:
     url: str
     model: str
     fault: str = "bad meta"
-    gives_step: bool = True
     waiting: tuple[int, ...] = ()
     retries: bool = False
     renames: bool = False
@@ -61,8 +62,6 @@ class Trainer:
                 self.publish(writer, rank, step, fault)
             except (reshard.Error, KeyboardInterrupt, MemoryError) as error:
                 self.errors[rank].append(str(error))
-                if not self.gives_step and len(self.errors[rank]) == 3:
-                    return
                 if self.reconnects:
                     store = reshard.connect(self.url)
                 writer = self.open(store, rank, array)
@@ -81,7 +80,7 @@ class Trainer:
                 other.writer(self.model, [Shard("w", np.zeros(RANKS, np.int64))]).close()
         commit = writer.publish(
             Interrupting() if fault == "Ctrl-C" else None,
-            step=step if self.gives_step else None,
+            step=step,
             meta=float("nan") if fault == "bad meta" else None,
             timeout=PATIENCE,
         )
@@ -116,27 +115,9 @@ def test_ranks_that_give_steps_meet_again(cluster, model, habits):
     assert saved[-4:] == [6, 7, 8, 9]
 
 
-@pytest.mark.parametrize(
-    "habits",
-    [
-        {},
-        {"fault": "Ctrl-C"},
-        {"fault": "abandon"},
-        {"retries": True},
-        {"renames": True},
-        {"reconnects": True},
-    ],
-    ids=str,
-)
-def test_ranks_that_are_apart_and_give_no_steps_are_all_told_what_to_do(cluster, model, habits):
-    trainer = Trainer(cluster.url, model, gives_step=False, **habits)
-    assert trainer.run() == [1, 2]
-    assert all("`step=`" in errors[-1] for errors in trainer.errors)
-
-
 @pytest.mark.parametrize("habits", [{}, {"fault": "abandon"}, {"retries": True}], ids=str)
-def test_ranks_that_fail_at_one_step_need_no_steps(cluster, model, habits):
-    saved = Trainer(cluster.url, model, gives_step=False, waiting=(0, 1, 2), **habits).run()
+def test_ranks_that_fail_at_one_step_lose_no_other(cluster, model, habits):
+    saved = Trainer(cluster.url, model, waiting=(0, 1, 2), **habits).run()
     assert saved == [it for it in range(1, STEPS + 1) if it != FAILING_STEP or "retries" in habits]
 
 
@@ -167,3 +148,47 @@ def test_a_skipped_publish_is_caught_by_its_step(store, model):
         with pytest.raises(reshard.InvalidArgument, match="step 0 and step 1"):
             commit.wait()
     assert store.versions(model) == []
+
+
+def test_several_ranks_must_say_which_step_they_publish(store, model):
+    first, second = open_two(store, model)
+    waiting = first.publish(step=1)
+    with pytest.raises(reshard.InvalidArgument, match="add `step=`"):
+        second.publish()
+    with pytest.raises(reshard.Conflict, match=r"rank 1.*add `step=`"):
+        waiting.wait(PATIENCE)
+    assert store.versions(model) == []
+
+
+def test_a_version_number_stands_for_the_step(store, model):
+    writers = open_two(store, model)
+    assert [commit.wait(PATIENCE) for commit in [writer.publish(version=5) for writer in writers]] == [5, 5]
+    for commit in [writer.publish(version=6 + rank) for rank, writer in enumerate(writers)]:
+        with pytest.raises(reshard.InvalidArgument, match="disagree on `version`"):
+            commit.wait(PATIENCE)
+    assert store.versions(model) == [5]
+
+
+RESTARTED_RANK = """
+import sys, numpy as np, reshard
+model, *steps = sys.argv[1:]
+array = np.zeros(1, np.int64)
+shards = [reshard.Shard("w", array, (1,), (2,))]
+with reshard.connect().writer(model, shards, rank=1, world_size=2, run="job") as writer:
+    for step in map(int, steps):
+        array[:] = step
+        writer.publish(step=step)
+"""
+
+
+def test_a_restarted_rank_catches_up_with_a_survivor_that_saw_no_error(store, model):
+    for own, others in ((5, ["5"]), (6, ["4", "5", "6"])):
+        with subprocess.Popen([sys.executable, "-c", RESTARTED_RANK, model, *others]) as rank:
+            try:
+                shards = [Shard("w", np.full(1, own), (0,), (2,))]
+                with store.writer(model, shards, rank=0, world_size=2, run="job", timeout=PATIENCE) as writer:
+                    version = writer.publish(step=own).wait(PATIENCE)
+                assert rank.wait(PATIENCE) == 0
+            finally:
+                rank.kill()
+        assert store.get(model, "w", version).tolist() == [own, own]

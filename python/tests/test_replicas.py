@@ -27,10 +27,10 @@ def test_replicas_that_drift_apart_later_are_named(store, model, drifting, store
     with ThreadPoolExecutor(3) as pool:
         writers = list(pool.map(open_rank, range(3)))
     for version in (1, 2):
-        assert {commit.wait() for commit in [writer.publish() for writer in writers]} == {version}
+        assert {commit.wait() for commit in [writer.publish(step=version) for writer in writers]} == {version}
     arrays[drifting]["mean"][2, 1] += 1
     named = rf'"mean": rank 0 and rank {max(drifting, 1)} .* batch norm.* broadcast'
-    for commit in [writer.publish() for writer in writers]:
+    for commit in [writer.publish(step=3) for writer in writers]:
         with pytest.raises(reshard.InvalidArgument, match=named):
             commit.wait()
     assert store.versions(model) == [1, 2]

@@ -136,6 +136,8 @@ struct Rank {
     read_failed: bool,
     /// The version that the arrays held at their last check.
     checked: Option<u64>,
+    /// The version that the arrays were last prepared for.
+    prepared: u64,
     reported_bytes: u64,
 }
 
@@ -154,6 +156,7 @@ impl Rank {
             arrays,
             read_failed: false,
             checked: None,
+            prepared: 0,
             reported_bytes: 0,
         })
     }
@@ -186,6 +189,7 @@ impl Rank {
     }
 
     async fn prepare(&mut self, version: u64) -> Reply {
+        self.prepared = version;
         // Before its first read a reader has no base to lose, and filling the arrays maps their pages.
         let spoiling = self.setup.reader.as_ref().map(|reader| match self.checked {
             Some(_) => self.setup.data.spoiling(reader.rank, version),
@@ -205,8 +209,9 @@ impl Rank {
         };
         let sources = Sources::contiguous(arrays.each().map(|(_, _, array)| &*array));
         tokio::time::sleep(Duration::from_nanos(at_ns.saturating_sub(now_ns()))).await;
+        let options = PublishOptions { step: Some(self.prepared.cast_signed()), ..Default::default() };
         let called_ns = now_ns();
-        let commit = writer.publish(&sources, PublishOptions::default(), self.timeout).await?;
+        let commit = writer.publish(&sources, options, self.timeout).await?;
         let returned_ns = now_ns();
         let version = commit.wait(self.timeout).await?;
         Ok(Reply::Published(Published { version, called_ns, returned_ns, committed_ns: now_ns() }))

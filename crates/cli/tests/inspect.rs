@@ -84,7 +84,8 @@ async fn status_names_holds_late_ranks_and_dead_nodes() {
         store.writer("m", shards(pieces), WriterOptions { rank, ..group.clone() }, WAIT)
     });
     let mut writers = try_join_all(opens).await.unwrap();
-    writers[1].publish(&sources(&ranks[1]), PublishOptions::default(), WAIT).await.unwrap();
+    let options = PublishOptions { step: Some(2), ..Default::default() };
+    writers[1].publish(&sources(&ranks[1]), options, WAIT).await.unwrap();
     let waiting = json!([{ "model": "m", "run": "launch", "world_size": 3, "phase": "publishing", "waiting_for": [0, 2] }]);
     eventually("the publish shows", || cluster.json(&["status"])["groups"] == waiting);
     let hold = &cluster.json(&["status"])["holds"][0];

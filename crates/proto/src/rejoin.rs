@@ -1,15 +1,12 @@
-//! Whether ranks that open again are at the same training step.
+//! Whether ranks that open again must first be brought to one training step.
 //!
-//! The k-th publish of every rank forms a version. But a rank hears of another's failure only when it waits
-//! for its commit or publishes again, so ranks can leave a group one step apart. Each rank therefore keeps a
-//! [`Progress`], tells the leader its [`Past`] when it opens again, and the new group gets a [`Footing`].
-
-use std::ops::RangeInclusive;
+//! A rank hears of another's failure only when it waits for its commit or publishes again, so ranks can leave a
+//! group one step apart. Each rank therefore keeps a [`Progress`], tells the leader its [`Past`] when it opens
+//! again, and the new group gets a [`Footing`]. This only spares the group another failure: what keeps two steps
+//! out of one version is that every rank names its step, and the leader compares them.
 
 use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
-
-use crate::PublishOptions;
 
 /// The most publishes in a row that a rank skips to catch up. One failure leaves it one or two behind.
 pub const MAX_SKIPS: u64 = 16;
@@ -20,25 +17,17 @@ pub enum Footing {
     /// They start together.
     #[default]
     Together,
-    /// They come from a failure that all met at the same call. If they give steps, those that are behind skip.
+    /// They may be at different steps, so those that are behind skip.
     Reopened,
-    /// They may be at different steps. They must give steps, and those that are behind skip.
+    /// The same as `Reopened`. Only logs of format 2 have it.
     Apart,
 }
 
 impl Footing {
     /// Judges the pasts of all of a group's ranks.
-    pub fn of(pasts: &[Option<&Past>]) -> Self {
-        let known = || pasts.iter().flatten();
-        let recovering = known().any(|past| past.failed && past.same_run);
-        let has_newcomer = pasts.contains(&None);
-        let one_group = known().zip(known().skip(1)).all(|(a, b)| a.group == b.group);
-        let one_position =
-            known().map(|past| past.position.start()).max() <= known().map(|past| past.position.end()).min();
-        let parted = known().any(|past| past.failed) && !(one_group && one_position);
-        if parted || (recovering && has_newcomer) || known().any(|past| past.apart) {
-            Self::Apart
-        } else if recovering {
+    pub fn of(pasts: &[Option<Past>]) -> Self {
+        let is_partly_restarted = pasts.contains(&None) && pasts.iter().any(Option::is_some);
+        if is_partly_restarted || pasts.iter().flatten().any(|past| past.failed) {
             Self::Reopened
         } else {
             Self::Together
@@ -46,17 +35,13 @@ impl Footing {
     }
 }
 
-/// Where a rank stood in the last group that its process had for the model.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How a rank left the last group that its process had for the model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Past {
     /// That group.
     pub group: u64,
-    /// How many publishes the rank had got through, failed ones included. It is a range if that is in doubt.
-    position: RangeInclusive<u64>,
-    failed: bool,
-    same_run: bool,
-    /// Whether that group's ranks were apart, and this one never saw them meet.
-    apart: bool,
+    /// Whether the rank met a failure, or the group had yet to get over one.
+    pub failed: bool,
 }
 
 /// One rank's calls on one writer. Publishes are numbered from 1.
@@ -67,10 +52,8 @@ pub struct Progress {
     footing: Footing,
     publishes: u64,
     skips: u64,
-    /// Whether the caller gave up in place of a publish.
-    abandoned: bool,
-    /// The first publish that didn't return a commit. It is set during a call too, which may be cancelled.
-    failed_at: Option<u64>,
+    /// Whether a publish didn't return a commit. It is set during a call too, which may be cancelled.
+    failed: bool,
     /// The publish whose commit the caller has waited for in vain.
     unconfirmed: Option<u64>,
 }
@@ -78,7 +61,7 @@ pub struct Progress {
 impl Progress {
     /// Starts the count in a group that has just opened.
     pub fn new(group: u64, footing: Footing) -> Self {
-        Self { group, footing, publishes: 0, skips: 0, abandoned: false, failed_at: None, unconfirmed: None }
+        Self { group, footing, publishes: 0, skips: 0, failed: false, unconfirmed: None }
     }
 
     /// How many publishes have begun.
@@ -89,19 +72,13 @@ impl Progress {
     /// Counts a publish, as a failure until [`Self::note_sent`].
     pub fn begin_publish(&mut self) -> u64 {
         self.publishes += 1;
-        self.failed_at.get_or_insert(self.publishes);
+        self.failed = true;
         self.publishes
-    }
-
-    /// Counts publish `number` as a failure, whether or not it had begun.
-    pub fn fail_publish(&mut self, number: u64) {
-        self.publishes = self.publishes.max(number);
-        self.failed_at.get_or_insert(number);
     }
 
     /// Notes that the publish has returned a commit.
     pub fn note_sent(&mut self) {
-        self.failed_at = None;
+        self.failed = false;
     }
 
     /// Counts a wait for a publish's commit, as a failure until [`Self::end_wait`].
@@ -114,28 +91,14 @@ impl Progress {
         self.unconfirmed.take_if(|unconfirmed| *unconfirmed <= publish);
     }
 
-    /// Giving up stands for the next publish, unless it only tidies up after a failure.
+    /// Notes that the caller has given up.
     pub fn abandon(&mut self) {
-        if !self.has_failed() {
-            self.abandoned = true;
-            self.failed_at = Some(self.publishes + 1);
-        }
+        self.failed = true;
     }
 
     /// Whether the caller has met a failure.
     pub fn has_failed(&self) -> bool {
-        self.failed_at.is_some() || self.unconfirmed.is_some()
-    }
-
-    /// Refuses a publish that could put different steps in one version.
-    pub fn check(&self, options: &PublishOptions) -> Result<()> {
-        if self.footing == Footing::Apart && options.step.is_none() && options.version.is_none() {
-            return Err(Error::invalid(
-                "the ranks may be at different steps, since they didn't all leave their last writer group at the \
-                 same publish; open a new writer on every rank and give each publish `step=`, or restart all ranks",
-            ));
-        }
-        Ok(())
+        self.failed || self.unconfirmed.is_some()
     }
 
     /// Whether a publish that has a step must ask if this rank is behind, before it stores anything.
@@ -145,7 +108,6 @@ impl Progress {
 
     /// Notes that the rank was behind, with `step` against `ahead`. It fails once it has been for too long.
     pub fn skip(&mut self, step: i64, ahead: i64) -> Result<()> {
-        self.footing = Footing::Apart;
         if self.skips == MAX_SKIPS {
             return Err(Error::invalid(format!(
                 "this rank is at step {step} and another at step {ahead}, though {MAX_SKIPS} publishes were \
@@ -161,16 +123,11 @@ impl Progress {
         self.footing = Footing::Together;
     }
 
-    /// What to tell the leader when the rank opens again.
-    ///
-    /// A new run name claims a new launch. Only failures speak against that, and a rank that went on calling an
-    /// ended writer gets the benefit of the doubt.
+    /// What to tell the leader when the rank opens again. A new run name claims a new launch, and only a failure
+    /// speaks against that.
     pub fn past(&self, same_run: bool) -> Option<Past> {
-        let (failed, apart) = (self.has_failed(), self.footing == Footing::Apart);
-        let last = self.publishes + u64::from(self.abandoned);
-        let first = self.failed_at.filter(|_| !same_run).unwrap_or(last);
-        let position = first.saturating_sub(self.skips)..=last.saturating_sub(self.skips);
-        (same_run || failed).then_some(Past { group: self.group, position, failed, same_run, apart })
+        let failed = self.has_failed() || (same_run && self.must_align());
+        (failed || same_run).then_some(Past { group: self.group, failed })
     }
 }
 
@@ -178,22 +135,18 @@ impl Progress {
 mod tests {
     use super::{Footing::*, *};
 
-    /// Each letter is a call: a `p`ublish, one that `f`ails, a `w`ait, one in `v`ain, `a`bandon, or a `s`kip.
+    /// Each letter is a call: a `p`ublish, one that `f`ails, a `w`ait, one in `v`ain, or `a`bandon.
     fn after(calls: &str) -> Progress {
         let mut progress = Progress::new(1, Together);
         for call in calls.chars() {
             match call {
                 'p' | 'f' => _ = progress.begin_publish(),
                 'w' | 'v' => progress.begin_wait(progress.publishes()),
-                'a' => progress.abandon(),
-                _ => progress.skip(1, 2).unwrap(),
+                _ => progress.abandon(),
             }
             match call {
                 'p' => progress.note_sent(),
-                'w' => {
-                    progress.note_commit();
-                    progress.end_wait(progress.publishes());
-                }
+                'w' => progress.end_wait(progress.publishes()),
                 _ => {}
             }
         }
@@ -201,49 +154,36 @@ mod tests {
     }
 
     #[test]
-    fn ranks_are_apart_unless_they_stopped_at_the_same_call() {
-        for (ranks, under_the_same_run, under_a_new_run) in [
-            (["pp", "pp"], Together, Together),
-            (["pp", "p"], Together, Together),
-            (["pf", "ppv"], Reopened, Together),
-            (["pf", "ppf"], Apart, Apart),
-            (["pa", "ppv"], Reopened, Together),
-            (["pa", "ppf"], Apart, Apart),
-            (["pfa", "ppva"], Reopened, Together),
-            (["pv", "pwpv"], Apart, Apart),
-            (["pvw", "pwf"], Apart, Together),
-            (["pff", "ppv"], Apart, Together),
-            (["pff", "ppf"], Reopened, Together),
-            (["pspwf", "pwf"], Reopened, Together),
-            (["psf", "f"], Apart, Apart),
+    fn ranks_are_levelled_if_any_has_met_a_failure() {
+        for (ranks, expected) in [
+            (["pp", "pp"], Together),
+            (["pvw", "pw"], Together),
+            (["pf", "pp"], Reopened),
+            (["pa", "pp"], Reopened),
+            (["pv", "pwp"], Reopened),
         ] {
-            let footing = |same_run| {
-                let [a, b] = ranks.map(|calls| after(calls).past(same_run));
-                Footing::of(&[a.as_ref(), b.as_ref()])
-            };
-            assert_eq!([footing(true), footing(false)], [under_the_same_run, under_a_new_run], "{ranks:?}");
+            for same_run in [true, false] {
+                let pasts = ranks.map(|calls| after(calls).past(same_run));
+                assert_eq!(Footing::of(&pasts), expected, "{ranks:?}");
+            }
         }
     }
 
     #[test]
-    fn a_survivor_and_a_restarted_rank_are_apart_under_one_run_name() {
-        let footing = |same_run| Footing::of(&[after("ppf").past(same_run).as_ref(), None]);
-        assert_eq!([footing(true), footing(false)], [Apart, Together]);
+    fn a_survivor_that_saw_no_error_is_levelled_with_a_restarted_rank_of_its_run() {
+        let footing = |same_run| Footing::of(&[after("ppw").past(same_run), None]);
+        assert_eq!([footing(true), footing(false)], [Reopened, Together]);
     }
 
     #[test]
     fn opening_once_more_doesnt_put_ranks_in_step() {
-        let mut refused = Progress::new(2, Apart);
-        refused.begin_publish();
-        assert!(refused.check(&PublishOptions::default()).is_err());
-        for past in [true, false].map(|same_run| refused.past(same_run)) {
-            assert_eq!(Footing::of(&[past.as_ref(); 2]), Apart);
-        }
+        assert_eq!(Footing::of(&[Progress::new(1, Reopened).past(true); 2]), Reopened);
     }
 
     #[test]
     fn skipping_ends() {
-        let mut progress = after(&"ps".repeat(MAX_SKIPS as usize));
+        let mut progress = Progress::new(1, Reopened);
+        (0..MAX_SKIPS).for_each(|_| progress.skip(1, 2).unwrap());
         assert!(progress.skip(3, 900).unwrap_err().message.contains("step 3 and another at step 900"));
     }
 }

@@ -110,11 +110,6 @@ impl Store {
         Ok(Writer(self.handle.child("writer", Some(writer).into())))
     }
 
-    fn forget_writers(&self, model: &str, rank: u32, world_size: u32) -> PyResult<()> {
-        reshard_client::Writer::forget_past(&*self.handle.get()?, model, rank, world_size);
-        Ok(())
-    }
-
     fn writer_would_continue(&self, model: &str, rank: u32, world_size: u32) -> PyResult<bool> {
         Ok(reshard_client::Writer::would_continue(&*self.handle.get()?, model, rank, world_size))
     }

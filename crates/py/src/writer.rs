@@ -42,20 +42,16 @@ impl Writer {
         })
     }
 
-    fn publishes(&self, py: Python<'_>) -> PyResult<u64> {
-        self.0.call(py, async |writer| Ok(writer.lock().await.as_ref().ok_or_else(closed)?.publishes()))
+    fn vouch(&self) {
+        self.tell(client::Writer::vouch);
     }
 
     fn abandon(&self, reason: String) {
-        self.end(move |writer| writer.abandon(&reason));
+        self.tell(move |writer| writer.abandon(&reason));
     }
 
     fn stop(&self, reason: String) {
-        self.end(move |writer| writer.stop(&reason));
-    }
-
-    fn fail_publish(&self, before: u64, reason: String) {
-        self.end(move |writer| writer.fail_publish(before, &reason));
+        self.tell(move |writer| writer.stop(&reason));
     }
 
     fn close(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
@@ -77,17 +73,17 @@ impl Writer {
 
 impl Writer {
     /// It never waits, so that it works in a call that was cancelled.
-    fn end(&self, end: impl FnOnce(&mut client::Writer) + Send + 'static) {
+    fn tell(&self, news: impl FnOnce(&mut client::Writer) + Send + 'static) {
         let Ok(writer) = self.0.get() else { return };
-        let end = move |writer: &mut Option<client::Writer>| {
+        let tell = move |writer: &mut Option<client::Writer>| {
             if let Some(writer) = writer {
-                end(writer);
+                news(writer);
             }
         };
         if let Ok(mut writer) = writer.try_lock() {
-            return end(&mut writer);
+            return tell(&mut writer);
         }
-        self.0.process.control.spawn(async move { end(&mut *writer.lock().await) });
+        self.0.process.control.spawn(async move { tell(&mut *writer.lock().await) });
     }
 }
 

@@ -1,7 +1,7 @@
 """Weight sync for modules and state dicts. Boxes, ranks and run names come from the DTensors.
 
-reshard.torch.Publisher(store, "policy", model).publish()   # on every trainer rank
-reshard.torch.Subscriber(store, "policy", model).fetch()    # on every inference rank
+reshard.torch.Publisher(store, "policy", model).publish(step=step)   # on every trainer rank
+reshard.torch.Subscriber(store, "policy", model).fetch()             # on every inference rank
 """
 
 from typing import TYPE_CHECKING

@@ -112,7 +112,7 @@ def compare(store, model: str, seed: int, kinds: dict, parallelisms: list[str]) 
         for step in range(VERSIONS):
             values = build(layers, dtype, 10 + step).state_dict()
             control.load_state_dict(take_weights(trainer, values, training))
-            publisher.publish()
+            publisher.publish(step=step)
             if rng.random() < 0.5:
                 subscriber.fetch(after=step)
             else:

@@ -71,14 +71,14 @@ def test_ties_may_differ_between_ranks(ranks, store, model, holdings, stored):
 def train_batch_norm(store, model: str) -> None:
     trainer = DistributedDataParallel(nn.BatchNorm1d(2))
     with Publisher(store, model, trainer) as publisher:
-        publisher.publish().wait()
+        publisher.publish(step=0).wait()
         trainer(torch.arange(8.0).view(4, 2) * dist.get_rank()).sum().backward()
         with pytest.raises(reshard.InvalidArgument, match=r'"running_(mean|var)".*by design.*broadcast'):
-            publisher.publish().wait()
+            publisher.publish(step=1).wait()
     with Publisher(store, model, trainer) as publisher:
         for buffer in trainer.buffers():
             dist.broadcast(buffer, src=0)
-        publisher.publish().wait()
+        publisher.publish(step=1).wait()
     publish(store, model, trainer if dist.get_rank() == 0 else {})
 
 

@@ -101,7 +101,7 @@ def publish_both_kinds_of_experts(store, model: str) -> None:
             tensor.copy_(values[place])
         for chunk in (grouped, sequential):
             with Publisher(store, model, reshard.megatron.source(chunk)) as publisher:
-                publisher.publish().wait()
+                publisher.publish(step=0).wait()
 
 
 def shards_in(state):

@@ -66,7 +66,7 @@ def follow(store, model: str, training: str, serving: str) -> None:
         Subscriber(store, model, worker, group=dist.group.WORLD) as subscriber,
     ):
         for step in range(3):
-            publisher.publish()
+            publisher.publish(step=step)
             assert subscriber.fetch(after=step) == step + 1
             ours, theirs = wholes(trainer), wholes(worker)
             assert all(same_bits(ours[name], theirs[name]) for name in ours)
@@ -126,7 +126,7 @@ def follow_with_offloading(store, model: str, how: str) -> None:
             kept += offload_and_reload(trainer, how) + offload_and_reload(worker, how, refused)
             assert trainer.up.weight.to_local().data_ptr() != address or not address or how == "free"
             train(trainer, torch.optim.SGD(trainer.parameters(), lr=0.01))
-            publisher.publish()
+            publisher.publish(step=step)
             with subscriber.stage(after=step) as staged:
                 kept += offload_and_reload(worker, how)
                 staged.apply()
@@ -147,7 +147,7 @@ def sync_stages(store, model: str) -> None:
         f"expert{rank}": rows,
     }
     with Publisher(store, model, source) as publisher:
-        publisher.publish().wait()
+        publisher.publish(step=0).wait()
 
     layer, expert = torch.zeros(8, 1), torch.zeros(2, 3)
     target = {f"layer{rank % 2}": Part(layer, (0, rank % 3), (8, 3)), f"expert{7 - rank}": expert}
@@ -183,13 +183,13 @@ def refusals(store, model: str) -> None:
 
     # Plain tensors count as replicas, so these are shards that were passed off as whole.
     with Publisher(store, model, {"w": rows * rank}) as publisher, pytest.raises(reshard.Error, match='"w"'):
-        publisher.publish().wait()
+        publisher.publish(step=0).wait()
 
     source = {"w": rows}
     with Publisher(store, model, source) as publisher:
         source["w"] = torch.ones(3, 3) if rank == 2 else rows
         with pytest.raises(reshard.Error, match="make a new one on every rank"):
-            publisher.publish().wait()
+            publisher.publish(step=0).wait()
 
 
 def test_a_mistake_on_any_rank_reaches_all_and_commits_nothing(ranks, store, model):

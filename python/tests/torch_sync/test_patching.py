@@ -136,7 +136,7 @@ def follow_by_columns(store, url: str, model: str) -> list[float]:
         subscriber = Subscriber(own, model, {"w": target}, group=group)
         for version in (1, 2, 3, 4):
             source.to_local().copy_(matrix(version).chunk(WORLD)[dist.get_rank()])
-            publisher.publish().wait()
+            publisher.publish(step=version).wait()
             if version == 3 and dist.get_rank() == FAILING:
                 target.to_local()[9, 9] += 1
             before = own.traffic().received

@@ -83,7 +83,7 @@ def sync(store, model: str, case: list[tuple]) -> None:
         source[f"t{index}"] = distribute(whole, writers)
         target[f"t{index}"] = distribute(noise(shape, dtype, index + 100), readers)
     with Publisher(store, model, source) as publisher, Subscriber(store, model, target) as subscriber:
-        subscriber.fetch(publisher.publish().wait())
+        subscriber.fetch(publisher.publish(step=0).wait())
 
     stored = dict(iter_weights(store, model))
     for name, whole in wholes.items():

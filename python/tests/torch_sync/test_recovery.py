@@ -12,7 +12,7 @@ from .ranks import WORLD
 STEPS = 9
 
 
-def train(store, model, gives_step, waiting, fault):
+def train(store, model, waiting, fault):
     """Each rank has a tensor of its own, which holds the step. Returns the rank's errors."""
     rank, errors = dist.get_rank(), []
     state, broken = {f"rank{rank}": torch.zeros(1)}, []
@@ -31,15 +31,13 @@ def train(store, model, gives_step, waiting, fault):
             dist.barrier()  # The others have sent this step, and so hear of the failure later.
         try:
             meta = float("nan") if failing == "meta" else None
-            commit = publisher.publish(step=step if gives_step else None, meta=meta)
+            commit = publisher.publish(step=step, meta=meta)
             if rank > 0 and step == 3:
                 dist.barrier()
             if rank in waiting:
                 commit.wait()
         except (reshard.Error, MemoryError) as error:
             errors.append(str(error))
-            if not gives_step and len(errors) == 3:
-                return errors
             publisher = Publisher(store, model, source)
     publisher.close()
     return errors
@@ -54,20 +52,23 @@ def saved_steps(store, model):
     return [steps.pop() for steps in saved]
 
 
-@pytest.mark.parametrize(
-    ("gives_step", "waiting", "fault"),
-    [(True, (), "meta"), (True, (0,), "source"), (False, range(WORLD), "source")],
-)
-def test_the_loop_carries_on(ranks, store, model, gives_step, waiting, fault):
+@pytest.mark.parametrize(("waiting", "fault"), [((), "meta"), ((0,), "source"), (range(WORLD), "source")])
+def test_the_loop_carries_on(ranks, store, model, waiting, fault):
     store.configure(model, retain=100)
-    ranks.run(train, model, gives_step, waiting, fault)
+    ranks.run(train, model, waiting, fault)
     assert saved_steps(store, model)[-4:] == [6, 7, 8, 9]
 
 
-def test_ranks_that_are_apart_and_give_no_steps_are_all_told_what_to_do(ranks, store, model):
-    errors = ranks.run(train, model, False, (), "meta")
-    assert all("`step=`" in own[-1] for own in errors)
-    assert saved_steps(store, model) == [1, 2]
+def publish_without_a_step(store, model):
+    with Publisher(store, model, {f"rank{dist.get_rank()}": torch.zeros(1)}) as publisher:
+        dist.barrier()
+        with pytest.raises(reshard.InvalidArgument, match="add `step=`"):
+            publisher.publish()
+
+
+def test_ranks_that_give_no_step_are_all_told_what_to_do(ranks, store, model):
+    ranks.run(publish_without_a_step, model)
+    assert store.versions(model) == []
 
 
 def train_in_lockstep(store, model):

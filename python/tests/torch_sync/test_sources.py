@@ -82,7 +82,7 @@ def publish_gathered(store, model: str) -> int:
         return ((name, it.full_tensor()) for name, it in trainer.named_parameters())
 
     with Publisher(store, model, gathered) as publisher:
-        publisher.publish().wait()
+        publisher.publish(step=0).wait()
         # Between calls the shards point at nothing.
         publisher._binding.borrow(Scan(publisher._copies.state))
         copied = sum(shard.array.nbytes for shard in publisher._binding.shards)

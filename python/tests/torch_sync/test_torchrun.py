@@ -34,7 +34,7 @@ elif rank == 0:
 
 shards = [reshard.Shard("w", np.full(1, attempt), (rank,), (2,))]
 with reshard.connect().writer(model, shards, rank=rank, world_size=2, run="job", timeout=120) as writer:
-    writer.publish().wait()
+    writer.publish(step=0).wait()
 """
 
 

@@ -12,7 +12,7 @@ WIDTH = 6
 
 def publish(store, model: str, source, **options) -> int:
     with Publisher(store, model, source, **options) as publisher:
-        return publisher.publish().wait()
+        return publisher.publish(step=0).wait()
 
 
 def linear() -> nn.Linear:

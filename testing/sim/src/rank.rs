@@ -79,14 +79,14 @@ impl Rank<'_> {
             meta: (self.rank == 0).then(|| content.meta()),
             pin: if move_pin { Some(SERVED.into()) } else { kept() },
             move_pin,
-            step: self.launch.gives_steps.then_some(content.step as i64),
+            step: Some(if self.launch.gives_steps || self.launch.recoveries > 0 {
+                content.step as i64
+            } else {
+                0
+            }),
             ..Default::default()
         };
-        let published = writer.publish(&Sources::contiguous([&array[..]]), options, FOREVER).await;
-        if published.as_ref().is_err_and(|error| error.message.contains("may be at different steps")) {
-            note("ranks apart", self.launch.id);
-        }
-        published
+        writer.publish(&Sources::contiguous([&array[..]]), options, FOREVER).await
     }
 
     /// Waits for a publish's outcome, and has it judged. A step that was skipped is no failure.

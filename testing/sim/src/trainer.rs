@@ -20,7 +20,8 @@ pub struct Launch {
     by_rows: bool,
     /// How often its ranks open a new writer after a failure, as the docs say.
     pub recoveries: u32,
-    /// Whether they give `step`.
+    /// Whether their `step` tells the steps apart even if they never open again. If not, only the order of their
+    /// publishes does.
     pub gives_steps: bool,
     /// Whether they publish a failed step again.
     pub retries: bool,

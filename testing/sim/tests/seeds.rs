@@ -42,7 +42,6 @@ const MUST_HAPPEN: &[&str] = &[
     "pull cancelled",
     "pulling ahead",
     "rank killed",
-    "ranks apart",
     "read refused",
     "reader killed",
     "redo",

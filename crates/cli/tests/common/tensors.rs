@@ -134,6 +134,7 @@ pub async fn publish_ranks(
     ranks: &[Vec<Piece>],
     options: PublishOptions,
 ) -> Result<u64> {
+    let options = PublishOptions { step: options.step.or((ranks.len() > 1).then_some(0)), ..options };
     let group = WriterOptions { world_size: ranks.len() as u32, ..WriterOptions::default() };
     let publishes = (0..).zip(ranks).zip(stores.iter().cycle()).map(async |((rank, pieces), store)| {
         let mut writer =

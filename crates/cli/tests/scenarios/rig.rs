@@ -161,6 +161,7 @@ fn options(cluster: &Cluster, host: Option<usize>) -> ConnectOptions {
 pub struct Rank {
     pub writer: Writer,
     place: (u64, u64),
+    step: i64,
 }
 
 impl Rank {
@@ -174,6 +175,7 @@ impl Rank {
         Self {
             writer: store.writer(MODEL, shards(&cut(like, &[place])), options, WAIT).await.unwrap(),
             place,
+            step: 0,
         }
     }
 
@@ -182,7 +184,9 @@ impl Rank {
     }
 
     pub async fn publish(&mut self, model: &Model, version: Option<u64>) -> Commit {
-        let options = PublishOptions { version, ..Default::default() };
+        self.step += 1;
+        let step = (self.place.1 > 1).then_some(self.step);
+        let options = PublishOptions { version, step, ..Default::default() };
         self.writer.publish(&sources(&cut(model, &[self.place])), options, WAIT).await.unwrap()
     }
 }

@@ -17,10 +17,13 @@ use crate::{
     rig::*,
 };
 
+fn at(step: u64) -> PublishOptions {
+    PublishOptions { step: Some(step as i64), ..Default::default() }
+}
+
 async fn publish_step(ranks: &mut [Rank; 2], rank: usize, step: u64) -> Commit {
-    let options = PublishOptions { step: Some(step as i64), ..Default::default() };
     let pieces = cut(&weights(step), &[(rank as u64, 2)]);
-    ranks[rank].writer.publish(&sources(&pieces), options, WAIT).await.unwrap()
+    ranks[rank].writer.publish(&sources(&pieces), at(step), WAIT).await.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -31,7 +34,7 @@ async fn ranks_that_reopen_one_step_apart_meet_again_across_a_change_of_leader()
     ranks[0].writer.abandon("out of memory");
     assert_error(orphan.wait(WAIT).await, Conflict, &["out of memory"]);
     let nothing = Sources::contiguous([]);
-    assert_error(ranks[1].writer.publish(&nothing, PublishOptions::default(), WAIT).await, Conflict, &[]);
+    assert_error(ranks[1].writer.publish(&nothing, at(2), WAIT).await, Conflict, &[]);
 
     let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
     let ahead = publish_step(&mut ranks, 1, 3).await;
@@ -51,10 +54,10 @@ async fn one_ranks_publish_fails_and_the_trainer_carries_on() {
 
     let orphan = ranks[0].publish(&weights(2), None).await;
     let (writer, short) = (&mut ranks[1].writer, Sources::contiguous([&[0; 3][..]]));
-    assert_error(writer.publish(&short, PublishOptions::default(), WAIT).await, InvalidArgument, &["\"w\""]);
+    assert_error(writer.publish(&short, at(2), WAIT).await, InvalidArgument, &["\"w\""]);
     // Its next step must not complete the other rank's last one.
     let next = vec![0; weights(3)["w"].bytes.len() / 2];
-    let next = writer.publish(&Sources::contiguous([&next[..]]), PublishOptions::default(), WAIT).await;
+    let next = writer.publish(&Sources::contiguous([&next[..]]), at(2), WAIT).await;
     assert_error(next, Conflict, &["open a new writer"]);
     assert_error(orphan.wait(WAIT).await, Conflict, &["rank 1 failed to publish"]);
     assert_eq!(rig.latest().await, Some(1));
@@ -62,7 +65,7 @@ async fn one_ranks_publish_fails_and_the_trainer_carries_on() {
     // Rank 1 has tried three steps and rank 0 two, so only `step` can show that they are level again.
     let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
     let refused = ranks[0].writer.publish(&short, PublishOptions::default(), WAIT).await;
-    assert_error(refused, InvalidArgument, &["different steps", "`step=`"]);
+    assert_error(refused, InvalidArgument, &["several ranks", "`step=`"]);
     let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
     let commits = [publish_step(&mut ranks, 0, 3).await, publish_step(&mut ranks, 1, 3).await];
     for commit in commits {

@@ -96,10 +96,6 @@ impl Seat {
         record
     }
 
-    pub fn forget(&self) {
-        self.records.lock().retain(|record| record.seat != self.name);
-    }
-
     /// The last writer in this seat, if its session waits for a successor.
     pub fn vacant(&self) -> Option<Arc<Record>> {
         let last = self.records.lock().iter().rfind(|record| record.seat == self.name).cloned();

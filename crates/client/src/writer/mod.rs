@@ -63,12 +63,14 @@ impl Default for WriterOptions {
 
 /// One rank of a writer group. The k-th publish of every rank forms one version.
 ///
+/// In a group of several ranks every publish gives [`PublishOptions::step`] or [`PublishOptions::version`].
+/// Nothing else could show that a rank has left a publish out, and so is at another step than the rest.
+///
 /// A publish that fails or is cancelled ends the group, since this rank would be a step behind the others
 /// from then on. Dropping the writer ends it too, once the last publish has its outcome.
 ///
 /// Every rank then opens a new writer. They may have heard of the failure one step apart. If they give
-/// [`PublishOptions::step`], those that are behind skip publishes until they have caught up. If they don't, and
-/// may be apart, every publish is refused.
+/// [`PublishOptions::step`], those that are behind skip publishes until they have caught up.
 pub struct Writer {
     launch: Launch,
     rank: Arc<Rank>,
@@ -78,6 +80,8 @@ pub struct Writer {
     session: Option<JoinHandle<()>>,
     snapshot: Snapshot,
     last: Option<Commit>,
+    /// Whether the next publish needs no step: see [`Self::vouch`].
+    vouched: bool,
 }
 
 impl Writer {
@@ -113,7 +117,7 @@ impl Writer {
         let plan = SnapshotPlan::new(&rank.layout, options.rank, &shards)?;
         let (environment, deltas) = (&store.session().environment, store.session().delta);
         let snapshot = Snapshot::new(environment, rank.layout.clone(), options.rank, plan, deltas).await?;
-        Ok(Self { launch, rank, jobs: Some(jobs), session, snapshot, last: None })
+        Ok(Self { launch, rank, jobs: Some(jobs), session, snapshot, last: None, vouched: false })
     }
 
     /// Whether opening this rank now would continue in its old group, after a publish that was skipped. The
@@ -122,9 +126,11 @@ impl Writer {
         Seat::new(store, model, rank, world_size).vacant().is_some()
     }
 
-    /// Forgets this rank's earlier writers, for a caller whose ranks have just made sure that they are in step.
-    pub fn forget_past(store: &Store, model: &str, rank: u32, world_size: u32) {
-        Seat::new(store, model, rank, world_size).forget();
+    /// Lets the next publish do without a step. It is for code whose ranks have just agreed among themselves on
+    /// this one publish, and have drawn the run's name for it, as a checkpoint's save does.
+    #[doc(hidden)]
+    pub fn vouch(&mut self) {
+        self.vouched = true;
     }
 
     /// Waits for the previous commit, copies what has changed in the arrays, and returns.
@@ -141,6 +147,7 @@ impl Writer {
         // Taken out until the job is sent, so that any other way out of this call ends the group.
         let jobs = self.jobs.take().ok_or_else(|| self.rank.ended())?;
         let commit = async {
+            self.check_step(&options)?;
             self.check_and_wait(sources, &options, timeout).await?;
             self.send(&jobs, number, sources, options)
         };
@@ -159,6 +166,17 @@ impl Writer {
         }
     }
 
+    fn check_step(&mut self, options: &PublishOptions) -> Result<()> {
+        let is_known = std::mem::take(&mut self.vouched) || self.rank.layout.world_size() == 1;
+        if is_known || options.step.is_some() || options.version.is_some() {
+            return Ok(());
+        }
+        Err(Error::invalid(
+            "a publish of several ranks must say which step it is, or a rank that left one out would mix two steps in \
+             a version; add `step=` with the training step, or `version=`, to `publish` on every rank",
+        ))
+    }
+
     async fn check_and_wait(
         &self,
         sources: &Sources<'_>,
@@ -171,7 +189,6 @@ impl Writer {
             parsed.map_err(|error| Error::invalid(format!("meta isn't JSON: {error}")))?;
         }
         self.ready(timeout).await?;
-        self.rank.record.progress.lock().check(options)?;
         self.snapshot.check(sources)
     }
 
@@ -203,18 +220,6 @@ impl Writer {
     pub fn stop(&mut self, reason: &str) {
         self.rank.fail(reason);
         self.jobs = None;
-    }
-
-    /// How many publishes this rank has begun in its group.
-    pub fn publishes(&self) -> u64 {
-        self.rank.record.progress.lock().publishes()
-    }
-
-    /// For code that wraps [`Self::publish`]: ends the group because a publish failed, before or inside that
-    /// call. `before` is what [`Self::publishes`] gave as it began, so that it is counted exactly once.
-    pub fn fail_publish(&mut self, before: u64, reason: &str) {
-        self.rank.record.progress.lock().fail_publish(before + 1);
-        self.stop(reason);
     }
 
     /// Waits for the last commit, and ends the group. It returns a failure that nobody has seen yet.

@@ -42,7 +42,7 @@ impl SealJob {
             let count = extents_by_host.entry(&opening.host).or_default();
             std::mem::replace(count, *count + own.len() as u32)
         });
-        let pasts: Vec<_> = self.0.iter().map(|opening| opening.past.as_ref()).collect();
+        let pasts: Vec<_> = self.0.iter().map(|opening| opening.past).collect();
         let group = NewGroup {
             model: self.0[0].model.clone(),
             run: self.0[0].run.clone(),

@@ -4,7 +4,7 @@ use reshard_base::ErrorKind::*;
 use reshard_proto::{
     Attempt, PublishId, PublishOptions,
     message::{CatalogRequest, CatalogResponse, Opening},
-    rejoin::{Footing, Progress},
+    rejoin::Footing,
 };
 
 use crate::rig::{FIRST, Rig, assert_refused, closing, opening, reopening};
@@ -19,17 +19,15 @@ fn align(rank: u32, step: i64) -> CatalogRequest {
     CatalogRequest::Align { publish: REOPENED, rank, step }
 }
 
-/// Step 10 is version 1. Rank 0 then failed at its first publish, and rank 1 at its second.
+/// Step 10 is version 1. Both ranks then failed.
 fn reopened() -> Rig {
     let mut rig = Rig::with_group(2);
     (0..2).for_each(|rank| _ = rig.send(closing(FIRST, rank, [1, 2], at(10))));
     rig.confirm_all();
     for rank in 0..2 {
-        let mut progress = Progress::new(1, Footing::Together);
-        progress.fail_publish(u64::from(rank) + 1);
-        rig.send(reopening(rank, u64::from(rank) + 10, &progress));
+        rig.send(reopening(1, rank, u64::from(rank) + 10));
     }
-    assert_eq!(rig.catalog.groups[&2].sealed.footing, Footing::Apart);
+    assert_eq!(rig.catalog.groups[&2].sealed.footing, Footing::Reopened);
     rig
 }
 
@@ -99,9 +97,7 @@ fn a_step_that_an_earlier_launch_saved_under_the_same_run_name_is_not_this_ones(
     rig.confirm_all();
     (0..2).for_each(|rank| _ = rig.send(opening("a", rank, 2, u64::from(rank) + 10)));
     for rank in 0..2 {
-        let mut progress = Progress::new(2, Footing::Together);
-        progress.fail_publish(u64::from(rank) + 1);
-        rig.send(reopening(rank, u64::from(rank) + 20, &progress));
+        rig.send(reopening(2, rank, u64::from(rank) + 20));
     }
     let publish = PublishId { group: 3, sequence: 0 };
     rig.send(CatalogRequest::Align { publish, rank: 1, step: 12 });

@@ -9,7 +9,7 @@ use reshard_proto::{
     catalog::{Catalog, Command},
     leader::{Action, Call, Clock, Event, Leader, Ticket},
     message::{CatalogRequest, CatalogResponse, Closing, Heartbeat, Opening, Receipt},
-    rejoin::Progress,
+    rejoin::Past,
 };
 
 pub const MODEL: &str = "m";
@@ -44,10 +44,10 @@ pub fn opening(run: &str, rank: u32, world_size: u32, token: u64) -> CatalogRequ
     CatalogRequest::Open(Opening { model, run, rank, world_size, token, host, declaration, attempt, past })
 }
 
-/// An opening of run "a" in a group of two, by a rank with this progress in its last group.
-pub fn reopening(rank: u32, token: u64, progress: &Progress) -> CatalogRequest {
+/// An opening of run "a" in a group of two, by a rank that has failed in `group`.
+pub fn reopening(group: u64, rank: u32, token: u64) -> CatalogRequest {
     let CatalogRequest::Open(opening) = opening("a", rank, 2, token) else { unreachable!() };
-    CatalogRequest::Open(Opening { past: progress.past(true), ..opening })
+    CatalogRequest::Open(Opening { past: Some(Past { group, failed: true }), ..opening })
 }
 
 pub fn closing(publish: PublishId, rank: u32, holders: [u64; 2], options: PublishOptions) -> CatalogRequest {

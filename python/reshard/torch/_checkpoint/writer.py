@@ -189,9 +189,9 @@ class CheckpointWriter(StorageWriter, AsyncStager):
 
     def _open(self, shards: list[Shard], seat: _Seat) -> Writer:
         rank, world_size, run = seat
-        store = self._link.store()
-        # The ranks have planned this save together, so it doesn't matter how they left an earlier one.
-        store._native.forget_writers(self._name, rank, world_size)
-        return store.writer(
+        writer = self._link.store().writer(
             self._name, shards, rank=rank, world_size=world_size, run=run, timeout=self._timeout
         )
+        # The ranks have planned this save together, and a checkpoint knows no step.
+        writer._native.vouch()
+        return writer

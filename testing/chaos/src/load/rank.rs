@@ -67,17 +67,19 @@ impl Client {
         Ok(())
     }
 
-    /// Only rank 0 gives `meta`, so that no disagreement can stop a mix of steps or launches from committing.
+    /// Only rank 0 gives `meta`, and `step` never changes, so that no disagreement can stop a mix of steps or
+    /// launches from committing.
     async fn options(&mut self, model: Model, stamp: Stamp, rank: u32) -> Result<PublishOptions> {
+        let plain = PublishOptions { step: Some(0), ..Default::default() };
         if self.one_in(500) {
-            return Ok(PublishOptions { meta: Some(NOT_JSON.into()), ..Default::default() });
+            return Ok(PublishOptions { meta: Some(NOT_JSON.into()), ..plain });
         } else if rank > 0 {
-            return Ok(PublishOptions::default());
+            return Ok(plain);
         }
         let version = if self.one_in(30) { self.latest(model).await?.map(|latest| latest + 3) } else { None };
         let pinned = model.spec().durability == Durability::Disk && self.one_in(40);
         let pin = pinned.then(|| format!("step-{}-of-{:x}", stamp.step, stamp.launch));
-        Ok(PublishOptions { version, pin, meta: serde_json::to_string(&stamp).ok(), ..Default::default() })
+        Ok(PublishOptions { version, pin, meta: serde_json::to_string(&stamp).ok(), ..plain })
     }
 
     /// Gives whether the publish committed.

@@ -25,7 +25,7 @@ const MAX_FAILURES_IN_A_ROW: u32 = 6;
 /// How the ranks of one launch publish.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Manner {
-    /// They give no `step`.
+    /// They give neither `step` nor `version`, and so must commit nothing.
     Plain,
     /// They give `step`, and go on with the next one after a failure.
     Stepped,
