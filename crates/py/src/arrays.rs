@@ -10,6 +10,7 @@ use std::{
 
 use pyo3::{exceptions::PyException, ffi, intern, prelude::*};
 use reshard_client::{DType, Destinations, RawArray, Shard, Sources};
+use reshard_plan::Declaration;
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::{
@@ -88,6 +89,11 @@ impl Arrays {
     /// Has a write to these arrays that ends later, in another thread, tell `successor`.
     fn hand_over(&self, successor: Py<Self>) {
         _ = self.successor.set(successor);
+    }
+
+    /// Refuses what opening a writer would refuse on this rank alone, while the others wait for it.
+    fn check_declarable(&self, aliases: Vec<(String, String)>, world_size: u32) -> PyResult<()> {
+        Declaration::new(&self.shards, &aliases, world_size).map(drop).map_err(raise)
     }
 
     /// Refuses arrays that can't stand in for those that a writer or reader was opened with.

@@ -14,7 +14,6 @@ from __future__ import annotations
 import contextlib
 import threading
 import time
-import weakref
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -23,6 +22,9 @@ from torch._C._distributed_c10d import Store
 from torch.distributed.distributed_c10d import _get_process_group_store
 
 import reshard
+from reshard import _native
+
+from ._signals import interruptible
 
 #: How many ranks have ever come to a first meeting in this store. It names the count that is in use.
 NEWCOMERS_KEY = "reshard/newcomers"
@@ -51,7 +53,7 @@ class _Arrival(NamedTuple):
 
 
 class Meetings:
-    """One rank's part in the meetings of a group. Get it from `meetings_of`."""
+    """One rank's part in the meetings of a group. All the group's users must share it."""
 
     def __init__(self, group: dist.ProcessGroup) -> None:
         self._store = _get_process_group_store(group)
@@ -62,8 +64,13 @@ class Meetings:
         self._lasting_key: str | None = None
 
     @contextlib.contextmanager
-    def meet(self, timeout: float | None) -> Iterator[None]:
-        """Enter when this rank should begin the collective. After a `Timeout` the group is still in step."""
+    def meet(self, timeout: float | None) -> Iterator[BaseException | None]:
+        """Enter when this rank should begin the collective. After a `Timeout` the group is still in step.
+
+        A signal's handler or a cancellation ends the wait likewise. If it comes too late to call the meeting
+        off, the block is given what it raised, and must still join the collective.
+        """
+        interruption = None
         with contextlib.ExitStack() as during_the_collective:
             # If the store's host is gone, the collective finds out whether the ranks are too.
             with contextlib.suppress(dist.DistError):
@@ -72,10 +79,10 @@ class Meetings:
                     self._is_newcomer = False
                 arrival = self._arrive(self._store, self._key(self._store), inside=timeout is None)
                 if timeout is not None:
-                    self._wait(arrival, max(timeout, MIN_WAIT_S))
+                    interruption = self._wait(arrival, max(timeout, MIN_WAIT_S))
                 elif not self._all_have_come and arrival.seen.arrived < self._size:
                     during_the_collective.enter_context(self._following_newcomers(arrival.key))
-            yield
+            yield interruption
         self._all_have_come = True
 
     def _key(self, store: Store) -> str:
@@ -91,8 +98,8 @@ class Meetings:
             store.set(key, str(self._encode(_Count(count.meeting + 1, 0, 0))))
         return _Arrival(key, count)
 
-    def _wait(self, arrival: _Arrival, seconds: float) -> None:
-        key, mine = arrival
+    def _wait(self, arrival: _Arrival, seconds: float) -> BaseException | None:
+        (key, mine), interruption = arrival, None
         began, count, arrived = time.monotonic(), mine, mine.arrived
         # Giving up would strand a rank that is inside the collective.
         while count.meeting == mine.meeting and count.arrived < self._size and not count.inside:
@@ -100,18 +107,19 @@ class Meetings:
             if (current := self._key(self._store)) != key:
                 key, mine = self._arrive(self._store, current, inside=False)
                 count = mine
-            elif waited < seconds:
-                time.sleep(_pause(waited))
+            elif waited < seconds and interruption is None:
+                interruption = _sleep(_pause(waited))
                 count = self._decode(int(self._store.get(key)))
             else:
                 called_off = self._encode(_Count(mine.meeting + 2, 0, 0))
                 now = self._store.compare_set(key, str(self._encode(count)), str(called_off))
                 count = self._decode(int(now))
         if count.meeting > mine.meeting + 1:
-            raise reshard.Timeout(
+            raise interruption or reshard.Timeout(
                 f"only {arrived} of the group's {self._size} ranks made this call in time, so none went on; "
                 "make it on every rank, or pass as group= only the ranks that do"
             )
+        return interruption
 
     @contextlib.contextmanager
     def _following_newcomers(self, key: str) -> Iterator[None]:
@@ -142,12 +150,15 @@ class Meetings:
         return _Count(*divmod(rest, self._size + 1), arrived)
 
 
-_by_group: weakref.WeakKeyDictionary[dist.ProcessGroup, Meetings] = weakref.WeakKeyDictionary()
-
-
-def meetings_of(group: dist.ProcessGroup) -> Meetings:
-    """All users of a group share one, since a rank is a newcomer only once."""
-    return _by_group.setdefault(group, Meetings(group))
+def _sleep(seconds: float) -> BaseException | None:
+    """It returns what interrupted it, since a rank that just left would stay in the count."""
+    try:
+        with interruptible():
+            _native.check_cancelled()
+            time.sleep(seconds)
+    except BaseException as interruption:
+        return interruption
+    return None
 
 
 def _pause(waited: float) -> float:

@@ -16,6 +16,7 @@ from reshard import Commit, InvalidArgument, Shard, Store, Writer
 from reshard._arguments import refuse, text
 from reshard._closing import ClosingAfterCommits
 from reshard._files import file_shards
+from reshard._shard import examine
 
 from . import _names
 from ._binding import Binding
@@ -83,6 +84,7 @@ class Publisher(ClosingAfterCommits):
         key = (os.getpid(), text("the model's name", name))
         last = _agreed.get(key)
         looks: list[Survey | tuple[Scan, dict[str, Entry]]] = []
+        settled: list[tuple[Scan, dict[str, Entry]]] = []
 
         def prepare(survey: Survey | None = None) -> tuple[str, str | None]:
             if not (store_as is None or store_as in CASTABLE or callable(store_as)):
@@ -100,19 +102,21 @@ class Publisher(ClosingAfterCommits):
         if last is not None and store._native.writer_would_continue(name, team.rank, team.size):
             # Only this rank has had an error, for a skipped publish. The others are in no collective.
             (run, _), self._aliases, survey = prepare(last.survey), last.aliases, last.survey
-            scan, entries = self._settle(looks.pop())
+            self._bind_first(*self._settle(looks.pop()), team.size)
         else:
-            runs, wholes = zip(*team.agree(prepare, timeout), strict=True)
+            call = team.call(f"Publisher() of model {name!r}", timeout)
+            runs, wholes = zip(*call.agree(prepare), strict=True)
             run, look = runs[0], looks.pop()
             survey = look.shared_with(wholes, team.rank) if isinstance(look, Survey) else None
-            scan, entries = self._settle(survey or look)
+            call.agree(lambda: settled.append(self._settle(survey or look)))
+            scan, entries = settled.pop()
             self._aliases = agree_on_aliases(
-                team, {it: self._memory(it, entry) for it, entry in entries.items()}
+                call, {it: self._memory(it, entry) for it, entry in entries.items()}
             )
+            call.agree(lambda: self._bind_first(scan, entries, team.size))
         _agreed[key] = _Agreed(run, self._aliases, survey)
-        self._stored = [it for it in entries if it not in self._aliases]
-        self._binding = binding = self._bind(scan, entries)
-        self._had_elements = with_elements(named(scan))
+        binding = self._binding
+        assert binding is not None
         self._writer: Writer = store.writer(
             name,
             binding.shards,
@@ -176,6 +180,14 @@ class Publisher(ClosingAfterCommits):
         self._copies = Copies(look)
         scan = Scan(self._copies.state)
         return scan, self._entries(scan)
+
+    def _bind_first(self, scan: Scan, entries: dict[str, Entry], world_size: int) -> None:
+        """It finds the mistakes that would keep this rank from opening its writer, and the others waiting."""
+        self._stored = [it for it in entries if it not in self._aliases]
+        self._binding = self._bind(scan, entries)
+        self._had_elements = with_elements(named(scan))
+        arrays = examine(self._binding.shards, writable=False)
+        arrays.check_declarable(list(self._aliases.items()), world_size)
 
     def _look(self) -> Scan:
         found = resolve_source(self._source)

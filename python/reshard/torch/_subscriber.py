@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import itertools
+from collections import defaultdict
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from typing import NamedTuple
 
@@ -16,18 +18,25 @@ from reshard._threads import Turns
 
 from . import _keys
 from ._naming import Names, scanner
-from ._signals import finish
+from ._signals import deferred, finish
 from ._state import State
 from ._target import Look, Target
-from ._team import Team
+from ._team import Call, Team
+
+#: Numbers this process's subscribers of one model on one set of ranks, so that their votes can be told apart.
+_made: defaultdict[tuple[str, tuple[int, ...]], Iterator[int]] = defaultdict(itertools.count)
 
 
 class _Vote(NamedTuple):
     """What one rank has staged."""
 
     version: int
+    #: The number or the pin that the rank asked for, if any.
+    asked: int | str | None
     #: Changes whenever the rank's missing or unexpected keys do.
     keys: int
+    #: Stands for all ranks' `keys` when this subscriber last compared them.
+    compared_keys: int | None
     #: Whether the rank applies through code that may fail.
     may_fail: bool
     #: What the rank is listed as.
@@ -90,7 +99,8 @@ class Subscriber(Closing):
         self.missing_keys: list[str] = []
         self.unexpected_keys: list[str] = []
         self._model, self._strict, self._team = model, strict, Team(group)
-        self._compared_keys: list[int] = []
+        self._number = next(_made[model, self._team.members])
+        self._compared_keys: int | None = None
         self._reads = False
         self._turns = Turns()
         may_cast = cast if callable(cast) else lambda _: cast
@@ -130,10 +140,10 @@ class Subscriber(Closing):
         The arguments are those of `reshard.Reader.fetch`.
         """
         choice = Choice(version=version, after=after, changed_from=changed_from)
-        with self._call(timeout) as left:
-            attempt, may_fail = self._stage(choice, left, applies=True)
+        with self._call("fetch", version, timeout) as (call, left):
+            attempt, may_fail = self._stage(call, choice, left, applies=True)
             with attempt.staged:
-                return self._apply(attempt, may_fail)
+                return self._apply(call, attempt, may_fail)
 
     def stage(
         self,
@@ -145,8 +155,8 @@ class Subscriber(Closing):
     ) -> StagedWeights:
         """Bring a version to this host without touching the target. It takes the arguments of `fetch`."""
         choice = Choice(version=version, after=after, changed_from=changed_from)
-        with self._call(timeout) as left:
-            return StagedWeights(self, self._stage(choice, left, applies=False)[0].staged)
+        with self._call("stage", version, timeout) as (call, left):
+            return StagedWeights(self, self._stage(call, choice, left, applies=False)[0].staged)
 
     def close(self) -> None:
         """Release the staged versions, and end a wait in another thread."""
@@ -154,16 +164,23 @@ class Subscriber(Closing):
         self._target.close()
 
     @contextmanager
-    def _call(self, timeout: float | None) -> Iterator[float | None]:
-        """One call's turn at the target. It gives what is left of `timeout`."""
-        with self._turns.take(timeout) as left:
+    def _call(
+        self, operation: str, version: object, timeout: float | None
+    ) -> Iterator[tuple[Call, float | None]]:
+        """One call's turn at the target. It gives the call's votes, and what is left of `timeout`."""
+        name, detail = f"{operation} of model {self._model!r}", (self._number, str(version))
+        # A rank that a signal took out of the call after its vote would stay behind the others.
+        with self._turns.take(timeout) as left, deferred() if self._team.size > 1 else nullcontext():
             try:
-                yield left
+                yield self._team.call(name, left, detail), left
             finally:
                 self._target.let_go()
 
-    def _stage(self, choice: Choice, timeout: float | None, *, applies: bool) -> tuple[_Attempt, bool]:
+    def _stage(
+        self, call: Call, choice: Choice, timeout: float | None, *, applies: bool
+    ) -> tuple[_Attempt, bool]:
         attempts: list[_Attempt] = []
+        asked = choice["version"]
         with ExitStack() as unless_returned:
 
             def attempt(look: Look, choice: Choice) -> _Vote:
@@ -174,14 +191,13 @@ class Subscriber(Closing):
                 self._target.preload(staged, deadline.left())
                 checked = self._target.check_tensors(staged, deadline.left()) if applies else None
                 attempts.append(_Attempt(look, staged, checked))
-                return self._vote(attempts[-1])
+                return self._vote(attempts[-1], asked)
 
-            def catch_up(mine: _Vote, newest: int) -> _Vote:
-                if mine.version == newest:
+            def catch_up(mine: _Vote, ahead: _Vote) -> _Vote:
+                if mine.version == (newest := ahead.version):
                     return mine
-                version = choice["version"]
-                if not (version is None or isinstance(version, str)):
-                    raise InvalidArgument(f"this rank asked for version {version}, and another for {newest}")
+                if asked not in (None, ahead.asked):
+                    raise InvalidArgument(f"this rank asked for version {asked}, and another for {newest}")
                 # A second look could be a collective call of the module's, which the ranks ahead don't make.
                 look, staged, _ = attempts[-1]
                 staged.close()
@@ -189,33 +205,37 @@ class Subscriber(Closing):
 
             # Every rank resolves the version itself, so that none waits for another before it pulls.
             look = self._target.look if applies else self._target.look_to_stage
-            votes = self._team.agree(lambda: attempt(look(), choice), timeout)
+            votes = call.agree(lambda: attempt(look(), choice))
             if len(given := {vote.name for vote in votes}) > 1:
                 raise InvalidArgument(f"a group is one reader, but its ranks have the names {sorted(given)}")
-            newest = max(vote.version for vote in votes)
-            if any(vote.version != newest for vote in votes):
+            ahead = max(votes, key=lambda vote: vote.version)
+            if any(vote.version != ahead.version for vote in votes):
                 # The ranks that have the newest hold it, so it can't be deleted meanwhile.
                 mine = votes[self._team.rank]
-                votes = self._team.agree(lambda: catch_up(mine, newest))
-            self._check_keys(votes)
+                votes = call.agree(lambda: catch_up(mine, ahead))
+            self._check(call, votes)
             unless_returned.pop_all()
         return attempts[-1], any(vote.may_fail for vote in votes)
 
-    def _vote(self, attempt: _Attempt) -> _Vote:
+    def _vote(self, attempt: _Attempt, asked: int | str | None) -> _Vote:
         look, staged, checked = attempt
         keys = self._target.keys
         token = hash((tuple(keys.missing), tuple(keys.unexpected), bool(keys.read)))
         runs_targets_code = look.loader is not None or not look.scan.all_direct
         may_fail = runs_targets_code or (checked is not None and checked.may_fail)
-        return _Vote(staged.version, token, may_fail, self._listing.name)
+        return _Vote(staged.version, asked, token, self._compared_keys, may_fail, self._listing.name)
 
-    def _check_keys(self, votes: list[_Vote]) -> None:
-        """Pipeline stages hold different tensors, so a key is unexpected only if it is on every rank."""
-        tokens = [vote.keys for vote in votes]
-        if tokens != self._compared_keys:
+    def _check(self, call: Call, votes: list[_Vote]) -> None:
+        """Raise on all ranks unless they have one version, whose keys fit."""
+        versions = [vote.version for vote in votes]
+        if len(set(versions)) > 1:
+            raise InvalidArgument(f"the ranks tried to apply different versions: {versions}")
+        tokens = hash(tuple(vote.keys for vote in votes))
+        if any(vote.compared_keys != tokens for vote in votes):
             keys = self._target.keys
-            reports = self._team.agree(lambda: (keys.missing, keys.unexpected, bool(keys.read)))
+            reports = call.agree(lambda: (keys.missing, keys.unexpected, bool(keys.read)))
             missing, unexpected, reads = zip(*reports, strict=True)
+            # Pipeline stages hold different tensors, so a key is unexpected only if it is on every rank.
             everywhere = set(keys.unexpected).intersection(*unexpected)
             self.missing_keys = list(dict.fromkeys(name for names in missing for name in names))
             self.unexpected_keys = [name for name in keys.unexpected if name in everywhere]
@@ -223,7 +243,7 @@ class Subscriber(Closing):
         lists = (self.missing_keys, self.unexpected_keys)
         _keys.check(self._model, votes[0].version, *lists, strict=self._strict, reads=self._reads)
 
-    def _apply(self, attempt: _Attempt, may_fail: bool) -> int:
+    def _apply(self, call: Call, attempt: _Attempt, may_fail: bool) -> int:
         def write() -> None:
             self._listing.set(None)
             try:
@@ -235,26 +255,25 @@ class Subscriber(Closing):
             finish(write)
 
         if may_fail:
-            self._team.agree(apply, outcome="the ranks hold different weights until a fetch succeeds")
+            call.agree(
+                apply, finishes=True, outcome="the ranks hold different weights until a fetch succeeds"
+            )
         else:
             apply()
         return attempt.staged.version
 
-    def _apply_later(self, staged: Staged, timeout: float | None) -> int:
+    def _apply_later(self, call: Call, staged: Staged, timeout: float | None) -> int:
         """The target may have changed since `stage`, so the ranks vote again."""
         attempts: list[_Attempt] = []
 
         def check() -> _Vote:
             look = self._target.check(staged)
             attempts.append(_Attempt(look, staged, self._target.check_tensors(staged, timeout)))
-            return self._vote(attempts[0])
+            return self._vote(attempts[0], staged.version)
 
-        votes = self._team.agree(check, timeout)
-        versions = [vote.version for vote in votes]
-        if len(set(versions)) > 1:
-            raise InvalidArgument(f"the ranks tried to apply different versions: {versions}")
-        self._check_keys(votes)
-        return self._apply(attempts[0], any(vote.may_fail for vote in votes))
+        votes = call.agree(check)
+        self._check(call, votes)
+        return self._apply(call, attempts[0], any(vote.may_fail for vote in votes))
 
 
 class StagedWeights(Closing):
@@ -276,8 +295,8 @@ class StagedWeights(Closing):
         `timeout` is the seconds to wait for the other ranks of the group, and to pull what the target lacks
         if it isn't as the subscriber left it.
         """
-        with self._subscriber._call(timeout) as left:
-            return self._subscriber._apply_later(self._staged, left)
+        with self._subscriber._call("apply", self.version, timeout) as (call, left):
+            return self._subscriber._apply_later(call, self._staged, left)
 
     def close(self) -> None:
         """Release the version."""

@@ -1,10 +1,17 @@
-"""Steps that all ranks of a process group take together, or none does."""
+"""Steps that all ranks of a process group take together, or none does.
+
+A rank that gives up on a call goes on to its next, while a late rank is still at the first. So every vote
+says which call it belongs to, and counts only if all ranks say the same.
+"""
 
 from __future__ import annotations
 
 import contextlib
 import math
-from collections.abc import Callable
+import threading
+import weakref
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
 import torch
@@ -14,9 +21,17 @@ from torch.distributed.distributed_c10d import _get_object_coll_device, _get_pro
 import reshard
 from reshard._arguments import Deadline
 
-from ._meeting import meetings_of
+from ._meeting import Meetings
+from ._signals import deferred, interruptible
 
 T = TypeVar("T")
+
+#: The name of a thread whose waits `reshard.to_thread` may cancel.
+CANCELLABLE_THREAD = "reshard.to_thread"
+LOST_TOUCH = (
+    "the ranks of the process group lost touch, and may now hold different versions; "
+    "stop serving, and start again with a new process group"
+)
 
 
 class _Failure(NamedTuple):
@@ -24,69 +39,167 @@ class _Failure(NamedTuple):
     message: str
 
 
+class _Ballot(NamedTuple):
+    call: str
+    detail: Hashable
+    #: How many votes this call has had before.
+    earlier_votes: int
+    missed_calls: int
+    value: Any
+
+
+@dataclass
+class _Standing:
+    """What this rank knows of a group. All the group's users share it."""
+
+    meetings: Meetings
+    #: The calls that this rank has left without a vote that counted, since the last one that did.
+    missed_calls: int = 0
+    has_lost_touch: bool = False
+
+
+_standings: weakref.WeakKeyDictionary[dist.ProcessGroup, _Standing] = weakref.WeakKeyDictionary()
+
+
 class Team:
     """The ranks of a process group, or this process alone."""
 
     def __init__(self, group: dist.ProcessGroup | None) -> None:
-        self._group = group
-        self._broken: str | None = None
+        self.group = group
         self.rank = 0 if group is None else dist.get_rank(group)
         self.size = 1 if group is None else dist.get_world_size(group)
         if self.rank < 0:
             raise reshard.InvalidArgument("this rank is not a member of `group`")
-        self._meetings = meetings_of(group) if group is not None and self.size > 1 else None
+        #: The ranks' numbers in the default group. A process that is alone has none.
+        self.members: tuple[int, ...] = ()
+        self._standing = None
+        if group is not None and self.size > 1:
+            self.members = tuple(dist.get_process_group_ranks(group))
+            self._standing = _standings.setdefault(group, _Standing(Meetings(group)))
         self._device = None if group is None else _device_of(group)
 
     def first_given(self, key: str, value: str) -> str:
         """The value of the first rank that ever gave one for this key. It waits for no other rank."""
-        if self._group is None or self.size == 1:
+        if self.group is None or self.size == 1:
             return value
-        return _get_process_group_store(self._group).compare_set(f"reshard/{key}", "", value).decode()
+        return _get_process_group_store(self.group).compare_set(f"reshard/{key}", "", value).decode()
+
+    def call(self, name: str, timeout: float | None = None, detail: Hashable = None) -> Call:
+        """Begin a call that all ranks make.
+
+        Args:
+            name: The operation and the model, as an error message would put them.
+            timeout: Seconds from the start of the first step. Without one, a late rank is awaited up to the
+                process group's timeout.
+            detail: What tells this call from others of the same name. Ranks that are known to be in step
+                may differ in it.
+        """
+        return Call(self, name, timeout, detail)
+
+    def _gather(self, standing: _Standing, ballot: _Ballot, timeout: float | None) -> list[_Ballot]:
+        assert self.group is not None
+        cancellable = threading.current_thread().name == CANCELLABLE_THREAD
+        if timeout is None and cancellable and not ballot.earlier_votes:
+            # Nothing could cancel a wait inside the collective.
+            timeout = _timeout_of(self.group)
+        ballots = [ballot] * self.size
+        with standing.meetings.meet(timeout) as interruption:
+            if interruption is not None:
+                ballot = ballot._replace(value=_failure(interruption))
+            # Until the collective has ended, the ranks can't be trusted to be at the same step.
+            standing.has_lost_touch = True
+            try:
+                with torch.accelerator.device_index(self._device):
+                    dist.all_gather_object(ballots, ballot, group=self.group)
+            except RuntimeError as error:
+                raise reshard.Unavailable(f"{LOST_TOUCH}: {error}") from error
+            standing.has_lost_touch = False
+        if _are_of_one_vote(ballots):
+            standing.missed_calls = 0
+        if interruption is not None:
+            raise interruption
+        return ballots
+
+
+class Call:
+    """The votes of one call. Whether to hold another must follow from the earlier ones alone."""
+
+    def __init__(self, team: Team, name: str, timeout: float | None, detail: Hashable) -> None:
+        self._team, self._name, self._timeout, self._detail = team, name, timeout, detail
+        self._votes = 0
 
     def agree(
-        self, step: Callable[[], T], timeout: float | None = None, *, outcome: str = "no rank went on"
+        self, step: Callable[[], T], *, finishes: bool = False, outcome: str = "no rank went on"
     ) -> list[T]:
-        """Runs `step` and returns every rank's result. If it raises on any rank, this raises on all.
+        """Run `step` and return every rank's result. If it raises on any rank, this raises on all.
 
-        `timeout` counts from now. Without one, a late rank is awaited up to the process group's timeout.
+        With `finishes`, signals wait until the step has ended.
         `outcome` tells the other ranks what a failure means for them.
         """
-        if self._broken:
-            raise reshard.Unavailable(self._broken)
-        deadline = None
-        try:
-            deadline = None if timeout is None else Deadline(timeout, math.inf)
-            result = step()
-        except Exception as error:
-            # This rank's own failure says more than that another rank is late.
-            with contextlib.suppress(reshard.Timeout):
-                self._gather(_Failure(_kind(error), describe(error)), deadline)
-            raise
-        results = self._gather(result, deadline)
-        for rank, other in enumerate(results):
-            if isinstance(other, _Failure):
-                raise other.kind(f"rank {rank} of the group failed, so {outcome}: {other.message}")
-        return results
-
-    def _gather(self, value: object, deadline: Deadline | None) -> list[Any]:
-        values = [value] * self.size
-        if self._meetings is not None:
-            # Until the collective has ended, the ranks can't be trusted to be at the same step.
-            self._broken = (
-                "the ranks of the process group lost touch, and may now hold different versions; "
-                "stop serving, and start again with a new process group"
-            )
+        standing = self._team._standing
+        if standing is None:
+            self._deadline()  # It refuses a timeout that is no number.
+            return [step()]
+        if standing.has_lost_touch:
+            raise reshard.Unavailable(LOST_TOUCH)
+        with deferred():
+            deadline = None
             try:
-                timeout = None if deadline is None else deadline.left()
-                with self._meetings.meet(timeout), torch.accelerator.device_index(self._device):
-                    dist.all_gather_object(values, value, group=self._group)
-            except reshard.Timeout:
-                self._broken = None
+                deadline = self._deadline()
+                with contextlib.nullcontext() if finishes else interruptible():
+                    result = step()
+            except BaseException as error:
+                if not (isinstance(error, Exception) or self._votes):
+                    # Whoever interrupts a call doesn't want to wait for ranks that may never come.
+                    deadline = Deadline(0, 0)
+                # This rank's own failure says more than that another rank is late.
+                with contextlib.suppress(reshard.Timeout, reshard.InvalidArgument):
+                    self._vote(standing, _failure(error), deadline)
                 raise
-            except RuntimeError as error:
-                raise reshard.Unavailable(f"{self._broken}: {error}") from error
-            self._broken = None
-        return values
+            results = self._vote(standing, result, deadline)
+            for rank, other in enumerate(results):
+                if isinstance(other, _Failure):
+                    raise other.kind(f"rank {rank} of the group failed, so {outcome}: {other.message}")
+            return results
+
+    def _deadline(self) -> Deadline | None:
+        """After the first vote all ranks are known to be in the call, so none is given up on."""
+        return None if self._timeout is None or self._votes else Deadline(self._timeout, math.inf)
+
+    def _vote(self, standing: _Standing, value: object, deadline: Deadline | None) -> list[Any]:
+        mine = _Ballot(self._name, self._detail, self._votes, standing.missed_calls, value)
+        if not self._votes:
+            standing.missed_calls += 1
+        while True:
+            ballots = self._team._gather(standing, mine, None if deadline is None else deadline.left())
+            if _are_of_one_vote(ballots):
+                self._votes += 1
+                return [ballot.value for ballot in ballots]
+            _refuse_unless_ahead(mine, ballots)
+
+
+def _are_of_one_vote(ballots: list[_Ballot]) -> bool:
+    in_step = len({it.missed_calls for it in ballots}) == 1
+    return len({(it.call, it.earlier_votes, in_step or it.detail) for it in ballots}) == 1
+
+
+def _refuse_unless_ahead(mine: _Ballot, ballots: list[_Ballot]) -> None:
+    """The ranks that are behind give up their call as the others did, and those wait for them to catch up."""
+
+    def progress(ballot: _Ballot) -> tuple[bool, int]:
+        return not ballot.earlier_votes, ballot.missed_calls
+
+    rank, ahead = max(enumerate(ballots), key=lambda it: progress(it[1]))
+    if progress(mine) < progress(ahead):
+        raise reshard.Timeout(
+            f"rank {rank} of the group has given up on this {mine.call}, and is at a later call; "
+            "make the next call on every rank"
+        )
+    if mine.earlier_votes or all(progress(it) == progress(mine) for it in ballots):
+        raise reshard.InvalidArgument(
+            f"the ranks of the group are in different calls, so none went on: "
+            f"{sorted({it.call for it in ballots})}; make the same calls in the same order on every rank"
+        )
 
 
 def _device_of(group: dist.ProcessGroup) -> int | None:
@@ -100,12 +213,18 @@ def _device_of(group: dist.ProcessGroup) -> int | None:
     return torch.accelerator.current_device_index() if bound is None else bound.index
 
 
+def _timeout_of(group: dist.ProcessGroup) -> float:
+    backend: Any = group._get_backend(torch.device(_get_object_coll_device(group)))
+    return float(backend.options._timeout.total_seconds())
+
+
 def describe(error: BaseException) -> str:
     """What the other ranks are told."""
     return str(error) if isinstance(error, reshard.Error) else repr(error)
 
 
-def _kind(error: Exception) -> type[reshard.Error]:
-    """The class that tells the other ranks what to do next."""
+def _failure(error: BaseException) -> _Failure:
+    """Its class tells the other ranks what to do next. After an interruption, that is to call again."""
     kinds = (kind for kind in type(error).__mro__ if kind is getattr(reshard, kind.__name__, None))
-    return next(kinds, reshard.Error)
+    otherwise = reshard.Error if isinstance(error, Exception) else reshard.Timeout
+    return _Failure(next(kinds, otherwise), describe(error))

@@ -4,10 +4,10 @@ from __future__ import annotations
 
 from collections.abc import Hashable, Mapping
 
-from ._team import Team
+from ._team import Call
 
 
-def agree_on_aliases(team: Team, memory: Mapping[str, Hashable]) -> dict[str, str]:
+def agree_on_aliases(call: Call, memory: Mapping[str, Hashable]) -> dict[str, str]:
     """This rank's aliases, as {alias: tensor}. `memory` is equal for the names that are tied on this rank.
 
     A name is an alias only of a name that it is tied to on every rank that holds it.
@@ -16,13 +16,13 @@ def agree_on_aliases(team: Team, memory: Mapping[str, Hashable]) -> dict[str, st
     for name, where in memory.items():
         groups.setdefault(where, []).append(name)
     tied = [name for names in groups.values() if len(names) > 1 for name in names]
-    tied_anywhere = dict.fromkeys(name for names in team.agree(lambda: tied) for name in names)
+    tied_anywhere = dict.fromkeys(name for names in call.agree(lambda: tied) for name in names)
     if not tied_anywhere:
         return {}
 
     ours = {name: groups[memory[name]] for name in tied_anywhere if name in memory}
     partners: dict[str, list[str]] = {}
-    for theirs in team.agree(lambda: ours):
+    for theirs in call.agree(lambda: ours):
         for name, group in theirs.items():
             partners[name] = [it for it in partners.get(name, group) if it in group]
 

@@ -21,7 +21,7 @@ from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactor
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard.torch import Publisher
-from reshard.torch._team import Team
+from reshard.torch._team import Call, Team
 
 from ._sources import publishable
 
@@ -68,7 +68,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         #: Whether the workers have planned for this publisher's tensors, as far as the sender knows.
         self._prepared = False
         self._workers = {"model": init.model, "timeout": init.timeout}
-        self._team.agree(self._connect, init.timeout)
+        self._call("trainer_init", init.timeout).agree(self._connect)
 
     @classmethod
     def trainer_init(
@@ -110,6 +110,9 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._drop_publisher()
         self._store.close()
 
+    def _call(self, operation: str, timeout: float | None = None) -> Call:
+        return self._team.call(f"{operation} of model {self._init.model!r}", timeout)
+
     def _connect(self) -> None:
         if self._init.rank != self._team.rank:
             raise reshard.InvalidArgument(
@@ -123,25 +126,35 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._staged = None
         self._sends += 1
         try:
-            return self._team.agree(lambda: self._publish(self._sends if step is None else step))[0]
+            publisher, timeout = self._publisher or self._open(), self._init.timeout
+            step = self._sends if step is None else step
+            return self._call("publish").agree(
+                lambda: publisher.publish(step=step, timeout=timeout).wait(timeout)
+            )[0]
         except BaseException:
             self._drop_publisher()
             raise
 
-    def _publish(self, step: int) -> int:
-        init = self._init
-        if self._publisher is None:
-            self._prepared = False
-            source = publishable(self.source, self._team.rank)
+    def _open(self) -> Publisher:
+        """The publisher holds votes of its own, so it is made only once all ranks are known to come."""
+        init, sources = self._init, []
+        self._prepared = False
+        self._call("first publish").agree(lambda: sources.append(publishable(self.source, self._team.rank)))
+
+        def make() -> None:
             self._publisher = Publisher(
-                self._store, init.model, source, group=init.group, timeout=init.timeout, **init.publisher
+                self._store, init.model, sources[0], group=init.group, timeout=init.timeout, **init.publisher
             )
-        return self._publisher.publish(step=step, timeout=init.timeout).wait(init.timeout)
+
+        # Opening the writer can still fail on some ranks alone.
+        self._call("opening").agree(make)
+        assert self._publisher is not None
+        return self._publisher
 
     def _on_sender(self, calls: Callable[[], None]) -> None:
         """Make calls to vLLM on one rank, while the others wait for the outcome."""
         try:
-            self._team.agree(lambda: calls() if self.is_sender else None)
+            self._call("update").agree(lambda: calls() if self.is_sender else None)
         except BaseException:
             self._prepared = False
             raise

@@ -15,8 +15,8 @@ from torch.distributed.checkpoint import _async_thread_executor, state_dict_load
 
 import reshard
 from reshard.torch import CheckpointReader, CheckpointWriter, Subscriber, _meeting, _team
-from reshard.torch._checkpoint import turns
 
+from .test_checkpoint_saves import Slow, at
 from .traits import publish
 
 RANKS = 3
@@ -147,10 +147,25 @@ def test_a_torch_with_other_private_names_is_refused(store, model, monkeypatch, 
     assert store.versions(model) == [1] and not target["w"].any()
 
 
-def test_a_torch_that_names_its_saving_threads_otherwise_is_refused(store, model, monkeypatch):
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+def test_saves_keep_their_order_whatever_torch_names_its_threads(store, model, monkeypatch):
     monkeypatch.setattr(
         _async_thread_executor, "ThreadPoolExecutor", lambda **_: ThreadPoolExecutor(1, "Saver")
     )
-    turns.check_saving_threads_are_known.cache_clear()
-    with pytest.raises(reshard.Error, match="saves can't be kept in order"):
-        CheckpointWriter(store, model)
+    writer = CheckpointWriter(store, model)
+    early = dcp.async_save(at(1), storage_writer=writer, planner=Slow(0.5))
+    assert (dcp.save(at(2), storage_writer=writer).storage_data, early.result().storage_data) == (2, 1)
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+def test_a_torch_whose_calls_begin_otherwise_is_refused(store, model, monkeypatch):
+    writer, reader = CheckpointWriter(store, model), CheckpointReader(store, model)
+    with pytest.raises(reshard.Error, match=r"can't be kept in order.*support torch"):
+        dcp.async_save.__wrapped__(at(1), storage_writer=writer).result()
+    set_up = state_dict_saver._storage_setup
+    monkeypatch.setattr(set_up, "__code__", changed(set_up, "function"))
+    with pytest.raises(reshard.Error, match=r"save was called unnoticed.*support torch"):
+        dcp.save(at(1), storage_writer=writer)
+    with pytest.raises(reshard.Error, match=r"load was called unnoticed.*support torch"):
+        dcp.load(at(1), storage_reader=reader)
+    assert store.latest(model) is None

@@ -1,9 +1,14 @@
-"""What torch doesn't tell a back end about the save or load that is calling it."""
+"""What torch doesn't tell a back end about the save or load that is calling it.
+
+Each of these finds it in torch's stack frames. Where a torch has other names, the back end notices that a
+call has come further than it could have unseen, and refuses it.
+"""
 
 from __future__ import annotations
 
+import os
 from types import FrameType
-from typing import TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import torch
 import torch.distributed as dist
@@ -16,15 +21,53 @@ from .._team import Team
 
 T = TypeVar("T")
 
+_PACKAGE = "torch.distributed.checkpoint."
 #: torch's functions that run one save or load.
 _DRIVERS = ("_save_state_dict", "_load_state_dict")
+
+
+class Entrance(NamedTuple):
+    """A call of `dcp.save`, `async_save` or `load`, before it has asked any `Stateful` for its state."""
+
+    function: str
+    #: For `async_save`, these are the very keywords that it is about to get.
+    arguments: dict[str, Any]
+    #: Whether torch made the call, as the second half of an `async_save`.
+    is_torchs: bool = False
+
+    @property
+    def checkpoint_id(self) -> str | None:
+        given = self.arguments.get("checkpoint_id")
+        return None if given is None else os.fspath(given)
+
+    @property
+    def team(self) -> Team:
+        is_alone = self.arguments.get("no_dist") or not dist.is_initialized()
+        return Team(None if is_alone else self.arguments.get("process_group") or dist.group.WORLD)
+
+
+def entrance_at(frame: FrameType) -> Entrance | None:
+    """The call that is beginning, if `frame` is torch's and tests whether it was given a back end.
+
+    No documented hook runs before the state is gathered, which may fail on one rank alone.
+    """
+    frames = _frames_of_torch(frame)
+    match [it.f_code.co_name for it in frames]:
+        case ["_storage_setup", "save" | "load" as function, *_]:
+            is_torchs = any(it.f_globals["__name__"].startswith(f"{_PACKAGE}_async") for it in frames)
+            return Entrance(function, dict(frames[1].f_locals), is_torchs)
+        case ["_msg_dict_from_dcp_method_args", "_get_msg_dict", "wrapper", *_]:
+            logged = frames[2].f_locals
+            if getattr(logged.get("func"), "__name__", None) == "async_save" and "kwargs" in logged:
+                return Entrance("async_save", logged["kwargs"])
+    return None
 
 
 def team_beginning_in(frame: FrameType) -> Team | None:
     """The ranks of the save or load that `frame` runs, or None if it is some other code's.
 
     These functions ask for the back end's `checkpoint_id` just before their first collective. That is the
-    only moment at which a back end can raise without torch then waiting for the other ranks to hear of it.
+    last moment at which a back end can raise without torch then waiting for the other ranks to hear of it.
     No hook is given the process group, so it is taken from the caller's variables.
     """
     ranks = frame.f_locals.get("distW") if frame.f_code.co_name in _DRIVERS else None
@@ -33,6 +76,20 @@ def team_beginning_in(frame: FrameType) -> Team | None:
     if not ranks.use_dist:
         return Team(None)
     return Team(dist.group.WORLD if ranks.group is None else ranks.group)
+
+
+def had_an_entrance(driver: FrameType) -> bool:
+    """It is false for the deprecated `save_state_dict` and `load_state_dict`, which gather no state."""
+    return [it.f_code.co_name for it in _frames_of_torch(driver)[1:2]] in (["save"], ["load"])
+
+
+def _frames_of_torch(frame: FrameType | None) -> list[FrameType]:
+    """From `frame` outwards, up to the first that isn't of torch's checkpoint package."""
+    frames = []
+    while frame is not None and frame.f_globals.get("__name__", "").startswith(_PACKAGE):
+        frames.append(frame)
+        frame = frame.f_back
+    return frames
 
 
 def unknown_torch(what: str) -> Error:

@@ -1,59 +1,89 @@
-"""Checking that the ranks which meet for a save are making the same one.
+"""Checking that the ranks which meet for a save or a load are making the same one.
 
-A save can fail on some ranks before the others have reached it. Their next save would then meet the others'
-current one, and commit a mix of two steps.
+A call can fail on some ranks before the others have reached it. Their next call would then meet the others'
+current one, and mix two steps. A failure is easy to overlook, so each rank writes down every call as it is
+made, and those that never came to an agreement are the ones that it missed.
 """
 
 from __future__ import annotations
 
+import secrets
 from collections import defaultdict
-from collections.abc import Hashable, Iterator
-from contextlib import contextmanager
+from collections.abc import Hashable
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from reshard import InvalidArgument
 
 from .._team import Team
 
-#: Stands for the id of a save that failed before torch gave it. No pin has this name.
-UNKNOWN_ID = ""
 
-#: For each model, the ids of this rank's saves that have failed since the ranks last agreed on one.
-_missed: defaultdict[Hashable, list[str | None]] = defaultdict(list)
+@dataclass
+class _Ledger:
+    #: How many calls had been made when the ranks last agreed on one in this process, that one included.
+    settled: int = 0
+    #: The ids of the calls since then.
+    ids: list[str | None] = field(default_factory=list)
+
+
+_ledgers: defaultdict[Hashable, _Ledger] = defaultdict(_Ledger)
+
+
+class Entry:
+    """A call's place among those of its kind. It goes with a save into torch's saving process."""
+
+    def __init__(self, kind: Hashable, members: tuple[int, ...], checkpoint_id: str | None) -> None:
+        self._key, self.id = (kind, members), checkpoint_id
+        ledger = _ledgers[self._key]
+        self._first, self._earlier = ledger.settled, list(ledger.ids)
+        if members:
+            ledger.ids.append(checkpoint_id)
+
+    def missed(self) -> list[str | None]:
+        """The ids of this rank's calls between the last one that the ranks agreed on and this one."""
+        return self._earlier[max(0, _ledgers[self._key].settled - self._first) :]
+
+    def settle(self) -> None:
+        ledger, made = _ledgers[self._key], self._first + len(self._earlier) + 1
+        if made > ledger.settled:
+            del ledger.ids[: made - ledger.settled]
+            ledger.settled = made
 
 
 class _Save(NamedTuple):
-    name: str
-    pin: str | None
+    id: str | None
     missed: list[str | None]
+    run: str
 
 
-@contextmanager
-def missed_if_it_fails(model: Hashable, pin: str | None) -> Iterator[None]:
-    """Surrounds what a save does before the ranks have agreed on it."""
-    try:
-        yield
-    except BaseException:
-        _missed[model].append(pin)
-        raise
-
-
-def agree(team: Team, model: Hashable, name: str, pin: str | None, timeout: float | None) -> None:
-    """Wait for all ranks, and raise on all unless they are at the same save."""
-    missed = list(_missed[model])
-    saves = team.agree(lambda: _Save(name, pin, missed), timeout)
-    names, pins = {save.name for save in saves}, {save.pin for save in saves}
-    if len(names) > 1 or len(pins - {None}) > 1:
+def agree_on_save(team: Team, entry: Entry, name: str, timeout: float | None) -> str:
+    """Wait for all ranks, and raise on all unless they are at the same save. It returns the run's name."""
+    call = team.call(f"save of model {name!r}", timeout)
+    saves = call.agree(lambda: _Save(entry.id, entry.missed(), secrets.token_hex(8)))
+    ids = {save.id for save in saves}
+    if len(ids - {None}) > 1:
         raise InvalidArgument(
-            f"the ranks are not making the same save: they gave the models {sorted(names)} and the ids "
-            f"{sorted(filter(None, pins))}; make the same saves in the same order on every rank"
+            f"the ranks are not making the same save: they gave the ids {sorted(filter(None, ids))}; "
+            "make the same saves in the same order on every rank"
         )
     # A rank that is behind would give the id of a save that another has missed.
-    maybe_missed = any(pin in save.missed or save.missed[-1:] == [UNKNOWN_ID] for save in saves)
-    proven_by_id = None not in pins and not maybe_missed
+    proven_by_id = None not in ids and not any(entry.id in save.missed for save in saves)
     if len({len(save.missed) for save in saves}) > 1 and not proven_by_id:
         raise InvalidArgument(
             f"an earlier save of model {name!r} failed on some ranks before the others reached it, so they "
             "may be at different steps; give this save a new checkpoint_id, such as its step, on every rank"
         )
-    del _missed[model][: len(missed)]
+    entry.settle()
+    return saves[0].run
+
+
+def agree_on_load(team: Team, entry: Entry, request: str, timeout: float | None) -> None:
+    """Wait for all ranks. They may ask for different checkpoints only if they are at the same load."""
+    loads = team.call("load of a checkpoint", timeout).agree(lambda: (request, len(entry.missed())))
+    requests, misses = map(set, zip(*loads, strict=True))
+    if len(requests) > 1 and len(misses) > 1:
+        raise InvalidArgument(
+            "an earlier load failed on some ranks before the others reached it, and they now ask for "
+            f"different checkpoints: {sorted(requests)}; load the same one on every rank"
+        )
+    entry.settle()

@@ -23,10 +23,13 @@ from reshard._arguments import ASK_TIMEOUT, seconds
 
 from .._dtypes import dtype_of
 from .._values import assign, is_direct
-from . import items
-from .calls import done, team_beginning_in, unknown_torch
+from . import items, pairing
+from .calls import done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .link import Link
 from .writer import CheckpointWriter
+
+#: Loads are counted across models, since a run may fall back on another's checkpoint.
+LOADS = "loads"
 
 
 class _Found(NamedTuple):
@@ -77,6 +80,8 @@ class CheckpointReader(StorageReader):
         self.version: int | None = None
         self._link, self._name, self._cast, self._timeout = Link(store, timeout), name, cast, timeout
         self._wanted = version
+        #: The load that has been called, until its ranks meet.
+        self._entry: pairing.Entry | None = None
         #: Whether the next `read_metadata` is part of a load.
         self._loading = False
         #: Whether the ranks have met for a load that torch has yet to set up.
@@ -86,6 +91,12 @@ class CheckpointReader(StorageReader):
 
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_planned": None}
+
+    def __bool__(self) -> bool:
+        """A load is counted when torch tests for its reader."""
+        if entrance := entrance_at(sys._getframe(1)):
+            self._entry = pairing.Entry(LOADS, entrance.team.members, None)
+        return True
 
     def exists(self) -> bool:
         """Tell whether there is a checkpoint to load. If the cluster can't say, it raises."""
@@ -107,8 +118,13 @@ class CheckpointReader(StorageReader):
     def checkpoint_id(self) -> str | None:
         """The pin that loads read, if they read one. A load begins when torch asks for it."""
         if team := team_beginning_in(sys._getframe(1)):
-            self.version = None
-            team.agree(lambda: None, self._timeout)
+            entry, self._entry, self.version = self._entry, None, None
+            if not had_an_entrance(sys._getframe(1)):
+                entry = pairing.Entry(LOADS, team.members, None)
+            elif entry is None:
+                raise unknown_torch("the load was called unnoticed, so its ranks may be at different ones")
+            wanted = "the newest" if self._wanted is None else repr(self._wanted)
+            pairing.agree_on_load(team, entry, f"{wanted} of model {self._name!r}", self._timeout)
             self._loading = self._met = True
         return self._wanted if isinstance(self._wanted, str) else None
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import io
-from collections.abc import Callable
+import pickle
 from typing import Any
 
 import torch
@@ -14,6 +14,9 @@ from torch.distributed.tensor import DTensor
 
 from .._values import is_direct, is_wrapper
 from .items import has_no_memory, is_dense, naming, pickled
+
+#: With these a plain tensor is a shard, and not a replica: torch's `CheckpointableTensor`.
+SHARDING_ATTRIBUTES = ("global_shape", "global_offsets", "local_offsets", "local_sizes")
 
 
 def snapshot(state_dict: dict[str, Any]) -> dict[str, Any]:
@@ -38,6 +41,11 @@ class _Stager(StateDictStager):
         return self.deepcopy_with_tensor_offload(value, memo)  # type: ignore[no-untyped-call]
 
     def _offload_tensor(self, x: torch.Tensor, memo: dict[int, Any], non_blocking: bool = False) -> Any:
+        copy = self._copy_tensor(x, memo, non_blocking)
+        copy_sharding(sharding_of(x), copy)
+        return copy
+
+    def _copy_tensor(self, x: torch.Tensor, memo: dict[int, Any], non_blocking: bool) -> Any:
         if isinstance(x, AsyncCollectiveTensor):
             x = x.wait()
         if isinstance(x, DTensor):
@@ -62,27 +70,45 @@ class _Stager(StateDictStager):
         return twin
 
 
-class Announced:
-    """Stands in for one value of a staged state dict, and tells which thread has come to save it.
+class _TensorFinder(pickle.Pickler):
+    """Walks any object that could be saved, and copies none of its tensors."""
 
-    torch asks it for its `state_dict` in a saving thread, or pickles it there for the saving process.
-    """
+    def __init__(self) -> None:
+        super().__init__(io.BytesIO())
+        self.tensors: list[torch.Tensor] = []
 
-    def __init__(self, value: Any, arrive: Callable[[bool], None]) -> None:
-        """`arrive` is told whether the save is on its way to another process."""
-        self._value, self._arrive = value, arrive
-
-    def state_dict(self) -> Any:
-        self._arrive(False)
-        return self._value
-
-    def load_state_dict(self, state_dict: Any) -> None:
-        self._value = state_dict
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        self._arrive(True)
-        return _itself, (self._value,)
+    def persistent_id(self, value: object) -> int | None:
+        if not isinstance(value, torch.Tensor):
+            return None
+        self.tensors.append(value)
+        return 0
 
 
-def _itself(value: Any) -> Any:
-    return value
+def tensors_in(value: object) -> list[torch.Tensor] | None:
+    """The tensors anywhere inside a value, or None if it can't be looked into."""
+    finder = _TensorFinder()
+    try:
+        finder.dump(value)
+    except Exception:  # Pickling raises whatever the value's own code does.
+        return None
+    return finder.tensors
+
+
+def is_plain_memory(value: object) -> bool:
+    """Whether a copy of its tensors' storages is a copy of their values."""
+    if (tensors := tensors_in(value)) is None:
+        return False
+    locals_ = (it._local_tensor if isinstance(it, DTensor) else it for it in tensors)
+    return all(
+        is_dense(it) and is_direct(it) and not (has_no_memory(it) or sharding_of(it)) for it in locals_
+    )
+
+
+def sharding_of(tensor: torch.Tensor) -> dict[str, Any]:
+    return {name: getattr(tensor, name) for name in SHARDING_ATTRIBUTES if hasattr(tensor, name)}
+
+
+def copy_sharding(sharding: dict[str, Any], tensor: torch.Tensor) -> None:
+    for name, value in sharding.items():
+        if not hasattr(tensor, name):
+            setattr(tensor, name, value)

@@ -6,20 +6,11 @@ would fence each other or commit backwards, and saves on one process group would
 
 from __future__ import annotations
 
-import functools
 import threading
 from collections.abc import Hashable
-from concurrent.futures import ThreadPoolExecutor
-
-from torch.distributed.checkpoint._async_thread_executor import _ThreadBasedAsyncCheckpointExecutor
 
 from reshard import Timeout
 from reshard._arguments import Deadline
-
-from .calls import unknown_torch
-
-#: How torch names a thread that runs one asynchronous save and then ends.
-SAVING_THREAD_PREFIX = "AsyncCheckpointExecutor"
 
 _lock = threading.Lock()
 #: In the order of their calls. Turns that are over are dropped when the next is taken.
@@ -42,15 +33,9 @@ class Turn:
             self._earlier = list(_turns)
             _turns.append(self)
 
-    @staticmethod
-    def of_this_thread() -> Turn | None:
-        with _lock:
-            return next((turn for turn in _turns if turn._thread is threading.current_thread()), None)
-
-    def take_up(self, *, thread_ends_with_it: bool) -> None:
-        """Say that this thread runs the save. If it will live on, the save is a blocking call."""
-        if thread_ends_with_it:
-            self._thread = threading.current_thread()
+    def take_up(self) -> None:
+        """Say that this thread runs the save, and will end with it."""
+        self._thread = threading.current_thread()
         self._settled.set()
 
     def drop(self) -> None:
@@ -78,21 +63,6 @@ class Turn:
         if self._settled.wait(_limit(deadline)) and self._thread:
             self._thread.join(_limit(deadline))
         return self._is_over()
-
-
-def on_a_saving_thread() -> bool:
-    return threading.current_thread().name.startswith(SAVING_THREAD_PREFIX)
-
-
-@functools.cache
-def check_saving_threads_are_known() -> None:
-    """Raise unless a thread that torch starts for a save is known for one. Otherwise no save would wait."""
-    executor = getattr(_ThreadBasedAsyncCheckpointExecutor(), "_executor", None)
-    if isinstance(executor, ThreadPoolExecutor):
-        with executor:
-            if executor.submit(on_a_saving_thread).result():
-                return
-    raise unknown_torch("torch's saving threads can't be told from others, so saves can't be kept in order")
 
 
 def _limit(deadline: Deadline) -> float:

@@ -2,12 +2,9 @@
 
 from __future__ import annotations
 
-import dataclasses
 import os
-import secrets
 import sys
 import threading
-import weakref
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -18,15 +15,14 @@ from torch.distributed.checkpoint.storage import StorageWriter, WriteResult
 from torch.futures import Future
 
 from reshard import Error, InvalidArgument, Shard, Store, Writer
-from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 
 from .._team import Team, describe
 from . import pairing
-from .calls import done, team_beginning_in, unknown_torch
+from .calls import Entrance, done, entrance_at, had_an_entrance, team_beginning_in, unknown_torch
 from .items import to_shards
 from .link import Link
-from .staging import Announced, snapshot
-from .turns import Turn, check_saving_threads_are_known, on_a_saving_thread
+from .saves import Save, StagedState, Staging
+from .staging import snapshot
 
 
 class _Seat(NamedTuple):
@@ -35,30 +31,23 @@ class _Seat(NamedTuple):
     rank: int
     world_size: int
     run: str
+    pin: str | None
 
 
-class _Pending(threading.local):
-    """The id of the save that this thread is about to run, or is running."""
+class _OfThisThread(threading.local):
+    """How far this thread has come with a save. torch's hooks don't say which save they are for."""
 
-    pin: str | None = None
-    begun = False
-    #: Whether the ranks have agreed on a save that torch has yet to set up.
-    agreed = False
-
-    def set(self, pin: str | None) -> None:
-        self.pin, self.begun = pin, False
-
-    def take(self) -> str | None:
-        """torch doesn't call `reset` for a save without an id, which must not inherit the last one."""
-        pin, self.pin = self.pin, None
-        return pin
-
-    def forget_a_failed_save(self) -> None:
-        if self.begun:
-            self.set(None)
+    #: What the caller gave to `reset`, for the next save that has no id.
+    next_pin: str | None = None
+    #: The save that has been called, and whether torch has yet to pass its id to `reset`.
+    called: Save | None = None
+    awaits_reset = False
+    #: The save that the ranks have agreed on, until torch sets it up, and then until it is written.
+    agreed: _Seat | None = None
+    set_up: _Seat | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _Pending, (), {"pin": self.pin, "begun": self.begun}
+        return _OfThisThread, (), {"next_pin": self.next_pin}
 
 
 class CheckpointWriter(StorageWriter, AsyncStager):
@@ -80,58 +69,55 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     _synchronize_after_execute = False
 
     def __init__(self, store: Store, name: str, *, meta: Any = None, timeout: float | None = None) -> None:
-        check_saving_threads_are_known()
         self.version: int | None = None
         self._link, self._name, self._meta, self._timeout = Link(store, timeout), name, meta, timeout
-        self._model, self._pending = (self._link.cluster, name), _Pending()
+        self._model, self._here = (self._link.cluster, name), _OfThisThread()
+
+    def __bool__(self) -> bool:
+        """A save is called when torch first tests for its writer."""
+        entrance = entrance_at(sys._getframe(1))
+        if entrance is not None and entrance.function == "async_save":
+            self._enter_async_save(entrance)
+        elif entrance is not None:
+            self._enter_save(entrance)
+        return True
 
     def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
-        self._pending.set(None if checkpoint_id is None else os.fspath(checkpoint_id))
+        here, pin = self._here, None if checkpoint_id is None else os.fspath(checkpoint_id)
+        if here.awaits_reset and here.called is not None:
+            here.called.pin, here.awaits_reset = pin, False
+        else:
+            here.next_pin = pin
 
     @classmethod
     def validate_checkpoint_id(cls, checkpoint_id: str | os.PathLike[str]) -> bool:
         return bool(os.fspath(checkpoint_id))
 
     def stage(self, state_dict: dict[str, Any]) -> dict[str, Any]:
-        """Wait for this model's earlier save, and copy the state dict. `dcp.async_save` calls it."""
-        self._pending.forget_a_failed_save()
-        pin, turn = self._pending.take(), Turn(self._model)
-
-        def arrive(leaves_process: bool) -> None:
-            turn.take_up(thread_ends_with_it=leaves_process or on_a_saving_thread())
-            if self._pending.pin is None:
-                self._pending.set(pin)
-            if leaves_process:
-                # All saves share one pipe to the saving process.
-                turn.wait(self._deadline(), for_all_models=True)
-
-        try:
-            with pairing.missed_if_it_fails(self._model, pairing.UNKNOWN_ID):
-                turn.wait(self._deadline(), for_all_models=False)
-                self.version = None
-                staged = snapshot(state_dict)
-        except BaseException:
-            turn.drop()
-            raise
-        if staged:
-            first = next(iter(staged))
-            staged[first] = Announced(staged[first], arrive)
-            weakref.finalize(staged[first], turn.drop)
-        else:
-            turn.drop()
-        return staged
+        """Copy the state dict. `dcp.async_save` calls it once this model's earlier save has ended."""
+        self.version = None
+        return snapshot(state_dict)
 
     @property
     def checkpoint_id(self) -> str | None:
-        """The id of this thread's save. A save begins when torch asks for it."""
-        if team := team_beginning_in(sys._getframe(1)):
-            self._begin(team)
-            self._pending.agreed = True
-        return self._pending.pin
+        """The id of this thread's save. The ranks meet when torch asks for it."""
+        here = self._here
+        if (team := team_beginning_in(sys._getframe(1))) is None:
+            return here.next_pin if here.set_up is None else here.set_up.pin
+        save, here.called, here.agreed = here.called, None, None
+        if not had_an_entrance(sys._getframe(1)):
+            save = self._blocking_save(team, None)
+        elif save is None:
+            raise unknown_torch("the save was called unnoticed, so its ranks may be at different ones")
+        # Saves on one process group would mix their collectives.
+        save.wait(for_all_models=team.size > 1)
+        run = pairing.agree_on_save(team, save.entry, self._name, self._timeout)
+        here.agreed = _Seat(team.rank, team.size, run, save.pin)
+        return save.pin
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
-        agreed, self._pending.agreed, self.version = self._pending.agreed, False, None
-        if not agreed:
+        self._here.set_up, self._here.agreed, self.version = self._here.agreed, None, None
+        if self._here.set_up is None:
             raise unknown_torch("the save began unnoticed, so its ranks may not be making the same one")
         if not kwargs.get("use_collectives", True):
             raise InvalidArgument("the ranks of a save must agree on one version: leave use_collectives on")
@@ -140,18 +126,13 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         return plan
 
     def prepare_global_plan(self, plans: list[SavePlan]) -> list[SavePlan]:
-        run = secrets.token_hex(8)
-        return [
-            dataclasses.replace(it, storage_data=_Seat(rank, len(plans), run))
-            for rank, it in enumerate(plans)
-        ]
+        """Nothing of this save goes into the plans, since a planner may use them again for a later one."""
+        return plans
 
     def write_data(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
-        seat, pin = plan.storage_data, self._pending.take()
-        if not isinstance(seat, _Seat):
-            raise InvalidArgument(
-                "the planner cached this plan for another storage writer: turn plan caching off"
-            )
+        seat, self._here.set_up = self._here.set_up, None
+        if seat is None:
+            raise unknown_torch("the save began unnoticed, so its ranks may not be making the same one")
         try:
             shards = to_shards(plan, planner, seat.rank)
         except Exception as error:
@@ -160,7 +141,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
                 writer.abandon(describe(error))
             raise
         with self._open(shards, seat) as writer:
-            version = writer.publish(meta=self._meta, pin=pin, move_pin=True).wait(self._timeout)
+            version = writer.publish(meta=self._meta, pin=seat.pin, move_pin=True).wait(self._timeout)
         self.version = version
         written = zip(plan.items, shards, strict=False)
         return done([WriteResult(item.index, shard.array.nbytes, None) for item, shard in written])
@@ -169,26 +150,39 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         """The version committed when the last rank's data was in. The save's result gets its number."""
         metadata.storage_data = self.version
 
-    def _begin(self, team: Team) -> None:
-        self._pending.forget_a_failed_save()
-        self._pending.begun = True
-        # A blocking save has no turn yet, and nor has one that another stager copied.
-        turn = Turn.of_this_thread()
-        if turn is None:
-            turn = Turn(self._model)
-            turn.take_up(thread_ends_with_it=on_a_saving_thread())
-        if team.size == 1:
-            turn.wait(self._deadline(), for_all_models=False)
-            return
-        with pairing.missed_if_it_fails(self._model, self._pending.pin):
-            turn.wait(self._deadline(), for_all_models=True)
-            pairing.agree(team, self._model, self._name, self._pending.pin, self._timeout)
+    def _enter_async_save(self, entrance: Entrance) -> None:
+        """The save gets a stager that keeps it in order, and that passes it on to the saving thread."""
+        given = entrance.arguments.get("async_stager")
+        if not isinstance(given, Staging):
+            save = self._new_save(entrance.team, entrance.checkpoint_id)
+            stager = self if given is None else given
+            is_foreign = not isinstance(stager, CheckpointWriter)
+            entrance.arguments["async_stager"] = Staging(save, stager, is_foreign=is_foreign)
 
-    def _deadline(self) -> Deadline:
-        return Deadline(self._timeout, TRANSFER_TIMEOUT)
+    def _enter_save(self, entrance: Entrance) -> None:
+        here, state = self._here, entrance.arguments.get("state_dict")
+        here.called = here.set_up = None
+        if isinstance(state, StagedState):
+            state.save.take_up()
+            here.called = state.save
+        elif entrance.is_torchs:
+            raise unknown_torch("the asynchronous save was called unnoticed, so it can't be kept in order")
+        else:
+            here.called = self._blocking_save(entrance.team, entrance.checkpoint_id)
+        here.awaits_reset = entrance.checkpoint_id is not None
+
+    def _new_save(self, team: Team, checkpoint_id: str | None) -> Save:
+        pin, self._here.next_pin = self._here.next_pin, None
+        return Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, self._timeout)
+
+    def _blocking_save(self, team: Team, checkpoint_id: str | None) -> Save:
+        save = self._new_save(team, checkpoint_id)
+        # It waits for earlier saves, and the caller's next one comes after it anyway.
+        save.queue().drop()
+        return save
 
     def _open(self, shards: list[Shard], seat: _Seat) -> Writer:
-        rank, world_size, run = seat
+        rank, world_size, run, _ = seat
         writer = self._link.store().writer(
             self._name, shards, rank=rank, world_size=world_size, run=run, timeout=self._timeout
         )

@@ -1,0 +1,199 @@
+"""Ranks act only when they are in the same call."""
+
+import asyncio
+import signal
+import threading
+
+import pytest
+import torch
+import torch.distributed as dist
+
+import reshard
+from reshard.torch import Part, Publisher, Subscriber, _meeting
+
+from .traits import publish
+
+ODD_ONE = 2
+#: Long enough for a busy machine.
+PATIENT_S = 120
+
+
+@pytest.fixture
+def two_versions(store, model) -> None:
+    for name in (model, f"{model}-other"):
+        for value in (1.0, 2.0):
+            publish(store, name, {"w": torch.full((2,), value)})
+
+
+class Replica:
+    """This rank's part of a replica that has version 1."""
+
+    def __init__(self, store, model: str) -> None:
+        self.weights, self.on_look = torch.zeros(2), lambda: None
+        self.open = lambda: Subscriber(store, model, self._target, group=dist.group.WORLD)
+        self.subscriber = self.open()
+        self.subscriber.fetch(1)
+
+    def _target(self) -> dict:
+        self.on_look()
+        return {"w": self.weights}
+
+    def holds(self, version: int) -> bool:
+        return self.subscriber.version == version and bool(self.weights.eq(version).all())
+
+
+def is_odd_one() -> bool:
+    return dist.get_rank() == ODD_ONE
+
+
+def come_late_to(call, *arguments) -> None:
+    """The others have given up on the call, and are at their next, by the time one rank makes it."""
+    if not is_odd_one():
+        with pytest.raises(reshard.Timeout):
+            call(*arguments, timeout=0)
+    dist.barrier()
+    if is_odd_one():
+        with pytest.raises(reshard.Timeout, match="given up"):
+            call(*arguments, timeout=PATIENT_S)
+
+
+def apply_late(store, model: str) -> None:
+    replica = Replica(store, model)
+    with replica.subscriber.stage(2) as staged:
+        come_late_to(staged.apply)
+    assert replica.holds(1)
+    with replica.subscriber.stage(2, timeout=PATIENT_S) as staged:
+        staged.apply()
+    assert replica.holds(2)
+
+
+def test_a_late_apply_is_not_carried_by_the_others_next_stage(ranks, model, two_versions):
+    ranks.run(apply_late, model)
+
+
+def poll_two_subscribers(store, first: str, second: str) -> None:
+    policy, other = Replica(store, first), Replica(store, second)
+    come_late_to(policy.subscriber.fetch, 2)
+    other.subscriber.fetch(2, timeout=PATIENT_S)
+    assert policy.holds(1) and other.holds(2)
+
+
+@pytest.mark.parametrize("suffix", ["", "-other"])
+def test_one_subscribers_fetch_is_no_vote_for_anothers(ranks, model, two_versions, suffix):
+    ranks.run(poll_two_subscribers, model, model + suffix)
+
+
+def reopen_on_one_rank(store, model: str) -> None:
+    replica = Replica(store, model)
+    if is_odd_one():
+        replica.subscriber.close()
+        replica.subscriber = replica.open()
+    assert replica.subscriber.fetch(2) == 2 and replica.holds(2)
+
+
+def test_one_rank_may_make_a_new_subscriber(ranks, model, two_versions):
+    ranks.run(reopen_on_one_rank, model)
+
+
+def make_different_calls(store, model: str) -> None:
+    replica = Replica(store, model)
+    with pytest.raises(reshard.InvalidArgument, match="different calls"):
+        (replica.subscriber.fetch if is_odd_one() else replica.subscriber.stage)(2)
+    with pytest.raises(reshard.InvalidArgument, match="asked for version first, and another for 2"):
+        replica.subscriber.fetch("first" if is_odd_one() else None)
+    assert replica.holds(1)
+
+
+def test_ranks_that_make_different_calls_are_told_so(ranks, store, model, two_versions):
+    store.pin(model, 1, "first")
+    ranks.run(make_different_calls, model)
+
+
+def interrupt_one_rank_as_it_stages(store, model: str) -> None:
+    replica = Replica(store, model)
+    with pytest.MonkeyPatch.context() as patch:
+        # An interrupted rank waits only so long for the others.
+        patch.setattr(_meeting, "MIN_WAIT_S", PATIENT_S)
+        if is_odd_one():
+            patch.setattr(replica, "on_look", lambda: signal.raise_signal(signal.SIGINT))
+        with pytest.raises(KeyboardInterrupt if is_odd_one() else reshard.Timeout):
+            replica.subscriber.fetch(2)
+    assert replica.holds(1) and replica.subscriber.fetch(2) == 2
+
+
+def interrupt_one_rank_in_the_vote(store, model: str) -> None:
+    replica, gather = Replica(store, model), dist.all_gather_object
+
+    def gather_and_be_interrupted(*arguments, **keywords) -> None:
+        gather(*arguments, **keywords)
+        signal.raise_signal(signal.SIGINT)
+
+    if is_odd_one():
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(dist, "all_gather_object", gather_and_be_interrupted)
+            replica.subscriber.fetch(2)
+    else:
+        replica.subscriber.fetch(2)
+    assert replica.holds(2) and replica.subscriber.fetch(1) == 1
+
+
+def interrupt_one_rank_as_it_waits(store, model: str) -> None:
+    replica = Replica(store, model)
+    if is_odd_one():
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(_meeting, "_pause", lambda _: signal.raise_signal(signal.SIGINT) or 0)
+            replica.subscriber.fetch(2, timeout=PATIENT_S)
+    dist.barrier()
+    # Were its arrival still counted, the others would go into the collective without it.
+    if not is_odd_one():
+        with pytest.raises(reshard.Timeout):
+            replica.subscriber.fetch(2, timeout=0)
+    dist.barrier()
+    assert replica.holds(1) and replica.subscriber.fetch(2, timeout=PATIENT_S) == 2
+
+
+def cancel_the_wait_for_an_absent_rank(store, model: str) -> None:
+    replica, waits, pause = Replica(store, model), threading.Event(), _meeting._pause
+
+    async def fetch() -> None:
+        fetching = asyncio.create_task(reshard.to_thread(replica.subscriber.fetch, 2))
+        assert await asyncio.to_thread(waits.wait, PATIENT_S)
+        fetching.cancel()
+        await fetching
+
+    if is_odd_one():
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(asyncio.CancelledError):
+            patch.setattr(_meeting, "_pause", lambda waited: waits.set() or pause(waited))
+            asyncio.run(fetch())
+    dist.barrier()
+    assert replica.holds(1) and replica.subscriber.fetch(2) == 2
+
+
+def with_ctrl_c(store, scenario, model: str) -> None:
+    """A rank may have inherited SIGINT ignored."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    scenario(store, model)
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        interrupt_one_rank_as_it_stages,
+        interrupt_one_rank_in_the_vote,
+        interrupt_one_rank_as_it_waits,
+        cancel_the_wait_for_an_absent_rank,
+    ],
+)
+def test_an_interruption_leaves_the_replica_whole_and_the_group_usable(ranks, model, two_versions, scenario):
+    ranks.run(with_ctrl_c, scenario, model)
+
+
+def make_a_mistake_on_one_rank(store, model: str) -> None:
+    for mistake in (torch.zeros(4, dtype=torch.complex128), Part(torch.zeros(4), (6,), (8,))):
+        source = {f"stage{dist.get_rank()}": mistake if is_odd_one() else torch.zeros(4)}
+        with pytest.raises(reshard.InvalidArgument, match=f"stage{ODD_ONE}"):
+            Publisher(store, model, source, timeout=PATIENT_S)
+
+
+def test_a_tensor_that_one_rank_cannot_store_raises_on_all(ranks, model):
+    ranks.run(make_a_mistake_on_one_rank, model)
