@@ -81,11 +81,7 @@ impl OpenPublish {
         if !ReplicaSums::agree(self.closings.values().map(|closing| closing.replica_balance)) {
             return self.blame_replicas(step, id, group);
         }
-        let misplaced =
-            self.extents.values().find(|placed| !catalog.are_apart(placed.holders)).map(|placed| {
-                let [first, second] = placed.holders;
-                if catalog.stores.contains_key(&first) { second } else { first }
-            });
+        let misplaced = self.extents.values().find_map(|placed| misplaced_holder(catalog, placed));
         if misplaced.is_some() || self.durability() < durability(catalog, &group.model) {
             return self.redo(step, group, misplaced);
         }
@@ -292,6 +288,15 @@ impl Publishes {
             publish.alignment.calls.remove(&call);
         }
     }
+}
+
+/// A holder whose copy must be stored elsewhere before the commit. `drain` may already have said that a draining one
+/// can be removed, since an extent shows only with its receipt. The catalog can't refuse that one itself, because old
+/// logs have such commits.
+fn misplaced_holder(catalog: &Catalog, placed: &Placed) -> Option<NodeId> {
+    let is_closed = |id: &NodeId| catalog.stores.get(id).is_none_or(|store| store.draining);
+    let shares_a_host = || (!catalog.are_apart(placed.holders)).then_some(placed.holders[1]);
+    placed.holders.into_iter().find(is_closed).or_else(shares_a_host)
 }
 
 /// The answer for a publish that isn't open.

@@ -3,6 +3,7 @@
 use reshard_base::{Error, ErrorKind::*, NodeId, Result};
 use reshard_proto::{
     Durability, PublishOptions,
+    catalog::Change,
     message::{CatalogRequest, CatalogResponse, Receipt},
 };
 
@@ -64,6 +65,17 @@ fn copies_on_one_host_or_only_in_memory_are_sent_back() {
     let CatalogRequest::Receipt(mut in_memory) = close(0, [1, 2]) else { unreachable!() };
     in_memory.closing.as_mut().unwrap().durability = Durability::Memory;
     assert_eq!(Some(rig.ask(CatalogRequest::Receipt(in_memory))), redo(None));
+}
+
+#[test]
+fn a_copy_on_a_store_that_was_drained_meanwhile_is_sent_back() {
+    let mut rig = Rig::with_group(1);
+    for store in [1, 2] {
+        let change = Change::Drain { node: NodeId(store), draining: true };
+        rig.send(CatalogRequest::Change { request: store, change });
+    }
+    assert_eq!(Some(rig.ask(close(0, [1, 2]))), redo(Some(1)));
+    assert_eq!(Some(rig.ask(close(0, [3, 2]))), redo(Some(2)));
 }
 
 #[test]
