@@ -3,7 +3,10 @@
 //! Each rank keeps a call open, and sends another when it is answered. A process that dies hangs up. One
 //! that is paused or cut off only falls silent, and gets longer.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshard_base::{
     Error, Hash, Result,
@@ -14,7 +17,7 @@ use super::{
     Call, Pending, Step, durability, levelling::Levelling, lineage, nodes::Nodes, publishing::Publishes,
 };
 use crate::{
-    ExtentId, PublishId, Time,
+    ExtentId, Inventory, PublishId, Time,
     catalog::Command,
     limits::check_rank,
     message::{CatalogResponse, Opening},
@@ -22,6 +25,8 @@ use crate::{
 
 /// How long a silent rank keeps an idle group open: long enough for a debugger.
 const SILENT_WHILE_IDLE: Duration = Duration::from_secs(3600);
+/// How often the stores' inventories are searched for publishes that have begun.
+const LOOK_AT_STORES_EVERY: Duration = Duration::from_secs(5);
 /// The most of a rank's own reason that goes into the log, and to every other rank.
 const MAX_REASON_CHARS: usize = 2000;
 
@@ -61,6 +66,8 @@ struct Attendee {
 pub(super) struct Presence {
     groups: BTreeMap<u64, Vec<Rank>>,
     attendees: BTreeMap<Call, Attendee>,
+    /// The publishes of which stores had extents at the last look, and the time of the next look.
+    stored: (BTreeSet<PublishId>, Time),
 }
 
 /// The entry that ends a group because of one rank.
@@ -123,13 +130,20 @@ impl Presence {
     pub fn tick(&mut self, step: &mut Step, nodes: &Nodes, publishes: &Publishes, levelling: &Levelling) {
         self.answer(step, nodes, levelling);
         let catalog = step.catalog;
+        if step.now >= self.stored.1 {
+            let inventories = catalog.stores.keys().filter_map(|id| nodes.inventory(step, *id));
+            self.stored =
+                (inventories.flat_map(Inventory::publishes).collect(), step.now + LOOK_AT_STORES_EVERY);
+        }
         self.groups.retain(|id, _| catalog.groups.get(id).is_some_and(|group| group.ended.is_none()));
         for (&id, group) in catalog.groups.iter().filter(|(_, group)| group.ended.is_none()) {
             let open = publishes.open_in(catalog, id);
+            // Its receipts may have gone to an earlier leader, and dead ranks don't send them again.
+            let has_begun =
+                open.is_some() || self.stored.0.contains(&PublishId { group: id, sequence: group.committed });
             let ranks = (0..).zip(self.ranks(step, id, group.sealed.tokens.len()).iter());
             let mut unfinished = ranks.filter(|(rank, _)| !open.is_some_and(|open| open.has_closed(*rank)));
-            let lost =
-                unfinished.find_map(|(rank, state)| Some((rank, state.lost(step.now, open.is_some())?)));
+            let lost = unfinished.find_map(|(rank, state)| Some((rank, state.lost(step.now, has_begun)?)));
             if let Some((rank, reason)) = lost {
                 // Forgetting the ranks keeps this from being proposed again on every tick.
                 self.groups.remove(&id);

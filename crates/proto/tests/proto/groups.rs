@@ -124,3 +124,13 @@ fn a_late_copy_of_an_old_opening_ends_nothing() {
     }
     assert_eq!(blame(&mut rig, &[attend(2, 1)]), None);
 }
+
+#[test]
+fn a_publish_that_died_with_its_leader_is_ended_by_the_next() {
+    for has_begun in [true, false] {
+        let mut rig = Rig::with_group(2);
+        rig.change_leader();
+        rig.pass(42, &[crate::upkeep::report(1, has_begun)]);
+        assert_eq!(rig.catalog.is_dead(FIRST), has_begun, "an idle group outlasts a debugger");
+    }
+}
