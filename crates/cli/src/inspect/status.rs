@@ -1,6 +1,6 @@
 //! `reshard status`.
 
-use reshard_base::{Error, NodeId, Result};
+use reshard_base::{Error, ErrorKind, NodeId, Result};
 use reshard_proto::{ClusterStatus, limits::MAX_CATALOG_BYTES, list_ranks};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -17,7 +17,12 @@ pub struct StatusArgs {
 }
 
 pub async fn status(args: StatusArgs) -> Result<()> {
-    let status = args.client.connect().await?.status(args.client.timeout()).await?;
+    let asked = async { args.client.connect().await?.status(args.client.timeout()).await };
+    let status = asked.await.map_err(|error| match error.kind {
+        // A cluster that doesn't answer isn't healthy, and a script needs only one code for that.
+        ErrorKind::Timeout if args.check => Error::unavailable(error.message),
+        _ => error,
+    })?;
     let (health, problems) = (status.health(), status.problems());
     let mut json = json!(status);
     json["health"] = json!(health);
