@@ -25,7 +25,7 @@ from ._fleet import ReaderStatus
 from ._info import Info, describe
 from ._reader import Held, Reader
 from ._shard import Shard, examine
-from ._writer import Writer
+from ._writer import LastCommits, Writer
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -81,6 +81,7 @@ class Store(ClosingAfterCommits):
         self._native = native
         self._options = options
         self._writers: weakref.WeakKeyDictionary[Writer, None] = weakref.WeakKeyDictionary()
+        self._last_commits = LastCommits()
 
     def __repr__(self) -> str:
         return f"<reshard.Store {self._native.url}>"
@@ -115,7 +116,8 @@ class Store(ClosingAfterCommits):
         ]
         arrays = examine(shards, writable=False)
         native = self._native.writer(_model(model), arrays, launch, pairs, seconds(timeout, TRANSFER_TIMEOUT))
-        writer = Writer(self, native, arrays)
+        self._last_commits.note_opening(model)
+        writer = Writer(self, model, native, arrays)
         self._writers[writer] = None
         return writer
 
@@ -272,15 +274,26 @@ class Store(ClosingAfterCommits):
         return Traffic(*self._native.traffic())
 
     def close(self, timeout: float | None = None) -> None:
-        """Close the store's writers, readers and holds. Like `Writer.close`, it waits for commits."""
+        """Close the store's writers, readers and holds. Like `Writer.close`, it waits for commits.
+
+        That includes the commits of writers that are no longer referenced.
+        """
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+
+        def finish_commits(kind: object, *_: object) -> None:
+            # An error is on its way already, and after Ctrl-C nobody wants another wait.
+            if kind is None:
+                for commit in self._last_commits.all():
+                    commit.finish(deadline.left())
+
         with ExitStack() as closing:
             closing.callback(lambda: self._native.close(deadline.left()))
+            closing.push(finish_commits)
             for reference in self._writers.keyrefs():
                 if (writer := reference()) is not None:
                     # All ranks leave before any is waited for, since one's commit may be waiting for another.
                     writer._native.stop("its store was closed")
-                    closing.callback(lambda it: it.close(deadline.left()), writer)
+                    closing.callback(lambda it: it._native.close(deadline.left()), writer)
 
     def _reader_name(self, name: str | None = None) -> str:
         """The name that was given, or else the default."""

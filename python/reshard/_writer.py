@@ -31,13 +31,38 @@ class Commit:
         return self._native.wait(seconds(timeout, TRANSFER_TIMEOUT))
 
 
+class LastCommits:
+    """The last commit of each of a store's writers, for `close`. It outlives a writer that is collected."""
+
+    def __init__(self) -> None:
+        # Any thread, and a signal's handler, may use it, so it is only ever copied or changed by one key.
+        self._commits: dict[object, tuple[str, _native.Commit]] = {}
+
+    def note(self, writer: object, model: str, commit: _native.Commit) -> None:
+        self._commits[writer] = model, commit
+
+    def note_opening(self, opened: str) -> None:
+        """Whoever opens again after an error has moved on from the commit that was under way."""
+        for writer, (model, commit) in self._commits.copy().items():
+            if commit.is_accounted_for() or (model == opened and commit.has_troubled_caller()):
+                # The writer may have published again meanwhile.
+                found = self._commits.pop(writer, None)
+                if found is not None and found[1] is not commit:
+                    self._commits.setdefault(writer, found)
+
+    def all(self) -> list[_native.Commit]:
+        return [commit for _, commit in self._commits.copy().values()]
+
+
 class Writer(ClosingAfterCommits):
     """One rank of a writer group. The k-th publish of every rank forms one version."""
 
-    def __init__(self, store: "Store", native: _native.Writer, arrays: _native.Arrays) -> None:
+    def __init__(self, store: "Store", model: str, native: _native.Writer, arrays: _native.Arrays) -> None:
         self._store = store  # Dropping the store would close this writer.
         self._native = native
         self._arrays = arrays
+        self._model, self._key = model, object()
+        self._last: _native.Commit | None = None
 
     def publish(
         self,
@@ -79,7 +104,9 @@ class Writer(ClosingAfterCommits):
             }
             # Waiting here lets the arrays be checked just before they are copied.
             self._native.ready(deadline.left())
-            return Commit(self._native.publish(arrays, options, deadline.left()))
+            self._last = commit = self._native.publish(arrays, options, deadline.left())
+            self._store._last_commits.note(self._key, self._model, commit)
+            return Commit(commit)
         except BaseException as error:
             self._fail_publish(error)
             raise
@@ -94,8 +121,14 @@ class Writer(ClosingAfterCommits):
         self._native.abandon(_shorten(str(reason)))
 
     def close(self, timeout: float | None = None) -> None:
-        """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet."""
-        self._native.close(seconds(timeout, TRANSFER_TIMEOUT))
+        """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet.
+
+        After a `Timeout` the writer is closed, and another call waits for that commit again.
+        """
+        deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+        self._native.close(deadline.left())
+        if self._last is not None:
+            self._last.finish(deadline.left())
 
     def _fail_publish(self, error: BaseException) -> None:
         self.abandon(str(error) if isinstance(error, Error) else repr(error))

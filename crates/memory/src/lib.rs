@@ -10,4 +10,4 @@ pub use buffers::{Budget, Buffer, Pool};
 pub use heap::{limit_heap_slack, trim_heap};
 pub use limit::{memory_available, memory_limit};
 pub use mapping::{HUGE_PAGE_BYTES, Mapping, Memory};
-pub use sharing::Sharing;
+pub use sharing::{Sharing, read_only_addresses};

@@ -1,4 +1,5 @@
-//! Whether some of this process's addresses are the only way to their memory.
+//! What the kernel knows of some of this process's addresses: whether they are the only way to their memory, and
+//! whether they can be written.
 
 use std::{fs, ops::Range};
 
@@ -16,12 +17,10 @@ pub enum Sharing {
 impl Sharing {
     /// Asks the kernel about `spans`, which must be sorted and apart. Memory counts as shared if it can't be asked.
     pub fn of(spans: &[Range<usize>]) -> Self {
-        let maps = fs::read("/proc/thread-self/maps").ok();
-        maps.and_then(|maps| Self::by_maps(&String::from_utf8_lossy(&maps), spans)).unwrap_or(Self::Shared)
+        read_maps().and_then(|maps| Self::by_maps(&maps, spans)).unwrap_or(Self::Shared)
     }
 
     fn by_maps(maps: &str, spans: &[Range<usize>]) -> Option<Self> {
-        let hex = |text| usize::from_str_radix(text, 16).ok();
         // Each entry is a file, and a range of offsets in it that some span reaches.
         let mut reached = Vec::new();
         for line in maps.lines() {
@@ -50,6 +49,24 @@ impl Sharing {
             false => Self::Shared,
         })
     }
+}
+
+/// The addresses that are mapped but can't be written, in order. It is empty if the kernel can't be asked.
+pub fn read_only_addresses() -> Vec<Range<usize>> {
+    let read_only = |line: &str| {
+        let (addresses, mode) = line.split_once(' ')?;
+        let (start, end) = addresses.split_once('-')?;
+        (mode.get(1..2)? != "w").then_some(hex(start)?..hex(end)?)
+    };
+    read_maps().unwrap_or_default().lines().filter_map(read_only).collect()
+}
+
+fn read_maps() -> Option<String> {
+    fs::read("/proc/thread-self/maps").ok().map(|maps| String::from_utf8_lossy(&maps).into_owned())
+}
+
+fn hex(text: &str) -> Option<usize> {
+    usize::from_str_radix(text, 16).ok()
 }
 
 #[cfg(test)]

@@ -1,11 +1,13 @@
 //! A list of shards with their arrays, examined once and checked again before every copy.
 
 use std::{
+    cell::LazyCell,
     ops::Range,
     sync::{
         OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use pyo3::{exceptions::PyException, ffi, intern, prelude::*};
@@ -16,10 +18,14 @@ use tokio::sync::{Mutex, MutexGuard};
 use crate::{
     error::{invalid, raise},
     memory::{Geometry, Owner, find},
+    wait::{seconds, take_turn},
 };
 
 /// A Python `Shard`, with the names of its array's dtype and of its `store_as`.
 type Entry<'py> = (Bound<'py, PyAny>, Bound<'py, PyAny>, Option<Bound<'py, PyAny>>);
+
+/// The addresses that can't be written. The kernel is only asked if some array's memory is of unknown origin.
+type ReadOnly = LazyCell<Vec<Range<usize>>>;
 
 /// An array as it was first seen.
 struct Seen {
@@ -53,8 +59,11 @@ pub struct Arrays {
 impl Arrays {
     #[new]
     fn new(entries: Vec<Entry<'_>>, writable: bool) -> PyResult<Self> {
-        let (shards, seen): (Vec<_>, Vec<_>) =
-            entries.iter().map(|entry| examine(entry, writable)).collect::<PyResult<_>>()?;
+        let read_only: ReadOnly = LazyCell::new(reshard_memory::read_only_addresses);
+        let (shards, seen): (Vec<_>, Vec<_>) = entries
+            .iter()
+            .map(|entry| examine(entry, writable.then_some(&read_only)))
+            .collect::<PyResult<_>>()?;
         let raw = |Seen { geometry, .. }: &Seen| RawArray {
             data: geometry.address as *mut u8,
             strides: geometry.strides.to_vec(),
@@ -174,6 +183,20 @@ impl Arrays {
             without_gc(py, || self.shards.iter().zip(&self.seen).map(check).collect::<PyResult<_>>())?;
         Ok((Locked(&self.pointers), owners))
     }
+
+    /// Refuses a write that went to memory which an array has left meanwhile. `owners` are from [`Self::lock`].
+    pub fn check_unmoved(&self, owners: &[Owner<'_>]) -> PyResult<()> {
+        for (shard, owner) in self.shards.iter().zip(owners) {
+            if owner.has_moved()? {
+                return Err(invalid(format!(
+                    "tensor {:?}: another thread replaced its storage during the read, so it may have parts of two \
+                     versions: pass the current arrays to rebind(), and read again",
+                    shard.name
+                )));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Owners are objects that Python's collector counts, so making many would have it scan the whole heap.
@@ -199,9 +222,13 @@ impl<'a> Locked<'a> {
         }
     }
 
-    pub async fn destinations(&self) -> reshard_client::Result<MutexGuard<'a, Destinations<'static>>> {
+    /// Waits for another thread's call on these arrays, and gives what is left of `timeout` too.
+    pub async fn destinations(
+        &self,
+        timeout: f64,
+    ) -> reshard_client::Result<(MutexGuard<'a, Destinations<'static>>, Duration)> {
         match self.0 {
-            Pointers::Destinations(destinations) => Ok(destinations.lock().await),
+            Pointers::Destinations(destinations) => take_turn(destinations, seconds(timeout)).await,
             Pointers::Sources(_) => Err(reshard_client::Error::invalid("these arrays are a writer's")),
         }
     }
@@ -228,14 +255,18 @@ impl Seen {
     }
 }
 
-fn examine((shard, dtype, store_as): &Entry<'_>, writable: bool) -> PyResult<(Shard, Seen)> {
+/// `read_only` is given for a destination.
+fn examine((shard, dtype, store_as): &Entry<'_>, read_only: Option<&ReadOnly>) -> PyResult<(Shard, Seen)> {
     let py = shard.py();
     let name: String = field(shard, intern!(py, "name"), "a tensor's name must be a string")?;
     let parse = |name: &Bound<'_, PyAny>| name.extract::<&str>()?.parse::<DType>().map_err(raise);
     let rest = || {
         let (dtype, array) = (parse(dtype)?, shard.getattr(intern!(py, "array"))?);
         let found = find(&array, dtype.size())?;
-        if writable && !found.writable {
+        if let Some(read_only) = read_only
+            && (!found.writable
+                || found.owner.may_be_read_only()? && found.geometry.reaches(read_only, dtype.size()))
+        {
             return Err(invalid("the destination is read-only"));
         }
         let shard = Shard {

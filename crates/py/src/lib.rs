@@ -9,6 +9,7 @@ mod logs;
 mod memory;
 mod process;
 mod reader;
+mod storages;
 mod store;
 mod wait;
 mod writer;

@@ -1,6 +1,6 @@
 //! Where an array's elements are right now, and whether that memory still exists.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use numpy::{
     PyUntypedArray, PyUntypedArrayMethods,
@@ -10,11 +10,12 @@ use pyo3::{
     buffer::PyUntypedBuffer,
     ffi, intern,
     prelude::*,
-    types::{PyTuple, PyWeakrefReference},
+    sync::PyOnceLock,
+    types::{PyDict, PyMemoryView, PyTuple, PyWeakrefReference},
 };
 use smallvec::SmallVec;
 
-use crate::error::invalid;
+use crate::{error::invalid, storages::Loan};
 
 type Dims<T> = SmallVec<[T; 4]>;
 
@@ -41,8 +42,29 @@ pub enum Owner<'py> {
     Ndarray(Bound<'py, PyWeakrefReference>),
     /// An `mmap` or a `bytearray` can't be closed or resized while it is exported.
     Buffer(PyUntypedBuffer),
-    /// A tensor's storage, or a foreign object that a NumPy array is based on.
+    /// A tensor's storage.
+    Storage(Bound<'py, PyAny>, Option<Arc<Loan>>),
+    /// A foreign object that a NumPy array is based on.
     Object(Bound<'py, PyAny>),
+}
+
+impl Owner<'_> {
+    /// Whether the array has been given other memory while this kept the old.
+    pub fn has_moved(&self) -> PyResult<bool> {
+        match self {
+            Self::Storage(storage, Some(loan)) => loan.has_moved(storage.py()),
+            _ => Ok(false),
+        }
+    }
+
+    /// Whether the memory may be read-only although the array says that it isn't. torch has no such flag.
+    pub fn may_be_read_only(&self) -> PyResult<bool> {
+        match self {
+            Self::Storage(storage, Some(loan)) => loan.is_foreign(storage.py()),
+            Self::Ndarray(_) => Ok(false),
+            _ => Ok(true),
+        }
+    }
 }
 
 /// `array` is a NumPy array, or else a dense torch tensor in host memory. No Python code runs.
@@ -77,9 +99,13 @@ fn owner_of(mut array: Bound<'_, PyUntypedArray>) -> PyResult<(Owner<'_>, Option
             return Ok((Owner::Ndarray(PyWeakrefReference::new(&array)?), Some(address..address + bytes)));
         }
         let Some(base) = base else { return Ok((Owner::Object(array.into_any()), None)) };
-        if let Ok(base) = base.cast::<PyUntypedArray>() {
-            array = base.clone();
+        if let Some(base) = array_behind(&base) {
+            array = base;
             continue;
+        }
+        if is_tensor(&base)? {
+            let (owner, allocation) = storage_of(&base)?;
+            return Ok((owner, Some(allocation)));
         }
         // SAFETY: `base` is a live object, and the GIL is held.
         if unsafe { ffi::PyObject_CheckBuffer(base.as_ptr()) } == 0 {
@@ -90,6 +116,38 @@ fn owner_of(mut array: Bound<'_, PyUntypedArray>) -> PyResult<(Owner<'_>, Option
         let allocation = buffer.is_c_contiguous().then(|| start..start + buffer.len_bytes());
         return Ok((Owner::Buffer(buffer), allocation));
     }
+}
+
+/// The array that a view's base is, or stands for. `frombuffer` puts a memoryview between them, and `as_strided` an
+/// object of its own.
+fn array_behind<'py>(base: &Bound<'py, PyAny>) -> Option<Bound<'py, PyUntypedArray>> {
+    let py = base.py();
+    if let Ok(array) = base.cast::<PyUntypedArray>() {
+        return Some(array.clone());
+    }
+    let behind = if base.is_instance_of::<PyMemoryView>() {
+        base.getattr(intern!(py, "obj"))
+    } else if base.get_type().name().is_ok_and(|name| name == "DummyArray") {
+        base.getattr(intern!(py, "base"))
+    } else {
+        return None;
+    };
+    behind.ok()?.cast_into().ok()
+}
+
+/// Whoever has a tensor has imported torch.
+fn is_tensor(object: &Bound<'_, PyAny>) -> PyResult<bool> {
+    static MODULES: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
+    let py = object.py();
+    let torch = MODULES.import(py, "sys", "modules")?.get_item(intern!(py, "torch"))?;
+    let class = torch.and_then(|torch| torch.getattr(intern!(py, "Tensor")).ok());
+    Ok(class.is_some_and(|class| object.get_type().mro().iter().any(|base| base.is(&class))))
+}
+
+fn storage_of<'py>(tensor: &Bound<'py, PyAny>) -> PyResult<(Owner<'py>, Range<usize>)> {
+    let storage = tensor.call_method0(intern!(tensor.py(), "untyped_storage"))?;
+    let (allocation, loan) = Loan::take(&storage)?;
+    Ok((Owner::Storage(storage, loan), allocation))
 }
 
 struct Header<'py> {
@@ -109,21 +167,18 @@ fn header<'py>(array: &Bound<'py, PyUntypedArray>) -> Header<'py> {
 
 fn find_tensor<'py>(tensor: &Bound<'py, PyAny>, element_bytes: usize) -> PyResult<Allocated<'py>> {
     let py = tensor.py();
-    let number = |of: &Bound<'py, PyAny>, name| of.call_method0(name)?.extract::<usize>();
+    let (owner, allocation) = storage_of(tensor)?;
     let dims = |tuple: Bound<'py, PyAny>| -> PyResult<Dims<usize>> {
         tuple.cast::<PyTuple>()?.iter_borrowed().map(|len| len.extract()).collect()
     };
     let strides = dims(tensor.call_method0(intern!(py, "stride"))?)?;
     let geometry = Geometry {
-        address: number(tensor, intern!(py, "data_ptr"))?,
+        address: tensor.call_method0(intern!(py, "data_ptr"))?.extract()?,
         size: dims(tensor.getattr(intern!(py, "shape"))?)?,
         strides: strides.iter().map(|stride| stride.wrapping_mul(element_bytes) as isize).collect(),
     };
-    let storage = tensor.call_method0(intern!(py, "untyped_storage"))?;
-    let start = number(&storage, intern!(py, "data_ptr"))?;
-    let bytes = if start == 0 { 0 } else { number(&storage, intern!(py, "nbytes"))? };
     let dtype = tensor.getattr(intern!(py, "dtype"))?;
-    Ok((Found { geometry, dtype, writable: true, owner: Owner::Object(storage) }, Some(start..start + bytes)))
+    Ok((Found { geometry, dtype, writable: true, owner }, Some(allocation)))
 }
 
 impl Geometry {
@@ -139,6 +194,14 @@ impl Geometry {
             (start, end) = (start + reach.min(0), end + reach.max(0));
         }
         (!self.is_empty()).then_some(start..end)
+    }
+
+    /// Whether its span meets any of `addresses`, which are in order.
+    pub fn reaches(&self, addresses: &[Range<usize>], element_bytes: usize) -> bool {
+        self.span(element_bytes).is_some_and(|span| {
+            let next = addresses.partition_point(|range| range.end as i128 <= span.start);
+            addresses.get(next).is_some_and(|range| (range.start as i128) < span.end)
+        })
     }
 
     fn lies_in(&self, allocation: Range<usize>, element_bytes: usize) -> bool {

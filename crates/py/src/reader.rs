@@ -126,19 +126,22 @@ impl Staged {
     /// what they lack.
     fn copy(&self, py: Python<'_>, own: &Arrays, part: Option<&Arrays>, timeout: f64) -> PyResult<()> {
         let staging = self.0.get()?;
-        let (locked, _owners) = part.unwrap_or(own).lock(py)?;
+        let written = part.unwrap_or(own);
+        let (locked, owners) = written.lock(py)?;
+        let note = |version| match part {
+            Some(part) => own.note_copied(version, part),
+            None => own.note_filled(version),
+        };
         let write = || {
             self.0.call(py, async |staging| {
-                let (staged, mut destinations) = (staging.staged().await?, locked.destinations().await?);
+                let (staged, (mut destinations, left)) =
+                    (staging.staged().await?, locked.destinations(timeout).await?);
                 let writing = part.map_or(Writing::View, |part| Writing::Part(&part.shards));
-                let note = |version| match part {
-                    Some(part) => own.note_copied(version, part),
-                    None => own.note_filled(version),
-                };
-                staged.write(writing, &mut destinations, seconds(timeout), || note(None)).await?;
+                staged.write(writing, &mut destinations, left, || note(None)).await?;
                 note(Some(staged.version().number));
                 Ok(())
-            })
+            })?;
+            written.check_unmoved(&owners).inspect_err(|_| note(None))
         };
         if part.is_none_or(|part| own.is_reached_by(part)) {
             staging.listed_write(own, write)
@@ -153,7 +156,8 @@ impl Staged {
         let checked = {
             let (locked, _owners) = own.get().lock(py)?;
             self.0.call(py, async |staging| {
-                staging.staged().await?.check(&*locked.destinations().await?, seconds(timeout)).await
+                let (destinations, left) = locked.destinations(timeout).await?;
+                staging.staged().await?.check(&destinations, left).await
             })?
         };
         let (may_fail, staging) = (checked.may_fail(), self.0.get()?);
@@ -188,23 +192,23 @@ impl Checked {
     /// `timeout` is for pulling what the arrays turn out to lack after all.
     fn write(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
         let (staging, own) = (self.handle.get()?.0.clone(), self.own.get());
-        let (locked, _owners) = own.lock(py)?;
+        let (locked, owners) = own.lock(py)?;
         let write = || {
             self.handle.call(py, async |parts| {
                 let (staging, checked) = &*parts;
-                let (staged, mut destinations) = (staging.staged().await?, locked.destinations().await?);
+                let (staged, (mut destinations, left)) =
+                    (staging.staged().await?, locked.destinations(timeout).await?);
                 let checked = checked.lock().await.take();
                 let checked = checked.ok_or_else(|| Error::invalid("a check serves for one write"))?;
                 let note = |version| {
                     self.wrote.store(true, Relaxed);
                     own.note_filled(version);
                 };
-                staged
-                    .write(Writing::Checked(checked), &mut destinations, seconds(timeout), || note(None))
-                    .await?;
+                staged.write(Writing::Checked(checked), &mut destinations, left, || note(None)).await?;
                 note(Some(staged.version().number));
                 Ok(())
-            })
+            })?;
+            own.check_unmoved(&owners).inspect_err(|_| own.note_filled(None))
         };
         staging.listed_write(own, write)
     }
@@ -222,10 +226,12 @@ pub struct Held(pub Handle<client::Held>);
 #[pymethods]
 impl Held {
     fn read(&self, py: Python<'_>, arrays: &Arrays, timeout: f64) -> PyResult<()> {
-        let (locked, _owners) = arrays.lock(py)?;
+        let (locked, owners) = arrays.lock(py)?;
         self.0.call_moving(py, arrays.bytes, async |held| {
-            held.read(&arrays.shards, &mut *locked.destinations().await?, seconds(timeout)).await
-        })
+            let (mut destinations, left) = locked.destinations(timeout).await?;
+            held.read(&arrays.shards, &mut destinations, left).await
+        })?;
+        arrays.check_unmoved(&owners)
     }
 
     fn close(&self) {

@@ -3,7 +3,12 @@
 use std::{cell::RefCell, pin::pin, time::Duration};
 
 use pyo3::{exceptions::asyncio::CancelledError, prelude::*};
-use tokio::runtime::Runtime;
+use reshard_client::Error;
+use tokio::{
+    runtime::Runtime,
+    sync::{Mutex, MutexGuard},
+    time::Instant,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -40,6 +45,22 @@ pub fn wait<T: Send>(
             Err(_) => py.check_signals()?,
         }
     }
+}
+
+/// Takes a lock that another call may have, and gives what is left of `timeout`.
+pub async fn take_turn<T>(
+    lock: &Mutex<T>,
+    timeout: Duration,
+) -> reshard_client::Result<(MutexGuard<'_, T>, Duration)> {
+    if let Ok(guard) = lock.try_lock() {
+        return Ok((guard, timeout));
+    }
+    let began = Instant::now();
+    let guard = tokio::time::timeout(timeout, lock.lock()).await.map_err(|_| {
+        let limit = timeout.as_secs_f64();
+        Error::timeout(format!("timed out after {limit:.1} s waiting for another thread's call to end"))
+    })?;
+    Ok((guard, timeout.saturating_sub(began.elapsed())))
 }
 
 /// Raises if the call that this thread makes has been cancelled. It is for waits in Python code.

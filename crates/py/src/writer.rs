@@ -2,9 +2,13 @@
 
 use pyo3::prelude::*;
 use reshard_client::{self as client, Error, PublishOptions};
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::Instant};
 
-use crate::{arrays::Arrays, handle::Handle, wait::seconds};
+use crate::{
+    arrays::Arrays,
+    handle::Handle,
+    wait::{seconds, take_turn},
+};
 
 /// The checked arguments of `publish`, by their names.
 #[derive(FromPyObject)]
@@ -17,7 +21,8 @@ struct Options {
     move_pin: bool,
 }
 
-/// Empty while it is being closed.
+/// Empty while it is being closed. No call keeps the lock while it waits, since a signal's handler may close the
+/// writer from inside that wait.
 #[pyclass(frozen, module = "reshard._native")]
 pub struct Writer(pub Handle<Mutex<Option<client::Writer>>>);
 
@@ -28,9 +33,18 @@ impl Writer {
         let options = PublishOptions { version, meta, pin, step, move_pin };
         let (locked, _owners) = arrays.lock(py)?;
         let commit = self.0.call(py, async |writer| {
-            let mut writer = writer.lock().await;
-            let writer = writer.as_mut().ok_or_else(closed)?;
-            writer.publish(locked.sources()?, options, seconds(timeout)).await
+            let (began, timeout) = (Instant::now(), seconds(timeout));
+            loop {
+                let (mut turn, left) = take_turn(&writer, timeout.saturating_sub(began.elapsed())).await?;
+                let writer = turn.as_mut().ok_or_else(closed)?;
+                if !writer.is_committing() {
+                    return writer.publish(locked.sources()?, options, left).await;
+                }
+                // Another thread has published since this one was ready.
+                let ready = writer.ready(left);
+                drop(turn);
+                ready.await?;
+            }
         })?;
         // A commit can be waited for after its writer and store are closed.
         Ok(Commit(Handle::new("commit", self.0.process, commit)))
@@ -38,7 +52,10 @@ impl Writer {
 
     fn ready(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
         self.0.call(py, async |writer| {
-            writer.lock().await.as_ref().ok_or_else(closed)?.ready(seconds(timeout)).await
+            let (turn, left) = take_turn(&writer, seconds(timeout)).await?;
+            let ready = turn.as_ref().ok_or_else(closed)?.ready(left);
+            drop(turn);
+            ready.await
         })
     }
 
@@ -59,8 +76,10 @@ impl Writer {
             return Ok(());
         }
         let closed = self.0.call(py, async |writer| {
-            let Some(writer) = writer.lock().await.take() else { return Ok(()) };
-            writer.close(seconds(timeout)).await
+            let (mut turn, left) = take_turn(&writer, seconds(timeout)).await?;
+            let Some(writer) = turn.take() else { return Ok(()) };
+            drop(turn);
+            writer.close(left).await
         });
         self.0.close();
         closed
@@ -98,5 +117,21 @@ pub struct Commit(Handle<client::Commit>);
 impl Commit {
     fn wait(&self, py: Python<'_>, timeout: f64) -> PyResult<u64> {
         self.0.call(py, async |commit| commit.wait(seconds(timeout)).await)
+    }
+
+    /// What `close` does about a commit. That is nothing in a forked child.
+    fn finish(&self, py: Python<'_>, timeout: f64) -> PyResult<()> {
+        if self.is_accounted_for() {
+            return Ok(());
+        }
+        self.0.call(py, async |commit| commit.finish(seconds(timeout)).await)
+    }
+
+    fn is_accounted_for(&self) -> bool {
+        self.0.get().map_or(true, |commit| commit.is_accounted_for())
+    }
+
+    fn has_troubled_caller(&self) -> bool {
+        self.0.get().is_ok_and(|commit| commit.has_troubled_caller())
     }
 }

@@ -81,8 +81,23 @@ impl Commit {
         Self { launch, record, number, outcome, seen: Arc::default() }
     }
 
-    pub(super) fn failure_was_seen(&self) -> bool {
-        self.seen.get().is_some()
+    pub(super) fn is_pending(&self) -> bool {
+        self.outcome.borrow().is_none() && self.outcome.has_changed().is_ok()
+    }
+
+    /// Whether it is saved, or a caller has been told why it isn't.
+    pub fn is_accounted_for(&self) -> bool {
+        self.seen.get().is_some() || matches!(*self.outcome.borrow(), Some(Outcome::Saved(_)))
+    }
+
+    /// Whether its writer's caller has met any failure, such as a wait for this commit that timed out.
+    pub fn has_troubled_caller(&self) -> bool {
+        self.record.progress.lock().has_failed()
+    }
+
+    /// Waits as [`Self::wait`] does, but returns no failure that a caller has seen already.
+    pub async fn finish(&self, timeout: Duration) -> Result<()> {
+        if self.seen.get().is_none() { self.wait(timeout).await.map(drop) } else { Ok(()) }
     }
 
     /// Returns the version's number once it is saved. After a timeout the outcome is unknown: wait again.

@@ -31,7 +31,7 @@ use snapshot::Snapshot;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinHandle,
-    time::timeout as after,
+    time::{Instant, timeout as after},
 };
 
 use crate::Store;
@@ -158,12 +158,21 @@ impl Writer {
     }
 
     /// Waits for the previous commit, as [`Self::publish`] does first.
-    pub async fn ready(&self, timeout: Duration) -> Result<()> {
-        let Some(previous) = &self.last else { return Ok(()) };
-        match previous.settle(timeout).await? {
-            Outcome::Saved(_) | Outcome::Skipped(_) => Ok(()),
-            Outcome::Failed(error) => Err(error),
+    /// The wait doesn't borrow the writer, so that can be closed meanwhile.
+    pub fn ready(&self, timeout: Duration) -> impl Future<Output = Result<()>> + use<> {
+        let previous = self.last.clone();
+        async move {
+            let Some(previous) = previous else { return Ok(()) };
+            match previous.settle(timeout).await? {
+                Outcome::Saved(_) | Outcome::Skipped(_) => Ok(()),
+                Outcome::Failed(error) => Err(error),
+            }
         }
+    }
+
+    /// Whether [`Self::publish`] would wait.
+    pub fn is_committing(&self) -> bool {
+        self.last.as_ref().is_some_and(Commit::is_pending)
     }
 
     fn check_step(&mut self, options: &PublishOptions) -> Result<()> {
@@ -226,12 +235,13 @@ impl Writer {
     pub async fn close(self, timeout: Duration) -> Result<()> {
         let Self { jobs, session, last, rank, .. } = self;
         drop(jobs);
-        if let Some(commit) = last.filter(|commit| !commit.failure_was_seen()) {
-            commit.wait(timeout).await?;
+        let began = Instant::now();
+        if let Some(commit) = last {
+            commit.finish(timeout).await?;
         }
         // If the catalog can't be told, it notices by itself.
         if let Some(session) = session.filter(|_| !rank.record.is_vacant()) {
-            _ = after(timeout, session).await;
+            _ = after(timeout.saturating_sub(began.elapsed()), session).await;
         }
         Ok(())
     }

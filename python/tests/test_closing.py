@@ -1,0 +1,99 @@
+"""What `close` waits for, and calls that meet on one handle."""
+
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import reshard
+from reshard import Shard
+
+PATIENCE = 120
+
+
+def open_two(stores, model):
+    def open_rank(rank):
+        shards = [Shard("w", np.zeros(1), (rank,), (2,))]
+        return stores[rank].writer(model, shards, rank=rank, world_size=2, run="run", timeout=PATIENCE)
+
+    with ThreadPoolExecutor(2) as pool:
+        return list(pool.map(open_rank, range(2)))
+
+
+def test_closing_a_store_raises_the_failure_of_a_writer_that_was_collected(cluster, store, model):
+    store.writer(model, [Shard("w", np.zeros(1))]).publish(pin="best").wait(PATIENCE)
+    own = reshard.connect(cluster.url)
+    own.writer(model, [Shard("w", np.ones(1))]).publish(pin="best")
+    with pytest.raises(reshard.Conflict, match="best"):
+        own.close(PATIENCE)
+    own.close()
+
+
+@pytest.mark.parametrize("closed", ["writer", "store", "store of a collected writer"])
+def test_no_close_returns_before_the_commit(cluster, store, model, closed):
+    own = reshard.connect(cluster.url)
+    early, late = open_two([own, store], model)
+    early.publish(step=1)
+    handle = early if closed == "writer" else own
+    if "collected" in closed:
+        del early
+    for _ in range(2):
+        with pytest.raises(reshard.Timeout):
+            handle.close(timeout=0.1)
+    late.publish(step=1)
+    handle.close(PATIENCE)
+    assert store.versions(model) == [1]
+
+
+def test_a_commit_that_was_given_up_for_a_new_writer_is_not_raised_at_the_end(cluster, model):
+    with reshard.connect(cluster.url) as own:
+        writers = open_two([own, own], model)
+        with pytest.raises(reshard.Timeout):
+            writers[0].publish(step=1).wait(0)
+        writers = open_two([own, own], model)
+        assert [commit.wait(PATIENCE) for commit in [it.publish(step=2) for it in writers]] == [1, 1]
+
+
+@pytest.mark.parametrize("closer", ["thread", "signal"])
+def test_close_keeps_its_timeout_beside_a_publish_that_waits(cluster, store, model, closer):
+    own, outcomes = reshard.connect(cluster.url), []
+    early, _late = open_two([own, store], model)
+    early.publish(step=1)
+
+    def close(*_):
+        with pytest.raises(reshard.Timeout, match="a commit") as raised:
+            own.close(timeout=0.1)
+        outcomes.append(raised.type)
+
+    before = signal.signal(signal.SIGUSR1, close)
+    # If the close comes first, the publish fails all the same.
+    timer = threading.Timer(0.5, close if closer == "thread" else lambda: signal.raise_signal(signal.SIGUSR1))
+    timer.start()
+    try:
+        with pytest.raises(reshard.InvalidArgument, match="closed"):
+            early.publish(step=2, timeout=PATIENCE)
+    finally:
+        timer.join()
+        signal.signal(signal.SIGUSR1, before)
+    assert outcomes == [reshard.Timeout]
+
+
+def test_apply_keeps_its_timeout_beside_another_threads_apply(own_cluster, model):
+    source, out = np.arange(100_000), np.zeros(100_000, np.int64)
+    with reshard.connect(own_cluster.url, node=False) as store, ThreadPoolExecutor(1) as pool:
+        writer, reader = store.writer(model, [Shard("w", source)]), store.reader(model, [Shard("w", out)])
+        reader.fetch(writer.publish().wait(PATIENCE))
+        source[::100] += 1
+        staged = reader.stage(writer.publish().wait(PATIENCE))
+        out[:] = 0
+        with own_cluster.paused():
+            first, message = pool.submit(staged.apply, PATIENCE), ""
+            while "another thread" not in message:
+                assert not first.done()
+                with pytest.raises(reshard.Timeout) as raised:
+                    staged.apply(timeout=0.1)
+                message = str(raised.value)
+        assert first.result() == 2
+    assert np.array_equal(out, source)

@@ -1,0 +1,84 @@
+"""Tensors whose memory is freed, moved or read-only."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import torch
+
+import reshard
+from reshard import Shard
+
+PATIENCE = 120
+VIEWS = {
+    "numpy": lambda tensor: tensor.numpy()[1:],
+    "frombuffer": lambda tensor: np.frombuffer(memoryview(tensor.numpy()), np.float32),
+    "as_strided": lambda tensor: np.lib.stride_tricks.as_strided(tensor.numpy()),
+}
+
+
+@pytest.mark.parametrize("view", VIEWS)
+def test_a_numpy_view_of_a_tensor_that_has_moved_is_refused(store, model, view):
+    tensor = torch.ones(64)
+    shards = [Shard("w", VIEWS[view](tensor))]
+    writer, reader = store.writer(model, shards), store.reader(model, shards)
+    reader.fetch(writer.publish().wait(PATIENCE))
+    tensor.share_memory_()
+    for call in (reader.fetch, writer.publish):
+        with pytest.raises(reshard.InvalidArgument, match="freed or resized"):
+            call()
+    assert store.versions(model) == [1]
+
+
+@pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
+@pytest.mark.parametrize("wrap", [torch.from_numpy, lambda array: torch.from_numpy(array).numpy()])
+def test_a_tensor_over_a_read_only_mapping_is_no_destination(store, model, tmp_path, wrap):
+    np.save(tmp_path / "w.npy", np.ones(64))
+    shards = [Shard("w", wrap(np.load(tmp_path / "w.npy", mmap_mode="r")))]
+    store.writer(model, shards).publish().wait(PATIENCE)
+    with pytest.raises(reshard.InvalidArgument, match="read-only"):
+        store.reader(model, shards)
+
+
+def wait_until_lent(tensor, call):
+    while tensor.untyped_storage().resizable():
+        assert not call.done()
+        time.sleep(0.01)
+
+
+def test_memory_outlasts_a_thread_that_frees_or_moves_it_during_a_read(own_cluster, model):
+    kept, moved = torch.zeros(1024), torch.zeros(1024)
+    with reshard.connect(own_cluster.url, node=False) as store, ThreadPoolExecutor(2) as pool:
+        store.writer(model, [Shard("w", torch.ones(1024))]).publish().wait(PATIENCE)
+        held = store.hold(model)
+        with own_cluster.paused():
+            reads = [pool.submit(held.read, [Shard("w", it)], timeout=PATIENCE) for it in (kept, moved)]
+            for tensor, read in zip((kept, moved), reads, strict=True):
+                wait_until_lent(tensor, read)
+            for free in (lambda: kept.untyped_storage().resize_(0), lambda: kept.detach().resize_(1 << 20)):
+                with pytest.raises(RuntimeError, match="not resizable"):
+                    free()
+            # A call that overlaps the read, and ends first, doesn't end its protection.
+            with pytest.raises(reshard.Timeout):
+                held.read([Shard("w", kept[:8], (0,))], timeout=0)
+            assert not kept.untyped_storage().resizable()
+            moved.share_memory_()
+        reads[0].result()
+        with pytest.raises(reshard.InvalidArgument, match="replaced its storage"):
+            reads[1].result()
+    assert kept.eq(1).all() and moved.is_shared()
+    kept.untyped_storage().resize_(0)
+
+
+def test_a_storage_cannot_be_freed_while_a_publish_copies_it(store, model):
+    tensor = torch.zeros(4 << 20)
+    writer, storage = store.writer(model, [Shard("w", tensor)]), tensor.untyped_storage()
+    with ThreadPoolExecutor(1) as pool:
+        was_lent = False
+        while not was_lent:
+            publish = pool.submit(lambda: writer.publish().wait(PATIENCE))
+            while not (was_lent or publish.done()):
+                was_lent = not storage.resizable()
+            assert publish.result() < 50
+    storage.resize_(0)
