@@ -14,11 +14,11 @@ use std::{
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use reshard_base::{
-    Result,
+    NodeId, Result,
     timing::{HEARTBEAT, NODE_READY_FOR},
 };
 use reshard_proto::{
-    Condition, Generation,
+    Condition, Generation, Standing,
     message::{CatalogRequest, CatalogResponse, Heartbeat},
 };
 use reshard_session::expect;
@@ -64,6 +64,8 @@ struct Sent {
     /// The last list that was saved. The same again doesn't touch the disk, which may hang.
     saved_revocations: BTreeSet<u64>,
     changed: Option<Instant>,
+    /// What the leader last said of silent stores.
+    silences: BTreeMap<NodeId, Duration>,
 }
 
 pub(crate) async fn run(node: Arc<Node>) {
@@ -104,13 +106,14 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     let inventory = node.store.as_ref().and_then(|store| store.inventory_since(sent.inventory));
     let generation = inventory.as_ref().map(|inventory| inventory.generation);
     let scrub_overdue = node.store.as_ref().is_some_and(|store| store.is_scrub_overdue());
+    let standing = node.store.as_ref().map(|store| store.standing()).unwrap_or_default();
     let (unready, stagings) = (node.is_in_transit(), node.stager.waits.news());
     let heartbeat = Heartbeat {
         peer: node.peer.clone(),
         host: node.host.clone(),
         store: node.store.is_some(),
         inventory,
-        standing: node.store.as_ref().map(|store| store.standing().into()).unwrap_or_default(),
+        standing: Standing { silences: sent.silences.clone(), ..standing }.into(),
         readings,
         revoked: sent
             .revoked
@@ -136,6 +139,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     *node.pulse.answered.lock() = Some(Instant::now());
     node.stager.waits.told(&stagings);
     sent.inventory = generation.or(sent.inventory).filter(|_| !guidance.send_inventory);
+    sent.silences = guidance.silences;
     if !guidance.rosters.is_empty() {
         sent.changed = Some(Instant::now());
     }

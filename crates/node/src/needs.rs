@@ -130,7 +130,7 @@ impl Needs {
             Confirm { .. } | Testify { .. } | Repair { .. } | Survey { .. } | Lineage(_) => {
                 needs(Node, [Subject::Cluster])
             }
-            ReadExtent { .. } | ReadChunk { .. } | ReadDelta(_) | ReadScraps(_) => {
+            ReadExtent { .. } | ReadChunk { .. } | ReadChunkScraps { .. } | ReadDelta(_) | ReadScraps(_) => {
                 needs(Node, [Subject::Cluster])
             }
         }

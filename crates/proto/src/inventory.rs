@@ -1,7 +1,11 @@
 //! What a store has, and the fence that makes it safe to tell a store to let go of some of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
+use reshard_base::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{ExtentId, PublishId};
@@ -95,6 +99,8 @@ pub struct Standing {
     pub is_short: bool,
     /// The publishes that it had no room for and still has none, each with the reason that the writer was given.
     pub refusals: BTreeMap<PublishId, String>,
+    /// The last [`Guidance::silences`](crate::message::Guidance::silences) that it got, for a new leader to count on from.
+    pub silences: BTreeMap<NodeId, Duration>,
 }
 
 /// Tells a store to free what no manifest needs, although the versions live on.

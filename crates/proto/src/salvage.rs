@@ -1,7 +1,7 @@
-//! What repair asks of stores, and how it finds a seal or a delta of which no sound copy has survived.
+//! What repair asks of stores, and how it finds a seal, a chunk or a delta of which no sound copy has survived.
 //!
 //! The catalog keeps the hash of the seal, and a seal follows from the extent's name and bytes. So a guess at a
-//! seal can be proved right. So can a guess at a delta, by its checksum.
+//! seal can be proved right. So can a guess at a chunk or a delta, by its checksum.
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
@@ -15,7 +15,7 @@ use crate::{Durability, ExtentId, Seal};
 pub const MAX_OUTLINES: usize = 256;
 /// The most mixtures of two files that are tried for one seal.
 const MAX_GUESSES: usize = 1 << 17;
-/// The most places in which both files' bytes are tried for one delta. Each doubles the work.
+/// The most places in which both files' bytes are tried for one delta or chunk. Each doubles the work.
 const MAX_OPEN_PLACES: usize = 10;
 /// Bytes that differ are taken as one place if they are at most this far apart, since a lost sector has right ones too.
 const PLACE_GAP_BYTES: usize = 32;
@@ -115,12 +115,12 @@ pub fn recover_seal(id: ExtentId, digest: Hash, files: &[Outline]) -> Option<Sea
     guesses.take(MAX_GUESSES).find(|seal| seal.digest() == digest)
 }
 
-/// What a damaged file gives of a delta.
+/// What a damaged file gives of a delta, or of one chunk of an extent.
 #[derive(Clone, Debug)]
 pub struct Scraps {
     /// The ranges that may be wrong, in order. All else has passed its block's checksum.
     pub doubtful: Vec<Range<u32>>,
-    /// As many bytes as the delta has.
+    /// As many bytes as the delta or the chunk has.
     pub bytes: Vec<u8>,
 }
 
@@ -154,8 +154,8 @@ impl Scraps {
     }
 }
 
-/// Finds the delta with this checksum, if its bytes are spread over two of these files.
-pub fn recover_delta(sum: u64, files: &[Scraps]) -> Option<Vec<u8>> {
+/// Finds the bytes with this checksum, if they are spread over two of these files.
+pub fn join_scraps(sum: u64, files: &[Scraps]) -> Option<Vec<u8>> {
     let mut firsts = files.iter().enumerate();
     firsts.find_map(|(place, first)| files[place + 1..].iter().find_map(|second| first.join(second, sum)))
 }
@@ -190,7 +190,7 @@ mod tests {
             (file(&[5, 900], &all), file(&[900], &all), false),
         ] {
             for files in [[first.clone(), second.clone()], [second, first]] {
-                assert_eq!(recover_delta(checksum(&delta), &files).as_ref(), survives.then_some(&delta));
+                assert_eq!(join_scraps(checksum(&delta), &files).as_ref(), survives.then_some(&delta));
             }
         }
     }

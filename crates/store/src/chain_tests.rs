@@ -5,7 +5,7 @@ use std::{fs, io, os::unix::fs::FileExt, path::PathBuf, time::Duration};
 use reshard_base::checksum;
 use reshard_net::{Endpoint, Url};
 use reshard_plan::{Lanes, changes};
-use reshard_proto::{Durability, Seal, chain::Link};
+use reshard_proto::{Durability, Seal, chain::Link, salvage::RepairOrder};
 use reshard_session::Session;
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -74,6 +74,12 @@ fn seal(sequence: u64) -> Seal {
 
 fn state(sequence: u64) -> State {
     State::of(&seal(sequence))
+}
+
+/// No test names another store, so it never connects.
+fn session() -> Arc<Session> {
+    let url = Url::from_secret(vec!["127.0.0.1:1".into()], true, b"a secret for this test");
+    Session::new(Endpoint::new(&url).unwrap(), true, None)
 }
 
 struct Rig {
@@ -229,12 +235,21 @@ async fn compaction_folds_up_to_the_oldest_live_version_and_never_the_newest() {
 async fn a_chain_at_the_hard_limit_is_folded_before_it_takes_a_delta() {
     let last = compact::MAX_CHAIN_LENGTH as u64;
     let rig = Rig::with_chain(last).await;
-    // No holder is named, so nothing connects.
-    let url = Url::from_secret(vec!["127.0.0.1:1".into()], true, b"a secret for this test");
-    let session = Session::new(Endpoint::new(&url).unwrap(), true, None);
     let link = Link { seal: seal(last + 1), parent: state(last), count: 0, len: 0, sum: 0 };
-    let footing = rig.store.footing(&session, &link, &[], Durability::Disk).await.unwrap().unwrap();
+    let footing = rig.store.footing(&session(), &link, &[], Durability::Disk).await.unwrap().unwrap();
     assert_eq!(footing.deltas.len(), fold::RECENT_DELTAS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chain_of_any_length_is_read_and_is_folded_after_a_repair() {
+    let last = 2 * compact::MAX_CHAIN_LENGTH as u64 + 5;
+    let rig = Rig::with_chain(last).await;
+    assert_eq!(rig.read(last).await, Some(bytes(last)));
+    let State { id, digest } = state(last);
+    let (durability, sources, wanted_for) = (Durability::Disk, Vec::new(), Duration::ZERO);
+    rig.store.repair(&session(), &RepairOrder { id, digest, durability, sources, wanted_for }).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(rig.base_of(last).state(), state(last - fold::RECENT_DELTAS as u64));
 }
 
 #[tokio::test]

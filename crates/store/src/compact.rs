@@ -49,9 +49,20 @@ impl Default for Compaction {
 impl Compaction {
     pub fn note_growth(&self, chain: &Chain) {
         if has_mark(&chain.deltas) {
-            self.due.lock().insert(chain.head().state());
-            self.wake.notify_one();
+            self.note_due(chain);
         }
+    }
+
+    /// Repair puts the missing deltas on whatever it finds, and no later delta may come to have that folded.
+    pub fn note_repair(&self, chain: &Chain) {
+        if chain.deltas.len() > MAX_CHAIN_LENGTH {
+            self.note_due(chain);
+        }
+    }
+
+    fn note_due(&self, chain: &Chain) {
+        self.due.lock().insert(chain.head().state());
+        self.wake.notify_one();
     }
 
     pub fn note_frees(&self) {

@@ -235,13 +235,20 @@ pub(super) struct Nameless {
     pub file: ExtentFile,
     /// What stands in the seal's place.
     pub claim: Option<Seal>,
+    /// Whether the disk gave an error for its header, and so may give the header next time.
+    pub is_unread: bool,
     outlines: Mutex<Option<Vec<Outline>>>,
 }
 
 impl Nameless {
-    pub fn new(file: ExtentFile, claim: Option<Seal>) -> Arc<Self> {
+    pub fn new(file: ExtentFile, claim: Option<Seal>, is_unread: bool) -> Arc<Self> {
         file.never_reuse();
-        Arc::new(Self { file, claim, outlines: Mutex::default() })
+        Arc::new(Self { file, claim, is_unread, outlines: Mutex::default() })
+    }
+
+    /// Has the file read again if the disk gave an error for some of it, since that may have passed.
+    pub fn forget_errors(&self) {
+        self.outlines.lock().take_if(|outlines| outlines.iter().any(|outline| outline.sums.contains(&None)));
     }
 
     /// Reads the whole file the first time.

@@ -47,7 +47,8 @@ pub trait FileReader {
     fn forget_cache(&self) -> io::Result<()>;
 }
 
-/// What the file system knows of a file. It changes whenever any program writes to the file or replaces it.
+/// What the file system knows of a file. It changes whenever any program writes to the file, replaces it, or changes
+/// who may read it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
     /// The file's length.
@@ -56,12 +57,19 @@ pub struct Stamp {
     pub inode: u64,
     /// When it was last written.
     pub modified_ns: i128,
+    /// Its mode, its owner and its group.
+    pub access: [u32; 3],
 }
 
 impl From<fs::Metadata> for Stamp {
     fn from(file: fs::Metadata) -> Self {
         let modified_ns = i128::from(file.mtime()) * 1_000_000_000 + i128::from(file.mtime_nsec());
-        Self { len: file.len(), inode: file.ino(), modified_ns }
+        Self {
+            len: file.len(),
+            inode: file.ino(),
+            modified_ns,
+            access: [file.mode(), file.uid(), file.gid()],
+        }
     }
 }
 

@@ -18,7 +18,8 @@ use std::{
 };
 
 pub(super) use found::Found;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
+pub(super) use reading::chunk_len;
 use reshard_base::{Context, Error, Result};
 use reshard_memory::{Budget, Buffer, Memory, Pool};
 use reshard_plan::CHUNK_BYTES;
@@ -30,7 +31,7 @@ use super::{
     fault::Fault,
     header::{HEADER_BYTES, Header},
     health::{Health, Timed},
-    parity::{Shape, Tail},
+    parity::{BLOCK_BYTES, Shape, Tail},
 };
 
 const SUFFIX: &str = "extent";
@@ -62,6 +63,22 @@ pub(super) struct Files {
     tails: Arc<Pool>,
     /// Bytes that don't fit the budget: they were on the disk at the start, or they replace a damaged file.
     overdraft: Mutex<u64>,
+    /// The bytes of the new files that are being written, which the file system may still count as free.
+    promised_bytes: Mutex<u64>,
+    promise_ended: Condvar,
+}
+
+/// Keeps free space of the file system for one new file, until it is dropped.
+struct Promise<'a> {
+    files: &'a Files,
+    bytes: u64,
+}
+
+impl Drop for Promise<'_> {
+    fn drop(&mut self) {
+        *self.files.promised_bytes.lock() -= self.bytes;
+        self.files.promise_ended.notify_all();
+    }
 }
 
 /// A file that holds an extent. Once it is freed and its last reader is done, it is overwritten or deleted.
@@ -81,13 +98,23 @@ impl Files {
         disk: Box<dyn Disk>,
         budget: Arc<Budget>,
     ) -> Result<(Arc<Self>, Vec<Found>)> {
-        let (spares, condemned, overdraft) = Default::default();
         let buffers = Budget::new("the buffers for files", u64::MAX);
         let [chunks, tails] = [(); 2].map(|()| Pool::new(buffers.clone(), false));
         let health = Arc::<Health>::default();
         let disk = Timed { health: health.clone(), inner: disk };
-        let files =
-            Arc::new(Self { environment, disk, health, budget, spares, condemned, chunks, tails, overdraft });
+        let files = Arc::new(Self {
+            environment,
+            disk,
+            health,
+            budget,
+            spares: Mutex::default(),
+            condemned: Mutex::default(),
+            chunks,
+            tails,
+            overdraft: Mutex::default(),
+            promised_bytes: Mutex::default(),
+            promise_ended: Condvar::new(),
+        });
         let mut found = Vec::new();
         let dir = files.disk.dir();
         let is_other = |path: &PathBuf| path.extension().is_none_or(|suffix| suffix != SUFFIX);
@@ -180,7 +207,10 @@ impl Files {
         // A spare may have been deleted or have gone bad while it waited.
         let (slot, stamp) = match spare.and_then(|spare| self.fill(spare, false, parts).ok()) {
             Some(filled) => filled,
-            None => self.fill(self.claim_or_make_room(bytes.len(), credit_bytes)?, true, parts)?,
+            None => {
+                let (slot, _promise) = self.claim_or_make_room(bytes.len(), credit_bytes)?;
+                self.fill(slot, true, parts)?
+            }
         };
         let file = self.hold(slot);
         *file.stamp.lock() = Some(stamp);
@@ -191,7 +221,8 @@ impl Files {
     pub fn prepare(&self, len: usize) -> Result<()> {
         // Pages that are only read cost no memory.
         let zeros = Memory::private(Shape { body_len: len }.file_len() - HEADER_BYTES)?;
-        let (slot, _) = self.fill(self.claim(len, 0)?, true, [&Header::of_spare().0, &[], &zeros])?;
+        let (slot, _promise) = self.claim(len, 0)?;
+        let (slot, _) = self.fill(slot, true, [&Header::of_spare().0, &[], &zeros])?;
         self.spares.lock().push(slot);
         Ok(())
     }
@@ -215,20 +246,16 @@ impl Files {
         }
     }
 
-    fn claim_or_make_room(&self, len: usize, credit_bytes: u64) -> Result<Slot> {
+    fn claim_or_make_room(&self, len: usize, credit_bytes: u64) -> Result<(Slot, Promise<'_>)> {
         self.claim(len, 0).or_else(|_| {
             self.keep_spares(|_, _| false);
             self.claim(len, credit_bytes)
         })
     }
 
-    fn claim(&self, len: usize, credit_bytes: u64) -> Result<Slot> {
+    fn claim(&self, len: usize, credit_bytes: u64) -> Result<(Slot, Promise<'_>)> {
         let slot = Slot { path: self.new_path(), len, has_tail: true, since: Instant::now() };
-        let space = self.disk.space()?;
-        let reserve = reserve_bytes(&space);
-        if space.free_bytes + credit_bytes.min(reserve / 2) < slot.bytes() + reserve {
-            return Err(Error::full(format!("the disk of {:?} is full", self.disk.dir())));
-        }
+        let promise = self.promise(slot.bytes(), credit_bytes)?;
         if let Err(error) = self.budget.claim(slot.bytes()) {
             let mut overdraft = self.overdraft.lock();
             if *overdraft + slot.bytes() > credit_bytes {
@@ -236,15 +263,38 @@ impl Files {
             }
             *overdraft += slot.bytes();
         }
-        Ok(slot)
+        Ok((slot, promise))
+    }
+
+    /// Nothing tells how much of a write that is under way the file system has counted already. So a file that fits only
+    /// if it has counted some waits for those writes, and is neither let into the reserve nor refused for nothing.
+    fn promise(&self, bytes: u64, credit_bytes: u64) -> Result<Promise<'_>> {
+        let mut promised_bytes = self.promised_bytes.lock();
+        loop {
+            let space = self.disk.space()?;
+            let reserve = reserve_bytes(&space);
+            let usable_bytes = (space.free_bytes + credit_bytes.min(reserve / 2)).saturating_sub(reserve);
+            if usable_bytes < bytes {
+                return Err(Error::full(format!("the disk of {:?} is full", self.disk.dir())));
+            }
+            if usable_bytes >= *promised_bytes + bytes {
+                *promised_bytes += bytes;
+                return Ok(Promise { files: self, bytes });
+            }
+            self.promise_ended.wait(&mut promised_bytes);
+        }
     }
 
     fn delete(&self, slot: Slot) {
         self.remove(&slot.path);
+        self.give_back(slot.bytes());
+    }
+
+    fn give_back(&self, bytes: u64) {
         let mut overdraft = self.overdraft.lock();
-        let repaid = slot.bytes().min(*overdraft);
+        let repaid = bytes.min(*overdraft);
         *overdraft -= repaid;
-        self.budget.give_back(slot.bytes() - repaid);
+        self.budget.give_back(bytes - repaid);
     }
 
     fn remove(&self, path: &Path) {
@@ -272,8 +322,13 @@ impl Slot {
         self.has_tail.then_some(Shape { body_len: self.len })
     }
 
+    fn file_len(&self) -> usize {
+        self.shape().map_or(HEADER_BYTES + self.len, Shape::file_len)
+    }
+
+    /// A file system gives whole blocks.
     fn bytes(&self) -> u64 {
-        self.shape().map_or(HEADER_BYTES + self.len, Shape::file_len) as u64
+        self.file_len().next_multiple_of(BLOCK_BYTES) as u64
     }
 }
 
@@ -289,6 +344,11 @@ impl ExtentFile {
     /// What it takes of the budget.
     pub fn bytes(&self) -> u64 {
         self.slot().bytes()
+    }
+
+    /// Gives its bytes back to the budget and leaves it on the disk, because another handle answers for the same file.
+    pub fn disown(&self) {
+        self.files.give_back(self.bytes());
     }
 
     /// Keeps the file from ever holding another extent, since its blocks may be bad or its length is odd.

@@ -88,10 +88,23 @@ impl Index {
                     self.kind_of(&copy).insert(id, copy);
                 }
             }
-            Found::Nameless { claim, file, why } => {
+            Found::Nameless { claim, file, why, is_unread } => {
                 self.report_damage("an extent file", &why);
-                self.nameless.push(Nameless::new(file, claim));
+                self.nameless.push(Nameless::new(file, claim, is_unread));
             }
+        }
+    }
+
+    /// Takes what a second try has `found` in a file that couldn't be read at the start. A spare gives `None`.
+    pub fn adopt_again(&mut self, unread: &Arc<Nameless>, found: Option<Found>) {
+        let is_news = !matches!(found, Some(Found::Nameless { is_unread: true, .. }));
+        match self.nameless.iter().position(|nameless| Arc::ptr_eq(nameless, unread)) {
+            Some(place) if is_news => {
+                self.nameless.remove(place).file.disown();
+                found.into_iter().for_each(|found| self.adopt(found));
+                self.note_change();
+            }
+            _ => found.iter().for_each(|found| found.file().disown()),
         }
     }
 

@@ -19,6 +19,8 @@ mod direct;
 mod disk;
 mod fault;
 mod file;
+#[cfg(test)]
+mod file_tests;
 mod fold;
 mod header;
 mod health;

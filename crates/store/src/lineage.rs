@@ -118,7 +118,7 @@ impl Store {
             self.obtain(goal, sources).await
         };
         let work = self.copying.repair_share.run(&self.traffic, work).map(Ok);
-        self.unless_disk(|disk| disk.hangs, work).await?.map_err(|fault| match fault {
+        let chain = self.unless_disk(|disk| disk.hangs, work).await?.map_err(|fault| match fault {
             // The leader takes these two kinds for news of the sources.
             Fault::Failed(Error { kind: ErrorKind::NotFound | ErrorKind::Conflict, message, .. }) => {
                 Error::unavailable(message)
@@ -126,6 +126,7 @@ impl Store {
             fault => fault.into(),
         })?;
         self.index.lock().list(order.id);
+        self.compaction.note_repair(&chain);
         self.check_running()
     }
 

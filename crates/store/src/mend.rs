@@ -11,7 +11,7 @@ use reshard_proto::{
     Durability, Seal,
     chain::{Ancestor, Condition, Link, State},
     message::{DataRequest, DataResponse},
-    salvage::{Remains, recover_delta, recover_seal},
+    salvage::{Remains, Scraps, join_scraps, recover_seal},
 };
 use reshard_session::expect;
 use tokio::time::sleep;
@@ -21,6 +21,7 @@ use super::{
     ExtentCopy, Store,
     chain::Chain,
     fault::Fault,
+    file::chunk_len,
     receive::{Arrival, check_arrival, read_chunks},
     sources::{Sources, of_source},
 };
@@ -101,7 +102,10 @@ impl Store {
                 Ok(own) => bytes.copy_from_slice(&own),
                 Err(Fault::Failed(error)) => return Err(error.into()),
                 Err(_) if sources.fetch_chunk(&seal, chunk, bytes).await => {}
-                Err(_) => return Err(lacks(&format!("chunk {chunk}"))),
+                Err(_) => {
+                    let pieced = self.piece_chunk_together(&seal, chunk, sources).await?;
+                    bytes.copy_from_slice(&pieced.ok_or_else(|| lacks(&format!("chunk {chunk}")))?);
+                }
             }
         }
         tracing::info!("{} was pieced together from damaged files", state.id);
@@ -115,13 +119,37 @@ impl Store {
         holders: Vec<&str>,
         sources: &mut Sources<'_>,
     ) -> Result<Option<Vec<u8>>> {
-        let (mut scraps, link) = (sources.fetch_scraps(holders, link).await, link.clone());
+        let (request, link) = (DataRequest::ReadScraps(link.clone()), link.clone());
+        let scraps = sources.fetch_scraps(holders, request, link.len as usize).await;
+        self.join_with_own(link.sum, scraps, move |store| store.find_scraps(&link)).await
+    }
+
+    /// Makes a chunk that is wrong in every file from two of them.
+    async fn piece_chunk_together(
+        self: &Arc<Self>,
+        seal: &Seal,
+        chunk: usize,
+        sources: &mut Sources<'_>,
+    ) -> Result<Option<Vec<u8>>> {
+        let (request, seal) =
+            (DataRequest::ReadChunkScraps { seal: seal.clone(), chunk: chunk as u32 }, seal.clone());
+        let scraps = sources.fetch_scraps(sources.answering(), request, chunk_len(&seal, chunk)).await;
+        self.join_with_own(seal.sums[chunk], scraps, move |store| store.find_chunk_scraps(&seal, chunk)).await
+    }
+
+    /// Finds the bytes with this checksum in other stores' scraps, and in those that `find_own` gives.
+    async fn join_with_own(
+        self: &Arc<Self>,
+        sum: u64,
+        mut scraps: Vec<Scraps>,
+        find_own: impl FnOnce(&Self) -> Result<Scraps, Fault> + Send + 'static,
+    ) -> Result<Option<Vec<u8>>> {
         let piece = move |store: &Self| {
-            match store.find_scraps(&link) {
+            match find_own(store) {
                 Err(failed @ Fault::Failed(_)) => return Err(failed),
                 own => scraps.extend(own),
             }
-            Ok(recover_delta(link.sum, &scraps))
+            Ok(join_scraps(sum, &scraps))
         };
         Ok(self.on_disk(piece).await?)
     }

@@ -36,7 +36,7 @@ type Block = [u8; BLOCK_BYTES];
 
 /// The bytes of disk that a store takes for a whole extent of this length.
 pub fn file_bytes(extent_bytes: usize) -> u64 {
-    Shape { body_len: extent_bytes }.file_len() as u64
+    Shape { body_len: extent_bytes }.file_len().next_multiple_of(BLOCK_BYTES) as u64
 }
 
 /// Where the parts of a file with a tail are.

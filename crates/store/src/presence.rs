@@ -63,6 +63,21 @@ impl Store {
             sleep(LOOK_EVERY).await;
             // A disk that doesn't answer is reported by its own watch.
             _ = self.look_at(self.copies()).await;
+            self.retry_unread().await;
+        }
+    }
+
+    /// Tries again to read the headers for which the disk gave an error at the start.
+    pub(super) async fn retry_unread(self: &Arc<Self>) {
+        let files = self.index.lock().nameless();
+        for unread in files.into_iter().filter(|file| file.is_unread) {
+            let retry = move |store: &Self| {
+                let found = store.files.adopt(unread.file.path().to_owned())?;
+                store.index.lock().adopt_again(&unread, found);
+                Ok(())
+            };
+            // The file stays in quarantine, which has been reported.
+            _ = self.on_disk(retry).await;
         }
     }
 

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use reshard_base::{Error, Hash, Result};
 use reshard_net::Connection;
-use reshard_plan::CHUNK_BYTES;
 use reshard_proto::{
     ExtentId, Seal,
     chain::{Link, State, check_seal},
@@ -16,7 +15,7 @@ use reshard_proto::{
 };
 use reshard_session::serve::{Served, reply, working};
 
-use super::{ExtentCopy, Store, fault::Fault};
+use super::{ExtentCopy, Store, fault::Fault, file::chunk_len};
 
 impl Store {
     /// Sends what this store has of a state and its ancestors.
@@ -52,9 +51,24 @@ impl Store {
 
     /// Sends what is left of a delta that this store has only damaged.
     pub async fn send_scraps(self: &Arc<Self>, connection: &mut Connection, link: Link) -> Served {
-        let read = self.on_disk(move |store| store.find_scraps(&link));
-        let Scraps { doubtful, bytes } = working(connection, read.err_into()).await?;
-        reply(connection, DataResponse::Scraps { doubtful }, &bytes).await
+        reply_with_scraps(connection, self.on_disk(move |store| store.find_scraps(&link))).await
+    }
+
+    /// Sends what is left of a chunk that this store has only damaged.
+    pub async fn send_chunk_scraps(
+        self: &Arc<Self>,
+        connection: &mut Connection,
+        seal: Seal,
+        chunk: u32,
+    ) -> Served {
+        let chunk = check_chunk(&seal, chunk)?;
+        reply_with_scraps(connection, self.on_disk(move |store| store.find_chunk_scraps(&seal, chunk))).await
+    }
+
+    pub(super) fn find_chunk_scraps(&self, seal: &Seal, chunk: usize) -> Result<Scraps, Fault> {
+        let whole = self.index.lock().candidates(State::of(seal)).find(|copy| copy.link.is_none()).cloned();
+        let whole = whole.ok_or_else(|| self.absent(seal.id))?;
+        whole.with_file(&self.index, |file| file.read_chunk_scraps(seal, chunk))
     }
 
     pub(super) fn find_scraps(&self, link: &Link) -> Result<Scraps, Fault> {
@@ -85,6 +99,7 @@ impl Store {
         }
         let mut outlines = Vec::new();
         for file in files {
+            file.forget_errors();
             let found = file.outlines()?;
             if let Some(seal) = found.iter().find_map(|outline| outline.seal(id, digest)) {
                 return Ok(Remains::Seal(seal));
@@ -99,18 +114,14 @@ impl Store {
 
     /// Sends one chunk, from whichever file has it right.
     pub async fn send_chunk(self: &Arc<Self>, connection: &mut Connection, seal: Seal, chunk: u32) -> Served {
-        check_seal(&seal)?;
-        if chunk as usize >= seal.sums.len() {
-            return Err(Error::invalid(format!("{} has no chunk {chunk}", seal.id)).into());
-        }
-        let read = self.on_disk(move |store| store.find_chunk(&seal, chunk as usize));
+        let chunk = check_chunk(&seal, chunk)?;
+        let read = self.on_disk(move |store| store.find_chunk(&seal, chunk));
         let bytes = working(connection, read.err_into()).await?;
         reply(connection, DataResponse::Done, &bytes).await
     }
 
     pub(super) fn find_chunk(&self, seal: &Seal, chunk: usize) -> Result<Vec<u8>, Fault> {
-        let range = chunk * CHUNK_BYTES..(seal.len as usize).min((chunk + 1) * CHUNK_BYTES);
-        let mut bytes = vec![0; range.len()];
+        let mut bytes = vec![0; chunk_len(seal, chunk)];
         if let Ok(copy) = self.find_readable(seal.id, seal.digest())
             && was_found(self.rebuild(&copy, |rebuilder| rebuilder.fill(chunk, &mut bytes)))?
         {
@@ -130,6 +141,23 @@ impl Store {
         }
         Err(Fault::Absent(format!("store {} has no good chunk {chunk} of {}", self.id, seal.id)))
     }
+}
+
+/// Checks a seal and the number of a chunk that a peer has sent.
+fn check_chunk(seal: &Seal, chunk: u32) -> Result<usize> {
+    check_seal(seal)?;
+    let has_it = (chunk as usize) < seal.sums.len();
+    has_it
+        .then_some(chunk as usize)
+        .ok_or_else(|| Error::invalid(format!("{} has no chunk {chunk}", seal.id)))
+}
+
+async fn reply_with_scraps(
+    connection: &mut Connection,
+    read: impl Future<Output = Result<Scraps, Fault>>,
+) -> Served {
+    let Scraps { doubtful, bytes } = working(connection, read.err_into()).await?;
+    reply(connection, DataResponse::Scraps { doubtful }, &bytes).await
 }
 
 /// A failure that says nothing about the file stays one, so that no chunk is given up for lost because of it.

@@ -84,6 +84,7 @@ impl Store {
             room_bytes: disk.room_bytes(),
             is_short: [disk, memory].iter().any(|account| account.kept_bytes > 0 && account.is_short()),
             refusals,
+            ..Default::default()
         }
     }
 

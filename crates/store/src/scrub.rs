@@ -1,13 +1,14 @@
 //! Reading every file back from the disk now and then, so that damage is repaired before it is needed.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeSet,
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{ExtentCopy, Store, fault::Fault, share::Share};
 
@@ -23,7 +24,7 @@ const BYTES_PER_S: f64 = 64e6;
 const SHARE_ONE_IN: u32 = 3;
 /// The longest that the scrub gives way to live traffic, for each copy.
 const YIELDS_AT_MOST: Duration = Duration::from_secs(1);
-/// How often it looks for copies that are due.
+/// How often it looks for copies that are due, also while it has some left.
 const POLL: Duration = Duration::from_secs(1);
 /// The time that a copy may take on top of that for its bytes.
 const ALLOWANCE_PER_COPY: Duration = Duration::from_millis(200);
@@ -36,24 +37,50 @@ pub(super) struct Schedule {
     gap: Duration,
     /// When the copy was last read back, or made.
     last: Instant,
+    is_new: bool,
 }
 
 impl Schedule {
     /// A copy that was found on the disk is due at once.
     pub fn new(just_written: bool) -> Self {
         let wait = if just_written { FIRST_AFTER } else { Duration::ZERO };
-        Self { due: Instant::now() + wait, gap: FIRST_AFTER, last: Instant::now() }
+        Self { due: Instant::now() + wait, gap: FIRST_AFTER, last: Instant::now(), is_new: just_written }
     }
 
-    fn is_due(&self, is_in_chain: bool) -> bool {
-        self.due <= Instant::now() || is_in_chain && self.last.elapsed() >= MAX_GAP_IN_CHAIN
+    /// Since when it is due and in which lane, unless it isn't.
+    fn due(&self, is_in_chain: bool) -> Option<(Instant, Lane)> {
+        let since = if is_in_chain { self.due.min(self.last + MAX_GAP_IN_CHAIN) } else { self.due };
+        let lane = match is_in_chain {
+            _ if self.is_new => Lane::New,
+            true => Lane::InChain,
+            false => Lane::Other,
+        };
+        (since <= Instant::now()).then_some((since, lane))
     }
 
     fn advance(&mut self) {
         self.gap = (2 * self.gap).min(MAX_GAP);
-        self.last = Instant::now();
+        (self.last, self.is_new) = (Instant::now(), false);
         self.due = self.last + self.gap;
     }
+}
+
+/// The kinds of copies. They share the scrub's time equally, so that no kind waits for a long pass over another.
+#[derive(Clone, Copy)]
+enum Lane {
+    /// Written by this process, and never scrubbed.
+    New,
+    InChain,
+    Other,
+}
+
+/// The copies that are due in one [`Lane`].
+#[derive(Default)]
+struct Queue {
+    /// The one that has been due longest comes last. They are weak, so that the scrub keeps no deleted extent.
+    due: Vec<(Instant, Weak<ExtentCopy>)>,
+    /// How much more of the scrub's time it has had than the queue that has had least.
+    lead: Duration,
 }
 
 /// The moment at which a scrub that has work becomes overdue. Each copy that it reads puts that moment off.
@@ -80,35 +107,49 @@ impl Deadline {
 impl Store {
     pub(super) async fn scrub(self: Arc<Self>) {
         let share = Share::new(SHARE_ONE_IN, YIELDS_AT_MOST);
+        let mut queues = <[Queue; 3]>::default();
         loop {
-            let (due, bytes_per_s) = self.plan_scrub();
-            self.scrub_deadline.set_has_work(!due.is_empty());
-            let mut failure = None;
-            for copy in due {
-                let work = async { self.scrub_copy(copy.upgrade()?, bytes_per_s).await.err() };
+            let bytes_per_s = self.plan_scrub(&mut queues);
+            let (next_plan, mut failure) = (Instant::now() + POLL, None);
+            while Instant::now() < next_plan
+                && let Some(queue) =
+                    queues.iter_mut().filter(|it| !it.due.is_empty()).min_by_key(|it| it.lead)
+            {
+                self.scrub_deadline.set_has_work(true);
+                let (began, copy) = (Instant::now(), queue.due.pop());
+                let work = async { self.scrub_copy(copy?.1.upgrade()?, bytes_per_s).await.err() };
                 failure = share.run(&self.traffic, work).await.or(failure);
+                queue.lead += began.elapsed();
             }
+            let waiting = || queues.iter().filter(|queue| !queue.due.is_empty());
+            // A scrub that has caught up is behind in nothing, however soon the next copy falls due.
+            self.scrub_deadline.set_has_work(failure.is_some() || waiting().next().is_some());
+            let least = waiting().map(|queue| queue.lead).min().unwrap_or(Duration::MAX);
+            queues.iter_mut().for_each(|queue| queue.lead = queue.lead.saturating_sub(least));
             if let Some(error) = failure {
                 tracing::warn!(%error, "the scrub can't check a file, and will try again");
             }
-            sleep(POLL).await;
+            sleep_until(next_plan).await;
         }
     }
 
-    /// The copies that are due, and the speed at which even a store that is always busy keeps the longest gaps.
-    /// They are weak, so that a long pass doesn't keep deleted extents.
-    fn plan_scrub(&self) -> (Vec<Weak<ExtentCopy>>, f64) {
+    /// Fills the queues afresh, and gives the speed at which even a store that is always busy keeps the longest gaps.
+    fn plan_scrub(&self, queues: &mut [Queue; 3]) -> f64 {
+        queues.iter_mut().for_each(|queue| queue.due.clear());
         let copies = self.copies();
         let parents: BTreeSet<_> = copies.iter().filter_map(|copy| copy.parent()).collect();
-        let (mut due, mut bytes_per_s) = (Vec::new(), 0.0);
+        let mut bytes_per_s = 0.0;
         for copy in &copies {
             let Some(file) = copy.file.get() else { continue };
             let is_in_chain = copy.link.is_some() || parents.contains(&copy.state());
             let gap = if is_in_chain { MAX_GAP_IN_CHAIN } else { MAX_GAP };
             bytes_per_s += file.bytes() as f64 * f64::from(SHARE_ONE_IN) / gap.as_secs_f64();
-            due.extend(copy.scrub.lock().is_due(is_in_chain).then(|| Arc::downgrade(copy)));
+            if let Some((since, lane)) = copy.scrub.lock().due(is_in_chain) {
+                queues[lane as usize].due.push((since, Arc::downgrade(copy)));
+            }
         }
-        (due, BYTES_PER_S.max(bytes_per_s))
+        queues.iter_mut().for_each(|queue| queue.due.sort_by_key(|(since, _)| Reverse(*since)));
+        BYTES_PER_S.max(bytes_per_s)
     }
 
     async fn scrub_copy(

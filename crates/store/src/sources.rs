@@ -149,17 +149,21 @@ impl<'a> Sources<'a> {
         self.fetch(holders, DataRequest::ReadDelta(link.clone()), link.sum, bytes).await
     }
 
-    /// What is left of a delta on each of the holders.
-    pub async fn fetch_scraps(&mut self, mut holders: Vec<&str>, link: &Link) -> Vec<Scraps> {
+    /// What is left on each of the holders of the `len` bytes that the request names.
+    pub async fn fetch_scraps(
+        &mut self,
+        mut holders: Vec<&str>,
+        request: DataRequest,
+        len: usize,
+    ) -> Vec<Scraps> {
         holders.retain(|holder| self.answering.contains(holder));
         let mut found = Vec::new();
         for source in holders {
             let read = async {
-                let (mut connection, response) =
-                    self.ask(source, &DataRequest::ReadScraps(link.clone())).await?;
+                let (mut connection, response) = self.ask(source, &request).await?;
                 let doubtful =
                     expect!(response, DataResponse::Scraps { doubtful } => doubtful).map_err(of_source)?;
-                let mut bytes = vec![0; link.len as usize];
+                let mut bytes = vec![0; len];
                 self.in_time(source, bytes.len(), connection.read_payload(&mut bytes)).await?;
                 connection.recycle();
                 Ok(Scraps { doubtful, bytes })

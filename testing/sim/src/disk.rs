@@ -266,7 +266,12 @@ impl reshard_store::Disk for Mounted {
 
     /// Only the store writes to its files, so their times tell it nothing.
     fn stamp(&self, path: &Path) -> io::Result<Stamp> {
-        Ok(Stamp { len: self.0.borrow_mut().file(path)?.cached.len() as u64, inode: 0, modified_ns: 0 })
+        Ok(Stamp {
+            len: self.0.borrow_mut().file(path)?.cached.len() as u64,
+            inode: 0,
+            modified_ns: 0,
+            access: [0; 3],
+        })
     }
 
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {

@@ -28,6 +28,8 @@ enum Harm {
     Header(usize),
     /// Flips a bit in this chunk, and spoils the parity that would mend it.
     Chunk(usize),
+    /// Flips a bit of this byte of the extent, and spoils the parity that would mend it.
+    Bit(usize),
     /// Zeroes this block of the file.
     Block(usize),
     ZeroHeader,
@@ -47,7 +49,7 @@ const GROUP: Harm = Header(16);
 const SUMS: Harm = Header(30);
 const PADDING: Harm = Header(4000);
 
-/// What happens to each of the two copies of an extent of two chunks. Every chunk survives somewhere, or can be mended.
+/// What happens to each of the two copies of an extent of two chunks. Every byte survives somewhere, or can be mended.
 const SURVIVABLE: &[[&[Harm]; 2]] = &[
     [&[Chunk(0)], &[Chunk(1)]],
     [&[Chunk(1)], &[PADDING, Chunk(0)]],
@@ -69,6 +71,8 @@ const SURVIVABLE: &[[&[Harm]; 2]] = &[
     [&[Block(7)], &[Block(7)]],
     [&[Block(300), ZeroHeader], &[Truncate(0)]],
     [&[Block(515)], &[Unreadable]],
+    [&[Bit(1000)], &[Bit(1000 + CHUNK_BYTES / 2)]],
+    [&[Bit(CHUNK_BYTES), ZeroHeader], &[Bit(CHUNK_BYTES + 100)]],
 ];
 
 impl Harm {
@@ -76,8 +80,9 @@ impl Harm {
         let mut bytes = fs::read(path).unwrap();
         match self {
             Header(at) => bytes[at] ^= 1,
-            Chunk(chunk) => {
-                bytes[HEADER_BYTES + chunk * CHUNK_BYTES + 1000] ^= 1;
+            Chunk(chunk) => return Bit(chunk * CHUNK_BYTES + 1000).apply(path),
+            Bit(at) => {
+                bytes[HEADER_BYTES + at] ^= 1;
                 spoil_parity(&mut bytes, EXTENT_BYTES);
             }
             Block(block) => bytes[block * BLOCK_BYTES..][..BLOCK_BYTES].fill(0),

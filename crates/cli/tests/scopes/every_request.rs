@@ -81,9 +81,12 @@ fn from_node(request: &DataRequest) -> Gets {
         Put { .. } | Confirm { .. } | Repair { .. } | Lineage(_) | ReadDelta(_) | ReadScraps(_) => {
             Gets::Refusal
         }
-        Testify { .. } | Survey { .. } | ReadChunk { .. } | ReadExtent { .. } | CountHops { .. } => {
-            Gets::Refusal
-        }
+        Testify { .. }
+        | Survey { .. }
+        | ReadChunk { .. }
+        | ReadChunkScraps { .. }
+        | ReadExtent { .. }
+        | CountHops { .. } => Gets::Refusal,
         Ask(_) | Expect(_) | Register { .. } | Hold { .. } | Adopt { .. } | Report(_) => Gets::Refusal,
     }
 }
@@ -207,6 +210,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         ReadScraps(link()),
         Survey { id, digest },
         ReadChunk { seal: seal(), chunk: 0 },
+        ReadChunkScraps { seal: seal(), chunk: 0 },
         ReadExtent { id, digest },
         CountHops { base: own, states: vec![State { id: ExtentId { publish: own, ..id }, digest }, state] },
         Expect(Notice { model: OTHER.into(), layout, asker: 1, stencils: vec![] }),

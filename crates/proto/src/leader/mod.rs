@@ -312,9 +312,6 @@ impl State {
                 let node = heartbeat.peer.id;
                 let mut guidance = self.nodes.heartbeat(step, heartbeat)?;
                 guidance.surplus = self.surplus.take_order(step, &self.nodes, &self.repair, node);
-                if let Some(lacking) = &mut guidance.lacking {
-                    lacking.retain(|extent| !self.repair.is_beyond_repair(step, &self.nodes, *extent));
-                }
                 step.reply(call, Ok(CatalogResponse::Guidance(guidance)));
             }
             Report(_) | AwaitRoll { .. } | Census { .. } | Readers { .. } | WaitApplied { .. } => {

@@ -65,11 +65,19 @@ impl Node {
         self.store && !self.disk_trouble.as_ref().is_some_and(|trouble| trouble.hangs)
     }
 
+    /// Whether this node, whose id is `id`, may have the holder's disk. A store that loses its record gets a new id.
+    fn has_disk_of(&self, step: &Step, id: NodeId, holder: NodeId) -> bool {
+        holder == id || step.catalog.stores.get(&holder).is_some_and(|store| store.address == self.address)
+    }
+
     /// The deltas that the manifests expect of this store and that it can't rebuild, if it has asked.
     fn lacking(&self, step: &Step, id: NodeId) -> Option<Vec<ExtentId>> {
         let inventory = self.inventory.as_ref().filter(|inventory| inventory.asks_what_it_lacks)?;
-        let held =
-            step.catalog.extents().filter(|(_, placed)| placed.is_delta && placed.holders.contains(&id));
+        let is_here = |holder: &NodeId| self.has_disk_of(step, id, *holder);
+        let held = step
+            .catalog
+            .extents()
+            .filter(|(_, placed)| placed.is_delta && placed.holders.iter().any(is_here));
         Some(held.map(|(extent, _)| extent).filter(|extent| !inventory.sound.contains(*extent)).collect())
     }
 }
@@ -86,6 +94,8 @@ struct Vouched {
 pub(super) struct Nodes {
     pub heard: BTreeMap<NodeId, Node>,
     started: Time,
+    /// How long earlier leaders hadn't heard from each silent store, by the word of the others.
+    earlier_silences: BTreeMap<NodeId, Duration>,
     /// The last few commits, and the last few copies that repair has made. Inventories may not have them yet.
     committed: BTreeMap<PublishId, Vouched>,
     copied: BTreeMap<(ExtentId, NodeId), Vouched>,
@@ -94,12 +104,14 @@ pub(super) struct Nodes {
 
 impl Nodes {
     pub fn new(now: Time) -> Self {
-        let (heard, committed, copied, rosters) = Default::default();
-        Self { heard, started: now, committed, copied, rosters }
+        let (heard, earlier_silences, committed, copied, rosters) = Default::default();
+        Self { heard, started: now, earlier_silences, committed, copied, rosters }
     }
 
     pub fn heartbeat(&mut self, step: &mut Step, beat: Heartbeat) -> Result<Guidance> {
         let catalog = step.catalog;
+        self.note_earlier_silences(step, &beat);
+        let silences = if beat.store { self.silences(step) } else { BTreeMap::new() };
         let node = self.heard.entry(beat.peer.id).or_default();
         self.rosters.note(beat.peer.id, &beat.peer.address, &beat.readings);
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
@@ -138,10 +150,33 @@ impl Nodes {
             free: publishes.iter().copied().filter(|publish| catalog.is_dead(*publish)).collect(),
             surplus: Default::default(),
             lacking: node.lacking(step, beat.peer.id),
+            silences,
             open_groups: publishes.iter().map(|publish| publish.group).filter(is_open).collect(),
             rosters: self.changed_rosters(step, beat.peer.id, beat.readings),
             revoked: (catalog.revoked.len() > beat.revoked).then(|| catalog.revoked.clone()),
         })
+    }
+
+    /// Without this, every election would put repair off anew. Only a first heartbeat repeats an earlier leader's word.
+    fn note_earlier_silences(&mut self, step: &Step, beat: &Heartbeat) {
+        if !self.heard.contains_key(&beat.peer.id) && step.now <= self.started + NODE_DEAD_AFTER {
+            for (store, silence) in &beat.standing.silences {
+                let earlier = self.earlier_silences.entry(*store).or_default();
+                *earlier = STORE_LOST_AFTER.min(*silence).max(*earlier);
+            }
+        }
+    }
+
+    /// The stores that count as dead, or that did for an earlier leader and haven't been heard since.
+    fn silences(&self, step: &Step) -> BTreeMap<NodeId, Duration> {
+        let all =
+            step.catalog.stores.keys().map(|id| (*id, self.silence(step, *id) + self.earlier_silence(*id)));
+        all.filter(|(_, silence)| *silence > NODE_DEAD_AFTER).collect()
+    }
+
+    fn earlier_silence(&self, id: NodeId) -> Duration {
+        let is_unheard = self.heard.get(&id).is_none_or(|node| node.heard_as_store.is_none());
+        self.earlier_silences.get(&id).copied().filter(|_| is_unheard).unwrap_or_default()
     }
 
     fn changed_rosters(
@@ -230,9 +265,11 @@ impl Nodes {
             && stores.get(&id).is_some_and(|store| successor(&store.address))
     }
 
-    /// Whether to give up on the store's copies.
+    /// Whether to give up on the store's copies. What earlier leaders saw counts once it has had time to find this one.
     pub fn is_lost(&self, step: &Step, id: NodeId) -> bool {
-        self.silence(step, id) > STORE_LOST_AFTER || self.is_replaced(step, id)
+        let silence = self.silence(step, id);
+        silence > NODE_DEAD_AFTER && silence + self.earlier_silence(id) > STORE_LOST_AFTER
+            || self.is_replaced(step, id)
     }
 
     /// Whether the store's last inventory is without this extent, and its present process hasn't just vouched for it.
@@ -287,6 +324,8 @@ impl Nodes {
     pub fn sources(&self, step: &Step, extent: ExtentId, holders: [NodeId; 2]) -> Vec<Source> {
         let others = step.catalog.stores.keys().copied().filter(|id| !holders.contains(id));
         let source = |store| {
+            let has_a_holders_disk =
+                || holders.iter().any(|it| self.heard[&store].has_disk_of(step, store, *it));
             let has = match self.inventory(step, store) {
                 _ if holders.contains(&store) && self.serves(step, store, extent) => Has::Sound,
                 Some(inventory) if inventory.sound.contains(extent) => Has::Sound,
@@ -294,7 +333,7 @@ impl Nodes {
                 Some(inventory) if inventory.damaged.contains(extent) => Has::Damaged,
                 Some(inventory) if inventory.nameless => Has::Nameless,
                 // It may have what the extent rests on.
-                Some(inventory) if inventory.asks_what_it_lacks && holders.contains(&store) => Has::Nameless,
+                Some(inventory) if inventory.asks_what_it_lacks && has_a_holders_disk() => Has::Nameless,
                 _ => return None,
             };
             Some(Source { store, has })

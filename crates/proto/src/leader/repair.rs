@@ -32,6 +32,41 @@ const COPIES_PER_STORE: usize = 2;
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(3);
 /// How long the same damaged files are left alone after they have failed to make up their extent.
 const REST_AFTER_LOSS: Duration = Duration::from_secs(60);
+/// How long a failed copy counts against the store that tried it.
+const STRIKES_LAST: Duration = Duration::from_secs(600);
+/// A store that has failed this many times more than another is tried after it. One failure may be chance.
+const STRIKES_PER_RANK: u32 = 2;
+
+/// The recent failures of each store to copy, by source. Those that are its own fault have itself as the source.
+///
+/// Resting a store isn't enough: the first of several that are full has rested before the last is tried.
+#[derive(Debug, Default)]
+struct Strikes(BTreeMap<(NodeId, NodeId), (u32, Time)>);
+
+impl Strikes {
+    fn add(&mut self, now: Time, to: NodeId, source: NodeId, count: u32) {
+        let (strikes, last) = self.0.entry((to, source)).or_default();
+        (*strikes, *last) = (*strikes + count, now);
+    }
+
+    /// The stores of the lowest rank are tried first. Any one source may do.
+    fn rank(&self, to: NodeId, sources: &[Source]) -> u32 {
+        let count = |source| self.0.get(&(to, source)).map_or(0, |(strikes, _)| *strikes);
+        let others = sources.iter().map(|source| source.store).filter(|source| *source != to);
+        (count(to) + others.map(count).min().unwrap_or(0)) / STRIKES_PER_RANK
+    }
+
+    fn note(&mut self, now: Time, job: &Job, result: Result<(), ErrorKind>) {
+        let others = job.sources.iter().map(|source| source.store).filter(|source| *source != job.to);
+        match result {
+            Ok(()) => others.chain([job.to]).for_each(|source| _ = self.0.remove(&(job.to, source))),
+            Err(ErrorKind::NotFound) => {}
+            Err(ErrorKind::Conflict) => others.for_each(|source| self.add(now, job.to, source, 1)),
+            Err(ErrorKind::Full) => self.add(now, job.to, job.to, STRIKES_PER_RANK),
+            Err(_) => self.add(now, job.to, job.to, 1),
+        }
+    }
+}
 
 #[derive(Debug)]
 struct Job {
@@ -78,6 +113,7 @@ pub(super) struct Repair {
     running: BTreeMap<ExtentId, Job>,
     resting_stores: BTreeMap<NodeId, Time>,
     resting_extents: BTreeMap<ExtentId, Time>,
+    strikes: Strikes,
     losses: BTreeMap<ExtentId, Loss>,
     /// Extents by store, to pick the emptiest.
     load: BTreeMap<NodeId, usize>,
@@ -127,6 +163,7 @@ impl Repair {
         let catalog = step.catalog;
         self.resting_stores.retain(|_, until| *until > step.now);
         self.resting_extents.retain(|_, until| *until > step.now);
+        self.strikes.0.retain(|_, (_, last)| step.now < *last + STRIKES_LAST);
         let lost: BTreeSet<_> = catalog.stores.keys().filter(|id| nodes.is_lost(step, **id)).collect();
         let missed_before = std::mem::take(&mut self.missed);
         (self.wanted, self.load) = Default::default();
@@ -220,8 +257,12 @@ impl Repair {
         let placed = placement(step, extent)?;
         let kept = placed.holders[1 - placed.holders.iter().position(|holder| *holder == from)?];
         let fits = |id: &NodeId| room.contains_key(id) && catalog.are_apart([kept, *id]);
+        let sources = nodes.sources(step, extent, placed.holders);
+        let rank = |id: &NodeId| self.strikes.rank(*id, &sources);
+        let best_rank = room.keys().filter(|id| fits(id)).map(rank).min()?;
+        let is_best = |id: &NodeId| fits(id) && rank(id) == best_rank;
         let emptiest = || {
-            let open = room.iter().filter(|(id, free)| **free > 0 && fits(id));
+            let open = room.iter().filter(|(id, free)| **free > 0 && is_best(id));
             open.map(|(id, _)| *id).min_by_key(|id| {
                 (nodes.has_disk_trouble(*id), nodes.is_short_of_room(step, *id), self.load.get(id))
             })
@@ -229,11 +270,12 @@ impl Repair {
         let to = match need {
             Need::Levelling => self.levelling.shift(catalog, extent).map(|shift| shift.to).filter(fits),
             // A holder that runs gets its own copy back. Otherwise a store that has the chain takes its place, if any does.
-            _ => {
-                [from].into_iter().chain(lineage::other_holders(catalog, extent)).find(fits).or_else(emptiest)
-            }
+            _ => [from]
+                .into_iter()
+                .chain(lineage::other_holders(catalog, extent))
+                .find(is_best)
+                .or_else(emptiest),
         }?;
-        let sources = nodes.sources(step, extent, placed.holders);
         let just_failed = |loss: &Loss| loss.sources == sources && step.now < loss.when + REST_AFTER_LOSS;
         if sources.is_empty() || self.losses.get(&extent).is_some_and(just_failed) {
             return None;
@@ -244,7 +286,9 @@ impl Repair {
     pub fn copied(&mut self, step: &mut Step, nodes: &mut Nodes, extent: ExtentId, result: Result<()>) {
         let Job { from, to, ref sources, need, began } = self.running[&extent];
         let until = step.now + REST_AFTER_FAILURE;
-        match result.map_err(|error| error.kind) {
+        let result = result.map_err(|error| error.kind);
+        self.strikes.note(step.now, &self.running[&extent], result);
+        match result {
             Ok(()) => {
                 self.last_success = step.now;
                 self.losses.remove(&extent);
@@ -259,7 +303,10 @@ impl Repair {
             Err(ErrorKind::NotFound) if sources.iter().all(|source| source.has != Has::Sound) => {
                 self.losses.insert(extent, Loss { sources: sources.clone(), when: step.now });
             }
-            // The sources didn't give the extent, which isn't the store's fault.
+            Err(ErrorKind::Conflict) if need == Need::Levelling && self.strikes.rank(to, sources) > 0 => {
+                self.levelling.rest(step, nodes, to)
+            }
+            // The sources didn't give the extent, so the store may still copy others.
             Err(ErrorKind::NotFound | ErrorKind::Conflict) => _ = self.resting_extents.insert(extent, until),
             Err(_) if need == Need::Levelling => self.levelling.rest(step, nodes, to),
             Err(_) => _ = self.resting_stores.insert(to, until),

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{NodeId, Result};
+use reshard_base::{NodeId, Result, timing::NODE_DEAD_AFTER};
 
 use super::{
     Pending, Step,
@@ -58,8 +58,8 @@ pub(super) struct Surplus {
     checking: BTreeMap<ExtentId, Check>,
     /// The holders that have passed a check, and when.
     checked: BTreeMap<ExtentId, ([NodeId; 2], Time)>,
-    /// For each store with nameless files, the extents that it lacked when it first reported them.
-    suspects: BTreeMap<NodeId, Vec<ExtentId>>,
+    /// For each store with nameless files, when it first reported them, and the extents that it lacked then.
+    suspects: BTreeMap<NodeId, (Time, Vec<ExtentId>)>,
     /// The plans that wait for their entry to pass through the log.
     proposed: Option<BTreeMap<NodeId, Plan>>,
     /// The plans that wait for their stores' heartbeats.
@@ -83,7 +83,9 @@ impl Surplus {
             }
             extents.retain(|extent| self.checked.contains_key(extent));
             if inventory.nameless {
-                self.suspects.entry(store).or_insert_with(|| missing(step, publishes, store, inventory));
+                self.suspects
+                    .entry(store)
+                    .or_insert_with(|| (step.now, missing(step, publishes, store, inventory)));
             }
             let nameless = self.may_free_nameless(step, nodes, store);
             if nameless || !extents.is_empty() {
@@ -165,9 +167,13 @@ impl Surplus {
         Discard { generation, extents, nameless: nameless && self.may_free_nameless(step, nodes, store) }
     }
 
-    /// A nameless file may hold any extent, so it stays while repair could have a use for it.
+    /// A nameless file may hold any extent, so it stays until every extent has two copies that have been read back.
+    ///
+    /// One holder's word isn't enough: the file may be the other copy, on a store that has come back under a new id.
+    /// Its old id must have had the time to count as dead, and repair then reads what it copies.
     fn may_free_nameless(&self, step: &Step, nodes: &Nodes, store: NodeId) -> bool {
-        let (Some(suspects), Some(inventory)) = (self.suspects.get(&store), nodes.inventory(step, store))
+        let (Some((since, suspects)), Some(inventory)) =
+            (self.suspects.get(&store), nodes.inventory(step, store))
         else {
             return false;
         };
@@ -176,10 +182,14 @@ impl Surplus {
                 || step.catalog.is_dead(extent.publish)
                 || serving_holders(step, nodes, *extent).is_some_and(|holders| !holders.contains(&store))
         };
-        suspects.iter().all(is_settled)
+        let has_read_back = |holder: NodeId| {
+            nodes.inventory(step, holder).is_some()
+                && nodes.standing(step, holder).is_some_and(|standing| standing.unchecked_files == 0)
+        };
+        step.now > *since + NODE_DEAD_AFTER
+            && suspects.iter().all(is_settled)
             && step.catalog.extents().all(|(extent, placed)| {
-                let serves = |holder: &NodeId| nodes.serves(step, *holder, extent);
-                placed.holders.iter().any(serves) && (serves(&store) || !placed.holders.contains(&store))
+                placed.holders.into_iter().all(|it| nodes.serves(step, it, extent) && has_read_back(it))
             })
     }
 }

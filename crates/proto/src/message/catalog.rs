@@ -315,8 +315,10 @@ pub struct Guidance {
     pub free: Vec<PublishId>,
     /// What it has of live versions, and no manifest needs.
     pub surplus: Discard,
-    /// The deltas that this store can't rebuild and that repair may yet bring back to it, if its inventory asks.
+    /// The deltas of versions that this store should be able to rebuild and can't, if its inventory asks.
     pub lacking: Option<Vec<ExtentId>>,
+    /// For a store: how long each store that counts as dead has been silent.
+    pub silences: BTreeMap<NodeId, std::time::Duration>,
     /// The writer groups in its inventory that may publish again.
     pub open_groups: BTreeSet<u64>,
     /// The rosters that have changed, by the keys of the node's readings.

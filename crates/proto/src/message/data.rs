@@ -50,6 +50,8 @@ pub enum DataRequest {
     Survey { id: ExtentId, digest: Hash },
     /// Answered with `Done`, then one chunk of the extent, from any file that has it right.
     ReadChunk { seal: Seal, chunk: u32 },
+    /// Answered with `Scraps`, then what a damaged file gives in that chunk's place.
+    ReadChunkScraps { seal: Seal, chunk: u32 },
     /// Answered with `Extent`, then its bytes.
     ReadExtent { id: ExtentId, digest: Hash },
     /// Answered with `Hops`: how many deltas lead to each of these states from `base`, if the store has them all.

@@ -11,6 +11,7 @@ mod groups;
 mod holds;
 mod levelling;
 mod reopening;
+mod repairs;
 mod restarts;
 mod reverts;
 mod rig;

@@ -1,11 +1,12 @@
 //! Taking charge of the files that are on the disk at the start.
 
 use std::{
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use reshard_base::{Context, Result};
+use reshard_base::{Context, Error, Result};
 use reshard_proto::{Seal, chain::Link};
 use tokio::time::Instant;
 
@@ -24,18 +25,35 @@ use crate::{
 pub(crate) enum Found {
     /// It is known which extent or delta it holds. Its bytes aren't checked yet, but it may have a `flaw` already.
     Named { seal: Seal, link: Option<Link>, file: ExtentFile, flaw: Option<String> },
-    /// Its header and the copy of that are wrong or unreadable. `claim` is what stands in the seal's place.
-    Nameless { claim: Option<Seal>, file: ExtentFile, why: String },
+    /// Its header and the copy of that are wrong, or it `is_unread` because the disk gave an error instead. `claim` is
+    /// what stands in the seal's place.
+    Nameless { claim: Option<Seal>, file: ExtentFile, why: String, is_unread: bool },
+}
+
+impl Found {
+    pub fn file(&self) -> &ExtentFile {
+        let (Self::Named { file, .. } | Self::Nameless { file, .. }) = self;
+        file
+    }
 }
 
 impl Files {
     /// Finds out what a file holds. A spare is deleted.
-    pub(super) fn adopt(self: &Arc<Self>, path: PathBuf) -> Result<Option<Found>> {
+    ///
+    /// A missing permission is an error and no damage: the operator can give it back, and all bytes are then there.
+    pub(crate) fn adopt(self: &Arc<Self>, path: PathBuf) -> Result<Option<Found>> {
         let mut file_len = 0;
         let header = self.disk.read(&path).and_then(|file| {
             file_len = (file.size()? as usize).min(Shape { body_len: MAX_BODY_BYTES }.file_len());
             read_header(&*file)
         });
+        let header = match header {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                return Err(Error::from(error).context(format!("reading {path:?}")));
+            }
+            header => header,
+        };
+        let is_unread = header.is_err();
         let (mut label, mut has_tail, mut flaw) = match header.map_err(|error| unreadable(&path, error)) {
             Ok(header) => (header.label().context(|| format!("reading {path:?}"))?, header.has_tail(), None),
             Err(Fault::Damaged(why)) => (Label::Damaged(None), false, Some(why)),
@@ -51,7 +69,7 @@ impl Files {
             Label::Delta(link) => (link.seal.clone(), Some(link)),
             Label::Damaged(claim) => {
                 let file = self.account_for(path, file_len.saturating_sub(HEADER_BYTES), false);
-                return Ok(Some(Found::Nameless { claim, file, why: flaw.unwrap_or_default() }));
+                return Ok(Some(Found::Nameless { claim, file, why: flaw.unwrap_or_default(), is_unread }));
             }
             Label::Spare => {
                 self.remove(&path);
@@ -61,7 +79,7 @@ impl Files {
         let body_len = link.as_ref().map_or(seal.len as usize, |link| DeltaFrame::of(link).len());
         let file = self.account_for(path, body_len, has_tail);
         link.as_ref().inspect(|_| file.never_reuse());
-        let is_short = (file_len as u64) < file.bytes();
+        let is_short = file_len < file.slot().file_len();
         let flaw = flaw.or(is_short.then(|| format!("{:?} is too short", file.path())));
         Ok(Some(Found::Named { seal, link, file, flaw }))
     }

@@ -50,11 +50,22 @@ impl ExtentFile {
     /// Reads all that is left of a damaged delta, and mends its bad blocks from the file's parity.
     pub fn read_scraps(&self, link: &Link) -> Result<Scraps, Fault> {
         let frame = DeltaFrame::of(link);
-        let (mut body, delta) = (vec![0; frame.len()], frame.delta());
-        let doubtful = self.with_reader(|file| salvage(file, self.slot().shape(), 0, &mut body))?;
-        let in_delta = |at: usize| (at.clamp(delta.start, delta.end) - delta.start) as u32;
-        let doubtful = doubtful.into_iter().map(|Range { start, end }| in_delta(start)..in_delta(end));
-        Ok(Scraps { doubtful: doubtful.collect(), bytes: body[delta].to_vec() })
+        self.scraps(0, frame.len(), frame.delta())
+    }
+
+    /// [`Self::read_scraps`] for one chunk of a whole extent.
+    pub fn read_chunk_scraps(&self, seal: &Seal, chunk: usize) -> Result<Scraps, Fault> {
+        let len = chunk_len(seal, chunk);
+        self.scraps(chunk * CHUNK_BYTES, len, 0..len)
+    }
+
+    /// Reads `len` bytes of the body from `offset` on, and gives the `wanted` part of those.
+    fn scraps(&self, offset: usize, len: usize, wanted: Range<usize>) -> Result<Scraps, Fault> {
+        let mut bytes = vec![0; len];
+        let doubtful = self.with_reader(|file| salvage(file, self.slot().shape(), offset, &mut bytes))?;
+        let in_wanted = |at: usize| (at.clamp(wanted.start, wanted.end) - wanted.start) as u32;
+        let doubtful = doubtful.into_iter().map(|Range { start, end }| in_wanted(start)..in_wanted(end));
+        Ok(Scraps { doubtful: doubtful.collect(), bytes: bytes[wanted].to_vec() })
     }
 
     /// Syncs the file and its name, which a process that crashed may have left unsynced.
@@ -150,6 +161,11 @@ impl ExtentFile {
         let result = self.files.disk.read(self.path()).and_then(|file| read(&*file));
         result.map_err(|error| unreadable(self.path(), error))
     }
+}
+
+/// The length of one of an extent's chunks. The last may be short.
+pub(crate) fn chunk_len(seal: &Seal, chunk: usize) -> usize {
+    CHUNK_BYTES.min(seal.len as usize - chunk * CHUNK_BYTES)
 }
 
 pub(super) fn unreadable(path: &Path, error: io::Error) -> Fault {

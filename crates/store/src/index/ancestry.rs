@@ -19,7 +19,8 @@ use crate::{chain::Chain, compact::MAX_CHAIN_LENGTH, copy::ExtentCopy};
 
 /// How many deltas stay behind an open group's newest state, even if a base has replaced them, for readers that skip.
 const DELTAS_KEPT_FOR_READERS: usize = 24;
-/// The most states that are searched for damaged files, described to a peer, or sent to a reader as deltas.
+/// The most states that are described to a peer at once, or sent to a reader as deltas. A chain may be longer: repair
+/// adds to what it finds, and earlier releases never compacted that.
 const MAX_ANCESTORS: usize = 2 * MAX_CHAIN_LENGTH;
 
 /// Keeps an extent's chain from being freed, until it is dropped.
@@ -65,7 +66,7 @@ impl Index {
             return (deltas.first()?.parent() == Some(state)).then(|| deltas.into_iter().rev().collect());
         }
         let mut deltas = Vec::new();
-        for state in self.ancestors(state).take_while(|state| state.id.publish >= base) {
+        for state in self.ancestors(state).take(MAX_ANCESTORS).take_while(|state| state.id.publish >= base) {
             if state.id.publish == base {
                 deltas.reverse();
                 return Some(deltas);
@@ -77,7 +78,7 @@ impl Index {
 
     /// What this store has of a state and of those before it, newest first.
     pub fn lineage(&self, state: State) -> Vec<Ancestor> {
-        self.ancestors(state).map(|state| self.ancestor(state)).collect()
+        self.ancestors(state).take(MAX_ANCESTORS).map(|state| self.ancestor(state)).collect()
     }
 
     /// What this store has of a state.
@@ -219,6 +220,6 @@ impl Index {
 
     /// The state, its parent, and so on.
     fn ancestors(&self, state: State) -> impl Iterator<Item = State> {
-        successors(Some(state), |state| self.best_delta(*state)?.parent()).take(MAX_ANCESTORS)
+        successors(Some(state), |state| self.best_delta(*state)?.parent())
     }
 }

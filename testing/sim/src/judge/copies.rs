@@ -144,8 +144,9 @@ fn audit_of(disk: Disk) -> Audit {
     Audit::of(world().background.environment(), copy).expect("a disk in memory can be read")
 }
 
-/// An extent that is still on the disk, although the store has freed it and lists nothing that rests on it.
-pub(super) fn unlisted_file(machine: usize) -> Option<String> {
+/// An extent that is still on the disk, although the store has freed it and lists nothing that rests on it. The
+/// `lost_deltas` are those that a store at its address should hold, and that no holder can rebuild.
+pub(super) fn unlisted_file(machine: usize, lost_deltas: &[ExtentId]) -> Option<String> {
     let (has, audit) = (inventory(machine)?, audit(machine));
     let mut needed: BTreeSet<_> = has.sound.iter().chain(has.damaged.iter()).collect();
     // A parent is of a lower publish than its child, so one pass downwards finds all ancestors.
@@ -155,9 +156,8 @@ pub(super) fn unlisted_file(machine: usize) -> Option<String> {
         }
     }
     // A lost extent stays as long as its version, and so does what a missing part of its chain may have rested on.
-    let is_lost = |id: &ExtentId| !has.sound.contains(*id);
-    let is_below_a_loss =
-        |id: &ExtentId| has.damaged.iter().filter(is_lost).any(|lost| lost.index == id.index && *id < lost);
+    let lost = || has.damaged.iter().filter(|id| !has.sound.contains(*id)).chain(lost_deltas.iter().copied());
+    let is_below_a_loss = |id: &ExtentId| lost().any(|lost| lost.index == id.index && *id < lost);
     let (id, _) = audit.intact.iter().find(|(id, _)| !needed.contains(id) && !is_below_a_loss(id))?;
     Some(format!("the file of {id} is never deleted on machine {machine}"))
 }

@@ -183,9 +183,14 @@ fn garbage(catalog: &Catalog, machine: usize) -> Option<String> {
     let is_held = |id: &ExtentId| extents.get(id).is_some_and(|placed| placed.holders.contains(&store));
     let mut unneeded = has.sound.iter().filter(|id| !is_held(id)).chain(has.damaged.iter());
     let nameless = has.nameless && !extents.keys().any(is_lost);
+    let is_here = |holder: &_| catalog.address(*holder) == catalog.address(store);
+    let lost_deltas = extents
+        .iter()
+        .filter(|(id, placed)| placed.is_delta && placed.holders.iter().any(is_here) && is_lost(id));
+    let lost_deltas = Vec::from_iter(lost_deltas.map(|(id, _)| *id));
     (unneeded.find(|id| !is_lost(id)).map(|id| format!("{id} is never freed on {store}")))
         .or(nameless.then(|| format!("the nameless files of {store} are never freed")))
-        .or_else(|| copies::unlisted_file(machine))
+        .or_else(|| copies::unlisted_file(machine, &lost_deltas))
 }
 
 /// Once everyone has left: what is still kept for no reason.

@@ -34,6 +34,8 @@ pub(super) struct Record {
     spoiled: BTreeMap<(ExtentId, NodeId), (Time, bool)>,
     /// The extents that a fault has left whole on no store, but of which their holders together have every file.
     split: BTreeSet<ExtentId>,
+    /// The extents that one fault has taken from two stores, and left on a holder that a move may be about to replace.
+    outlived_by_a_holder: BTreeSet<ExtentId>,
     /// The copies of undecided publishes whose loss was excused when their disk was replaced, with their hosts.
     excused_on_old_disks: BTreeMap<(ExtentId, NodeId), String>,
     /// The holders that had a good copy of an extent when it last moved.
@@ -139,9 +141,14 @@ pub fn excuse_memory() {
 pub fn note_split() {
     let world = world();
     let (log, record) = (world.log.borrow(), &mut *world.judge.saving.borrow_mut());
-    for ((id, _), _) in record.losses.iter().filter(|(_, loss)| loss.time == now()) {
+    let hit =
+        Vec::from_iter(record.losses.iter().filter(|(_, loss)| loss.time == now()).map(|((id, _), _)| *id));
+    for id in &hit {
         match placed(&log.catalog, *id) {
-            Some(placed) if !good_hosts(*id, placed).is_empty() => {}
+            Some(placed) if !good_hosts(*id, placed).is_empty() => {
+                let is_hit_twice = hit.iter().filter(|other| *other == id).count() > 1;
+                record.outlived_by_a_holder.extend(is_hit_twice.then_some(*id));
+            }
             Some(placed) if is_with_both_holders(*id, placed) => {
                 note("chain whole on no store", id);
                 record.split.insert(*id);
@@ -327,6 +334,7 @@ pub(super) fn check_survival() {
             !good_hosts(id, placed).is_empty()
                 || survives_without_header(id, placed)
                 || survives_split(id, placed)
+                || record.outlived_by_a_holder.contains(&id) && is_recoverable(id, placed)
         };
         require!(Saving, excused || survives(), "{id} has no good copy left");
     }

@@ -1,0 +1,137 @@
+//! Where repair copies to, when it begins, and what stores may free meanwhile.
+
+use reshard_base::{Error, NodeId};
+use reshard_proto::{
+    Durability, ExtentId, Inventory, Placed, Standing,
+    message::{CatalogRequest, Closing, Receipt},
+};
+
+use crate::{
+    rig::{FIRST, Rig, heartbeat, heartbeat_with, peer, placed, register},
+    upkeep::{guidance, report},
+};
+
+const EXTENT: ExtentId = ExtentId { publish: FIRST, index: 0 };
+
+/// Store 1 is dead, and stores 3 to `last` are empty. All but the last fail so. Gives the seconds until that is asked.
+fn seconds_until_the_last_is_asked(last: u64, error: Error) -> Option<u64> {
+    let mut rig = Rig::with_version();
+    (4..=last).for_each(|store| drop(rig.catalog.apply(register(store, store))));
+    let beats = Vec::from_iter((2..=last).map(|store| report(store, store == 2)));
+    rig.pass(20, &beats);
+    (1..=60).find(|_| {
+        rig.pass(1, &beats);
+        let asked = rig.asked_stores();
+        asked.iter().filter(|store| **store != last).for_each(|store| rig.answer(*store, Err(error.clone())));
+        asked.contains(&last)
+    })
+}
+
+#[test]
+fn repair_tries_each_full_store_once_before_it_tries_any_again() {
+    assert_eq!(seconds_until_the_last_is_asked(9, Error::full("its disk is full")), Some(7));
+}
+
+#[test]
+fn repair_turns_away_from_stores_that_cannot_reach_the_source_or_keep_failing() {
+    assert!(seconds_until_the_last_is_asked(5, Error::conflict("a source didn't answer")).is_some());
+    assert!(seconds_until_the_last_is_asked(9, Error::unavailable("its disk is read-only")).is_some());
+}
+
+/// Stores 2 and 3 report for some seconds, and each repeats what it was last told of silent stores.
+fn pass_without_store_1(rig: &mut Rig, standing: &mut Standing, seconds: u64) {
+    for _ in 0..seconds {
+        for store in [2, 3] {
+            let sound = (store == 2).then_some(EXTENT).into_iter().collect();
+            let beat =
+                heartbeat_with(store, Some(Inventory { sound, ..Default::default() }), standing.clone());
+            standing.silences = guidance(rig, beat).silences;
+        }
+        rig.pass(1, &[]);
+    }
+}
+
+#[test]
+fn a_stores_silence_adds_up_over_elections() {
+    let (mut rig, mut standing) = (Rig::with_version(), Standing::default());
+    for _ in 0..3 {
+        pass_without_store_1(&mut rig, &mut standing, 7);
+        assert_eq!(rig.asked_stores(), []);
+        rig.change_leader();
+    }
+    pass_without_store_1(&mut rig, &mut standing, 3);
+    assert_eq!(rig.asked_stores(), [], "the store has time to find the new leader");
+    pass_without_store_1(&mut rig, &mut standing, 2);
+    assert_eq!(rig.asked_stores(), [3]);
+}
+
+#[test]
+fn a_store_that_a_new_leader_has_heard_owes_nothing_for_its_earlier_silence() {
+    let (mut rig, mut standing) = (Rig::with_version(), Standing::default());
+    pass_without_store_1(&mut rig, &mut standing, 19);
+    rig.change_leader();
+    pass_without_store_1(&mut rig, &mut standing, 1);
+    rig.send(report(1, true));
+    pass_without_store_1(&mut rig, &mut standing, 19);
+    assert_eq!(rig.asked_stores(), []);
+}
+
+/// The heartbeat of store 4, which has the address and the disk that store 1 had.
+fn renamed(inventory: Inventory) -> CatalogRequest {
+    let CatalogRequest::Heartbeat(mut beat) = heartbeat(4, 1, Some(inventory)) else { unreachable!() };
+    beat.peer.address = peer(1).address;
+    CatalogRequest::Heartbeat(beat)
+}
+
+/// Whether the first of these stores is told to free its nameless files within ten seconds.
+fn frees_nameless(rig: &mut Rig, beats: &[CatalogRequest]) -> bool {
+    (0..10).any(|_| {
+        rig.pass(1, &beats[1..]);
+        guidance(rig, beats[0].clone()).surplus.nameless
+    })
+}
+
+#[test]
+fn a_store_with_a_new_id_keeps_its_nameless_files_until_repair_is_done() {
+    let mut rig = Rig::with_version();
+    rig.send(report(1, true));
+    let has = |sound: &[ExtentId]| Inventory {
+        sound: sound.iter().copied().collect(),
+        nameless: true,
+        ..Default::default()
+    };
+    assert!(!frees_nameless(&mut rig, &[renamed(has(&[])), report(2, true)]));
+    rig.answer(4, Ok(()));
+    assert_eq!(rig.catalog.version_of(FIRST).unwrap().extents[0].holders, [4, 2].map(NodeId));
+    assert!(frees_nameless(&mut rig, &[renamed(has(&[EXTENT])), report(2, true)]));
+}
+
+#[test]
+fn nameless_files_stay_until_the_holders_have_read_back_what_they_found_at_their_start() {
+    let mut rig = Rig::with_version();
+    let has = Inventory { sound: [EXTENT].into_iter().collect(), nameless: true, ..Default::default() };
+    let with = |unchecked_files| {
+        [
+            heartbeat_with(1, Some(has.clone()), Standing { unchecked_files, ..Default::default() }),
+            report(2, true),
+        ]
+    };
+    assert!(!frees_nameless(&mut rig, &with(1)));
+    assert!(frees_nameless(&mut rig, &with(0)));
+}
+
+#[test]
+fn a_store_is_told_of_a_delta_that_it_lacks_under_a_new_id_too_and_for_as_long_as_the_version_lives() {
+    let mut rig = Rig::with_group(1);
+    let closing = Some(Closing { durability: Durability::Disk, ..Default::default() });
+    let extents = vec![(0, Placed { is_delta: true, ..placed([1, 2]) })];
+    rig.send(CatalogRequest::Receipt(Receipt { publish: FIRST, rank: 0, extents, closing }));
+    rig.confirm_all();
+    let asking = renamed(Inventory { asks_what_it_lacks: true, ..Default::default() });
+    assert_eq!(guidance(&mut rig, asking.clone()).lacking, Some(vec![EXTENT]));
+
+    rig.pass(8, &[asking.clone(), report(2, false), report(3, false)]);
+    rig.answer(2, Err(Error::not_found("no source has the delta")));
+    assert_eq!(rig.status().unreadable.len(), 1);
+    assert_eq!(guidance(&mut rig, asking).lacking, Some(vec![EXTENT]));
+}

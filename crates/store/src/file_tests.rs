@@ -1,0 +1,205 @@
+//! Files that can't be read, the space that files take, and when they are scrubbed.
+
+use std::{
+    fs, io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::PathBuf,
+    sync::Barrier,
+    thread,
+    time::Duration,
+};
+
+use reshard_base::ErrorKind;
+use reshard_proto::{Durability, Seal};
+use rustix::io::Errno;
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+use super::{header::Header, *};
+
+const TOTAL_BYTES: u64 = 32 << 20;
+
+#[derive(Default)]
+struct Faults {
+    /// What opening a file gives.
+    read_error: Mutex<Option<Errno>>,
+    /// Writes wait while it is locked.
+    stall: Mutex<()>,
+    /// If set, the file system is this small.
+    is_small: AtomicBool,
+    space_asked: AtomicU64,
+}
+
+struct FaultyDisk(Folder, Arc<Faults>);
+
+fn taken_bytes(dir: &Path) -> u64 {
+    let len = |file: io::Result<fs::DirEntry>| file.unwrap().metadata().unwrap().size();
+    fs::read_dir(dir).unwrap().map(|file| len(file).next_multiple_of(4096)).sum()
+}
+
+impl Disk for FaultyDisk {
+    fn dir(&self) -> &Path {
+        self.0.dir()
+    }
+
+    fn list(&self) -> io::Result<Vec<io::Result<PathBuf>>> {
+        self.0.list()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        if !self.1.is_small.load(Relaxed) {
+            return self.0.space();
+        }
+        let free_bytes = TOTAL_BYTES.saturating_sub(taken_bytes(self.dir()));
+        self.1.space_asked.fetch_add(1, Relaxed);
+        Ok(Space { total_bytes: TOTAL_BYTES, free_bytes })
+    }
+
+    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {
+        drop(self.1.stall.lock());
+        self.0.write(path, new, parts)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
+    }
+
+    fn stamp(&self, path: &Path) -> io::Result<Stamp> {
+        self.0.stamp(path)
+    }
+
+    fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
+        self.1.read_error.lock().map_or_else(|| self.0.read(path), |errno| Err(errno.into()))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.0.remove(path)
+    }
+}
+
+struct Rig {
+    dir: TempDir,
+    faults: Arc<Faults>,
+}
+
+impl Rig {
+    fn new() -> Self {
+        Self { dir: tempfile::tempdir().unwrap(), faults: Arc::default() }
+    }
+
+    /// A store that does no background work.
+    fn open(&self) -> Result<Arc<Store>> {
+        let disk = Box::new(FaultyDisk(Folder::open(self.dir.path()).unwrap(), self.faults.clone()));
+        let [memory, disk_budget] = ["its memory", "its disk"].map(|name| Budget::new(name, u64::MAX));
+        Store::open_idle(Environment::real(), disk, NodeId(1), memory, disk_budget)
+    }
+}
+
+async fn put(store: &Arc<Store>, index: u32, len: usize) -> State {
+    let seal = Seal::of(ExtentId { publish: PublishId::default(), index }, &vec![0; len]);
+    let (state, mut arrival) = (State::of(&seal), store.buffer_for(&seal).await.unwrap());
+    arrival.buffer.fill(0);
+    store.save(seal, arrival, Durability::Disk).await.unwrap();
+    state
+}
+
+fn path_of(store: &Store, state: State) -> PathBuf {
+    store.find_readable(state.id, state.digest).unwrap().file.get().unwrap().path().to_owned()
+}
+
+#[tokio::test]
+async fn a_missing_permission_stops_the_start() {
+    let rig = Rig::new();
+    put(&rig.open().unwrap(), 0, 64).await;
+    *rig.faults.read_error.lock() = Some(Errno::ACCESS);
+    let message = rig.open().err().unwrap().message;
+    assert!(message.contains(".extent") && message.contains("Permission denied"), "{message}");
+}
+
+#[tokio::test]
+async fn a_file_that_gave_an_error_at_the_start_counts_again_once_it_can_be_read() {
+    let rig = Rig::new();
+    let state = put(&rig.open().unwrap(), 0, 64).await;
+    *rig.faults.read_error.lock() = Some(Errno::IO);
+    let store = rig.open().unwrap();
+    for error in [Some(Errno::IO), None] {
+        *rig.faults.read_error.lock() = error;
+        store.retry_unread().await;
+        let inventory = store.inventory_since(None).unwrap();
+        assert_eq!([inventory.nameless, !inventory.sound.contains(state.id)], [error.is_some(); 2]);
+    }
+    assert_eq!(store.usage().1, taken_bytes(rig.dir.path()));
+}
+
+#[tokio::test]
+async fn a_repeated_put_is_not_acknowledged_once_its_file_is_gone() {
+    let rig = Rig::new();
+    let store = rig.open().unwrap();
+    let state = put(&store, 0, 64).await;
+    assert_eq!(store.has(state, Durability::Disk).await, Ok(true));
+    fs::remove_file(path_of(&store, state)).unwrap();
+    assert_eq!(store.has(state, Durability::Disk).await, Ok(false));
+}
+
+#[tokio::test]
+async fn small_files_count_as_the_whole_blocks_that_they_take() {
+    let rig = Rig::new();
+    let store = rig.open().unwrap();
+    put(&store, 0, 64).await;
+    assert_eq!([store.usage().1, file_bytes(64)], [taken_bytes(rig.dir.path()); 2]);
+}
+
+#[tokio::test]
+async fn writes_that_queue_behind_a_stall_fill_the_disk_only_up_to_its_reserve() {
+    const WRITERS: usize = 12;
+    let (rig, body, barrier) = (Rig::new(), vec![0; 4 << 20], Barrier::new(WRITERS));
+    rig.faults.is_small.store(true, Relaxed);
+    let (files, stall) = (rig.open().unwrap().files.clone(), rig.faults.stall.lock());
+    let write = || {
+        barrier.wait();
+        files.write(&Header::of_spare(), &body, 0).map(drop).map_err(|error| error.kind)
+    };
+    let results = thread::scope(|scope| {
+        let writers = [(); WRITERS].map(|()| scope.spawn(write));
+        while rig.faults.space_asked.load(Relaxed) < WRITERS as u64 {
+            thread::yield_now();
+        }
+        drop(stall);
+        writers.map(|writer| writer.join().unwrap())
+    });
+    let fitting = (TOTAL_BYTES - TOTAL_BYTES / 32) / file_bytes(body.len());
+    assert_eq!(results.iter().filter(|result| result.is_ok()).count() as u64, fitting);
+    assert!(results.iter().all(|result| matches!(result, Ok(()) | Err(ErrorKind::Full))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_file_is_scrubbed_on_time_in_the_middle_of_a_long_pass() {
+    let rig = Rig::new();
+    let store = rig.open().unwrap();
+    // The pace follows the length in the seal, so each of these stands in for an old file that takes half a second.
+    for index in 1..=120 {
+        let seal =
+            Seal { id: ExtentId { publish: PublishId::default(), index }, len: 32 << 20, sums: vec![0; 32] };
+        let file = store.files.write(&Header::of_extent(&seal), &[0], 0).unwrap();
+        let old = ExtentCopy::of_file(seal, None, file, false);
+        old.checked.store(true, Relaxed);
+        store.index.lock().insert_listed(old).unwrap();
+    }
+    tokio::spawn(store.clone().scrub());
+    let new = put(&store, 0, 64).await;
+    fs::File::options().write(true).open(path_of(&store, new)).unwrap().write_all_at(&[1], 4096).unwrap();
+    sleep(Duration::from_secs(35)).await;
+    assert!(store.inventory_since(None).unwrap().damaged.contains(new.id));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scrub_that_keeps_up_with_a_steady_publisher_is_never_overdue() {
+    let rig = Rig::new();
+    let store = rig.open().unwrap();
+    tokio::spawn(store.clone().scrub());
+    for index in 0..200 {
+        put(&store, index, 64).await;
+        sleep(Duration::from_millis(900)).await;
+        assert!(!store.is_scrub_overdue(), "after {index} files");
+    }
+}
