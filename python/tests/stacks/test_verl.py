@@ -47,8 +47,11 @@ def test_one_line_has_a_replica_follow_the_trainer(tmp_path, settings, name):
     assert [it["step"] for it in syncs] == [0, 1, 2, 1, 2, 3]
     for sync in syncs:
         assert (sync["models"], sync["dtypes"]) == ([name], ["bf16"])
-        # These are the largest errors in the logarithms of sampled tokens' probabilities.
-        assert sync["after"] < 0.05 < sync["before"]
+        # Every weight is the trainer's, bit for bit. A merged one may be rounded the other way.
+        assert sync["roundings"] <= (1 if settings else 0)
+        # The server also computes with them. One token's error can pass this bound by bf16's noise alone, so
+        # this is the mean error after the sync, and the largest before it.
+        assert sync["after"] < 0.04 and sync["before"] > 0.05
 
 
 def test_vllms_client_for_ray_drives_an_actor(tmp_path):

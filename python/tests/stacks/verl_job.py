@@ -9,6 +9,7 @@ import contextlib
 import json
 import os
 import socket
+import statistics
 import sys
 import tempfile
 from collections.abc import Iterator
@@ -30,6 +31,8 @@ from .models import nudge
 
 PROMPT = [5, 17, 400, 23, 999]
 RANKS = 2
+SAMPLES = 20
+FUSED = {"qkv_proj": ["q_proj", "k_proj", "v_proj"], "gate_up_proj": ["gate_proj", "up_proj"]}
 THE_LINE = "actor_rollout_ref.rollout.checkpoint_engine.backend=reshard"
 #: A small job on CPUs. None of this is about reshard.
 SETTINGS = """
@@ -72,6 +75,37 @@ def predict(worker) -> list[float]:
     return logits.float().log_softmax(0).tolist()
 
 
+def trained_weights(worker) -> dict[str, torch.Tensor]:
+    """Whole tensors under a checkpoint's names, with any adapter merged. No code here is reshard's."""
+    module = worker.actor.engine.module
+    state = {
+        name.removeprefix("base_model.model."): it.full_tensor() if hasattr(it, "full_tensor") else it
+        for name, it in module.state_dict().items()
+    }
+    weights = {name.replace(".base_layer", ""): it for name, it in state.items() if ".lora_" not in name}
+    for layer in [name.partition(".lora_A")[0] for name in state if ".lora_A" in name]:
+        config = module.peft_config["default"]
+        change = state[f"{layer}.lora_B.default.weight"] @ state[f"{layer}.lora_A.default.weight"]
+        weights[f"{layer}.weight"] = weights[f"{layer}.weight"] + change * config.lora_alpha / config.r
+    return weights
+
+
+def save_served_weights(worker, path: str) -> None:
+    torch.save({name: it.data for name, it in worker.get_model().named_parameters()}, path)
+
+
+def roundings_apart(served: dict[str, torch.Tensor], trained: dict[str, torch.Tensor]) -> float:
+    """The largest difference from the trainer's weights in bf16, counted in that dtype's steps."""
+    worst = 0.0
+    for name, found in served.items():
+        fused = name.split(".")[-2]
+        parts = [trained[name.replace(fused, it)] for it in FUSED.get(fused, [fused])]
+        wanted = torch.cat(parts).bfloat16().float()
+        step = 2 ** (wanted.abs().clamp(min=1e-4).log2().floor() - 7)
+        worst = max(worst, ((found.float() - wanted).abs() / step).max().item())
+    return worst
+
+
 def on_all(workers: RayWorkerGroup, function, *arguments) -> list:
     return ray.get([it.__ray_call__.remote(function, *arguments) for it in workers.workers])
 
@@ -89,12 +123,13 @@ async def main(config) -> list[dict]:
     workers, replica, manager = await start(config)
     seen = []
 
-    async def error(expected: list[float]) -> float:
+    async def errors(expected: list[float]) -> list[float]:
+        """For each token that the server samples, the error in the logarithm of its probability."""
         options = {"max_tokens": 1, "temperature": 1.0, "top_k": -1, "logprobs": True}
-        outputs = [
-            await replica.server_handle.generate.remote(PROMPT, dict(options), str(it)) for it in range(5)
-        ]
-        return max(abs(expected[it.token_ids[0]] - it.log_probs[0]) for it in outputs)
+        generate = replica.server_handle.generate.remote
+        outputs = [await generate(PROMPT, dict(options), str(it)) for it in range(SAMPLES)]
+        sampled = {it.token_ids[0]: it.log_probs[0] for it in outputs}
+        return [abs(expected[token] - found) for token, found in sampled.items()]
 
     # verl syncs at step 0, and again after it has resumed from an older step.
     for turn, step in enumerate((0, 1, 2, 1, 2, 3)):
@@ -103,22 +138,29 @@ async def main(config) -> list[dict]:
         if turn:
             on_all(workers, train, turn)
         expected = on_all(workers, predict)[0]
-        before = await error(expected)
+        before = max(await errors(expected))
         metrics = await manager.update_weights(step)
         with reshard.connect() as store:
             info = store.info(store.models()[0], metrics["checkpoint_engine/version"])
             dtypes = sorted({it.dtype for it in info.tensors.values() if len(it.shape) > 1})
             models = store.models()
-        errors = {"before": before, "after": await error(expected)}
-        seen.append({"step": info.step, "models": models, "dtypes": dtypes, **errors})
+        apart = {"before": before, "after": statistics.mean(await errors(expected))}
+        with tempfile.NamedTemporaryFile() as file:
+            await replica.server_handle.collective_rpc.remote(save_served_weights, args=(file.name,))
+            trained = on_all(workers, trained_weights)[0]
+            apart["roundings"] = roundings_apart(torch.load(file.name), trained)
+        seen.append({"step": info.step, "models": models, "dtypes": dtypes, **apart})
     return seen
 
 
 @contextlib.contextmanager
 def ray_running() -> Iterator[None]:
     assert [name for _, name in socket.if_nameindex()] == ["lo"], "Ray needs a network namespace of its own"
-    # Ray keeps a token in the home folder.
-    with tempfile.TemporaryDirectory(prefix="ray-") as folder, mock.patch.dict(os.environ, HOME=folder):
+    # Ray keeps a token in the home folder. vLLM needs its setting to run `save_served_weights` in a worker.
+    with (
+        tempfile.TemporaryDirectory(prefix="ray-") as folder,
+        mock.patch.dict(os.environ, HOME=folder, VLLM_ALLOW_INSECURE_SERIALIZATION="1"),
+    ):
         sizes = {"num_cpus": 16, "num_gpus": RANKS + 1, "object_store_memory": 10**8}
         ray.init(**sizes, include_dashboard=False, _node_ip_address="127.0.0.1", _temp_dir=folder)
         try:

@@ -1,0 +1,44 @@
+# The test of verl failed by chance
+
+## Found by
+
+A run of CI, in `test_one_line_has_a_replica_follow_the_trainer[full]`. Its output was not kept, so the cause below is
+inferred from a failure that we reproduced, and not read from that run.
+
+## How it showed
+
+The test failed once on code that had passed it before. Until it was traced, we took it for wrong weights.
+
+## Cause
+
+The test never looked at the weights. It sampled five tokens after each of six syncs, and wanted the server's and the
+trainer's logarithms of their probabilities within 0.05. Both sides compute in bf16, with different kernels.
+
+We added a comparison of every weight, and sampled 200 tokens after each sync:
+
+| Job | Syncs | Weights that differ | Mean error | Largest error | Samples past 0.05 |
+|---|---|---|---|---|---|
+| Full | 6 | None | 0.006 to 0.012 | 0.046 | 0 of 1,200 |
+| LoRA | 6 | None | 0.006 to 0.012 | 0.051 | 2 of 1,200 |
+
+So the bound is passed with weights that are equal bit for bit. The trainer's own bf16 result was up to 0.057 from the
+same model's in f32. The trained weights also differ from run to run, in spite of the seeds, so each run draws 30 new
+samples from that tail. That makes about one failure in 40 runs.
+
+## Fix
+
+The product was right, and the test was replaced. It now compares every parameter of the server with the trainer's,
+gathered and merged by code of its own: bit for bit, or within one rounding for a merged adapter. The old test would
+have passed a wrong element, and a whole wrong tensor that matters little. That the server computes with those weights
+is shown by the mean error of the distinct tokens in 20 samples, under a bound of 0.04.
+
+A reference in f32 was tried, to keep the old form. It lowered the largest error only to 0.035, which would still fail
+now and then.
+
+## Test
+
+`test_one_line_has_a_replica_follow_the_trainer`, in `python/tests/stacks/test_verl.py`.
+
+## Cost
+
+Nothing in the product.
