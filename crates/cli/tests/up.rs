@@ -152,6 +152,35 @@ fn clients_find_the_newest_running_cluster() {
 }
 
 #[test]
+fn a_running_cluster_takes_over_from_one_that_was_killed() {
+    let home = Home::new();
+    let first = Cluster::start_in(&home, &["--dir", "first", "--nodes", "2"]);
+    Cluster::start_in(&home, &["--dir", "second", "--nodes", "2"]).stop(Signal::KILL);
+    let file = first.nodes[0].socket.with_file_name("up.url");
+    eventually("it takes the file over", || {
+        fs::read_to_string(&file).is_ok_and(|url| url.trim() == first.url)
+    });
+    assert_eq!(home.run(&["ls", "--json", "--timeout", "90"]).json(), json!([]));
+}
+
+#[test]
+fn one_wrong_bit_in_a_folders_format_is_mended() {
+    let home = Home::new();
+    let mut cluster = Cluster::start_in(&home, &[]);
+    let path = cluster.nodes[1].dir.join("node.json");
+    let read = || -> serde_json::Value { serde_json::from_slice(&fs::read(&path).unwrap()).unwrap() };
+    let sound = read();
+    for bit in [1, 2, 4] {
+        cluster.stop(Signal::TERM);
+        let mut damaged = sound.clone();
+        damaged["format"] = (sound["format"].as_u64().unwrap() ^ bit).into();
+        fs::write(&path, damaged.to_string()).unwrap();
+        cluster = Cluster::start_in(&home, &[]);
+        assert_eq!(read(), sound);
+    }
+}
+
+#[test]
 fn what_cannot_work_is_refused() {
     let home = Home::new();
     home.run(&["up", "--nodes", "1"]).fails(InvalidArgument, &["two copies"]);

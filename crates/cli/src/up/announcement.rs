@@ -1,8 +1,12 @@
 //! The file through which this user's clients find a running `reshard up`.
 //!
-//! Several may run at once. The newest takes the file, and when it stops another takes it over.
+//! Several may run at once. The newest takes the file, and when it stops another takes it over. Its owner keeps it
+//! locked, which tells it from the file of one that was killed.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs::{self, File},
+    path::PathBuf,
+};
 
 use reshard_base::Result;
 use reshard_net::{FolderLock, Url, runtime_dir};
@@ -13,20 +17,30 @@ use crate::files;
 pub struct Announcement {
     path: PathBuf,
     url: Url,
+    locked: Option<File>,
 }
 
 impl Announcement {
     pub fn new(url: &Url) -> Result<Self> {
-        let announcement = Self { path: runtime_dir()?.join("up.url"), url: url.clone() };
+        let mut announcement = Self { path: runtime_dir()?.join("up.url"), url: url.clone(), locked: None };
         let _turn = announcement.take_turn()?;
-        files::write_url(&announcement.path, url)?;
+        announcement.write()?;
         Ok(announcement)
     }
 
     /// Writes the file again if nobody has it.
-    pub fn renew(&self) -> Result<()> {
+    pub fn renew(&mut self) -> Result<()> {
         let _turn = self.take_turn()?;
-        if self.path.exists() { Ok(()) } else { files::write_url(&self.path, &self.url) }
+        let has_owner = File::open(&self.path).is_ok_and(|file| file.try_lock_shared().is_err());
+        if has_owner { Ok(()) } else { self.write() }
+    }
+
+    fn write(&mut self) -> Result<()> {
+        files::write_url(&self.path, &self.url)?;
+        let file = File::options().write(true).open(&self.path)?;
+        file.lock()?;
+        self.locked = Some(file);
+        Ok(())
     }
 
     /// Keeps every other `up` from changing the file until the result is dropped.

@@ -91,7 +91,7 @@ async fn stop_all(nodes: &mut [Node]) -> Result<()> {
 /// Returns only if the cluster fails to start.
 async fn serve(folder: &Folder, nodes: &mut [Node], format: Format) -> Result<()> {
     wait_until_ready(folder, nodes).await?;
-    let announcement = Announcement::new(&folder.admin)?;
+    let mut announcement = Announcement::new(&folder.admin)?;
     let json = json!({ "url": folder.admin.reveal(), "dir": folder.path, "nodes": nodes });
     format.print(json, || describe(folder, nodes))?;
 

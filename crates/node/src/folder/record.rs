@@ -31,10 +31,28 @@ pub(super) struct Record {
     pub revoked: BTreeSet<u64>,
 }
 
-/// The one field that every format has.
+/// The fields that every later format keeps.
 #[derive(Deserialize)]
 struct Header {
     format: u32,
+    /// The format again, which tells a later release's record from a damaged digit. Formats 1 and 2 lack it.
+    format_again: Option<u32>,
+}
+
+impl Header {
+    /// Whether `format` is what one wrong bit makes of a format that this release reads.
+    fn is_garbled(&self) -> bool {
+        let written = self.format_again.map_or(1..=2, |again| again..=again.min(FORMAT));
+        self.format <= 9 && written.into_iter().any(|written| (written ^ self.format).is_power_of_two())
+    }
+}
+
+/// A record as it is written.
+#[derive(Serialize)]
+struct Saved<'a> {
+    #[serde(flatten)]
+    record: &'a Record,
+    format_again: u32,
 }
 
 pub(super) enum Found {
@@ -55,9 +73,14 @@ impl Record {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Found::Missing),
             read => read.context(|| format!("cannot read {path:?}"))?,
         };
-        if let Ok(Header { format }) = serde_json::from_slice(&bytes)
+        if let Ok(header @ Header { format, .. }) = serde_json::from_slice(&bytes)
             && format > FORMAT
         {
+            if header.is_garbled() {
+                return Ok(Found::Damaged(serde::de::Error::custom(format!(
+                    "format {format} is one bit off"
+                ))));
+            }
             return Err(Error::invalid(format!(
                 "{path:?} has format {format}, and this release reads 1 to {FORMAT}"
             )));
@@ -80,7 +103,7 @@ impl Record {
             let draft = dir.join(DRAFT);
             let mut file =
                 File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-            file.write_all(&serde_json::to_vec(self)?)?;
+            file.write_all(&serde_json::to_vec(&Saved { record: self, format_again: self.format })?)?;
             file.sync_all()?;
             fs::rename(&draft, &path)?;
             File::open(dir)?.sync_all()
