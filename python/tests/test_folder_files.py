@@ -59,7 +59,9 @@ def test_an_imported_folder_comes_back_and_loads(store, model, tmp_path, family)
     shown = succeeds("show", model)
     assert sorted(shown["files"]) == sorted(small) and len(shown["tensors"]) == len(held.info.tensors)
     assert len(succeeds("export", model, out)["files"]) == len(small) + 2
-    assert {name: data for name, data in contents(out).items() if name not in (WHOLE, INDEX)} == small
+    exported = contents(out)
+    assert json.loads(exported.pop(".exported-files.json")) == sorted(small)
+    assert {name: data for name, data in exported.items() if name not in (WHOLE, INDEX)} == small
     assert torch.equal(logits(load(out)), logits(original))
     loaded = transformers.AutoTokenizer.from_pretrained(out)
     assert loaded.encode("b a") == [2, 1] and loaded.chat_template == tokenizer().chat_template

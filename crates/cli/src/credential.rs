@@ -59,7 +59,7 @@ async fn issue(role: Role, scope: Scope, out: Option<&Path>, client: &Client) ->
     if let Some(path) = out {
         files::write_url(path, &url)?;
         json["url_file"] = json!(path.to_string_lossy());
-        client.format.print(json, || format!("Wrote {role} credential {id}{limit} to {path:?}."))
+        client.format.announce(json, || format!("Wrote {role} credential {id}{limit} to {path:?}."))
     } else {
         json["url"] = json!(url.reveal());
         // Standard output has the URL alone, for a shell to capture.
@@ -88,5 +88,5 @@ async fn revoke(credential: &str, client: &Client) -> Result<()> {
     }
     store.revoke(id, client.timeout()).await?;
     let id = output::id(id);
-    client.format.print(json!({ "id": id }), || format!("Revoked credential {id}."))
+    client.format.announce(json!({ "id": id }), || format!("Revoked credential {id}."))
 }

@@ -42,7 +42,7 @@ pub fn init(args: InitArgs) -> Result<()> {
         .collect();
     let cluster = output::id(admin.cluster_id());
     let json = json!({ "cluster": cluster, "voters": admin.addresses(), "url_files": paths });
-    args.format.print(json, || {
+    args.format.announce(json, || {
         let rows = ROLES.map(|(role, use_)| [url_file(&args.dir, role).display().to_string(), use_.into()]);
         format!(
             "Created cluster {cluster}.\n\n{}\nStart this folder's voter with `reshard node --dir {:?} --voter \

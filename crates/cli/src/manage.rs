@@ -29,7 +29,7 @@ pub async fn rm(RmArgs { model, version, client }: RmArgs) -> Result<()> {
         None => None,
     };
     store.remove(&model, version, client.timeout()).await?;
-    client.format.print(json!({ "model": model, "version": version }), || match version {
+    client.format.announce(json!({ "model": model, "version": version }), || match version {
         Some(version) => format!("Deleted version {version} of {model:?}."),
         None => format!("Deleted every version of {model:?}."),
     })
@@ -66,7 +66,7 @@ pub async fn pin(PinArgs { model, version, name, moving, client }: PinArgs) -> R
         false => store.pin(&model, version, &name, client.timeout()).await?,
     }
     let json = json!({ "model": model, "version": version, "pin": name });
-    client.format.print(json, || format!("Pinned version {version} of {model:?} as {name:?}."))
+    client.format.announce(json, || format!("Pinned version {version} of {model:?} as {name:?}."))
 }
 
 #[derive(clap::Args)]
@@ -83,7 +83,7 @@ pub async fn unpin(UnpinArgs { model, name, client }: UnpinArgs) -> Result<()> {
     client.connect().await?.unpin(&model, &name, client.timeout()).await?;
     client
         .format
-        .print(json!({ "model": model, "pin": name }), || format!("Removed pin {name:?} of {model:?}."))
+        .announce(json!({ "model": model, "pin": name }), || format!("Removed pin {name:?} of {model:?}."))
 }
 
 #[derive(clap::Args)]
@@ -102,7 +102,9 @@ pub async fn revert(RevertArgs { model, version, client }: RevertArgs) -> Result
     let old = number(&store, &model, version, &client).await?;
     let version = store.revert(&model, Selector::Number(old), client.timeout()).await?;
     let json = json!({ "model": model, "version": version, "reverted_to": old });
-    client.format.print(json, || format!("Version {version} of {model:?} has the contents of version {old}."))
+    client
+        .format
+        .announce(json, || format!("Version {version} of {model:?} has the contents of version {old}."))
 }
 
 #[derive(clap::Args)]
@@ -115,7 +117,7 @@ pub struct ReleaseArgs {
 
 pub async fn release(ReleaseArgs { model, client }: ReleaseArgs) -> Result<()> {
     let versions = client.connect().await?.release_silent(&model, client.timeout()).await?;
-    client.format.print(json!({ "model": model, "versions": versions }), || match versions.is_empty() {
+    client.format.announce(json!({ "model": model, "versions": versions }), || match versions.is_empty() {
         true => format!("No hold on {model:?} is silent."),
         false => {
             format!("Ended the silent holds on these versions of {model:?}: {}.", output::list(&versions))
@@ -139,12 +141,14 @@ pub struct ConfigureArgs {
 
 pub async fn configure(ConfigureArgs { model, retain, durability, client }: ConfigureArgs) -> Result<()> {
     let store = client.connect().await?;
-    let settings = match (retain, durability) {
+    let only_looks = retain.is_none() && durability.is_none();
+    let settings = match only_looks {
         // Only looking must neither need a writer's credential nor create the model.
-        (None, None) => find_model(&store, store.models(client.timeout()).await?, &model)?.settings,
-        _ => store.configure(&model, retain, durability, client.timeout()).await?,
+        true => find_model(&store, store.models(client.timeout()).await?, &model)?.settings,
+        false => store.configure(&model, retain, durability, client.timeout()).await?,
     };
     let (retain, durability) = (settings.retain, settings.durability);
     let json = json!({ "model": model, "retain": retain, "durability": durability });
-    client.format.print(json, || format!("{model:?}: retain {retain}, durability {durability}"))
+    let text = || format!("{model:?}: retain {retain}, durability {durability}");
+    if only_looks { client.format.print(json, text) } else { client.format.announce(json, text) }
 }

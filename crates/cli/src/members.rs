@@ -39,7 +39,7 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
     let json = json!({ "node": id.to_string(), "draining": !undo });
     if undo {
         store.undrain(id, client.timeout()).await?;
-        return client.format.print(json, || format!("Node {id} takes extents again."));
+        return client.format.announce(json, || format!("Node {id} takes extents again."));
     }
     store.drain(id, client.timeout()).await?;
 
@@ -64,7 +64,7 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
         Error::timeout(format!("{left} extents are still on node {id}; it goes on draining, so wait again"))
     })??;
     drop(bar);
-    client.format.print(json, || format!("Node {id} is drained, and can be removed."))
+    client.format.announce(json, || format!("Node {id} is drained, and can be removed."))
 }
 
 pub async fn remove_node(MemberArgs { node, client }: MemberArgs) -> Result<()> {
@@ -79,7 +79,7 @@ pub async fn remove_node(MemberArgs { node, client }: MemberArgs) -> Result<()> 
         sleep(POLL).await;
     }
     store.remove_node(id, client.timeout()).await?;
-    client.format.print(json!({ "node": id.to_string() }), || format!("Removed node {id}."))
+    client.format.announce(json!({ "node": id.to_string() }), || format!("Removed node {id}."))
 }
 
 async fn find_node(store: &Store, name: &str, client: &Client) -> Result<NodeId> {
@@ -115,7 +115,7 @@ pub fn force_majority(args: ForceMajorityArgs) -> Result<()> {
         return Err(Error::invalid(format!("{:?} is not a voter's folder", args.dir)));
     }
     reshard_node::force_majority(&args.dir)?;
-    args.format.print(json!({ "dir": args.dir.to_string_lossy() }), || {
+    args.format.announce(json!({ "dir": args.dir.to_string_lossy() }), || {
         "This voter is now the only one. Start it, then add other voters. Its models go on with numbers above \
          1000000000000."
             .into()

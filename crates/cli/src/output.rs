@@ -27,12 +27,25 @@ pub struct Format {
 impl Format {
     /// Prints a command's result in the form that was asked for.
     pub fn print(self, json: impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
+        print(&self.render(json, text))
+    }
+
+    /// Prints what a command has changed. It has succeeded even if that fails, and must not be run again.
+    pub fn announce(self, json: impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
+        let result = self.render(json, text);
+        if let Err(error) = print(&result) {
+            complain(format_args!("warning: {error}\n{result}"));
+        }
+        Ok(())
+    }
+
+    fn render(self, json: impl Serialize, text: impl FnOnce() -> String) -> String {
         if !self.json {
-            return print(&text());
+            return text();
         }
         let json = serde_json::to_string(&json).expect("a result has only text for keys");
         // JSON that is passed on as a user wrote it may have line breaks, though only between its tokens.
-        print(&json.replace(['\n', '\r'], " "))
+        json.replace(['\n', '\r'], " ")
     }
 }
 

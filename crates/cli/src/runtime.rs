@@ -1,14 +1,26 @@
 //! The threads that a command runs on, and the signals that end it.
 
-use std::time::Duration;
+use std::{
+    future,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use reshard_base::{Context, Result};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::INTERRUPTED;
 
 /// How long unfinished tasks get to drop what they own, such as half-written files.
 const SHUTDOWN_TIME: Duration = Duration::from_secs(10);
+
+/// The signal's handler sets this itself. Tokio tells of a signal later, and not while the command blocks.
+static IS_STOPPED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+static MUST_FINISH: AtomicBool = AtomicBool::new(false);
 
 /// Runs a future on a runtime of its own. The future itself stays on the calling thread.
 pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
@@ -22,11 +34,29 @@ pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
 pub fn run(command: impl Future<Output = Result<()>>) -> Result<u8> {
     block_on(async {
         let stop = stop_signal()?;
-        tokio::select! {
-            outcome = command => outcome.map(|()| 0),
-            () = stop => Ok(INTERRUPTED),
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, IS_STOPPED.clone()).context(|| "cannot catch signals")?;
         }
+        tokio::pin!(command);
+        tokio::select! {
+            outcome = &mut command => return outcome.map(|()| 0),
+            () = stop => {}
+        }
+        if MUST_FINISH.load(SeqCst) { command.await.map(|()| 0) } else { Ok(INTERRUPTED) }
     })
+}
+
+/// Ends the command here if a signal has come. A later one lets it finish, and say what it has done.
+pub async fn last_chance_to_stop() {
+    if IS_STOPPED.load(SeqCst) {
+        future::pending().await
+    }
+    finish_despite_signals();
+}
+
+/// For a command that has made its change, or can no longer take it back.
+pub fn finish_despite_signals() {
+    MUST_FINISH.store(true, SeqCst);
 }
 
 /// Catches SIGINT and SIGTERM from now on. The future resolves at the first.

@@ -73,7 +73,7 @@ impl Site {
 
     fn was_injected(&self) -> bool {
         let trace = fs::read_to_string(self.cluster.home.path("trace")).unwrap();
-        trace.contains("INJECTED") || trace.contains("killed by SIGKILL")
+        ["INJECTED", "killed by SIGKILL", "--- SIGINT", "--- SIGTERM"].iter().any(|sign| trace.contains(sign))
     }
 
     /// Exports with no fault, after which the folder must hold that version, the user's files and no more.
@@ -258,15 +258,39 @@ fn an_import_notices_an_export_between_two_of_its_opens() {
 }
 
 #[test]
-fn old_shards_are_gone_for_long_enough_that_a_running_loader_misses_one() {
+fn a_loader_of_any_speed_finds_only_its_own_version_under_the_names_in_its_index() {
     let site = Site::new();
-    site.export(1, FOUR);
-    Ran::of(&mut site.traced(&["-ttt", "--trace=/^(rename|unlink)"], 2, FOUR)).ok();
-    let trace = fs::read_to_string(site.cluster.home.path("trace")).unwrap();
-    let times = |call: &str| -> Vec<f64> {
-        let lines = trace.lines().filter(|line| line.contains(call) && line.contains("-of-00004"));
-        lines.map(|line| line.split_once(' ').unwrap().0.parse().unwrap()).collect()
-    };
-    // Load can only make the gap longer.
-    assert!(times(" rename")[0] - times(" unlink")[3] >= 0.2, "{trace}");
+    let mut seen = BTreeSet::new();
+    for (version, size) in [(1, FOUR), (2, FOUR), (1, FOUR), (2, TWO), (1, ONE), (2, FOUR), (1, TWO)] {
+        site.export(version, size);
+        let shards: BTreeSet<_> = site.names().into_iter().filter(|name| name.contains("-of-")).collect();
+        assert!(shards.is_disjoint(&seen), "{shards:?} has a name of an earlier export");
+        seen.extend(shards);
+    }
+}
+
+#[test]
+fn ctrl_c_at_any_sync_either_changes_nothing_or_lets_the_export_succeed() {
+    let site = Site::new();
+    for signal in ["signal=INT", "signal=TERM"] {
+        site.at_each_call("fsync", signal, |ran| {
+            let trace = fs::read_to_string(site.cluster.home.path("trace")).unwrap();
+            let has_begun = trace.split_once("--- SIG").unwrap().0.contains("rename");
+            let expected = if has_begun { (Some(0), Some(2)) } else { (Some(130), Some(1)) };
+            assert_eq!((ran.code, site.version()), expected, "{ran:?}");
+            assert!(!site.has_litter());
+        });
+    }
+}
+
+#[test]
+fn ctrl_c_while_one_file_is_synced_leaves_the_old_one() {
+    let mut site = Site::new();
+    site.folder.push("old.safetensors");
+    save(&model(1), &site.folder, None);
+    let mut export = Command::new("strace");
+    export.args(["-o", "/dev/null", "--inject=fsync:signal=INT:when=1", env!("CARGO_BIN_EXE_reshard")]);
+    export.args(["export", "m", "--url", &site.cluster.url]).arg(&site.folder);
+    let ran = Ran::of(export.env("RESHARD_RUNTIME_DIR", site.cluster.home.path("")));
+    assert_eq!((ran.code, load(&site.folder).0), (Some(130), model(1)), "{ran:?}");
 }

@@ -93,6 +93,7 @@ fn folders_indexes_and_snapshots_are_all_the_same_model() {
     assert_eq!(load_folder(&home.path("sharded")), model);
     let mut names = names_in(&home.path("sharded"));
     assert_eq!(names.pop().unwrap(), INDEX);
+    assert_eq!(names.remove(0), ".exported-files.json");
     assert_eq!(names.remove(0), "config.json");
     assert_eq!(
         names,
@@ -109,7 +110,10 @@ fn folders_indexes_and_snapshots_are_all_the_same_model() {
     }
 
     cluster.json(&["export", "m", "sharded"]);
-    assert_eq!(names_in(&home.path("sharded")), ["config.json", "model.safetensors", INDEX]);
+    assert_eq!(
+        names_in(&home.path("sharded")),
+        [".exported-files.json", "config.json", "model.safetensors", INDEX]
+    );
     assert_eq!(load_folder(&home.path("sharded")), model);
 }
 

@@ -58,6 +58,11 @@ impl Draft {
         &self.path
     }
 
+    /// Changes the name that it is to get in its folder.
+    pub fn set_name(&mut self, name: &str) {
+        self.path.set_file_name(name);
+    }
+
     pub fn sync(&self) -> Result<()> {
         self.file().sync_all().context(|| format!("cannot sync {:?}", self.path))
     }

@@ -1,21 +1,19 @@
-//! Maps a checkpoint's files, checks them against each other, and picks each tensor's copy.
+//! Opens a checkpoint's files, checks them against each other, and picks each tensor's copy.
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
     path::{Path, PathBuf},
 };
 
-use memmap2::{Advice, Mmap};
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Error, Result};
 
 use super::{
     extras::{Extras, file_in},
-    header::{Entry, Header, Metadata},
+    header::{Entry, Metadata},
     index::Index,
+    part::Part,
     source::{ADAPTER_CONFIG_FILE, ADAPTER_FILE, INDEX_FILE, Source, WHOLE_FILE},
 };
-use crate::files::{is_at, path_error};
 
 /// One or more safetensors files, and the one that counts for each tensor.
 pub struct Checkpoint {
@@ -26,53 +24,25 @@ pub struct Checkpoint {
     pub extras: Extras,
 }
 
-struct Part {
-    path: PathBuf,
-    file: File,
-    map: Mmap,
-    header: Header,
-    data_start: usize,
-}
-
-impl Part {
-    fn open(path: PathBuf) -> Result<Self> {
-        let cannot_read = |error| path_error("read", &path, error);
-        // Asked first, since opening a pipe would wait for its writer.
-        if !fs::metadata(&path).map_err(cannot_read)?.is_file() {
-            return Err(Error::invalid(format!("{path:?} is not a regular file")));
-        }
-        let file = File::open(&path).map_err(cannot_read)?;
-        // SAFETY: the map is only read, and the header is copied out before it is trusted. A program that
-        // changes the file meanwhile changes which bytes are imported, as it would with `read`.
-        let map = unsafe { Mmap::map(&file) }.map_err(cannot_read)?;
-        let _ = map.advise(Advice::Sequential);
-        let (header, data_start) = Header::parse(&map).context(|| format!("{path:?}"))?;
-        Ok(Self { path, file, map, header, data_start })
-    }
-
-    fn is_in_place(&self) -> bool {
-        is_at(&self.file, &self.path)
-    }
-}
-
 impl Checkpoint {
     /// Opens a file, an index, or a folder of either.
     pub fn open(path: &Path) -> Result<Self> {
         reshard_net::raise_file_limit();
         let source = Source::find(path)?;
         let (extras, left_out) = if path.is_dir() { Extras::in_folder(path)? } else { Default::default() };
-        let mut checkpoint = match &source {
-            Source::Files(paths) => Self::from_files(paths)?,
-            Source::Indexed(index) => Self::from_index(index)?,
+        let opened = match &source {
+            Source::Files(paths) => Self::from_files(paths),
+            Source::Indexed(index) => Self::from_index(index),
         };
         // An export may have replaced the files between two of the opens. One file alone is always whole.
         let is_unchanged = || {
             Source::find(path).is_ok_and(|now| now == source)
-                && checkpoint.parts.iter().all(Part::is_in_place)
+                && opened.iter().flat_map(|checkpoint| &checkpoint.parts).all(Part::is_in_place)
         };
         if (source.has_several_files() && !is_unchanged()) || !extras.config_is_in(path) {
             return Err(Error::conflict(format!("{path:?} changed while it was opened; import it again")));
         }
+        let mut checkpoint = opened?;
         if checkpoint.homes.is_empty() {
             return Err(Error::invalid(format!("{path:?} holds no tensor")));
         }
@@ -148,18 +118,32 @@ impl Checkpoint {
         Ok(Self { parts, homes, extras: Extras::default() })
     }
 
-    /// Every tensor with its bytes, in the order of the files.
-    pub fn tensors(&self) -> impl Iterator<Item = (&Entry, &[u8])> {
+    /// Every tensor with its file, in the order of the files.
+    pub fn tensors(&self) -> impl Iterator<Item = (&Part, &Entry)> {
         self.parts.iter().enumerate().flat_map(move |(place, part)| {
-            let data = &part.map[part.data_start..];
             let entries = part.header.entries.iter().filter(move |entry| self.homes[&entry.name] == place);
-            entries.map(|entry| (entry, &data[entry.range.start as usize..entry.range.end as usize]))
+            entries.map(move |entry| (part, entry))
         })
     }
 
-    /// The files' metadata. Where they disagree, the first file counts.
-    pub fn metadata(&self) -> Metadata {
-        self.parts.iter().rev().flat_map(|part| part.header.metadata.clone()).collect()
+    /// Fails if a file has been written since it was opened. `read` has the bytes of [`Self::tensors`].
+    pub fn check_unchanged<'a>(&'a self, mut read: impl Iterator<Item = &'a [u8]>) -> Result<()> {
+        for (place, part) in self.parts.iter().enumerate() {
+            let entries = part.header.entries.iter().filter(|entry| self.homes[&entry.name] == place);
+            let tensors: Vec<_> = entries.zip(&mut read).collect();
+            part.check_unchanged(tensors.into_iter())?;
+        }
+        Ok(())
+    }
+
+    /// Each file's metadata.
+    pub fn metadata(&self) -> Vec<&Metadata> {
+        self.parts.iter().map(|part| &part.header.metadata).collect()
+    }
+
+    /// For each tensor, in the order of their names, the place of its file.
+    pub fn homes(&self) -> impl Iterator<Item = usize> {
+        self.homes.values().copied()
     }
 }
 

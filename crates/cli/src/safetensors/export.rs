@@ -25,10 +25,11 @@ use serde_json::json;
 use super::{
     batches::{Batch, batches},
     extras::{Extras, file_in},
-    header::{Entry, Header, Metadata},
-    index, meta,
+    header::{Entry, Header},
+    meta::Kept,
     replace::Replacement,
-    source::{ADAPTER_CONFIG_FILE, FILE_SUFFIX},
+    source::ADAPTER_CONFIG_FILE,
+    target,
 };
 use crate::{
     client::{Client, parse_selector},
@@ -60,23 +61,21 @@ pub struct ExportArgs {
 
 pub async fn export(args: ExportArgs) -> Result<()> {
     let path = &args.path;
-    let one_file = path.is_file() || (!path.is_dir() && path.to_string_lossy().ends_with(FILE_SUFFIX));
+    let one_file = target::is_one_file(path)?;
     if one_file && args.shard_size.is_some() {
         return Err(Error::invalid(format!("--shard-size needs a folder, and {path:?} names one file")));
     }
     let timeout = args.client.bulk_timeout();
     let store = args.client.connect().await?;
-    let held = store.hold(&args.model, args.version.unwrap_or(Selector::Latest), timeout).await?;
+    let selector = args.version.unwrap_or(Selector::Latest);
+    let held = store.hold(&args.model, selector, args.client.timeout()).await?;
     let (version, held) = (held.version().number, Arc::new(held));
 
     // PEFT reads no index, so an adapter is one file whatever its size.
     let is_adapter = held.layout().tensors().any(|tensor| file_in(tensor.name) == Some(ADAPTER_CONFIG_FILE));
-    let file_bytes = if one_file || is_adapter {
-        u64::MAX
-    } else {
-        args.shard_size.unwrap_or(DEFAULT_SHARD_SIZE).as_u64()
-    };
-    let headers = lay_out(held.layout(), &meta::for_export(held.version().meta.as_deref()), file_bytes);
+    let shard_bytes = args.shard_size.unwrap_or(DEFAULT_SHARD_SIZE).as_u64();
+    let file_bytes = (!one_file && !is_adapter).then_some(shard_bytes);
+    let headers = lay_out(held.layout(), held.version().meta.as_deref(), file_bytes);
     let tensors: usize = headers.iter().map(|header| header.entries.len()).sum();
     let bytes = headers.iter().map(Header::data_bytes).sum();
     let export =
@@ -92,25 +91,38 @@ pub async fn export(args: ExportArgs) -> Result<()> {
 
     let files: Vec<_> = written?.iter().map(|file| file.to_string_lossy().into_owned()).collect();
     let json = json!({ "model": args.model, "version": version, "tensors": tensors, "bytes": bytes, "files": files });
-    args.client.format.print(json, || {
+    args.client.format.announce(json, || {
         let size = output::size(bytes);
         format!("Exported {tensors} tensors ({size}) of version {version} of {:?} to {path:?}.", args.model)
     })
 }
 
-/// Deals the tensors out to one file or more. An alias becomes a tensor of its own.
-fn lay_out(layout: &Layout, metadata: &Metadata, file_bytes: u64) -> Vec<Header> {
+/// Deals the tensors out to files of `file_bytes`, or to one. An alias becomes a tensor of its own.
+fn lay_out(layout: &Layout, meta: Option<&str>, file_bytes: Option<u64>) -> Vec<Header> {
     let mut tensors: Vec<_> = layout.tensors().filter(|tensor| file_in(tensor.name).is_none()).collect();
+    let mut kept = Kept::in_meta(meta, tensors.len());
+    if file_bytes.is_none()
+        && let dropped @ [_, ..] = &kept.join()[..]
+    {
+        tracing::warn!(
+            "one file can't have the metadata {dropped:?} of each imported file; a folder keeps it"
+        );
+    }
+    tensors.sort_by_key(|tensor| tensor.name);
+    let mut tensors: Vec<_> = kept.homes().iter().copied().zip(tensors).collect();
     // With the widest elements first, every tensor is aligned.
-    tensors.sort_by_key(|tensor| (Reverse(tensor.dtype.size()), tensor.name));
-    let empty = || Header { metadata: metadata.clone(), entries: Vec::new() };
-    let (mut headers, mut header) = (Vec::new(), empty());
-    for tensor in tensors {
+    tensors.sort_by_key(|(home, tensor)| (*home, Reverse(tensor.dtype.size())));
+    let empty = |home| Header { metadata: kept.of(home), entries: Vec::new() };
+    let mut last_home = tensors.first().map_or(0, |(home, _)| *home);
+    let (mut headers, mut header) = (Vec::new(), empty(last_home));
+    for (home, tensor) in tensors {
         let (dtype, shape) = (tensor.dtype, tensor.shape.to_vec());
         let bytes = shape.iter().fold(dtype.size() as u64, |bytes, &length| bytes.saturating_mul(length));
-        if !header.entries.is_empty() && header.data_bytes() + bytes > file_bytes {
-            headers.push(std::mem::replace(&mut header, empty()));
+        let is_full = file_bytes.is_some_and(|most| header.data_bytes() + bytes > most);
+        if home != last_home || (is_full && !header.entries.is_empty()) {
+            headers.push(std::mem::replace(&mut header, empty(home)));
         }
+        last_home = home;
         let start = header.data_bytes();
         header.entries.push(Entry {
             name: tensor.name.to_owned(),
@@ -142,7 +154,10 @@ struct Work {
 impl Export {
     async fn to_file(&self, path: &Path, header: &Header) -> Result<Vec<PathBuf>> {
         Draft::remove_abandoned(files::parent(path));
-        Draft::commit(self.write([(path, header)]).await?)?;
+        let drafts = self.write([(path, header)]).await?;
+        drafts.iter().try_for_each(Draft::sync)?;
+        runtime::last_chance_to_stop().await;
+        Draft::commit(drafts)?;
         Ok(vec![path.to_owned()])
     }
 
@@ -154,8 +169,7 @@ impl Export {
         Draft::remove_abandoned(folder);
         let paths = replacement.paths();
         let drafts = self.write(paths.iter().map(PathBuf::as_path).zip(headers)).await?;
-        replacement.commit(drafts, &index::encode(&replacement.names, headers), self.timeout).await?;
-        Ok(paths)
+        replacement.commit(drafts, headers, self.timeout).await
     }
 
     async fn write(&self, files: impl IntoIterator<Item = (&Path, &Header)>) -> Result<Vec<Draft>> {

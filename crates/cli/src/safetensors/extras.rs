@@ -88,9 +88,9 @@ impl Extras {
         let mut extras = Self::default();
         for tensor in held.layout().tensors() {
             let Some(name) = file_in(tensor.name) else { continue };
-            let is_plain = name.split('/').all(|part| !part.is_empty() && !part.starts_with('.'));
             let is_ours = name.ends_with(FILE_SUFFIX) || is_index(name);
-            let (true, false, DType::U8, &[length]) = (is_plain, is_ours, tensor.dtype, tensor.shape) else {
+            let (true, false, DType::U8, &[length]) = (is_plain(name), is_ours, tensor.dtype, tensor.shape)
+            else {
                 return Err(Error::invalid(format!(
                     "tensor {:?} is no file that an export may write; name a {FILE_SUFFIX} file to export \
                      only the weights",
@@ -167,7 +167,12 @@ impl Extras {
     }
 }
 
-fn holds_weights(name: &str) -> bool {
+/// Whether the name stays in its folder, and is not hidden.
+pub fn is_plain(name: &str) -> bool {
+    name.split('/').all(|part| !part.is_empty() && !part.starts_with('.'))
+}
+
+pub fn holds_weights(name: &str) -> bool {
     is_index(name) || WEIGHTS_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 

@@ -3,7 +3,7 @@
 //! The `safetensors` crate's reader drops a repeated name silently and doesn't say which tensor is
 //! damaged, and its writer wants whole tensors in memory. The tests use it to check this code.
 
-use std::{collections::BTreeMap, fmt, marker::PhantomData, ops::Range};
+use std::{collections::BTreeMap, fmt, io::Read, marker::PhantomData, ops::Range};
 
 use reshard_base::{Context, Error, Result};
 use reshard_client::DType;
@@ -54,20 +54,24 @@ struct RawEntry {
 }
 
 impl Header {
-    /// Checks a whole file, and returns its header and where the tensors' bytes start.
-    pub fn parse(file: &[u8]) -> Result<(Self, usize)> {
-        let Some((length, rest)) = file.split_first_chunk::<LENGTH_BYTES>() else {
-            return Err(Error::invalid(format!("{} bytes are too few for a safetensors file", file.len())));
+    /// Reads the header of a file of `file_bytes`, and checks it against that length. It also returns where the
+    /// tensors' bytes start.
+    pub fn read(mut file: impl Read, file_bytes: u64) -> Result<(Self, u64)> {
+        let Some(rest) = file_bytes.checked_sub(LENGTH_BYTES as u64) else {
+            return Err(Error::invalid(format!("{file_bytes} bytes are too few for a safetensors file")));
         };
-        let length = u64::from_le_bytes(*length);
-        if length > MAX_HEADER_BYTES.min(rest.len() as u64) {
+        let mut length = [0; LENGTH_BYTES];
+        file.read_exact(&mut length)?;
+        let length = u64::from_le_bytes(length);
+        if length > MAX_HEADER_BYTES.min(rest) {
             return Err(Error::invalid(format!(
-                "it is damaged or not safetensors: it claims a header of {length} bytes, and has {} in all",
-                file.len()
+                "it is damaged or not safetensors: it claims a header of {length} bytes, and has {file_bytes} \
+                 in all"
             )));
         }
-        let (text, data) = rest.split_at(length as usize);
-        let Unique::<Value>(mut fields) = serde_json::from_slice(text)
+        let mut text = vec![0; length as usize];
+        file.read_exact(&mut text)?;
+        let Unique::<Value>(mut fields) = serde_json::from_slice(&text)
             .map_err(|error| Error::invalid(format!("its header is damaged: {error}")))?;
         let metadata: Option<Metadata> =
             serde_json::from_value(fields.remove(METADATA_KEY).unwrap_or_default())
@@ -77,8 +81,8 @@ impl Header {
             .map(|(name, value)| parse_entry(&name, value).context(|| format!("tensor {name:?}")))
             .collect::<Result<Vec<_>>>()?;
         entries.sort_by_key(|entry| (entry.range.start, entry.range.end));
-        check_coverage(&entries, data.len() as u64)?;
-        Ok((Self { metadata: metadata.unwrap_or_default(), entries }, LENGTH_BYTES + text.len()))
+        check_coverage(&entries, rest - length)?;
+        Ok((Self { metadata: metadata.unwrap_or_default(), entries }, LENGTH_BYTES as u64 + length))
     }
 
     /// Everything that comes before the tensors' bytes, padded so that those are aligned.
@@ -214,6 +218,10 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for UniqueVisitor<T> {
 mod tests {
     use super::*;
 
+    fn parse(file: &[u8]) -> Result<(Header, u64)> {
+        Header::read(file, file.len() as u64)
+    }
+
     fn sample() -> (Header, Vec<u8>) {
         let entry = |name: &str, dtype: &str, shape: &[u64], range| Entry {
             name: name.into(),
@@ -236,7 +244,7 @@ mod tests {
     #[test]
     fn a_header_is_read_back_by_us_and_by_the_reference() {
         let (header, file) = sample();
-        assert_eq!(Header::parse(&file).unwrap(), (header, file.len() - 25));
+        assert_eq!(parse(&file).unwrap(), (header, file.len() as u64 - 25));
         let reference = safetensors::SafeTensors::deserialize(&file).unwrap();
         assert_eq!(reference.tensor("a").unwrap().dtype(), safetensors::Dtype::F8_E4M3);
     }
@@ -248,7 +256,7 @@ mod tests {
             let entry = Entry { name: "w".into(), dtype, shape: vec![2, 3], range: 0..bytes as u64 };
             let header = Header { metadata: Metadata::new(), entries: vec![entry] };
             let file = [header.encode().unwrap(), vec![1; bytes]].concat();
-            assert_eq!(Header::parse(&file).unwrap().0, header);
+            assert_eq!(parse(&file).unwrap().0, header);
             let reference = safetensors::SafeTensors::deserialize(&file).unwrap();
             let columns = if dtype == DType::F4X2 { 6 } else { 3 };
             assert_eq!(reference.tensor("w").unwrap().shape(), [2, columns], "{dtype}");
@@ -266,7 +274,7 @@ mod tests {
     fn every_truncation_is_refused() {
         let (_, file) = sample();
         for length in 0..file.len() {
-            assert!(Header::parse(&file[..length]).is_err(), "{length} bytes were accepted");
+            assert!(parse(&file[..length]).is_err(), "{length} bytes were accepted");
         }
     }
 
@@ -276,8 +284,8 @@ mod tests {
         for (index, byte) in (0..file.len()).flat_map(|index| (0..=255).map(move |byte| (index, byte))) {
             let mut changed = file.clone();
             changed[index] = byte;
-            if let Ok((header, start)) = Header::parse(&changed) {
-                assert_eq!(start as u64 + header.data_bytes(), file.len() as u64, "byte {index} = {byte}");
+            if let Ok((header, start)) = parse(&changed) {
+                assert_eq!(start + header.data_bytes(), file.len() as u64, "byte {index} = {byte}");
             }
         }
     }

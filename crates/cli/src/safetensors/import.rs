@@ -1,23 +1,20 @@
 //! `reshard import`: publishes a checkpoint as one version.
 
-use std::{ops::Range, path::PathBuf, sync::Arc, thread, time::Duration};
+use std::{path::PathBuf, sync::Arc};
 
 use futures::future::try_join_all;
-use indicatif::ProgressBar;
 use reshard_base::{Context, Result};
-use reshard_client::{PublishOptions, Shard, Sources, Store, WriterOptions};
+use reshard_client::{PublishOptions, Sources, Store, WriterOptions};
 use serde_json::json;
 
 use super::{
     checkpoint::Checkpoint,
+    extras::Extras,
     meta::{self, Meta},
     preflight,
+    share::{Share, share_out},
 };
 use crate::{client::Client, output, runtime};
-
-/// A large checkpoint is published by several ranks, so that several cores read and copy it.
-const MAX_RANKS: usize = 8;
-const MIN_RANK_BYTES: u64 = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct ImportArgs {
@@ -38,50 +35,40 @@ pub struct ImportArgs {
     client: Client,
 }
 
-/// What all ranks of one import share.
-struct Import {
-    store: Store,
-    checkpoint: Checkpoint,
-    model: String,
-    group: WriterOptions,
-    options: PublishOptions,
-    timeout: Duration,
-    bar: ProgressBar,
-}
-
 pub async fn import(args: ImportArgs) -> Result<()> {
-    let checkpoint = Checkpoint::open(&args.path)?;
-    let meta = meta::for_import(args.meta.unwrap_or_default(), &checkpoint.metadata());
+    let checkpoint = Arc::new(Checkpoint::open(&args.path)?);
+    let meta = meta::for_import(args.meta.unwrap_or_default(), &checkpoint.metadata(), checkpoint.homes());
     let options = PublishOptions { version: args.version, meta, pin: args.pin, ..Default::default() };
-    let sizes: Vec<u64> = checkpoint.tensors().map(|(entry, _)| entry.bytes()).collect();
+    let sizes: Vec<u64> = checkpoint.tensors().map(|(_, entry)| entry.bytes()).collect();
     let (tensors, bytes) = (sizes.len(), sizes.iter().sum());
-    let shares = share_out(&sizes, thread::available_parallelism().map_or(1, usize::from).min(MAX_RANKS));
+    let places = share_out(&sizes);
+    let largest_share = places.iter().map(|places| sizes[places.clone()].iter().sum()).max().unwrap_or(0);
 
-    let (store, timeout) = (args.client.connect_to_publish().await?, args.client.bulk_timeout());
-    let cannot_import = || format!("cannot import {:?}", args.path);
-    preflight::check(&store, &args.model, &options, bytes, timeout).await.context(cannot_import)?;
+    let (store, timeout) = (args.client.connect_to_publish().await?, args.client.timeout());
+    let check_cluster = || preflight::check_cluster(&store, &args.model, &options, timeout);
+    let bar = output::progress("reading", bytes, output::IN_BYTES);
+    let version = async {
+        preflight::check_memory(bytes, largest_share)?;
+        check_cluster().await?;
+        let read = |places| runtime::spawn(Share::read(checkpoint.clone(), places, bar.clone()));
+        let shares = try_join_all(places.into_iter().map(read)).await?;
+        checkpoint.check_unchanged(shares.iter().flat_map(Share::arrays))?;
+        // Reading may have taken minutes, in which a running trainer went on taking numbers.
+        check_cluster().await?;
+        bar.set_message("saving");
+        publish(&store, &args.model, shares, &checkpoint.extras, &options, &args.client).await
+    };
+    let version = version.await.context(|| format!("cannot import {:?}", args.path));
+    bar.finish_and_clear();
+    let version = version?;
 
-    let import = Arc::new(Import {
-        store,
-        checkpoint,
-        model: args.model.clone(),
-        group: WriterOptions { world_size: shares.len() as u32, ..WriterOptions::default() },
-        options,
-        timeout,
-        bar: output::progress("reading", bytes, output::IN_BYTES),
-    });
-    let ranks = (0..).zip(shares).map(|(rank, share)| runtime::spawn(import.clone().publish(rank, share)));
-    let versions = try_join_all(ranks).await.context(cannot_import);
-    import.bar.finish_and_clear();
-    let version = versions?[0];
-
-    let files: Vec<&str> = import.checkpoint.extras.names().collect();
+    let files: Vec<&str> = checkpoint.extras.names().collect();
     let mut json = json!({ "model": args.model, "version": version, "tensors": tensors, "bytes": bytes });
     if !files.is_empty() {
         json["files"] = json!(files);
     }
     let and_files = if files.is_empty() { String::new() } else { format!(" It has the files {files:?}.") };
-    args.client.format.print(json, || {
+    args.client.format.announce(json, || {
         format!(
             "Imported {tensors} tensors ({}) as version {version} of {:?}.{and_files}",
             output::size(bytes),
@@ -90,57 +77,37 @@ pub async fn import(args: ImportArgs) -> Result<()> {
     })
 }
 
-impl Import {
-    async fn publish(self: Arc<Self>, rank: u32, share: Range<usize>) -> Result<u64> {
-        let (mut shards, mut arrays): (Vec<_>, Vec<_>) =
-            (self.checkpoint.tensors().take(share.end).skip(share.start))
-                .map(|(entry, bytes)| (Shard::whole(&entry.name, entry.dtype, &entry.shape), bytes))
-                .unzip();
-        let bytes = shards.iter().map(Shard::bytes).sum();
-        for (shard, array) in self.checkpoint.extras.tensors().filter(|_| rank == 0) {
-            shards.push(shard);
-            arrays.push(array);
-        }
-        let group = WriterOptions { rank, ..self.group.clone() };
-        let mut writer = self.store.writer(&self.model, shards, group, self.timeout).await?;
-        let commit = writer.publish(&Sources::contiguous(arrays), self.options.clone(), self.timeout).await?;
-        self.bar.inc(bytes);
-        if Some(self.bar.position()) == self.bar.length() {
-            self.bar.set_message("saving");
-        }
-        let version = commit.wait(self.timeout).await?;
-        // The version is saved, and a failure here must not make anybody import it again.
-        if let Err(error) = writer.close(self.timeout).await {
-            tracing::warn!("cannot close the writer: {error}");
-        }
-        Ok(version)
+/// Publishes each share as a rank. The first also has the small files.
+async fn publish(
+    store: &Store,
+    model: &str,
+    shares: Vec<Share>,
+    extras: &Extras,
+    options: &PublishOptions,
+    client: &Client,
+) -> Result<u64> {
+    let extras_of = |rank: u32| extras.tensors().filter(move |_| rank == 0);
+    let group = WriterOptions { world_size: shares.len() as u32, ..WriterOptions::default() };
+    let open = |(rank, share): (u32, &Share)| {
+        let shards = share.shards.iter().cloned().chain(extras_of(rank).map(|(shard, _)| shard)).collect();
+        store.writer(model, shards, WriterOptions { rank, ..group.clone() }, client.timeout())
+    };
+    let mut writers = try_join_all((0..).zip(&shares).map(open)).await?;
+    let mut commits = Vec::new();
+    // The ranks take turns, since each share is freed once its writer has a copy.
+    for ((rank, share), writer) in (0..).zip(shares).zip(&mut writers) {
+        let arrays = share.arrays().chain(extras_of(rank).map(|(_, array)| array)).collect::<Vec<_>>();
+        // The group has a run name of its own, and publishes only this once.
+        writer.vouch();
+        commits.push(
+            writer.publish(&Sources::contiguous(arrays), options.clone(), client.bulk_timeout()).await?,
+        );
     }
-}
-
-/// Cuts the tensors into at most `max_ranks` runs of about equal bytes, so that each rank reads in order.
-fn share_out(sizes: &[u64], max_ranks: usize) -> Vec<Range<usize>> {
-    let target = sizes.iter().sum::<u64>().div_ceil(max_ranks as u64).max(MIN_RANK_BYTES);
-    let mut shares = Vec::new();
-    let (mut start, mut bytes) = (0, 0);
-    for (index, size) in sizes.iter().enumerate() {
-        if bytes >= target && shares.len() + 1 < max_ranks {
-            shares.push(start..index);
-            (start, bytes) = (index, 0);
-        }
-        bytes += size;
+    let versions = try_join_all(commits.iter().map(|commit| commit.wait(client.bulk_timeout()))).await?;
+    // The version is saved, so neither a signal nor a failure may now make anybody import it again.
+    runtime::finish_despite_signals();
+    if let Err(error) = try_join_all(writers.into_iter().map(|writer| writer.close(client.timeout()))).await {
+        tracing::warn!("cannot close the writer: {error}");
     }
-    shares.push(start..sizes.len());
-    shares
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_large_checkpoint_gets_several_ranks() {
-        assert_eq!(share_out(&[1000; 5], 8), vec![0..5; 1]);
-        assert_eq!(share_out(&[1 << 30; 5], 2), [0..3, 3..5]);
-        assert_eq!(share_out(&[1 << 30, 1 << 30, 0], 2), [0..1, 1..3]);
-    }
+    Ok(versions[0])
 }

@@ -7,10 +7,14 @@ mod extras;
 mod header;
 mod import;
 mod index;
+mod leftovers;
 mod meta;
+mod part;
 mod preflight;
 mod replace;
+mod share;
 mod source;
+mod target;
 
 pub use export::{ExportArgs, export};
 pub use extras::file_in;

@@ -20,25 +20,29 @@ use crate::output;
 const COPIES: usize = 2;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-/// Fails if a version of `bytes` with these options can't be committed now.
-pub async fn check(
-    store: &Store,
-    model: &str,
-    options: &PublishOptions,
-    bytes: u64,
-    timeout: Duration,
-) -> Result<()> {
-    options.check()?;
-    let memory = memory_limit();
-    if bytes > memory {
+/// Fails unless this process can have a model of `bytes` in memory, and one share of it twice.
+pub fn check_memory(bytes: u64, largest_share: u64) -> Result<()> {
+    let (needed, memory) = (bytes.saturating_add(largest_share), memory_limit());
+    if needed > memory {
         return Err(Error::full(format!(
-            "an import takes as much memory as the model's {}, and this process may use {}",
+            "an import of the model's {} takes {} of memory, and this process may use {}",
             output::size(bytes),
+            output::size(needed),
             output::size(memory)
         )));
     }
     // This only reserves addresses, which a limit such as `ulimit -v` may refuse.
-    drop(Memory::private(bytes as usize)?);
+    Memory::private(needed as usize).map(drop)
+}
+
+/// Fails if a version with these options can't be committed now.
+pub async fn check_cluster(
+    store: &Store,
+    model: &str,
+    options: &PublishOptions,
+    timeout: Duration,
+) -> Result<()> {
+    options.check()?;
     // A credential that is too weak is better refused by the catalog at once than after a wait.
     if !store.url().role().covers(Role::Writer) {
         return Ok(());

@@ -1,13 +1,14 @@
 //! Replaces the checkpoint in a folder, which at every instant loads as one version or not at all.
 //!
-//! Two versions' shards have the same names, so no order of renames alone is safe. With all new files on disk
-//! as drafts, and under the folder's lock:
+//! A load is no instant, so no shard ever takes a name that an earlier index had: a loader with that index then
+//! misses a file, however slow it is. With all new files on disk as drafts, and under the folder's lock:
 //!
 //! 1. The index is replaced by one that can't be loaded. With no index at all, loaders would turn to other
 //!    files, such as an old `pytorch_model.bin`.
-//! 2. The old files are removed, so that a loader that ignores indexes never sees two versions either.
+//! 2. The old files are removed, so that a loader that ignores indexes never sees two versions either. So are
+//!    the small files that only an earlier version had.
 //! 3. The version's config and other small files get their names.
-//! 4. The new weights get theirs, after a pause if a loader could otherwise mix them with what it has read.
+//! 4. The new weights get theirs, after a pause if a loader may have read other small files.
 //! 5. The new index gets its name.
 //!
 //! An adapter has no index, so it takes only steps 2 to 4.
@@ -25,32 +26,36 @@ use reshard_base::{Context, Error, Result};
 
 use super::{
     extras::Extras,
+    header::Header,
     index::{self, Index},
+    leftovers::Leftovers,
     source::{
         ADAPTER_CONFIG_FILE, ADAPTER_FILE, ADAPTER_PICKLE_FILE, CONFIG_FILE, FILE_SUFFIX, INDEX_FILE,
-        WHOLE_FILE, configured_weights,
+        WHOLE_FILE, configured_weights, has_own_loader, visible,
     },
 };
-use crate::files::{self, Draft, ExportLock, ORDINARY, sync_folder};
+use crate::{
+    files::{self, Draft, ExportLock, ORDINARY, sync_folder},
+    runtime,
+};
 
-/// How long the old shards are gone before the new ones come. A loader that is opening one shard after another
-/// then fails on a missing one, where it would otherwise go on with the other version's.
+/// How long a folder has no weights after its config has changed. A loader that has just read the old config then
+/// fails, where it would otherwise go on with the new weights.
 const PAUSE_FOR_LOADERS: Duration = Duration::from_millis(200);
 
 /// The files that an export is to put in a folder.
 pub struct Replacement<'a> {
     folder: &'a Path,
     /// The new files of weights.
-    pub names: Vec<String>,
+    names: Vec<String>,
     extras: Extras,
 }
 
 impl<'a> Replacement<'a> {
     /// Names the files, and checks that loaders will take them.
     pub fn plan(folder: &'a Path, count: usize, extras: Extras) -> Result<Self> {
-        let numbered = |number| format!("model-{number:05}-of-{count:05}{FILE_SUFFIX}");
         let whole = if extras.are_an_adapters() { ADAPTER_FILE } else { WHOLE_FILE };
-        let names = if count == 1 { vec![whole.into()] } else { (1..=count).map(numbered).collect() };
+        let names = if count == 1 { vec![whole.into()] } else { shard_names("model", count) };
         let replacement = Self { folder, names, extras };
         replacement.old_files()?;
         Ok(replacement)
@@ -116,6 +121,13 @@ impl<'a> Replacement<'a> {
                 folder.join(CONFIG_FILE)
             )));
         }
+        if let Some(name) = visible(folder).unwrap_or_default().iter().find(|name| has_own_loader(name)) {
+            return Err(Error::invalid(format!(
+                "loaders would take {:?} in place of the exported files; remove it, name the {FILE_SUFFIX} file \
+                 to write, or choose another folder",
+                folder.join(name)
+            )));
+        }
         let adapter = folder.join(ADAPTER_CONFIG_FILE);
         if adapter.exists() {
             return Err(Error::invalid(format!(
@@ -126,53 +138,75 @@ impl<'a> Replacement<'a> {
         Ok(old)
     }
 
-    /// Puts the drafts of [`Self::names`] in place, with this index and the small files.
-    pub async fn commit(&self, weights: Vec<Draft>, index: &str, timeout: Duration) -> Result<()> {
-        let index_draft = |text: &str| {
-            let draft = || Draft::with_bytes(&self.folder.join(INDEX_FILE), ORDINARY, text.as_bytes());
-            (!self.extras.are_an_adapters()).then(draft).transpose()
-        };
-        let index = index_draft(index)?;
+    /// Puts the drafts with these headers in place, with their index and the small files. It returns all paths.
+    pub async fn commit(
+        mut self,
+        mut weights: Vec<Draft>,
+        headers: &[Header],
+        timeout: Duration,
+    ) -> Result<Vec<PathBuf>> {
+        let mut index = self.index_draft(&index::encode(&self.names, headers))?;
         weights.iter().chain(&index).try_for_each(Draft::sync)?;
         let mut extras = self.extras.drafts(self.folder)?;
-        // Nothing is awaited after this, so Ctrl-C can't stop the steps halfway.
         let _lock = ExportLock::take(self.folder, timeout).await?;
         let old = self.old_files()?;
+        // Only a folder's first checkpoint is sure to have names that no loader has seen.
+        if self.names.len() > 1 && self.folder.join(INDEX_FILE).exists() {
+            self.names = shard_names(&format!("model-{:012x}", fastrand::u64(..1 << 48)), self.names.len());
+            weights.iter_mut().zip(&self.names).for_each(|(draft, name)| draft.set_name(name));
+            index = self.index_draft(&index::encode(&self.names, headers))?;
+        }
         let mut doomed: BTreeSet<String> = old.iter().chain(&self.names).cloned().collect();
-        let unfinished = index_draft(&index::encode_unfinished(&doomed))?;
-        unfinished.iter().try_for_each(Draft::sync)?;
+        let unfinished = self.index_draft(&index::encode_unfinished(&doomed))?;
+        index.iter().chain(&unfinished).try_for_each(Draft::sync)?;
         // A folder that fails to sync should do so while it still has its old checkpoint.
         sync_folder(self.folder)?;
-        if self.extras.are_in(self.folder) {
+        let Leftovers { stale, list } = Leftovers::find(self.folder, &self.extras)?;
+        let small_files_change = !stale.is_empty() || !self.extras.are_in(self.folder);
+        if !small_files_change {
             extras.clear();
         }
         let had_weights = doomed.iter().any(|name| self.folder.join(name).exists());
-        let could_mix = old.len() > 1 || (had_weights && !extras.is_empty());
         // One whole file replaces another in a single rename, so such a folder loads throughout.
-        if let ([whole], true) = (&self.names[..], extras.is_empty()) {
+        if let ([whole], false) = (&self.names[..], small_files_change) {
             doomed.remove(whole);
         }
-        let pause = if could_mix { PAUSE_FOR_LOADERS } else { Duration::ZERO };
+        let pause = if had_weights && small_files_change { PAUSE_FOR_LOADERS } else { Duration::ZERO };
+        runtime::last_chance_to_stop().await;
         unfinished.into_iter().try_for_each(Draft::place)?;
-        self.swap(&doomed, pause, [extras, weights, Vec::from_iter(index)])
-            .context(|| format!("{:?} may not load until an export to it succeeds", self.folder))
+        let extras = list.into_iter().chain(extras).collect();
+        self.swap([&doomed, &stale], pause, [extras, weights, Vec::from_iter(index)])
+            .context(|| format!("{:?} may not load until an export to it succeeds", self.folder))?;
+        Ok(self.paths())
     }
 
-    fn swap(&self, doomed: &BTreeSet<String>, pause: Duration, steps: [Vec<Draft>; 3]) -> Result<()> {
+    fn index_draft(&self, text: &str) -> Result<Option<Draft>> {
+        let draft = || Draft::with_bytes(&self.folder.join(INDEX_FILE), ORDINARY, text.as_bytes());
+        (!self.extras.are_an_adapters()).then(draft).transpose()
+    }
+
+    fn swap(&self, doomed: [&BTreeSet<String>; 2], pause: Duration, steps: [Vec<Draft>; 3]) -> Result<()> {
         sync_folder(self.folder)?;
-        for path in doomed.iter().map(|name| self.folder.join(name)) {
-            match fs::remove_file(&path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                removed => removed.context(|| format!("cannot remove {path:?}"))?,
+        for names in doomed.into_iter().filter(|names| !names.is_empty()) {
+            for path in names.iter().map(|name| self.folder.join(name)) {
+                match fs::remove_file(&path) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    removed => removed.context(|| format!("cannot remove {path:?}"))?,
+                }
             }
+            sync_folder(self.folder)?;
         }
-        sync_folder(self.folder)?;
         let [extras, weights, index] = steps;
         place_together(extras)?;
         thread::sleep(pause);
         place_together(weights)?;
         place_together(index)
     }
+}
+
+/// Names in Hugging Face's pattern, which `save_pretrained` knows for old shards.
+fn shard_names(stem: &str, count: usize) -> Vec<String> {
+    (1..=count).map(|number| format!("{stem}-{number:05}-of-{count:05}{FILE_SUFFIX}")).collect()
 }
 
 /// Gives the drafts their names, and syncs the folders that they are in.

@@ -9,7 +9,10 @@ use std::{
 use reshard_base::{Error, Result};
 use serde::Deserialize;
 
-use super::index::{Index, stays_inside};
+use super::{
+    extras::holds_weights,
+    index::{Index, stays_inside},
+};
 use crate::files::{self, path_error};
 
 pub const FILE_SUFFIX: &str = ".safetensors";
@@ -29,6 +32,9 @@ const PICKLE_FILES: [&str; 2] = ["pytorch_model.bin", "pytorch_model.bin.index.j
 /// A file whose name starts with one of these and a dot holds a whole model or adapter, never a part.
 const WHOLE_STEMS: [&str; 5] =
     ["model", "pytorch_model", "consolidated", "adapter_model", "diffusion_pytorch_model"];
+/// diffusers, Mistral's loaders (which vLLM prefers) and OpenCLIP look only for weights that start with these.
+const OTHER_LOADERS_STEMS: [&str; 4] =
+    ["diffusion_pytorch_model", "consolidated", "open_clip_model", "open_clip_pytorch_model"];
 
 /// The files of one checkpoint.
 #[derive(Debug, PartialEq)]
@@ -155,6 +161,13 @@ pub fn configured_weights(folder: &Path) -> Result<Option<PathBuf>> {
 /// A variant's index is named like `model.safetensors.index.fp16.json`.
 pub fn is_index(name: &str) -> bool {
     name.contains(".safetensors.index.") && name.ends_with(".json")
+}
+
+/// Whether some loader takes the file of this name though its folder has a checkpoint for transformers.
+pub fn has_own_loader(name: &str) -> bool {
+    let stem = name.split(['.', '-']).next().unwrap_or_default();
+    // With this file, diffusers loads the folders within.
+    name == "model_index.json" || (OTHER_LOADERS_STEMS.contains(&stem) && holds_weights(name))
 }
 
 /// The names of a folder's safetensors files and indexes, apart from hidden ones.

@@ -1,0 +1,50 @@
+//! What the path of an export stands for, and whether it may be replaced.
+
+use std::{fs::File, path::Path};
+
+use reshard_base::{Error, Result};
+
+use super::{
+    header::Header,
+    index::Index,
+    source::{FILE_SUFFIX, is_index, visible},
+};
+use crate::files::{self, path_error};
+
+/// Whether the export is to one file, and not a folder. It fails if that file would destroy something else.
+pub fn is_one_file(path: &Path) -> Result<bool> {
+    let (folder, name) = (files::parent(path), path.file_name().unwrap_or_default().to_string_lossy());
+    if path.is_dir() {
+        return Ok(false);
+    }
+    if is_index(&name) {
+        return Err(Error::invalid(format!("{path:?} names an index; export to its folder, {folder:?}")));
+    }
+    if !path.is_file() {
+        return Ok(name.ends_with(FILE_SUFFIX));
+    }
+    if !name.ends_with(FILE_SUFFIX) && !is_empty_or_safetensors(path)? {
+        return Err(Error::invalid(format!(
+            "{path:?} is not a safetensors file, so it is not replaced; remove it, or choose another name"
+        )));
+    }
+    let indexes = visible(folder).unwrap_or_default().into_iter().filter(|name| is_index(name));
+    let has_it_as_a_shard = |index: &Index| {
+        let shards = index.files();
+        shards.len() > 1 && shards.iter().any(|shard| folder.join(&*name) == index.locate(shard))
+    };
+    match indexes.filter_map(|index| Index::read(&folder.join(index)).ok()).find(has_it_as_a_shard) {
+        Some(index) => Err(Error::invalid(format!(
+            "{path:?} is one shard of {:?}, so loaders would get a mix; export to the folder, or to another name",
+            index.path
+        ))),
+        None => Ok(true),
+    }
+}
+
+fn is_empty_or_safetensors(path: &Path) -> Result<bool> {
+    let cannot_read = |error| path_error("read", path, error);
+    let file = File::open(path).map_err(cannot_read)?;
+    let bytes = file.metadata().map_err(cannot_read)?.len();
+    Ok(bytes == 0 || Header::read(file, bytes).is_ok())
+}

@@ -1,0 +1,136 @@
+//! Imports whose files change meanwhile, or whose surroundings fail.
+
+mod common;
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use common::{
+    Cluster, Process, Ran, WAIT, eventually,
+    tensors::{Model, cut, load, random_model, save, shards, small_model, sources},
+};
+use reshard_client::{PublishOptions, WriterOptions};
+use rustix::process::Signal;
+use safetensors::Dtype::U8;
+
+fn model(seed: u64) -> Model {
+    random_model(seed, &["a", "b", "c", "d"].map(|name| (name, U8, &[100_000u64][..])))
+}
+
+/// Imports the file as model "m", and calls `change` once the import has read one tensor. It gives the exit code.
+fn import_during(cluster: &Cluster, file: &Path, change: impl FnOnce()) -> Option<i32> {
+    let trace = cluster.home.path("trace");
+    fs::write(&trace, "").unwrap();
+    let mut import = Command::new("strace");
+    import.arg("-o").arg(&trace).arg("-P").arg(file).args(["-f", "--inject=pread64:signal=STOP:when=1"]);
+    import.args([env!("CARGO_BIN_EXE_reshard"), "import", "m", "--timeout", "90", "--url", &cluster.url]);
+    let mut import = Process::start(import.arg(file).env("RESHARD_RUNTIME_DIR", cluster.home.path("")));
+    let traced = || fs::read_to_string(&trace).unwrap();
+    eventually("the import stops", || traced().contains("stopped by SIGSTOP"));
+    change();
+    let pid = traced().split_once(' ').unwrap().0.parse().unwrap();
+    // Each thread stops at its own first read.
+    eventually("the import ends", || {
+        let _ = rustix::process::kill_process(rustix::process::Pid::from_raw(pid).unwrap(), Signal::CONT);
+        import.0.try_wait().unwrap().is_some()
+    });
+    import.0.wait().unwrap().code()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_saved_again_in_place_is_refused_and_fences_nobody() {
+    let cluster = Cluster::start();
+    let pieces = cut(&small_model(1), &[]);
+    let store = cluster.store().await;
+    let mut trainer = store.writer("m", shards(&pieces), WriterOptions::default(), WAIT).await.unwrap();
+    let (file, next) = (cluster.home.path("in.safetensors"), cluster.home.path("next.safetensors"));
+    save(&model(2), &next, None);
+    let next = fs::read(next).unwrap();
+    let overwrite = || File::options().write(true).open(&file).unwrap().write_all(&next).unwrap();
+    let changes: [&dyn Fn(); 4] = [
+        &overwrite,
+        &|| fs::write(&file, &next[..150_000]).unwrap(),
+        &|| fs::write(&file, [&next[..], b"longer"].concat()).unwrap(),
+        &|| {
+            let modified = fs::metadata(&file).unwrap().modified().unwrap();
+            overwrite();
+            File::open(&file).unwrap().set_modified(modified).unwrap();
+        },
+    ];
+    for (change, version) in changes.into_iter().zip(1..) {
+        save(&model(1), &file, None);
+        assert_eq!(import_during(&cluster, &file, change), Some(4));
+        let commit = trainer.publish(&sources(&pieces), PublishOptions::default(), WAIT).await.unwrap();
+        assert_eq!(commit.wait(WAIT).await.unwrap(), version);
+    }
+}
+
+#[test]
+fn a_file_that_another_replaces_by_name_is_imported_as_it_was() {
+    let cluster = Cluster::start();
+    let (file, next) = (cluster.home.path("in.safetensors"), cluster.home.path("next.safetensors"));
+    save(&model(1), &file, None);
+    save(&model(2), &next, None);
+    assert_eq!(import_during(&cluster, &file, || fs::rename(&next, &file).unwrap()), Some(0));
+    cluster.json(&["export", "m", "out.safetensors"]);
+    assert_eq!(load(&cluster.home.path("out.safetensors")).0, model(1));
+}
+
+#[test]
+fn a_change_that_cannot_be_printed_has_still_succeeded() {
+    let cluster = Cluster::start();
+    save(&model(1), &cluster.home.path("in.safetensors"), None);
+    let changes: [(&[&str], &str); 7] = [
+        (&["import", "m", "in.safetensors"], "as version 1"),
+        (&["export", "m", "out"], "of version 1"),
+        (&["revert", "m", "1"], "Version 2"),
+        (&["pin", "m", "1", "base"], "Pinned"),
+        (&["unpin", "m", "base"], "Removed pin"),
+        (&["configure", "m", "--retain", "9"], "retain 9"),
+        (&["rm", "m", "1"], "Deleted"),
+    ];
+    let run = |args: &[&str]| {
+        let mut command = cluster.home.command(args);
+        command.args(["--timeout", "90"]).env("RESHARD_URL", &cluster.url);
+        Ran::of(command.stdout(File::create("/dev/full").unwrap()))
+    };
+    for (args, result) in changes {
+        let ran = run(args);
+        assert!(ran.code == Some(0) && ran.stderr.contains(result), "{ran:?}");
+    }
+    // These have nothing to give but their output.
+    for args in [&["ls"][..], &["configure", "m"]] {
+        assert_eq!(run(args).code, Some(8));
+    }
+}
+
+#[test]
+fn without_a_quorum_import_and_export_give_up_as_other_commands_do() {
+    let cluster = Cluster::start();
+    save(&model(1), &cluster.home.path("in.safetensors"), None);
+    cluster.json(&["import", "m", "in.safetensors"]);
+    cluster.nodes[1..].iter().for_each(common::Node::kill);
+    let start = |args: &[&str]| {
+        Process::start(cluster.home.command(args).env("RESHARD_URL", &cluster.url).stdout(Stdio::null()))
+    };
+    for mut command in [start(&["import", "m", "in.safetensors"]), start(&["export", "m", "out"])] {
+        eventually("the command ends", || command.0.try_wait().unwrap().is_some());
+        assert!(matches!(command.0.wait().unwrap().code(), Some(5 | 6)));
+    }
+}
+
+#[test]
+fn a_checkpoint_of_several_shares_is_one_version_without_a_step() {
+    let cluster = Cluster::start();
+    let model = random_model(1, &[("a", U8, &[64 << 20]), ("b", U8, &[1000])]);
+    save(&model, &cluster.home.path("in.safetensors"), None);
+    cluster.json(&["import", "m", "in.safetensors"]);
+    let shown = cluster.json(&["show", "m"]);
+    assert_eq!((shown["world_size"].as_u64(), shown["step"].as_u64()), (Some(2), None));
+    cluster.json(&["export", "m", "out.safetensors"]);
+    assert_eq!(load(&cluster.home.path("out.safetensors")).0, model);
+}
