@@ -41,7 +41,7 @@ pub struct Tensor {
     pub bytes: Vec<u8>,
 }
 
-/// A version that won't be deleted until this is dropped.
+/// A version that won't be deleted until this is dropped, or the runtime that its store was connected on ends.
 pub struct Held {
     store: Store,
     model: String,
@@ -59,6 +59,7 @@ pub struct Held {
 impl Held {
     /// `by_node` has the host's node renew the hold, so that it outlasts a pause of this process.
     pub(crate) async fn take(store: &Store, model: &str, selector: Selector, by_node: bool) -> Result<Self> {
+        store.session().environment.check_running()?;
         let (id, version, resolved, keeper) = loop {
             if let Some(node) = store.node().filter(|_| by_node) {
                 match node.hold(model, &selector).await.map_err(NodeError::from) {
@@ -118,6 +119,7 @@ impl Held {
     }
 
     async fn read_into(&self, shards: &[Shard], destinations: &mut Destinations<'_>) -> Result<()> {
+        self.store.session().environment.check_running()?;
         let (view, demand) = (View::bind(&self.layout, shards)?, Demand::of(shards)?);
         // The stores may still have a deleted version's bytes, below a later one's deltas.
         self.store.session().check_not_lost(&self.model, self.version.number)?;

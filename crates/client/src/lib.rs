@@ -19,7 +19,8 @@
 //! # Ok(()) }
 //! ```
 //!
-//! Calls run on the caller's Tokio runtime, and so do publishes and lease renewals between calls.
+//! Calls run on the caller's Tokio runtime. Publishes, transfers and lease renewals run on the runtime that called
+//! [`Store::connect`], so that must go on running. Once it has ended, holding, reading and opening a writer are refused.
 
 #![forbid(unsafe_code)]
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]

@@ -1,6 +1,12 @@
 //! The node on this host, which a client uses when it can and does without when it can't.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use reshard_base::{
@@ -15,13 +21,14 @@ use reshard_proto::{
 use reshard_session::expect;
 use reshard_session::{Lease, Mark, Renewal, Session, exchange};
 use tokio::{sync::oneshot, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::Store;
 
-/// How long a node that kept a client waiting is left alone.
-const SILENT_NODE_RESTS: Duration = Duration::from_secs(10);
 /// How often a client whose node has failed looks whether it is back.
 const LOOK_FOR_NODE_EVERY: Duration = Duration::from_secs(1);
+/// How long a client that does without its node may hear nothing from the network. Any wait there has keepalives.
+const NETWORK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Why a request to the node gave nothing.
 pub(crate) enum NodeError {
@@ -40,9 +47,21 @@ impl From<Error> for NodeError {
 pub(crate) struct LocalNode {
     session: Arc<Session>,
     pub address: Address,
-    resting_until: Mutex<Option<Instant>>,
+    /// Set while the node is known to answer nothing, so that calls go round it at once.
+    is_silent: Arc<AtomicBool>,
+    /// The last task that was started to find that out.
+    probe: Mutex<Option<AbortOnDropHandle<()>>>,
     /// Whether this client has no network, which the node must know before it holds for it.
     is_stranded: bool,
+}
+
+/// A wait for the node. If it is dropped unfinished, the caller's timeout has come before the node's.
+struct Wait<'a>(Option<&'a LocalNode>);
+
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|node| node.probe());
+    }
 }
 
 impl LocalNode {
@@ -51,13 +70,14 @@ impl LocalNode {
             is_stranded: session.environment.has_no_route(),
             session,
             address,
-            resting_until: Mutex::default(),
+            is_silent: Arc::default(),
+            probe: Mutex::default(),
         }
     }
 
     pub async fn connect(&self) -> Result<Connection> {
-        if self.resting_until.lock().is_some_and(|until| Instant::now() < until) {
-            return Err(Error::unavailable("it was silent a moment ago"));
+        if self.is_silent.load(Relaxed) {
+            return Err(Error::unavailable("it has fallen silent"));
         }
         self.watched(self.session.endpoint.connect(&self.address, Lane::Data, NODE_PATIENCE)).await
     }
@@ -91,12 +111,37 @@ impl LocalNode {
 
     /// Notes a node that fails slowly. One that fails at once costs nothing to try again.
     async fn watched<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let began = Instant::now();
-        work.await.inspect_err(|_| {
-            if began.elapsed() >= NODE_PATIENCE {
-                *self.resting_until.lock() = Some(Instant::now() + SILENT_NODE_RESTS);
+        let (began, mut wait) = (Instant::now(), Wait(Some(self)));
+        let outcome = work.await;
+        if outcome.is_err() && began.elapsed() >= NODE_PATIENCE {
+            self.is_silent.store(true, Relaxed);
+        } else {
+            wait.0 = None;
+        }
+        outcome
+    }
+
+    /// Asks the node in the background until it answers or fails at once, and keeps `is_silent` true to that. So calls
+    /// that are too short to find a node silent still learn of it.
+    fn probe(&self) {
+        let mut probe = self.probe.lock();
+        if !self.is_silent.load(Relaxed) && probe.as_ref().is_some_and(|probe| !probe.is_finished()) {
+            return;
+        }
+        let (session, address, is_silent) =
+            (self.session.clone(), self.address.clone(), self.is_silent.clone());
+        let ask_until_answered = async move {
+            loop {
+                let began = Instant::now();
+                let has_failed = session.ask(&address, &DataRequest::Stats, NODE_PATIENCE).await.is_err();
+                let was_silent = has_failed && began.elapsed() >= NODE_PATIENCE;
+                is_silent.store(was_silent, Relaxed);
+                if !was_silent {
+                    return;
+                }
             }
-        })
+        };
+        *probe = Some(AbortOnDropHandle::new(self.session.environment.spawn(ask_until_answered)));
     }
 
     /// Who the node is, if there is one.
@@ -132,14 +177,20 @@ impl LocalNode {
 }
 
 impl Store {
-    /// Does `work` over the network in the place of a node that has failed. A client that has never received a byte
-    /// from there may have no network. It stops with `None` once its node is back, and should then ask that again.
+    /// Does `work` over the network in the place of a node that has failed. This client may have no network, or have lost
+    /// it. So if nothing comes from there and its node is back, it stops with `None`, and should ask that again.
     pub(crate) async fn without_node<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let is_back = async {
-            while let Some(node) = self.node().filter(|_| self.traffic().received == 0) {
+            let (mut received, mut heard) = (self.traffic().received, Instant::now());
+            while let Some(node) = self.node() {
                 tokio::time::sleep(LOOK_FOR_NODE_EVERY).await;
-                if node.identify().await.is_some() && self.traffic().received == 0 {
+                let is_quiet = received == 0 || heard.elapsed() >= NETWORK_PATIENCE;
+                let has_heard = || self.traffic().received != received;
+                if is_quiet && !has_heard() && node.identify().await.is_some() && !has_heard() {
                     return;
+                }
+                if has_heard() {
+                    (received, heard) = (self.traffic().received, Instant::now());
                 }
             }
             std::future::pending().await

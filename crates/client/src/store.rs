@@ -358,7 +358,16 @@ impl Store {
     }
 
     pub(crate) async fn layout(&self, hash: Hash) -> Result<Arc<Layout>> {
-        self.session.layout(hash, self.node().map(|node| &node.address)).await
+        loop {
+            if let Some(node) = self.node()
+                && let Ok(layout) = self.session.layout(hash, Some(&node.address)).await
+            {
+                return Ok(layout);
+            }
+            if let Some(layout) = self.without_node(self.session.layout(hash, None)).await {
+                return layout;
+            }
+        }
     }
 
     /// Stagings in this process's own memory, pulled straight from the stores.

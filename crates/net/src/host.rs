@@ -2,6 +2,7 @@
 
 use std::{
     env, fs, io,
+    net::{IpAddr, ToSocketAddrs},
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
 };
@@ -17,6 +18,24 @@ use rustix::{
 use crate::Url;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// What else the host that is called `name` may be called: that name, and its addresses. Loopback says nothing of which
+/// host that is, so this one's name and addresses stand for it. It may wait for a name server.
+pub fn names_of_host(name: &str) -> Vec<String> {
+    let is_own = |address: &IpAddr| address.is_loopback() || address.is_unspecified();
+    let found = (name.trim_matches(['[', ']']), 0).to_socket_addrs().into_iter().flatten();
+    let (own, mut addresses): (Vec<_>, Vec<_>) = found.map(|found| found.ip()).partition(is_own);
+    let mut names = Vec::new();
+    if !own.is_empty() {
+        names.push(host_name());
+        let interfaces = if_addrs::get_if_addrs().into_iter().flatten();
+        addresses.extend(interfaces.map(|interface| interface.ip()).filter(|address| !is_own(address)));
+    }
+    if name != "localhost" && name.parse::<IpAddr>().is_err() {
+        names.push(name.to_owned());
+    }
+    names.into_iter().chain(addresses.iter().map(IpAddr::to_string)).collect()
+}
 
 /// Whether this thread's network has no route to any other, as in a container that was given none.
 pub fn has_no_route() -> bool {

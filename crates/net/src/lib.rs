@@ -39,7 +39,7 @@ pub use endpoint::Endpoint;
 pub use handshake::PROTOCOL_VERSION;
 pub use host::{
     default_host_id, default_socket, has_no_route, host_name, is_damaged_metadata, knows_its_machine,
-    raise_file_limit, runtime_dir,
+    names_of_host, raise_file_limit, runtime_dir,
 };
 pub use link::{Dialling, Link, Transport};
 pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS};

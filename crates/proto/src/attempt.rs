@@ -1,7 +1,7 @@
 //! Telling a job's attempts apart by what torchrun and Slurm put in the environment. A restarted job usually
 //! keeps its run name, and a rank that is left from before must not complete the new ranks' group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::{Hash, encode};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,42 @@ pub struct Attempt {
     pub launch: Option<Hash>,
     /// How often each launcher has restarted its ranks. Of two ranks with one launcher, the older gives way.
     pub restarts: BTreeMap<Hash, u64>,
+    /// Where the ranks of its launch meet. Only ranks that may mean one place gather.
+    pub rendezvous: Rendezvous,
+}
+
+/// The place that `MASTER_ADDR` and `MASTER_PORT` name, under all its names, since each node may spell it in its own way.
+/// Two launches that run at once can't share one. It is empty if it is unknown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Rendezvous(BTreeSet<Hash>);
+
+impl Rendezvous {
+    /// The host and the port, if the whole group comes from this rank's launch. The host is `None` if that is all on
+    /// this one.
+    pub fn wanted(
+        variable: impl Fn(&str) -> Option<String>,
+        rank: u32,
+        world_size: u32,
+    ) -> Option<(Option<String>, u32)> {
+        let number = |name| variable(name)?.parse::<u32>().ok();
+        let started = number("WORLD_SIZE").filter(|_| world_size > 1)?;
+        let is_torchrun = number("TORCHELASTIC_RESTART_COUNT").is_some();
+        let is_the_launch = (number("RANK"), started) == (Some(rank), world_size);
+        let (host, port) = (variable("MASTER_ADDR")?, number("MASTER_PORT")?);
+        let is_on_one_host = is_torchrun && number("GROUP_WORLD_SIZE") == Some(1);
+        (is_the_launch || (is_torchrun && started >= world_size))
+            .then(|| ((!is_on_one_host).then_some(host), port))
+    }
+
+    /// That port of the host with these names.
+    pub fn at(names: &[String], port: u32) -> Self {
+        Self(names.iter().map(|name| Hash::of(&encode(&(name, port)))).collect())
+    }
+
+    /// Whether nothing shows that they are two places.
+    pub fn may_be(&self, other: &Self) -> bool {
+        self.0.is_empty() || other.0.is_empty() || !self.0.is_disjoint(&other.0)
+    }
 }
 
 impl Attempt {
@@ -57,7 +93,8 @@ impl Attempt {
             }
         }
         let launched = values(&["TORCHELASTIC_RESTART_COUNT", "SLURM_JOB_ID"]).iter().any(Option::is_some);
-        Self { launched, launch: (!launch.is_empty()).then(|| Hash::of(&encode(&launch))), restarts }
+        let launch = (!launch.is_empty()).then(|| Hash::of(&encode(&launch)));
+        Self { launched, launch, restarts, rendezvous: Rendezvous::default() }
     }
 
     /// Whether one of this rank's launchers has restarted since, going by the highest counts of other ranks.
@@ -106,6 +143,26 @@ mod tests {
         assert!(gather(&format!("{in_pairs} WORLD_SIZE=8"), on_two_nodes));
         // With nothing to show otherwise, this is a relaunch, perhaps with a spare node in a bad one's place.
         assert!(!gather(in_pairs, on_two_nodes));
+    }
+
+    #[test]
+    fn a_rendezvous_counts_only_for_a_group_that_one_launch_has_started() {
+        let wanted = |own: &str, rank, world_size| {
+            let pairs = || {
+                own.split(' ').chain(["MASTER_ADDR=a", "MASTER_PORT=1"]).filter_map(|it| it.split_once('='))
+            };
+            Rendezvous::wanted(
+                |name| pairs().find(|pair| pair.0 == name).map(|pair| pair.1.into()),
+                rank,
+                world_size,
+            )
+        };
+        let torchrun = "TORCHELASTIC_RESTART_COUNT=0 RANK=3 WORLD_SIZE=4";
+        assert_eq!(wanted(torchrun, 1, 2), Some((Some("a".into()), 1)));
+        assert_eq!(wanted(&format!("{torchrun} GROUP_WORLD_SIZE=1"), 3, 4), Some((None, 1)));
+        assert_eq!(wanted(torchrun, 3, 8), None);
+        assert_eq!(wanted("RANK=3 WORLD_SIZE=4", 3, 4), Some((Some("a".into()), 1)));
+        assert_eq!(wanted("RANK=3 WORLD_SIZE=4", 1, 4), None);
     }
 
     #[test]

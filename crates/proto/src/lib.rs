@@ -25,7 +25,7 @@ pub mod rejoin;
 pub mod salvage;
 pub mod sizing;
 
-pub use attempt::Attempt;
+pub use attempt::{Attempt, Rendezvous};
 pub use ids::*;
 pub use inventory::*;
 pub use message::manifest::*;

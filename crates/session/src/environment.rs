@@ -6,18 +6,21 @@
 use std::{
     any::Any,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::SystemTime,
 };
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use reshard_base::Result;
+use reshard_base::{Error, Result};
 use tokio::{
     runtime::Handle,
     sync::oneshot,
     task::{AbortHandle, JoinHandle, JoinSet},
 };
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::launcher::Agent;
 
 /// The values of which a process has one, each of its own type.
 pub type Globals = Mutex<Vec<Arc<dyn Any + Send + Sync>>>;
@@ -44,6 +47,14 @@ pub trait Process: Send + Sync {
     fn has_no_route(&self) -> bool {
         false
     }
+    /// See [`Environment::names_of_host`].
+    fn names_of_host(&self, name: Option<&str>) -> Vec<String> {
+        name.into_iter().map(Into::into).collect()
+    }
+    /// See [`Environment::is_orphaned`].
+    fn is_orphaned(&self) -> bool {
+        false
+    }
     /// See [`Environment::global`].
     fn globals(&self) -> &Globals;
 }
@@ -58,6 +69,8 @@ pub struct Environment {
 impl Environment {
     /// The operating system's process, with the caller's runtime.
     pub fn real() -> Self {
+        // An orphan has new ancestors, so its agent can only be found early.
+        LazyLock::force(&AGENT);
         Self::new(Arc::new(RealProcess))
     }
 
@@ -69,6 +82,17 @@ impl Environment {
     /// Starts a task.
     pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
         self.runtime.spawn(supervised(self.process.clone(), task))
+    }
+
+    /// Fails if the runtime has shut down, and so drops every task that it is given.
+    pub fn check_running(&self) -> Result<()> {
+        if AbortOnDropHandle::new(self.runtime.spawn(std::future::pending::<()>())).is_finished() {
+            return Err(Error::invalid(
+                "the Tokio runtime that this store was connected on has ended, so nothing could keep a hold or finish a \
+                 transfer; connect again, on a runtime that lasts as long as the store",
+            ));
+        }
+        Ok(())
     }
 
     /// Starts a task that belongs to `set`.
@@ -132,6 +156,18 @@ impl Environment {
         self.process.has_no_route()
     }
 
+    /// The names and addresses by which others may know the host that this one calls `name`. With none it gives this
+    /// host's name.
+    pub async fn names_of_host(&self, name: Option<String>) -> Vec<String> {
+        let process = self.process.clone();
+        self.blocking(move || process.names_of_host(name.as_deref())).await
+    }
+
+    /// Whether torchrun started the process, and has ended since the process first connected.
+    pub fn is_orphaned(&self) -> bool {
+        self.process.is_orphaned()
+    }
+
     /// The process's one value of this type. It stands in for a `static`, which simulated processes would share.
     pub fn global<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
         let mut globals = self.process.globals().lock();
@@ -149,6 +185,8 @@ async fn supervised<T: Send>(process: Arc<dyn Process>, task: impl Future<Output
     process.supervise(Box::pin(async { output = Some(task.await) })).await;
     output.expect("supervision returns only once the task has")
 }
+
+static AGENT: LazyLock<Option<Agent>> = LazyLock::new(Agent::find);
 
 struct RealProcess;
 
@@ -187,6 +225,14 @@ impl Process for RealProcess {
 
     fn has_no_route(&self) -> bool {
         reshard_net::has_no_route()
+    }
+
+    fn names_of_host(&self, name: Option<&str>) -> Vec<String> {
+        name.map_or_else(|| vec![reshard_net::host_name()], reshard_net::names_of_host)
+    }
+
+    fn is_orphaned(&self) -> bool {
+        AGENT.is_some_and(Agent::has_ended)
     }
 
     fn globals(&self) -> &Globals {

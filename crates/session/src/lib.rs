@@ -8,6 +8,7 @@ mod answers;
 mod catalog;
 mod envelope;
 mod environment;
+mod launcher;
 mod lease;
 mod marks;
 mod recent;
@@ -181,16 +182,14 @@ impl Session {
         round_trip(self.endpoint.connect(address, Lane::Data, patience).await?, request).await
     }
 
-    /// The layout with this hash, fetched once: from the host's node if one is given, else from the catalog.
+    /// The layout with this hash, fetched once: from the host's node if one is given, and otherwise from the catalog.
     pub async fn layout(&self, hash: Hash, node: Option<&Address>) -> Result<Arc<Layout>> {
         let fetch = async {
-            let nearby = match node {
-                Some(node) => self.ask(node, &DataRequest::Layout(hash), PATIENCE).await.ok(),
-                None => None,
-            };
-            let bytes = match nearby {
-                Some(DataResponse::Layout(bytes)) => bytes,
-                _ => {
+            let bytes = match node {
+                Some(node) => {
+                    expect!(self.ask(node, &DataRequest::Layout(hash), PATIENCE).await?, DataResponse::Layout(bytes) => bytes)?
+                }
+                None => {
                     expect!(self.call_alike(&CatalogRequest::Layout(hash)).await?, CatalogResponse::Layout(bytes) => bytes)?
                 }
             };

@@ -1,6 +1,6 @@
 //! The serving side of an exchange on the data lane.
 
-use reshard_base::{Error, Result};
+use reshard_base::{Error, ErrorKind, Result};
 use reshard_net::Connection;
 use reshard_proto::message::DataResponse;
 
@@ -10,6 +10,19 @@ pub enum Failure {
     Refused(Error),
     /// The connection can't be used any more.
     Broken(Error),
+}
+
+impl Failure {
+    /// For work that a node does with its own credential, for a peer whose credential it has accepted. If the cluster
+    /// refuses the node, the peer isn't at fault, and can do without it.
+    pub fn of_own_credential(self) -> Self {
+        match self {
+            Self::Refused(error) if error.kind == ErrorKind::Denied => {
+                Self::Refused(Error::unavailable(format!("this host's node was refused: {}", error.message)))
+            }
+            other => other,
+        }
+    }
 }
 
 impl From<Error> for Failure {

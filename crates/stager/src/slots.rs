@@ -128,14 +128,28 @@ impl Slots {
         sum: u64,
         connection: &mut Connection,
     ) -> Result<()> {
-        let (Parcel { offset, len, .. }, slots) = (self.plan.parcel(name.index), self.clone());
+        let Parcel { offset, len, .. } = self.plan.parcel(name.index);
         let mut bytes = vec![0; len as usize];
         read_checked(connection, &mut bytes, name.begin_checksum(), sum).await?;
-        let write = move || {
+        self.on_disk(move |file| file.write(offset, &bytes)).await
+    }
+
+    /// Runs `work` on the spill file, if there is one. The staging fails with it, and if the disk hangs.
+    pub async fn on_disk(
+        self: &Arc<Self>,
+        work: impl FnOnce(&SpillFile) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let (Space::File(file), slots) = (&self.space, self.clone()) else { return Ok(()) };
+        let work = move || {
             let Space::File(file) = &slots.space else { unreachable!("the caller has looked") };
-            file.write(offset, &bytes).inspect_err(|error| _ = slots.failure.set(error.clone()))
+            work(file).inspect_err(|error| _ = slots.failure.set(error.clone()))
         };
-        self.environment.blocking(write).await
+        let outcome = file.folder.watch(&self.environment, work).await;
+        outcome.inspect_err(|error| {
+            if self.failure.set(error.clone()).is_ok() {
+                tracing::warn!("readers of model {:?} must do without this node: {error}", self.model);
+            }
+        })
     }
 }
 

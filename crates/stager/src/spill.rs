@@ -10,48 +10,95 @@ use std::{
         unix::fs::{FileExt, OpenOptionsExt},
     },
     path::PathBuf,
-    sync::Arc,
+    pin::pin,
+    sync::{Arc, OnceLock},
+    time::Duration,
 };
 
+use parking_lot::Mutex;
 use reshard_base::{Context, Error, Hash, Result};
 use reshard_memory::Budget;
 use reshard_plan::Plan;
 use reshard_proto::message::ParcelName;
+use reshard_session::Environment;
 use rustix::{
     fs::{FallocateFlags, fallocate, fstatvfs},
     io::Errno,
 };
+use tokio::time::{Instant, timeout};
 
 /// The most that a spill file leaves free on its disk, for the catalog's log and the store's next deltas.
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
 /// On a small disk it leaves one part in this many.
 const RESERVE_SHARE: u64 = 20;
+/// How long the disk may leave all its calls unanswered. Readers then pull from the stores, into their own memory.
+const HUNG_AFTER: Duration = Duration::from_secs(15);
+/// A file's name is a random number, in this many hexadecimal digits.
+const NAME_DIGITS: usize = 16;
 
 /// Where a node keeps spill files, and how much they may take.
 pub struct SpillFolder {
     dir: PathBuf,
     budget: Arc<Budget>,
+    /// How many calls are on the disk, and since when none has ended.
+    calls: Mutex<(usize, Instant)>,
 }
 
 impl SpillFolder {
-    /// Takes over `dir`. A crash between making a file and unlinking it may have left one there.
+    /// Takes over `dir`, which may be a link or a mount. A crash between making a file and unlinking it may have left
+    /// one there.
     pub fn open(dir: PathBuf, budget: Arc<Budget>) -> Self {
-        _ = fs::remove_dir_all(&dir);
-        Self { dir, budget }
+        let is_ours = |name: &[u8]| name.len() == NAME_DIGITS && name.iter().all(u8::is_ascii_hexdigit);
+        for entry in fs::read_dir(&dir).into_iter().flatten().flatten() {
+            if is_ours(entry.file_name().as_encoded_bytes()) {
+                _ = fs::remove_file(entry.path());
+            }
+        }
+        Self { dir, budget, calls: Mutex::new((0, Instant::now())) }
     }
 
-    /// A file of `len` bytes whose blocks are reserved. `unique` is a random number.
-    pub(crate) fn create(&self, len: u64, unique: u64) -> Result<SpillFile> {
-        self.budget.claim(len)?;
-        let created = self.create_files(len, unique).inspect_err(|_| self.budget.give_back(len));
-        let (writable, readable) =
-            created.context(|| format!("cannot stage {len} bytes in {:?}", self.dir))?;
-        Ok(SpillFile { id: unique, writable, readable, len, budget: self.budget.clone() })
+    /// Claims `len` bytes for a file that is made at its first use, so this never waits for the disk. `unique` is a
+    /// random number, and `no_memory` says why a file is needed.
+    pub(crate) fn claim(self: &Arc<Self>, len: u64, unique: u64, no_memory: Error) -> Result<SpillFile> {
+        self.time_left()?;
+        self.budget.claim(len).map_err(|error| no_room(&no_memory, &error))?;
+        Ok(SpillFile { id: unique, folder: self.clone(), len, no_memory, files: OnceLock::new() })
     }
 
-    fn create_files(&self, len: u64, unique: u64) -> Result<(File, File)> {
+    /// How long until the disk could count as hung. It fails if that is so already.
+    fn time_left(&self) -> Result<Duration> {
+        let (calls, since) = *self.calls.lock();
+        let left = if calls == 0 { HUNG_AFTER } else { HUNG_AFTER.saturating_sub(since.elapsed()) };
+        if left.is_zero() {
+            let seconds = since.elapsed().as_secs();
+            return Err(Error::unavailable(format!("the disk of {:?} has hung for {seconds} s", self.dir)));
+        }
+        Ok(left)
+    }
+
+    /// Runs `work`, which uses the disk, and stops waiting for it once the disk counts as hung.
+    pub(crate) async fn watch<T: Send + 'static>(
+        self: &Arc<Self>,
+        environment: &Environment,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.time_left()?;
+        let call = Call::begin(self.clone());
+        let mut work = pin!(environment.blocking(move || {
+            let _call = call;
+            work()
+        }));
+        loop {
+            if let Ok(outcome) = timeout(self.time_left()?, &mut work).await {
+                return outcome;
+            }
+        }
+    }
+
+    /// Makes a file whose blocks are reserved, and opens it for writing and for reading.
+    fn create(&self, len: u64, unique: u64) -> Result<(File, File)> {
         reshard_net::create_dir(&self.dir)?;
-        let path = self.dir.join(format!("{unique:016x}"));
+        let path = self.dir.join(format!("{unique:0NAME_DIGITS$x}"));
         let writable = File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
         let readable = File::open(&path);
         fs::remove_file(&path)?;
@@ -69,33 +116,68 @@ impl SpillFolder {
     }
 }
 
-/// The node's side of one spill file.
+fn no_room(no_memory: &Error, no_file: &Error) -> Error {
+    Error::full(format!("{}, and {}", no_memory.message, no_file.message))
+}
+
+/// A call that is on the disk until this is dropped.
+struct Call(Arc<SpillFolder>);
+
+impl Call {
+    fn begin(folder: Arc<SpillFolder>) -> Self {
+        let mut calls = folder.calls.lock();
+        *calls = (calls.0 + 1, if calls.0 == 0 { Instant::now() } else { calls.1 });
+        drop(calls);
+        Self(folder)
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        let mut calls = self.0.calls.lock();
+        *calls = (calls.0 - 1, Instant::now());
+    }
+}
+
+/// The node's side of one spill file. Its calls block.
 pub(crate) struct SpillFile {
     pub id: u64,
-    writable: File,
-    readable: File,
+    pub folder: Arc<SpillFolder>,
     len: u64,
-    budget: Arc<Budget>,
+    no_memory: Error,
+    /// For writing, and for reading.
+    files: OnceLock<Result<(File, File)>>,
 }
 
 impl SpillFile {
+    /// Makes the file, unless that has been tried.
+    pub fn files(&self) -> Result<&(File, File)> {
+        let Self { id, folder, len, no_memory, files } = self;
+        let create = || {
+            let files = folder.create(*len, *id);
+            let files = files.context(|| format!("cannot stage {len} bytes in {:?}", folder.dir));
+            files.map_err(|error| no_room(no_memory, &error))
+        };
+        files.get_or_init(create).as_ref().map_err(Clone::clone)
+    }
+
     pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.writable.write_all_at(bytes, offset).context(|| "cannot write the spill file")
+        self.files()?.0.write_all_at(bytes, offset).context(|| "cannot write the spill file")
     }
 
     pub fn read(&self, offset: u64, bytes: &mut [u8]) -> Result<()> {
-        self.readable.read_exact_at(bytes, offset).context(|| "cannot read the spill file")
+        self.files()?.1.read_exact_at(bytes, offset).context(|| "cannot read the spill file")
     }
 
     /// A descriptor that can only read.
     pub fn fd(&self) -> BorrowedFd<'_> {
-        self.readable.as_fd()
+        self.files().expect("only a file that has been filled is lent").1.as_fd()
     }
 }
 
 impl Drop for SpillFile {
     fn drop(&mut self) {
-        self.budget.give_back(self.len);
+        self.folder.budget.give_back(self.len);
     }
 }
 

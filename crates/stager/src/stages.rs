@@ -145,10 +145,10 @@ impl Stagings {
             .retain(|staging| !matches!(&staging.slots.space, Space::File(it) if it.id == file));
     }
 
-    /// Frees room for a read of `publish` that doesn't fit, by evicting whatever else no reader or relay uses:
-    /// versions that have been applied, and what is being pulled ahead.
-    pub fn give_way(&self, publish: PublishId) {
-        self.stagings.lock().retain(|staging| is_lent(staging) || staging.publish() == publish);
+    /// Frees room for a read that doesn't fit, by evicting whatever no reader or relay uses: versions that have been
+    /// applied, and what is being pulled ahead. The stagings of `spared` stay.
+    pub fn give_way(&self, spared: Option<PublishId>) {
+        self.stagings.lock().retain(|staging| is_lent(staging) || Some(staging.publish()) == spared);
     }
 
     /// Frees what only whole transfers need, now that `publish` comes as patches. Until then the last buffer is
@@ -227,8 +227,7 @@ impl Stagings {
             Err(full) => full,
         };
         let Some(spill) = spill else { return Err(full) };
-        let file = spill.create(len, self.session.environment.random_u64());
-        let file = file.map_err(|error| Error::full(format!("{}, and {}", full.message, error.message)))?;
+        let file = spill.claim(len, self.session.environment.random_u64(), full.clone())?;
         tracing::info!("model {:?} is staged in a file, since {}", self.model, full.message);
         Ok(Space::File(file))
     }

@@ -51,6 +51,7 @@ pub struct Reader {
 impl Reader {
     pub(crate) async fn open(store: &Store, model: &str, shards: Vec<Shard>) -> Result<Self> {
         check_name("model", model)?;
+        store.session().environment.check_running()?;
         let wanted = Wanted::new(model, shards, store.session().environment.threads())?;
         let standing = Standing::new(store.session());
         let (source, registration) = (Source::new(store.clone(), Arc::new(wanted)), Registration::default());
@@ -107,6 +108,7 @@ impl Reader {
     /// If it times out or is dropped, staging goes on for a while, and the next call with this selector continues it.
     /// That call may overrun a short timeout to confirm that the version is still the one that is meant.
     pub async fn stage(&self, selector: Selector, timeout: Duration) -> Result<Staged> {
+        self.attempts.source.session().environment.check_running()?;
         let late = || Err(self.attempts.source.session().timed_out(timeout, &self.describe(&selector)));
         let staged = self.attempts.stage(&selector, timeout).await.unwrap_or_else(late)?;
         Ok(Staged::new(&self.attempts, selector, staged, timeout))

@@ -92,6 +92,7 @@ impl Writer {
         options: WriterOptions,
         timeout: Duration,
     ) -> Result<Self> {
+        store.session().environment.check_running()?;
         check_name("model", model)?;
         check_name("run", &options.run)?;
         check_rank(options.rank, options.world_size)?;

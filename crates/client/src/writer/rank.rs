@@ -3,6 +3,7 @@
 use std::{
     fmt::Display,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -10,11 +11,11 @@ use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, checksum};
 use reshard_net::Address;
 use reshard_plan::{Declaration, Layout};
 use reshard_proto::{
-    Attempt, Placed, PublishId,
+    Attempt, Placed, PublishId, Rendezvous,
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
     rejoin::Progress,
 };
-use reshard_session::{Session, expect, unexpected_answer};
+use reshard_session::{Environment, Session, expect, unexpected_answer};
 
 use super::{
     WriterOptions,
@@ -22,6 +23,9 @@ use super::{
     holders::Outlook,
 };
 use crate::Store;
+
+/// How often a rank that is opening looks whether its launcher lives. A relaunch takes longer.
+const LOOK_FOR_LAUNCHER_EVERY: Duration = Duration::from_millis(200);
 
 /// One rank of a sealed group.
 pub(super) struct Rank {
@@ -60,6 +64,11 @@ impl Rank {
         };
         let host = node.as_ref().map(|(stats, _)| stats.host.clone()).or_else(|| variable("RESHARD_HOST_ID"));
         let host = host.map_or_else(|| environment.host_id(), Ok)?;
+        let mut attempt = Attempt::of(variable, &host, options.world_size);
+        if let Some((master, port)) = Rendezvous::wanted(variable, options.rank, options.world_size) {
+            attempt.rendezvous = Rendezvous::at(&environment.names_of_host(master).await, port);
+        }
+        let is_launched = attempt.launched && options.world_size > 1;
         let request = CatalogRequest::Open(Opening {
             model: model.to_owned(),
             run: options.run.clone(),
@@ -68,11 +77,16 @@ impl Rank {
             token: environment.random_u64(),
             host: host.clone(),
             declaration,
-            attempt: Attempt::of(variable, &host, options.world_size),
+            attempt,
             past: seat.past(&options.run),
         });
+        let response = tokio::select! {
+            biased;
+            error = orphaned(environment), if is_launched => return Err(error),
+            response = store.session().call(&request) => response?,
+        };
         let Opened { group, layout, turn, stores, durability, footing, lineage } =
-            expect!(store.session().call(&request).await?, CatalogResponse::Opened(opened) => opened)?;
+            expect!(response, CatalogResponse::Opened(opened) => opened)?;
         let layout = store.layout(layout).await.map_err(|error| match error.kind {
             // An open group keeps its layout.
             ErrorKind::NotFound => Error::conflict(
@@ -151,4 +165,15 @@ impl Rank {
             .call(&CatalogRequest::Receipt(Receipt { publish, rank: self.rank, extents, closing }))
             .await
     }
+}
+
+/// Returns once torchrun has ended. If it is started again with the same arguments, nothing in the environment tells its
+/// new ranks from this one.
+async fn orphaned(environment: &Environment) -> Error {
+    while !environment.is_orphaned() {
+        tokio::time::sleep(LOOK_FOR_LAUNCHER_EVERY).await;
+    }
+    Error::conflict(
+        "the torchrun that started this rank has ended, so the other ranks would be of another launch; end this process",
+    )
 }

@@ -11,7 +11,7 @@ use reshard_plan::{Declaration, Layout, MAX_EXTENT_BYTES};
 
 use super::{Action, Call, Pending, Step, durability, lineage, nodes::Nodes};
 use crate::{
-    GroupPhase, GroupStatus, Time,
+    GroupPhase, GroupStatus, Rendezvous, Time,
     catalog::{Command, NewGroup, Outcome},
     limits::{check_name, check_rank},
     message::{CatalogResponse, Opened, Opening},
@@ -74,6 +74,8 @@ pub(super) struct Forming {
     last_attended: Time,
     /// The highest restart count of each of the ranks' launchers.
     restarts: BTreeMap<Hash, u64>,
+    /// Each way in which a rank has named its launch's rendezvous.
+    rendezvous: BTreeSet<Rendezvous>,
 }
 
 impl Forming {
@@ -129,10 +131,12 @@ impl Forming {
     }
 }
 
+/// A model, a run, an [`Attempt::launch`](crate::Attempt::launch), and a number that parts those whose rendezvous differ.
+type Key = (String, String, Option<Hash>, u32);
+
 #[derive(Debug, Default)]
 pub(super) struct Openings {
-    /// By model, run and [`Attempt::launch`](crate::Attempt::launch).
-    forming: BTreeMap<(String, String, Option<Hash>), Forming>,
+    forming: BTreeMap<Key, Forming>,
     /// The catalog's newest group at the last tick.
     newest_group: Option<u64>,
 }
@@ -160,8 +164,22 @@ impl Openings {
         self.arrive(step, call, opening)
     }
 
+    /// Names the waiting ranks that may be of this one's launch, or else a place where none wait.
+    fn key_for(&self, Opening { model, run, attempt, .. }: &Opening) -> Key {
+        let key = |number| (model.clone(), run.clone(), attempt.launch, number);
+        let waiting = self.forming.range(key(0)..=key(u32::MAX)).filter(|(_, it)| !it.arrivals.is_empty());
+        let mut free = 0;
+        for (&(.., number), forming) in waiting {
+            if forming.rendezvous.iter().all(|other| attempt.rendezvous.may_be(other)) {
+                return key(number);
+            }
+            free += u32::from(free == number);
+        }
+        key(free)
+    }
+
     fn arrive(&mut self, step: &mut Step, call: Call, opening: Opening) -> Result<()> {
-        let key = (opening.model.clone(), opening.run.clone(), opening.attempt.launch);
+        let key = self.key_for(&opening);
         let (rank, world_size) = (opening.rank, opening.world_size);
         let mut forming =
             self.forming.remove(&key).filter(|forming| !forming.arrivals.is_empty()).unwrap_or_default();
@@ -179,6 +197,7 @@ impl Openings {
         }
         forming.world_size = world_size;
         forming.seen.insert(rank);
+        forming.rendezvous.insert(opening.attempt.rendezvous.clone());
         let earlier = forming.arrivals.insert(rank, Arrival { opening, calls: vec![call] });
         for call in earlier.into_iter().flat_map(|arrival| arrival.calls) {
             let message =
@@ -232,7 +251,7 @@ impl Openings {
     }
 
     pub fn status(&self) -> impl Iterator<Item = GroupStatus> {
-        self.forming.iter().map(|((model, run, _), forming)| {
+        self.forming.iter().map(|((model, run, ..), forming)| {
             let ranks = 0..forming.world_size;
             let mut waiting_for: Vec<u32> =
                 ranks.clone().filter(|rank| !forming.seen.contains(rank)).collect();

@@ -125,13 +125,24 @@ impl Stager {
         selector: Selector,
         waiter: Option<Waiter>,
     ) -> Served {
-        let model = self.model(model)?;
-        // A reader that is paused while it waits keeps its place, although it takes none of the patches that come.
+        // A reader that is paused keeps its place and its hold, although it takes none of the patches that come.
         connection.set_patience(Duration::MAX);
+        let served = self.converse(connection, model, selector, waiter).await;
+        connection.set_patience(PEER_PATIENCE);
+        served.map_err(Failure::of_own_credential)
+    }
+
+    async fn converse(
+        &self,
+        connection: &mut Connection,
+        model: &str,
+        selector: Selector,
+        waiter: Option<Waiter>,
+    ) -> Served {
+        let model = self.model(model)?;
         let (step, mut handover) = model.step_for(connection, selector, waiter).await?;
         let held = DataResponse::Held { hold: step.lease.id(), version: step.lease.resolved.version.clone() };
         reply(connection, held, &[]).await?;
-        connection.set_patience(PEER_PATIENCE);
         let mut lent = Lent(None);
         while let Some(request) = connection.next_request().await.map_err(Failure::Broken)? {
             match request {
@@ -251,12 +262,19 @@ impl Stager {
 
     async fn stage_whole(&self, read: &Read<'_>, is_dense: bool) -> Result<Loan> {
         let resolved = &read.step.lease.resolved;
-        let began = Instant::now();
+        let (began, publish) = (Instant::now(), resolved.version.publish);
         let staging = loop {
-            let need = if began.elapsed() < WAIT_FOR_ROOM { Need::Reader } else { Need::ImpatientReader };
-            match read.staging(resolved.version.publish, is_dense, need) {
-                Err(error) if error.kind == ErrorKind::Full && need == Need::Reader => {
-                    self.models().iter().for_each(|(_, any)| any.stages.give_way(resolved.version.publish));
+            let waited = began.elapsed();
+            let need = if waited < WAIT_FOR_ROOM { Need::Reader } else { Need::ImpatientReader };
+            let opened = async {
+                let staging = read.staging(publish, is_dense, need)?;
+                staging.slots.on_disk(|file| file.files().map(drop)).await.map(|()| staging)
+            };
+            match opened.await {
+                Err(error) if error.kind == ErrorKind::Full && waited < 2 * WAIT_FOR_ROOM => {
+                    // Other readers may still come for what is staged of this version, so that goes last.
+                    let spared = (need == Need::Reader).then_some(publish);
+                    self.models().iter().for_each(|(_, any)| any.stages.give_way(spared));
                     tokio::time::sleep(ROOM_POLL).await;
                 }
                 staging => break staging?,

@@ -6,6 +6,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use futures::future::maybe_done;
 use reshard_base::{Hash, Result, checksum};
 use reshard_net::Connection;
 use reshard_proto::{
@@ -98,19 +99,25 @@ pub(crate) async fn send_patches(
     reply(connection, DataResponse::Patching { order: patching.place_and_order(view).1, digests }, &[])
         .await?;
     let mut handover = Handover::new(patching, view, earlier);
-    let (mut fill, mut is_filled) = (pin!(fill), false);
+    let (mut fill, mut is_filled) = (pin!(maybe_done(fill)), false);
     while !is_filled || handover.sent < patching.shelf.contents.borrow().arrivals.len() {
         if !is_filled {
             let more = async {
                 tokio::select! {
                     biased;
-                    filled = &mut fill => filled.map(|()| true),
+                    () = &mut fill => fill.as_mut().take_output().expect("it has just ended").map(|()| true),
                     () = handover.wait_for_enough(usize::MAX) => Ok(false),
                 }
             };
             is_filled = working(connection, more).await?;
         }
-        handover.send_some(connection).await?;
+        // A paused reader may take any time over this, and its host mustn't seem to be waiting for the patches meanwhile.
+        let mut send = pin!(handover.send_some(connection));
+        tokio::select! {
+            biased;
+            sent = &mut send => sent?,
+            () = &mut fill, if !is_filled => send.await?,
+        }
     }
     Ok(patching.given_up().map_or(Ok(()), Err))
 }
