@@ -3,13 +3,16 @@
 use bytes::Bytes;
 use reshard_base::{ErrorKind, Hash};
 use reshard_proto::{
-    PublishId, PublishOptions,
-    catalog::Change,
+    HoldId, PublishId, PublishOptions, Selector,
+    catalog::{Change, Command, Commit},
     limits::MAX_CATALOG_BYTES,
     message::{CatalogRequest, CatalogResponse},
 };
 
-use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, opening};
+use crate::{
+    catalog::{commit, open},
+    rig::{FIRST, MODEL, Rig, assert_refused, closing, opening, with_stores},
+};
 
 #[test]
 fn its_measured_size_is_a_little_over_that_of_its_snapshot() {
@@ -22,6 +25,21 @@ fn its_measured_size_is_a_little_over_that_of_its_snapshot() {
     }
     let (measured, stored) = (rig.catalog.bytes(), rig.catalog.to_stored().len() as u64);
     assert!(rig.catalog.models[MODEL].versions.len() == 1000 && (stored..stored * 5 / 4).contains(&measured));
+}
+
+/// If each release compared every version with every pin, this would take days.
+#[test]
+fn a_release_takes_no_longer_with_many_pins() {
+    let mut catalog = with_stores();
+    catalog.apply(open("a", &[1])).unwrap();
+    for sequence in 0..20_000 {
+        let options = PublishOptions { pin: Some(format!("step-{sequence}")), ..Default::default() };
+        catalog.apply(Command::Commit(Commit { options, ..commit(1, sequence) })).unwrap();
+        let (id, selector) = (HoldId(sequence), Selector::Number(1));
+        catalog.apply(Command::Hold { id, model: MODEL.into(), selector, by_node: true }).unwrap();
+        catalog.apply(Command::Release(vec![id])).unwrap();
+    }
+    assert_eq!((catalog.models[MODEL].versions.len(), catalog.holds.len()), (20_000, 0));
 }
 
 #[test]
