@@ -79,10 +79,10 @@ pub const NODE_READY_FOR: Duration = Duration::from_secs(5);
 pub const NODE_DEAD_AFTER: Duration = Duration::from_secs(3);
 /// A store that is silent for this long has its extents copied elsewhere. A restart is shorter.
 pub const STORE_LOST_AFTER: Duration = Duration::from_secs(20);
-/// How long the leader of a forced majority waits for a store's answer before it takes the store to be out of reach.
+/// How long a new leader waits to hear from a store before it takes the store to be out of reach.
 pub const STORES_REPORT_WITHIN: Duration = Duration::from_secs(8);
-/// For this long after a commit, the holders' confirmations are newer than their inventories.
-pub const INVENTORY_TRAILS: Duration = Duration::from_millis(1500);
+/// A holder's confirmation outweighs its inventory, until it has sent two heartbeats later than this after it.
+pub const INVENTORY_TRAILS: Duration = Duration::from_millis(500);
 /// A new leader's rosters are incomplete for this long, so nodes keep the lists that they have.
 pub const ROSTERS_SETTLE: Duration = Duration::from_millis(1500);
 
@@ -98,7 +98,6 @@ const _: () = {
     // A store may have to try four lost voters before it finds the leader.
     assert!(ms(HEARTBEAT) + 4 * ms(PATIENCE) < ms(STORES_REPORT_WITHIN));
     // Every node has reported twice before the leader believes what the reports lack.
-    assert!(2 * ms(HEARTBEAT) < ms(INVENTORY_TRAILS));
     assert!(2 * ms(HEARTBEAT) < ms(ROSTERS_SETTLE));
 };
 

@@ -113,7 +113,12 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         host: node.host.clone(),
         store: node.store.is_some(),
         inventory,
-        standing: Standing { silences: sent.silences.clone(), ..standing }.into(),
+        standing: Standing {
+            reported: sent.inventory.unwrap_or_default(),
+            silences: sent.silences.clone(),
+            ..standing
+        }
+        .into(),
         readings,
         revoked: sent
             .revoked

@@ -53,6 +53,11 @@ impl Generation {
     pub fn process(self) -> u64 {
         self.process
     }
+
+    /// Whether this is an earlier moment of the same process.
+    pub fn is_before(self, other: Self) -> bool {
+        self.process == other.process && self.changes < other.changes
+    }
 }
 
 /// What a store really has.
@@ -89,6 +94,8 @@ impl Inventory {
 pub struct Standing {
     /// Names the start of its process, as its [`Generation`] does.
     pub process: u64,
+    /// The last inventory that it has given to any leader, which may have been a deposed one.
+    pub reported: Generation,
     /// How many of the files that it found at that start it has yet to read back.
     pub unchecked_files: u64,
     /// The most that it could keep on its disk.

@@ -66,7 +66,11 @@ fn summary(status: &ClusterStatus, health: &str, problems: &[String]) -> String 
             format!("{} of {}", output::size(status.catalog_bytes), output::size(MAX_CATALOG_BYTES)),
         ));
     }
-    fields.push(("extents", format!("{two} with two copies, {one} with one, {none} with none")));
+    let mut extents = format!("{two} with two copies, {one} with one, {none} with none");
+    if status.extents_unreported > 0 {
+        extents += &format!(", {} not reported", status.extents_unreported);
+    }
+    fields.push(("extents", extents));
     fields.push(("repair", format!("{} copies under way", status.repairs_running)));
     if status.copies_moving > 0 {
         fields.push(("levelling", format!("{} copies to move or to free", status.copies_moving)));

@@ -31,6 +31,7 @@ use bytes::Bytes;
 pub use opening::SealJob;
 use reshard_base::{Error, Hash, NodeId, Result, Scope};
 pub use rosters::Rosters;
+pub use status::Answers;
 
 use crate::{
     Durability, ExtentId, HoldId, Peer, PublishId, Time,
@@ -57,6 +58,8 @@ pub enum Event {
     /// A request arrived, from a credential with this scope. The caller has checked all that the request names against
     /// that, and the leader leaves the rest of the cluster out of its answer.
     Request(Call, CatalogRequest, Scope),
+    /// A call's status has counted on a store that then didn't answer. It is made again from those that did.
+    Recount(Call, Scope, Answers),
     /// Its sender hung up. For a lifeline, that comes after the answer.
     Hangup(Call),
     /// Time has passed.
@@ -216,6 +219,9 @@ impl Leader {
                 if let Err(error) = self.state.request(step, call, request, scope) {
                     step.reply(call, Err(error));
                 }
+            }
+            Event::Recount(call, scope, answers) => {
+                step.reply(call, Ok(CatalogResponse::Status(self.state.status(step, &scope, Some(&answers)))))
             }
             Event::Hangup(call) => self.state.hangup(step, call),
             Event::Tick => self.state.tick(step),
@@ -388,7 +394,7 @@ impl State {
             Names => CatalogResponse::Names(models.map(|(name, _)| name.clone()).collect()),
             Fleets => self.fleets.summaries(step, scope),
             IsLost(extent) => CatalogResponse::Lost(self.repair.is_beyond_repair(step, &self.nodes, *extent)),
-            Status => CatalogResponse::Status(self.status(step, scope)),
+            Status => CatalogResponse::Status(self.status(step, scope, None)),
             _ => unreachable!("not a read"),
         })
     }

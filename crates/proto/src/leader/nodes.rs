@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::{
     Error, NodeId, Result, Scope,
-    timing::{INVENTORY_TRAILS, NODE_DEAD_AFTER, ROSTERS_SETTLE, STORE_LOST_AFTER},
+    timing::{INVENTORY_TRAILS, NODE_DEAD_AFTER, ROSTERS_SETTLE, STORE_LOST_AFTER, STORES_REPORT_WITHIN},
 };
 
 use super::{Pending, Step, rosters::Rosters};
@@ -15,9 +15,10 @@ use crate::{
     placement::{StoreEntry, Stores},
 };
 
-/// A store is asked for its inventory again after this long. It sends each change only once, and that heartbeat
-/// may be overtaken by an older one, or reach a deposed leader.
+/// A store is asked for its inventory again after this long, although it sends each change by itself.
 const INVENTORY_LASTS: Duration = Duration::from_secs(15);
+/// How long a store's word is kept. By then it has sent a newer inventory, or counts as dead.
+const WORD_KEPT_FOR: Duration = INVENTORY_TRAILS.saturating_add(NODE_DEAD_AFTER.saturating_mul(2));
 /// A node that is silent for this long is forgotten.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
 
@@ -53,6 +54,8 @@ pub(super) struct Node {
     /// When this leader first heard from the store's present process.
     process_since: Time,
     heard: Time,
+    /// When that process was heard the time before. A node sends one heartbeat at a time, so its last is newer than this.
+    heard_before: Option<Time>,
     heard_as_store: Option<Time>,
     inventory: Option<Inventory>,
     inventory_heard: Time,
@@ -60,6 +63,17 @@ pub(super) struct Node {
 }
 
 impl Node {
+    /// Keeps the newest inventory, and none if a newer one has gone to another leader.
+    fn note_inventory(&mut self, step: &Step, new: Option<Inventory>) {
+        self.inventory.take_if(|old| old.generation.is_before(self.standing.reported));
+        let is_late = |new: &Inventory| {
+            self.inventory.as_ref().is_some_and(|old| new.generation.is_before(old.generation))
+        };
+        if let Some(new) = new.filter(|new| !is_late(new)) {
+            (self.inventory, self.inventory_heard) = (Some(new), step.now);
+        }
+    }
+
     /// A store whose disk hangs counts as silent, so that its copies are made again elsewhere.
     fn is_a_working_store(&self) -> bool {
         self.store && !self.disk_trouble.as_ref().is_some_and(|trouble| trouble.hangs)
@@ -86,8 +100,7 @@ impl Node {
 #[derive(Clone, Copy, Debug)]
 struct Vouched {
     asked: Time,
-    /// When its inventory must show as much.
-    until: Time,
+    answered: Time,
 }
 
 #[derive(Debug)]
@@ -112,10 +125,13 @@ impl Nodes {
         let catalog = step.catalog;
         self.note_earlier_silences(step, &beat);
         let silences = if beat.store { self.silences(step) } else { BTreeMap::new() };
+        let known =
+            self.heard.get(&beat.peer.id).filter(|node| node.standing.process == beat.standing.process);
+        let heard_before = known.map(|node| node.heard);
         let node = self.heard.entry(beat.peer.id).or_default();
         self.rosters.note(beat.peer.id, &beat.peer.address, &beat.readings);
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
-        (node.heard, node.usage) = (step.now, beat.usage);
+        (node.heard_before, node.heard, node.usage) = (heard_before, step.now, beat.usage);
         (node.unready, node.store) = (beat.condition.unready, beat.store);
         node.version = beat.condition.version;
         node.scrub_overdue = beat.condition.scrub_overdue;
@@ -129,9 +145,7 @@ impl Nodes {
             (node.inventory, node.process_since) = (None, step.now);
         }
         node.standing = *beat.standing;
-        if beat.inventory.is_some() {
-            (node.inventory, node.inventory_heard) = (beat.inventory, step.now);
-        }
+        node.note_inventory(step, beat.inventory);
         let outdated = node.inventory.is_none() || step.now > node.inventory_heard + INVENTORY_LASTS;
 
         let registered = catalog.stores.get(&beat.peer.id);
@@ -207,17 +221,17 @@ impl Nodes {
 
     /// Notes a commit whose holders were `asked` to confirm it at that time.
     pub fn note_commit(&mut self, step: &Step, publish: PublishId, asked: Time) {
-        self.committed.insert(publish, Vouched { asked, until: step.now + INVENTORY_TRAILS });
+        self.committed.insert(publish, Vouched { asked, answered: step.now });
     }
 
     /// Notes a copy that a store was `asked` to make at that time.
     pub fn note_copy(&mut self, step: &Step, extent: ExtentId, store: NodeId, asked: Time) {
-        self.copied.insert((extent, store), Vouched { asked, until: step.now + INVENTORY_TRAILS });
+        self.copied.insert((extent, store), Vouched { asked, answered: step.now });
     }
 
     pub fn tick(&mut self, step: &Step) {
-        self.committed.retain(|_, vouched| step.now <= vouched.until);
-        self.copied.retain(|_, vouched| step.now <= vouched.until);
+        self.committed.retain(|_, word| step.now <= word.answered + WORD_KEPT_FOR);
+        self.copied.retain(|_, word| step.now <= word.answered + WORD_KEPT_FOR);
         for (id, _) in self.heard.iter().filter(|(_, node)| step.now > node.heard + NODE_DEAD_AFTER) {
             self.rosters.forget(*id);
         }
@@ -276,9 +290,12 @@ impl Nodes {
     pub fn lacks(&self, id: NodeId, extent: ExtentId) -> bool {
         let Some(node) = self.heard.get(&id) else { return false };
         let words = || self.committed.get(&extent.publish).into_iter().chain(self.copied.get(&(extent, id)));
+        let outweighs_inventory = |word: &Vouched| {
+            word.asked >= node.process_since
+                && node.heard_before.is_none_or(|before| before <= word.answered + INVENTORY_TRAILS)
+        };
         node.inventory.as_ref().is_some_and(|has| {
-            !has.sound.contains(extent)
-                && (has.damaged.contains(extent) || !words().any(|word| word.asked >= node.process_since))
+            !has.sound.contains(extent) && (has.damaged.contains(extent) || !words().any(outweighs_inventory))
         })
     }
 
@@ -302,9 +319,20 @@ impl Nodes {
         })
     }
 
-    /// Whether this copy can be read now.
+    /// Whether this leader may not have heard yet what the store has. A first heartbeat may be older than the last
+    /// leader's last commit.
+    pub fn is_awaited(&self, step: &Step, id: NodeId) -> bool {
+        match self.heard.get(&id) {
+            None => self.silence(step, id) <= STORES_REPORT_WITHIN,
+            Some(node) => {
+                self.is_storing(step, id) && (node.inventory.is_none() || node.heard_before.is_none())
+            }
+        }
+    }
+
+    /// Whether this copy is known to be readable now.
     pub fn serves(&self, step: &Step, id: NodeId, extent: ExtentId) -> bool {
-        self.is_storing(step, id) && !self.lacks(id, extent)
+        self.inventory(step, id).is_some() && !self.lacks(id, extent)
     }
 
     /// The last inventory of a store that runs.

@@ -124,6 +124,11 @@ impl Repair {
         self.running.len()
     }
 
+    /// The store that each running copy goes to.
+    pub fn targets(&self) -> impl Iterator<Item = NodeId> {
+        self.running.values().map(|job| job.to)
+    }
+
     /// How many copies levelling has yet to move.
     pub fn to_level(&self) -> usize {
         let waiting = self.wanted.iter().filter(|(need, ..)| *need == Need::Levelling).count();

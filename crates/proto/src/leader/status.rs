@@ -2,34 +2,80 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reshard_base::Scope;
+use reshard_base::{NodeId, Scope};
 
 use super::{State, Step};
-use crate::{ClusterStatus, GroupPhase, GroupStatus, HoldStatus, NodeStatus, catalog::Catalog};
+use crate::{ClusterStatus, GroupPhase, GroupStatus, HoldStatus, NodeStatus, PublishId, catalog::Catalog};
+
+/// The process of each node that has just answered a question.
+pub type Answers = BTreeMap<NodeId, u64>;
+
+/// The extents, by what is known of their copies.
+#[derive(Default)]
+struct Copies {
+    /// Those with no, one and two copies within reach.
+    counts: [u64; 3],
+    /// Those with no known copy, and a holder that has yet to report.
+    unreported: u64,
+    /// The publishes of those with no copy.
+    lost: BTreeSet<PublishId>,
+}
+
+impl Copies {
+    /// Every version of a lost publish. Reverts give it several.
+    fn unreadable(&self, catalog: &Catalog, scope: &Scope) -> Vec<(String, u64)> {
+        let models = catalog.models.iter().filter(|(name, _)| scope.has(name));
+        let versions =
+            models.flat_map(|(name, model)| model.versions.values().map(move |it| (name, &it.info)));
+        let lost = versions.filter(|(_, info)| self.lost.contains(&info.publish));
+        lost.map(|(name, info)| (name.clone(), info.number)).collect()
+    }
+}
 
 impl State {
-    /// Everything but the voters and the clients' addresses, which only the node knows. What is listed by model is
-    /// left to [`ClusterStatus::narrow`], and only what that couldn't tell apart is limited to the scope here.
-    pub(super) fn status(&self, step: &Step, scope: &Scope) -> ClusterStatus {
-        let catalog = step.catalog;
-        let (mut by_copies, mut unreadable) = ([0; 3], BTreeSet::new());
-        let mut by_store = BTreeMap::<_, u64>::new();
+    fn copies(&self, step: &Step, scope: &Scope, answers: Option<&Answers>) -> Copies {
+        let (catalog, nodes, mut all) = (step.catalog, &self.nodes, Copies::default());
+        let has_answered =
+            |id: &&NodeId| answers.is_none_or(|it| it.get(id) == Some(&nodes.heard[id].standing.process));
         for (extent, placed) in catalog.extents_in(scope) {
-            let copies = placed.holders.iter().filter(|id| self.nodes.serves(step, **id, extent)).count();
+            let serves = |id: &&NodeId| nodes.serves(step, **id, extent);
+            let copies = placed.holders.iter().filter(serves).filter(has_answered).count();
             // Two copies on one host survive no more than one does.
             let copies = if catalog.are_apart(placed.holders) { copies } else { copies.min(1) };
-            by_copies[copies] += 1;
-            if copies == 0 {
-                unreadable.extend(catalog.name_of(extent.publish));
+            if copies == 0 && placed.holders.iter().any(|id| serves(&id) || nodes.is_awaited(step, *id)) {
+                all.unreported += 1;
+                continue;
             }
-            placed.holders.iter().for_each(|id| *by_store.entry(*id).or_default() += 1);
+            all.counts[copies] += 1;
+            if copies == 0 {
+                all.lost.insert(extent.publish);
+            }
         }
-        // An open publish may yet commit its extents, so a store that has some isn't drained.
+        all
+    }
+
+    /// How many extents each store holds, or may yet come to hold. It is drained only when there are none.
+    fn expected_extents(&self, catalog: &Catalog, scope: &Scope) -> BTreeMap<NodeId, u64> {
         let open = catalog.groups.iter().filter(|(_, group)| scope.has(&group.sealed.model));
-        let open = open.filter_map(|(id, _)| self.publishes.open_in(catalog, *id));
-        for holder in open.flat_map(|publish| publish.extents.values()).flat_map(|placed| placed.holders) {
-            *by_store.entry(holder).or_default() += 1;
-        }
+        let open = open
+            .filter_map(|(id, _)| self.publishes.open_in(catalog, *id))
+            .flat_map(|it| it.extents.values());
+        let holders =
+            catalog.extents_in(scope).map(|(_, placed)| placed).chain(open).flat_map(|it| it.holders);
+        let is_draining = |id: &NodeId| catalog.stores.get(id).is_some_and(|store| store.draining);
+        let targets = self.repair.targets().filter(|id| is_draining(id) && !scope.is_limited());
+        let mut by_store = BTreeMap::new();
+        holders.chain(targets).for_each(|id| *by_store.entry(id).or_default() += 1);
+        by_store
+    }
+
+    /// Everything but the voters and the clients' addresses, which only the node knows. What is listed by model is
+    /// left to [`ClusterStatus::narrow`], and only what that couldn't tell apart is limited to the scope here.
+    ///
+    /// With `answers`, only the stores that are among them count.
+    pub(super) fn status(&self, step: &Step, scope: &Scope, answers: Option<&Answers>) -> ClusterStatus {
+        let catalog = step.catalog;
+        let (copies, by_store) = (self.copies(step, scope, answers), self.expected_extents(catalog, scope));
         let ids: BTreeSet<_> = catalog.stores.keys().chain(self.nodes.heard.keys()).collect();
         let nodes = ids.into_iter().filter_map(|id| {
             let (store, heard) = (catalog.stores.get(id), self.nodes.heard.get(id));
@@ -43,6 +89,7 @@ impl State {
                 version: heard.map(|node| node.version.clone()),
                 store: store.is_some() && heard.is_none_or(|node| node.store),
                 alive: self.nodes.is_alive(step, *id),
+                awaited: heard.is_none() && self.nodes.is_awaited(step, *id),
                 ready: heard.is_some_and(|node| !node.unready && (!node.store || has_reported)),
                 process: heard.map_or(0, |node| node.standing.process),
                 unchecked_files: heard.map_or(0, |node| node.standing.unchecked_files),
@@ -59,10 +106,11 @@ impl State {
             voters: Vec::new(),
             direct_reads: Vec::new(),
             nodes: nodes.collect(),
-            extents: by_copies.iter().sum(),
-            extents_with_one_copy: by_copies[1],
-            extents_with_no_copy: by_copies[0],
-            unreadable: unreadable.into_iter().cloned().collect(),
+            extents: copies.counts.iter().sum::<u64>() + copies.unreported,
+            extents_with_one_copy: copies.counts[1],
+            extents_with_no_copy: copies.counts[0],
+            extents_unreported: copies.unreported,
+            unreadable: copies.unreadable(catalog, scope),
             repairs_running: self.repair.running() as u64,
             repairs_overdue: self.repair.overdue(step.now) as u64,
             copies_moving: (self.repair.to_level() + self.surplus.pending()) as u64,

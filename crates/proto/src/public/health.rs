@@ -13,11 +13,12 @@ const MAX_LAG_ENTRIES: u64 = 100;
 const MAX_NAMED_VERSIONS: usize = 16;
 
 impl ClusterStatus {
-    /// `healthy`, `degraded` or `unreadable`.
+    /// `healthy`, `degraded`, `unknown` or `unreadable`.
     pub fn health(&self) -> &'static str {
-        match (self.extents_with_no_copy, self.problems().len()) {
-            (0, 0) => "healthy",
-            (0, _) => "degraded",
+        match (self.extents_with_no_copy, self.extents_unreported, self.problems().len()) {
+            (0, 0, 0) => "healthy",
+            (0, 0, _) => "degraded",
+            (0, ..) => "unknown",
             _ => "unreadable",
         }
     }
@@ -33,6 +34,10 @@ impl ClusterStatus {
         problems.extend(
             unreadable.map(|(model, number)| format!("version {number} of model {model:?} can't be read")),
         );
+        if self.extents_unreported > 0 {
+            let (count, all) = (self.extents_unreported, self.extents);
+            problems.push(format!("{count} of {all} extents are on stores that have yet to report"));
+        }
         if self.repairs_overdue > 0 {
             let (count, seconds) = (self.repairs_overdue, REPAIR_OVERDUE_AFTER.as_secs());
             problems.push(format!("repair is overdue: {count} extents have waited for over {seconds} s"));
@@ -56,7 +61,8 @@ impl ClusterStatus {
         for voter in &self.voters {
             let lags = !voter.voting || voter.behind.is_some_and(|behind| behind > MAX_LAG_ENTRIES);
             let node = self.nodes.iter().find(|node| node.id == voter.id);
-            let trouble = node.map_or(Some("down"), NodeStatus::trouble).or(lags.then_some("catching up"));
+            let trouble = node.map_or(Some("down, or yet to report"), NodeStatus::trouble);
+            let trouble = trouble.or(lags.then_some("catching up"));
             problems.extend(trouble.map(|what| format!("voter {} at {} is {what}", voter.id, voter.address)));
         }
         problems
@@ -64,7 +70,8 @@ impl ClusterStatus {
 
     /// The extents with two copies within reach.
     pub fn extents_with_two_copies(&self) -> u64 {
-        self.extents.saturating_sub(self.extents_with_one_copy + self.extents_with_no_copy)
+        self.extents
+            .saturating_sub(self.extents_with_one_copy + self.extents_with_no_copy + self.extents_unreported)
     }
 
     /// A node's roles, such as `store, leader`.
@@ -103,7 +110,11 @@ impl ClusterStatus {
 
 impl NodeStatus {
     fn trouble(&self) -> Option<&'static str> {
-        (!self.alive).then_some("down").or((!self.ready).then_some("starting or stopping"))
+        match self {
+            _ if self.awaited => Some("yet to report to the new leader"),
+            _ if !self.alive => Some("down"),
+            _ => (!self.ready).then_some("starting or stopping"),
+        }
     }
 
     fn disk_problem(&self) -> Option<String> {
@@ -127,6 +138,7 @@ impl NodeStatus {
     /// Its state in a word or two.
     pub fn state(&self) -> &'static str {
         match self {
+            _ if self.awaited => "not reported",
             _ if !self.alive => "DOWN",
             _ if !self.ready => "not ready",
             Self { disk_trouble: Some(DiskTrouble { hangs: true, .. }), .. } => "DISK HANGS",

@@ -19,6 +19,7 @@ impl ClusterStatus {
             extents: _,
             extents_with_one_copy: _,
             extents_with_no_copy: _,
+            extents_unreported: _,
             unreadable: _,
             repairs_running,
             repairs_overdue,
@@ -51,6 +52,7 @@ impl NodeStatus {
             version: _,
             store: _,
             alive: _,
+            awaited: _,
             ready: _,
             process: _,
             unchecked_files,
@@ -73,7 +75,7 @@ impl NodeStatus {
 impl NodeStats {
     /// Only who the node is, without the counters, which add up all the models that it serves.
     pub fn without_counters(self) -> Self {
-        let Self { id, host, address, unready, process, leader, .. } = self;
-        Self { id, host, address, unready, process, leader, ..Self::default() }
+        let Self { id, host, address, unready, process, voter, leader, .. } = self;
+        Self { id, host, address, unready, process, voter, leader, ..Self::default() }
     }
 }

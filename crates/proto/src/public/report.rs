@@ -31,7 +31,9 @@ pub struct ClusterStatus {
     pub extents_with_one_copy: u64,
     /// Those with none.
     pub extents_with_no_copy: u64,
-    /// The versions that those belong to, as (model, number).
+    /// Those with no known copy, and a store that has yet to say whether it has one.
+    pub extents_unreported: u64,
+    /// The versions that have an extent with no copy, as (model, number).
     pub unreadable: Vec<(String, u64)>,
     /// Copies that repair is making now.
     pub repairs_running: u64,
@@ -96,6 +98,8 @@ pub struct NodeStatus {
     pub store: bool,
     /// Whether the leader has heard from it lately.
     pub alive: bool,
+    /// Whether the leader is new, and hasn't heard from it yet.
+    pub awaited: bool,
     /// False while it stops, and after a start until its voter has recovered and its store has reported.
     pub ready: bool,
     /// Changes whenever its store starts.
@@ -195,6 +199,8 @@ pub struct NodeStats {
     pub unready: bool,
     /// Changes whenever its store starts.
     pub process: u64,
+    /// Whether it runs a voter.
+    pub voter: bool,
     /// Whether it leads the catalog.
     pub leader: bool,
     /// All TCP bytes received, framing included.

@@ -1,6 +1,12 @@
 //! What the status says of a store that has just started, or is full.
 
-use reshard_proto::{ExtentId, Inventory, PublishId, Standing, catalog::Change, message::CatalogRequest};
+use reshard_base::{NodeId, Scope};
+use reshard_proto::{
+    ExtentId, Inventory, Ledger, PublishId, Standing,
+    catalog::Change,
+    leader::{Call, Event},
+    message::{CatalogRequest, CatalogResponse},
+};
 
 use crate::rig::{FIRST, MODEL, Rig, closing, heartbeat_with};
 
@@ -70,4 +76,98 @@ fn a_refusal_is_a_problem_until_the_model_has_another_version_or_is_gone() {
         }
         assert_eq!(rig.status().problems(), [""; 0]);
     }
+}
+
+#[test]
+fn a_new_leader_neither_counts_nor_misses_a_copy_before_its_store_has_reported() {
+    let unknown = |rig: &mut Rig| {
+        let status = rig.status();
+        assert_eq!(
+            (status.health(), status.extents_with_two_copies(), status.unreadable),
+            ("unknown", 0, vec![])
+        );
+    };
+    let mut rig = healthy();
+    rig.change_leader();
+    unknown(&mut rig);
+    // These were made before the commit, and have been on their way to the last leader since.
+    rig.pass(1, &[report(1, 1, &[]), heartbeat_with(2, None, Standing { process: 1, ..Default::default() })]);
+    unknown(&mut rig);
+    rig.pass(2, &[report(1, 1, &[]), report(2, 1, &[])]);
+    assert_eq!(rig.status().unreadable, [(MODEL.into(), 1)]);
+}
+
+#[test]
+fn a_copy_counts_only_if_the_process_that_listed_it_has_answered() {
+    for (answers, health, with_one_copy) in
+        [(vec![(1, 1), (2, 1)], "healthy", 0), (vec![(1, 1), (2, 2)], "degraded", 1), (vec![], "unknown", 0)]
+    {
+        let (mut rig, call) = (healthy(), Call(0));
+        let answers = answers.into_iter().map(|(store, process)| (NodeId(store), process)).collect();
+        rig.handle(Event::Recount(call, Scope::ALL, answers));
+        let Some(Ok(CatalogResponse::Status(status))) = rig.reply(call) else { panic!("no status") };
+        assert_eq!((status.health(), status.extents_with_one_copy), (health, with_one_copy));
+    }
+}
+
+#[test]
+fn a_commit_is_not_missed_because_its_stores_heartbeats_are_late() {
+    let mut rig = healthy();
+    rig.pass(1, &[report(1, 1, &[FIRST]), report(2, 1, &[FIRST]), report(3, 1, &[])]);
+    rig.send(closing(SECOND, 0, [1, 2], Default::default()));
+    rig.confirm_all();
+    rig.tick(35);
+    assert_eq!(rig.status().problems(), [""; 0]);
+}
+
+#[test]
+fn only_a_stores_newest_inventory_counts() {
+    let mut ledger = Ledger::new(1);
+    let [first, second, third] = [(); 3].map(|()| {
+        ledger.note_change();
+        ledger.generation()
+    });
+    let standing = |reported| Standing { process: 1, reported, ..Default::default() };
+    let whole = |generation| {
+        let sound = [ExtentId { publish: FIRST, index: 0 }].into_iter().collect();
+        heartbeat_with(1, Some(Inventory { generation, sound, ..Default::default() }), standing(first))
+    };
+    let mut rig = healthy();
+    rig.send(heartbeat_with(
+        1,
+        Some(Inventory { generation: second, ..Default::default() }),
+        standing(first),
+    ));
+    rig.send(whole(first));
+    assert_eq!(rig.status().extents_with_one_copy, 1, "a late heartbeat changes nothing");
+
+    let mut rig = healthy();
+    rig.send(whole(second));
+    rig.send(heartbeat_with(1, None, standing(third)));
+    assert_eq!(rig.status().extents_with_one_copy, 1, "the third went to a deposed leader");
+}
+
+#[test]
+fn the_status_names_an_unreadable_revert_too() {
+    let mut rig = healthy();
+    rig.send(CatalogRequest::Revert {
+        request: 1,
+        model: MODEL.into(),
+        selector: reshard_proto::Selector::Number(1),
+    });
+    rig.confirm_all();
+    rig.pass(4, &[]);
+    assert_eq!(rig.status().unreadable, [1, 2].map(|number| (MODEL.into(), number)));
+}
+
+#[test]
+fn a_store_is_not_drained_while_repair_copies_to_it() {
+    let mut rig = healthy();
+    rig.pass(22, &[report(2, 1, &[FIRST]), report(3, 1, &[])]);
+    assert_eq!(rig.asked_stores(), [3]);
+    rig.send(CatalogRequest::Change {
+        request: 1,
+        change: Change::Drain { node: NodeId(3), draining: true },
+    });
+    assert_eq!(rig.status().nodes[2].state(), "draining");
 }

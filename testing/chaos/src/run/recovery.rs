@@ -85,7 +85,7 @@ impl Run<'_> {
                 )));
             }
         }
-        match status.extents_with_one_copy + status.extents_with_no_copy {
+        match status.extents - status.extents_with_two_copies() {
             _ if status.voters.len() > voters.len() => {
                 Err(Error::timeout(format!("a replaced voter is still a member: {:?}", status.voters)))
             }
