@@ -31,7 +31,9 @@ def short_of_copies(folder: Path) -> int:
     (url,) = folder.glob("*/data/trainer-0/admin.url")
     command = ["nsenter", "--net", f"--target={node(folder, 0)}", RESHARD, "status", "--json"]
     status = json.loads(subprocess.check_output(command, env={**os.environ, "RESHARD_URL": url.read_text()}))
-    return int(status["extents_with_one_copy"] + status["extents_with_no_copy"] + status["extents_unreported"])
+    return int(
+        status["extents_with_one_copy"] + status["extents_with_no_copy"] + status["extents_unreported"]
+    )
 
 
 def time_repair(folder: Path, bench: subprocess.Popen[bytes]) -> None:

@@ -37,7 +37,9 @@ impl Needs {
         match request {
             Ping | Lifeline(_) => needs(Reader, []),
             // The leader leaves other scopes' models and holds out of these.
-            Models | Names | Fleets | Status | Timeline { .. } | Renew { .. } => needs(Reader, []),
+            Models | Names | Fleets | Status | SilentHolds | Timeline { .. } | Renew { .. } => {
+                needs(Reader, [])
+            }
             // The request inside is checked in its place, and the leader refuses one that is wrapped twice.
             ByHash(_) => needs(Reader, []),
             Watch { model, .. } | WatchPin { model, .. } | Upcoming { model } | Info { model, .. } => {

@@ -5,6 +5,7 @@
 //! holder keeps a *lifeline* to it: an idle connection that only the end of the process closes.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
@@ -32,6 +33,8 @@ const FIRST_HOLD_WAITS: Duration = Duration::from_millis(250);
 
 pub(super) struct Leases {
     holder: HolderId,
+    /// What operators are told if its holds fall silent.
+    name: String,
     /// How many holds it has taken.
     count: u32,
     /// Starts each model's serials at a random place of its own. A node's last process had the same `holder`, and
@@ -52,6 +55,7 @@ impl Leases {
         let secret = environment.random_u64();
         Self {
             holder: HolderId(holder as u32),
+            name: address.map_or_else(|| environment.name(), |address| format!("the node at {address}")),
             count: 0,
             secret,
             held: Vec::new(),
@@ -197,8 +201,8 @@ impl Session {
             ErrorKind::NotFound => Error::not_found(format!(
                 "version {number} of model {model:?} is gone: either it was deleted while its hold had \
                  lapsed, or a forced majority lost the version or its hold; hold another version. A hold \
-                 lapses if no renewal reaches the catalog for an hour, or for {} s while a store is short of \
-                 room, after its node has died, or when an operator releases it",
+                 lapses if no renewal reaches the catalog for an hour, or for {} s after its node has died, \
+                 or when an operator releases it",
                 HOLD_LEASE.as_secs()
             )),
             _ => error,
@@ -238,15 +242,16 @@ impl Session {
 
     /// Renews all holds, and takes those that have lapsed again. Tells whether the leader has the lifeline.
     async fn renew(&self, lifeline: Option<u64>) -> Result<bool> {
-        let (holder, mut held) = {
+        let (holder, name, mut held) = {
             let leases = self.leases.lock();
-            (leases.holder, leases.held.clone())
+            (leases.holder, leases.name.clone(), leases.held.clone())
         };
         held.retain(|hold| hold.loss.get().is_none());
         let holds = held.iter().map(|hold| hold.id).collect();
-        let response = self.call(&CatalogRequest::Renew { holder, holds, lifeline }).await?;
+        let response = self.call(&CatalogRequest::Renew { holder, name, holds, lifeline }).await?;
         let (lapsed, has_lifeline) =
             expect!(response, CatalogResponse::Renewed { lapsed, has_lifeline } => (lapsed, has_lifeline))?;
+        let lapsed = BTreeSet::from_iter(lapsed);
         for hold in held.iter().filter(|hold| !lapsed.contains(&hold.id)) {
             *hold.confirmed.lock() = Instant::now();
         }

@@ -183,7 +183,6 @@ pub fn split_chains(first: usize, second: usize) {
 
 fn fill(index: usize) {
     note("disk full", index);
-    deletion::room_runs_short();
     world().machines[index].disk.borrow_mut().full = true;
     undo_later(move || world().machines[index].disk.borrow_mut().full = false);
 }

@@ -67,15 +67,20 @@ async fn a_silent_holder_keeps_its_version_and_a_dead_one_does_not() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_silent_hold_gives_way_to_a_publish_that_needs_its_room() {
+async fn a_silent_hold_outlasts_a_publish_that_needs_its_room() {
     let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "5MiB"]).await;
     rig.configure(1, Durability::Disk).await;
     rig.publish(&sized(1, 2 * MIB)).await.unwrap();
     let (runtime, _held) = rig.frozen_after(None, hold_latest).await;
     rig.publish(&sized(2, 2 * MIB)).await.unwrap();
     until("the hold falls silent", async || silent_versions(&rig).await == [1]).await;
-    rig.publish(&sized(3, 2 * MIB)).await.unwrap();
-    assert!(held_versions(&rig).await.is_empty());
+    let error = rig.publish(&sized(3, 2 * MIB)).await.unwrap_err();
+    let words = ["Version 1", &format!(":{})", std::process::id()), "`reshard release policy`"];
+    assert!(error.kind == ErrorKind::Full && words.iter().all(|it| error.message.contains(it)), "{error}");
+    rig.check(1, &sized(1, 2 * MIB)).await;
+
+    assert_eq!(rig.store.release_silent(MODEL, WAIT).await.unwrap(), [1]);
+    until("there is room", async || rig.publish(&sized(3, 2 * MIB)).await.is_ok()).await;
     runtime.shutdown_background();
 }
 

@@ -60,7 +60,7 @@ enum Gets {
 fn from_catalog(request: &CatalogRequest) -> Gets {
     use CatalogRequest::*;
     match request {
-        Ping | Lifeline(_) | Renew { .. } | Models | Status | Timeline { .. } => Gets::Answer,
+        Ping | Lifeline(_) | Renew { .. } | Models | Status | SilentHolds | Timeline { .. } => Gets::Answer,
         Names | Fleets | AwaitRoll { .. } => Gets::Answer,
         Report(_) | Census { .. } | Readers { .. } | WaitApplied { .. } => Gets::Refusal,
         Layout(_) | Answer(_) => Gets::Absence,
@@ -105,7 +105,8 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Awaited { model: model(), run: "run".into() },
         Resolve { model: model(), selector: selector(), hold: HoldId(1), by_node: false },
         Resolve { model: OWN.into(), selector: selector(), hold, by_node: false },
-        Renew { holder: HolderId(1), holds: vec![hold], lifeline: None },
+        Renew { holder: HolderId(1), name: "reader".into(), holds: vec![hold], lifeline: None },
+        SilentHolds,
         Lifeline(1),
         ReleaseSilent { model: model() },
         Ping,
@@ -424,7 +425,12 @@ async fn one_teams_credentials_get_nothing_of_anothers_with_any_request_at_any_d
     assert_eq!(team_b.models(WAIT).await.unwrap(), before);
     assert_eq!(commit(&versions[1]).await, 2, "the writer wasn't fenced");
     assert_eq!(check_fetch(&team_b, OTHER, Selector::Latest, &versions[1]).await, 2);
-    let renewal = CatalogRequest::Renew { holder: HolderId(0), holds: vec![known.hold], lifeline: None };
+    let renewal = CatalogRequest::Renew {
+        holder: HolderId(0),
+        name: "reader".into(),
+        holds: vec![known.hold],
+        lifeline: None,
+    };
     let renewed = CatalogResponse::Renewed { lapsed: vec![], has_lifeline: false };
     assert_eq!(session(&url_b).call(&renewal).await, Ok(renewed));
 }

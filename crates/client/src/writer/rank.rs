@@ -11,11 +11,12 @@ use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, checksum};
 use reshard_net::Address;
 use reshard_plan::{Declaration, Layout};
 use reshard_proto::{
-    Attempt, Placed, PublishId, Rendezvous,
+    Attempt, HoldStatus, Placed, PublishId, Rendezvous,
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
     rejoin::Progress,
 };
 use reshard_session::{Environment, Session, expect, unexpected_answer};
+use tokio::time::timeout;
 
 use super::{
     WriterOptions,
@@ -26,6 +27,10 @@ use crate::Store;
 
 /// How often a rank that is opening looks whether its launcher lives. A relaunch takes longer.
 const LOOK_FOR_LAUNCHER_EVERY: Duration = Duration::from_millis(200);
+/// How long an error waits for the catalog's explanation.
+const EXPLAINED_WITHIN: Duration = Duration::from_secs(5);
+/// The most held versions that an error names.
+const MAX_NAMED_VERSIONS: usize = 3;
 
 /// One rank of a sealed group.
 pub(super) struct Rank {
@@ -113,6 +118,27 @@ impl Rank {
     /// Keeps the first reason why this rank can't publish, for the other ranks and for later calls.
     pub fn fail(&self, reason: impl Display) {
         _ = self.failure.set(format!("failed to publish ({reason})"));
+    }
+
+    /// Adds to `Full` who keeps old versions in silence. Only an operator can tell whether they are gone.
+    pub async fn explain(&self, mut error: Error) -> Error {
+        if error.kind == ErrorKind::Full
+            && let Ok(Ok(CatalogResponse::Holds(versions))) =
+                timeout(EXPLAINED_WITHIN, self.session.call(&CatalogRequest::SilentHolds)).await
+        {
+            for HoldStatus { model, version, silent_holders, .. } in versions.iter().take(MAX_NAMED_VERSIONS)
+            {
+                let holders = match silent_holders.is_empty() {
+                    true => "a reader from before the last election".into(),
+                    false => silent_holders.join(", "),
+                };
+                error.message += &format!(
+                    ". Version {version} of model {model:?} is kept for holders that have fallen silent ({holders}): if \
+                     they are gone for good, run `reshard release {model}`"
+                );
+            }
+        }
+        error
     }
 
     /// The error for a publish after the group's end.

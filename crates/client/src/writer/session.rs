@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_plan::ReplicaSums;
 use reshard_proto::{
-    PublishId, PublishOptions,
+    Durability, Placed, PublishId, PublishOptions,
     message::{CatalogRequest, CatalogResponse, Closing},
 };
 use reshard_session::expect;
@@ -154,7 +154,7 @@ async fn commit(
     replicas: oneshot::Receiver<ReplicaSums>,
 ) -> Result<u64> {
     let first_round = async {
-        upload.store_all().await?;
+        store_all(rank, upload).await?;
         replicas.await.map_err(|_| rank.ended())
     };
     let replicas = first_round.await.inspect_err(|error| rank.fail(error))?;
@@ -162,7 +162,7 @@ async fn commit(
     let mut replica_sums = replicas.boxes.is_empty().then(Vec::new);
     let failure = 'storing: {
         for redos in 0..MAX_REDOS {
-            let (extents, durability) = match upload.store_all().await {
+            let (extents, durability) = match store_all(rank, upload).await {
                 Ok(stored) => stored,
                 Err(error) => break 'storing error,
             };
@@ -195,6 +195,13 @@ async fn commit(
     rank.leave().await?;
     let outcome = final_outcome(rank, upload.publish()).await;
     outcome.map_err(|error| if error.kind == ErrorKind::Denied { error } else { failure })
+}
+
+async fn store_all(rank: &Rank, upload: &mut Upload) -> Result<(Vec<(u32, Placed)>, Durability)> {
+    match upload.store_all().await {
+        Err(error) => Err(Box::pin(rank.explain(error)).await),
+        stored => stored,
+    }
 }
 
 /// Has the first rank warn, once, of a trainer whose versions stay equal.

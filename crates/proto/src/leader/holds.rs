@@ -7,11 +7,13 @@
 //! |---|---|
 //! | The holder's lifeline is closed from the other end. | The kernel has closed it, since the process has ended. |
 //! | The holder renews other holds, and leaves this one out. | Its release was lost, or a node has restarted. |
-//! | A store that has the version is short of room. | Keeping the version would soon stop training. |
 //! | An hour has passed, or an operator says so. | |
+//!
+//! A lack of room is no such reason. A publish that doesn't fit fails, and names the silent holders.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Bound,
     time::Duration,
 };
 
@@ -20,9 +22,9 @@ use reshard_base::{
     timing::{HOLD_LEASE, HOLD_TAKEN_OVER_WITHIN, SILENT_HOLD_LASTS},
 };
 
-use super::{Call, Pending, Step, nodes::Nodes};
+use super::{Call, Pending, Step};
 use crate::{
-    HoldId, HolderId, Time,
+    HoldId, HoldStatus, HolderId, Time,
     catalog::{Command, Hold, Outcome},
     message::CatalogResponse,
 };
@@ -33,6 +35,12 @@ const CROWD: usize = 8;
 const RELEASES_GATHER_FOR: Duration = Duration::from_millis(200);
 /// How often the leases are looked through.
 const SCAN_EVERY: Duration = Duration::from_millis(250);
+/// The most holds that one tick looks at, so that no number of them keeps the leader from its calls.
+const HOLDS_PER_TICK: usize = 1024;
+/// The most silent holders of one version that are named.
+const MAX_NAMED_HOLDERS: usize = 8;
+/// The most of a holder's name that is kept. No name is a reason to refuse a renewal.
+const MAX_NAME_CHARS: usize = 200;
 
 #[derive(Debug)]
 struct Lease {
@@ -62,6 +70,7 @@ impl Lease {
 
 #[derive(Debug)]
 struct Holder {
+    name: String,
     heard: Time,
     lifeline: Option<u64>,
     is_dead: bool,
@@ -72,6 +81,10 @@ pub(super) struct Holds {
     releasing: Vec<(Call, HoldId)>,
     gathering_since: Time,
     next_scan: Time,
+    /// The last hold that an unfinished scan has looked at.
+    scanned: Option<HoldId>,
+    /// The holders that have renewed, or been found to keep a hold, since the last scan ended.
+    keepers: BTreeSet<HolderId>,
     /// A hold that this leader hasn't seen yet gets a full lease.
     leases: BTreeMap<HoldId, Lease>,
     /// A node's id as a holder is no secret, so what is said under it counts only for the speaker's own models.
@@ -99,7 +112,7 @@ impl Holds {
     pub fn renew(
         &mut self,
         step: &Step,
-        holder: HolderId,
+        (holder, name): (HolderId, String),
         scope: Scope,
         holds: &[HoldId],
         lifeline: Option<u64>,
@@ -107,11 +120,12 @@ impl Holds {
         let is_known = |id: &&HoldId| step.catalog.holds.get(id).is_some_and(|hold| scope.has(&hold.model));
         let (known, lapsed): (Vec<HoldId>, _) = holds.iter().partition(is_known);
         self.leases.extend(known.into_iter().map(|hold| (hold, Lease::new(holder, step.now))));
+        self.keepers.insert(holder);
         let lifeline = lifeline.filter(|name| self.lifelines.contains_key(name));
-        self.holders
-            .entry(holder)
-            .or_default()
-            .insert(scope, Holder { heard: step.now, lifeline, is_dead: false });
+        self.holders.entry(holder).or_default().insert(
+            scope,
+            Holder { name: format!("{name:.MAX_NAME_CHARS$}"), heard: step.now, lifeline, is_dead: false },
+        );
         CatalogResponse::Renewed { lapsed, has_lifeline: lifeline.is_some() }
     }
 
@@ -171,39 +185,37 @@ impl Holds {
         }
     }
 
-    pub fn tick(&mut self, step: &mut Step, nodes: &Nodes) {
+    pub fn tick(&mut self, step: &mut Step) {
         self.propose_releases(step);
-        if step.now < self.next_scan {
+        if self.scanned.is_none() && step.now < self.next_scan {
             return;
         }
-        self.next_scan = step.now + SCAN_EVERY;
-        let ended = self.scan(step, nodes);
+        let ended = self.scan(step);
         if !ended.is_empty() {
             step.propose(Pending::Nothing, Command::Release(ended));
         }
-        let keepers: BTreeSet<_> = self.leases.values().map(|lease| lease.keeper).collect();
-        self.holders.retain(|id, by_scope| {
-            keepers.contains(id) || by_scope.values().any(|holder| step.now <= holder.heard + HOLD_LEASE)
-        });
+        if self.scanned.is_none() {
+            self.next_scan = step.now + SCAN_EVERY;
+            let keepers = std::mem::take(&mut self.keepers);
+            self.holders.retain(|id, by_scope| {
+                keepers.contains(id) || by_scope.values().any(|holder| step.now <= holder.heard + HOLD_LEASE)
+            });
+        }
     }
 
-    /// The holds that must end.
-    fn scan(&mut self, step: &Step, nodes: &Nodes) -> Vec<HoldId> {
-        self.leases.retain(|hold, _| step.catalog.holds.contains_key(hold));
-        let (mut ended, mut in_the_way) = (Vec::new(), BTreeMap::new());
-        for (&id, hold) in &step.catalog.holds {
+    /// Looks at the next few holds, and gives those that must end.
+    fn scan(&mut self, step: &Step) -> Vec<HoldId> {
+        let (holds, start) = (&step.catalog.holds, self.scanned.map_or(Bound::Unbounded, Bound::Excluded));
+        self.scanned = holds.range((start, Bound::Unbounded)).nth(HOLDS_PER_TICK).map(|(id, _)| *id);
+        let range = (start, self.scanned.map_or(Bound::Unbounded, Bound::Included));
+        self.leases.extract_if(range, |id, _| !holds.contains_key(id)).for_each(drop);
+        let mut ended = Vec::new();
+        for (&id, hold) in holds.range(range) {
             let lease = self.leases.entry(id).or_insert(Lease::new(id.holder(), step.now));
-            let speakers = self.holders.get(&lease.keeper).into_iter().flatten();
-            let entitled = speakers.filter(|(scope, _)| scope.has(&hold.model)).map(|(_, holder)| holder);
-            let keeper = entitled.max_by_key(|holder| holder.heard);
+            self.keepers.insert(lease.keeper);
+            let keeper = speaker(&self.holders, lease.keeper, hold);
             let is_abandoned = keeper.is_some_and(|keeper| lease.is_abandoned(keeper, step.now));
-            let mut takes_scarce_room = || {
-                let known = in_the_way.entry((&hold.model, hold.version));
-                *known.or_insert_with(|| is_in_the_way(step, nodes, hold))
-            };
-            if lease.is_silent(step.now)
-                && (is_abandoned || step.now > lease.renewed + SILENT_HOLD_LASTS || takes_scarce_room())
-            {
+            if lease.is_silent(step.now) && (is_abandoned || step.now > lease.renewed + SILENT_HOLD_LASTS) {
                 // A fresh lease keeps it from being proposed again on every scan.
                 *lease = Lease::new(lease.keeper, step.now);
                 ended.push(id);
@@ -211,11 +223,45 @@ impl Holds {
         }
         ended
     }
+
+    /// The holds on each version.
+    pub fn status(&self, step: &Step) -> Vec<HoldStatus> {
+        let mut versions = BTreeMap::new();
+        for (id, hold) in &step.catalog.holds {
+            let (model, version) = (&hold.model, hold.version);
+            let none = || HoldStatus { model: model.clone(), version, ..Default::default() };
+            let status = versions.entry((model, version)).or_insert_with(none);
+            status.holds += 1;
+            status.without_node += u64::from(!hold.by_node);
+            if self.is_silent(step, *id) {
+                status.silent += 1;
+                let (named, keeper) =
+                    (&mut status.silent_holders, speaker(&self.holders, self.leases[id].keeper, hold));
+                let is_new =
+                    |keeper: &&Holder| named.len() < MAX_NAMED_HOLDERS && !named.contains(&keeper.name);
+                let name = keeper.filter(is_new).map(|keeper| keeper.name.clone());
+                named.extend(name);
+            }
+        }
+        versions.into_values().collect()
+    }
+
+    /// The scope's versions that would be deleted but for holds, of which some are silent.
+    pub fn in_the_way(&self, step: &Step, scope: &Scope) -> Vec<HoldStatus> {
+        let mut versions = self.status(step);
+        versions.retain(|it| {
+            it.silent > 0 && scope.has(&it.model) && !step.catalog.models[&it.model].keeps(it.version)
+        });
+        versions
+    }
 }
 
-/// Whether only holds keep the version, and one of its stores is short of room.
-fn is_in_the_way(step: &Step, nodes: &Nodes, hold: &Hold) -> bool {
-    let model = &step.catalog.models[&hold.model];
-    let mut holders = model.versions[&hold.version].extents.iter().flat_map(|placed| placed.holders);
-    !model.keeps(hold.version) && holders.any(|store| nodes.is_short_of_room(step, store))
+/// What was last said under the keeper's id, by a credential that may speak for this hold.
+fn speaker<'a>(
+    holders: &'a BTreeMap<HolderId, BTreeMap<Scope, Holder>>,
+    keeper: HolderId,
+    hold: &Hold,
+) -> Option<&'a Holder> {
+    let entitled = holders.get(&keeper)?.iter().filter(|(scope, _)| scope.has(&hold.model));
+    entitled.map(|(_, holder)| holder).max_by_key(|holder| holder.heard)
 }

@@ -271,8 +271,8 @@ impl State {
                     Command::Hold { id: hold, model, selector, by_node },
                 );
             }
-            Renew { holder, holds, lifeline } => {
-                let renewed = self.holds.renew(step, holder, scope, &holds, lifeline);
+            Renew { holder, name, holds, lifeline } => {
+                let renewed = self.holds.renew(step, (holder, name), scope, &holds, lifeline);
                 step.reply(call, Ok(renewed));
             }
             Lifeline(name) => {
@@ -280,6 +280,7 @@ impl State {
                 step.reply(call, Ok(CatalogResponse::Done));
             }
             ReleaseSilent { model } => self.holds.release_silent(step, call, &model)?,
+            SilentHolds => step.reply(call, Ok(CatalogResponse::Holds(self.holds.in_the_way(step, &scope)))),
             Ping => step.reply(call, Ok(CatalogResponse::Done)),
             Release(hold) => self.holds.release(step, call, hold),
             Watch { model, after, seen } => {
@@ -462,6 +463,10 @@ impl State {
     }
 
     fn hangup(&mut self, step: &mut Step, call: Call) {
+        // A caller that has timed out asks again, so reading for it too would only lengthen the queue.
+        step.outbox
+            .pending
+            .retain(|_, pending| !matches!(pending, Pending::Read(caller, ..) if *caller == call));
         self.holds.hangup(call);
         self.openings.hangup(call);
         self.presence.hangup(step, call);
@@ -479,7 +484,7 @@ impl State {
         self.openings.tick(step, &self.nodes);
         self.presence.tick(step, &self.nodes, &self.publishes, &self.repair.levelling);
         self.watchers.answer(step, &self.publishes);
-        self.holds.tick(step, &self.nodes);
+        self.holds.tick(step);
         self.fleets.tick(step, &self.holds);
         self.repair.tick(step, &self.nodes);
         self.reverts.settle(step, &self.nodes, &self.repair);

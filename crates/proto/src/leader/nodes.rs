@@ -323,7 +323,7 @@ impl Nodes {
     /// leader's last commit.
     pub fn is_awaited(&self, step: &Step, id: NodeId) -> bool {
         match self.heard.get(&id) {
-            None => self.silence(step, id) <= STORES_REPORT_WITHIN,
+            None => self.silence(step, id) <= STORES_REPORT_WITHIN && !self.is_replaced(step, id),
             Some(node) => {
                 self.is_storing(step, id) && (node.inventory.is_none() || node.heard_before.is_none())
             }

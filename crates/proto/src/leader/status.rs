@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use reshard_base::{NodeId, Scope};
 
 use super::{State, Step};
-use crate::{ClusterStatus, GroupPhase, GroupStatus, HoldStatus, NodeStatus, PublishId, catalog::Catalog};
+use crate::{ClusterStatus, GroupPhase, GroupStatus, NodeStatus, PublishId, catalog::Catalog};
 
 /// The process of each node that has just answered a question.
 pub type Answers = BTreeMap<NodeId, u64>;
@@ -116,7 +116,7 @@ impl State {
             copies_moving: (self.repair.to_level() + self.surplus.pending()) as u64,
             has_room_for_a_loss: self.has_room_for_a_loss(step),
             catalog_bytes: self.catalog_bytes.0,
-            holds: self.holds(step),
+            holds: self.holds.status(step),
             groups: self.groups(catalog).collect(),
             revoked: catalog.revoked.iter().copied().collect(),
         }
@@ -148,18 +148,5 @@ impl State {
             let kept_bytes = store.capacity_bytes.saturating_sub(store.room_bytes);
             (room_bytes - store.room_bytes) / 2 >= kept_bytes
         })
-    }
-
-    fn holds(&self, step: &Step) -> Vec<HoldStatus> {
-        let mut versions = BTreeMap::new();
-        for (id, hold) in &step.catalog.holds {
-            let (model, version) = (&hold.model, hold.version);
-            let none = || HoldStatus { model: model.clone(), version, holds: 0, without_node: 0, silent: 0 };
-            let status = versions.entry((model, version)).or_insert_with(none);
-            status.holds += 1;
-            status.without_node += u64::from(!hold.by_node);
-            status.silent += u64::from(self.holds.is_silent(step, *id));
-        }
-        versions.into_values().collect()
     }
 }

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Census, Reading, Report, Roll, Roster, RosterKey, Shortfall, Subject};
 use crate::{
-    Among, Attempt, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HolderId,
-    Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings, Standing,
-    SyncReport, Usage, VersionInfo,
+    Among, Attempt, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus,
+    HolderId, Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
+    Standing, SyncReport, Usage, VersionInfo,
     catalog::Change,
     placement::{Shift, Stores},
     rejoin::{Footing, Past},
@@ -38,13 +38,16 @@ pub enum CatalogRequest {
     /// Resolves a version and holds it, in one step. Answered with `Resolved`. Asking again with the
     /// same hold gives the same version, with its current manifest.
     Resolve { model: String, selector: Selector, hold: HoldId, by_node: bool },
-    /// Extends all the holds that a holder has. Answered with `Renewed`. `lifeline` is the one that it keeps open.
-    Renew { holder: HolderId, holds: Vec<HoldId>, lifeline: Option<u64> },
+    /// Extends all the holds that a holder has. Answered with `Renewed`. `name` is for people, and `lifeline` is the one
+    /// that it keeps open.
+    Renew { holder: HolderId, name: String, holds: Vec<HoldId>, lifeline: Option<u64> },
     /// Makes this connection a lifeline with this random name. It carries nothing more, and its holder never closes
     /// it, so its end shows that the holder has died. Answered with `Done`.
     Lifeline(u64),
     /// Ends a model's holds that haven't been renewed for a whole lease. Answered with `Numbers`: their versions.
     ReleaseSilent { model: String },
+    /// Answered with `Holds`: the versions that only holds keep, if some of those are silent.
+    SilentHolds,
     /// Answered with `Done`. It only shows who leads.
     Ping,
     /// Ends a hold.
@@ -144,6 +147,7 @@ pub enum CatalogResponse {
         lapsed: Vec<HoldId>,
         has_lifeline: bool,
     },
+    Holds(Vec<HoldStatus>),
     Announced(Announcement),
     Upcoming(Hash),
     Layout(Bytes),

@@ -145,7 +145,7 @@ pub struct Usage {
 }
 
 /// The holds on one version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HoldStatus {
     /// The model.
     pub model: String,
@@ -157,6 +157,9 @@ pub struct HoldStatus {
     pub without_node: u64,
     /// How many of them haven't been renewed for a whole lease. Their holders are paused, cut off or dead.
     pub silent: u64,
+    /// The first few of those holders, as far as this leader has heard from them: a node's address, or a client's host and
+    /// process id.
+    pub silent_holders: Vec<String>,
 }
 
 /// A writer group.

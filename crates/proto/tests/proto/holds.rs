@@ -1,8 +1,11 @@
 //! When the leader ends a hold that nobody renews.
 
+use std::time::Duration;
+
+use reshard_base::timing::LEADER_TICK;
 use reshard_proto::{
     HoldId, HolderId, Selector, Standing,
-    catalog::Change,
+    catalog::{Change, Command},
     leader::{Call, Event},
     message::{CatalogRequest, CatalogResponse},
 };
@@ -13,7 +16,7 @@ const HOLDER: HolderId = HolderId(7);
 const LIFELINE: u64 = 1;
 
 fn renewal(holder: HolderId, holds: &[HoldId]) -> CatalogRequest {
-    CatalogRequest::Renew { holder, holds: holds.to_vec(), lifeline: Some(LIFELINE) }
+    CatalogRequest::Renew { holder, name: "worker".into(), holds: holds.to_vec(), lifeline: Some(LIFELINE) }
 }
 
 /// With a hold on version 1, and the call that is its holder's lifeline.
@@ -95,17 +98,49 @@ fn a_reader_has_time_to_take_over_from_a_node_that_restarted_while_both_were_cut
 }
 
 #[test]
-fn a_silent_hold_gives_way_to_a_store_that_is_short_of_room_if_that_frees_its_version() {
-    let short = |store| [heartbeat_with(store, None, Standing { is_short: true, ..Default::default() })];
-    let (mut rig, hold, _) = with_hold();
-    rig.pass(100, &short(1));
+fn a_silent_hold_stays_on_a_store_that_is_short_of_room_and_its_holder_is_named() {
+    let short = [heartbeat_with(1, None, Standing { is_short: true, ..Default::default() })];
+    let (mut rig, _, _) = with_hold();
+    rig.pass(100, &short);
+    assert_eq!(
+        rig.ask(CatalogRequest::SilentHolds),
+        Ok(CatalogResponse::Holds(vec![])),
+        "it is retained anyway"
+    );
     let change = Change::Remove { model: MODEL.into(), version: Some(1) };
-    rig.send(renewal(HOLDER, &[hold]));
     rig.send(CatalogRequest::Change { request: 1, change });
-    rig.pass(100, &[short(1)[0].clone(), renewal(HOLDER, &[hold])]);
-    rig.pass(100, &short(3));
-    assert_eq!(rig.catalog.holds.len(), 1, "it was retained, then renewed, and store 3 has none of it");
-    assert_eq!(lasts(&mut rig, &short(1)), Some(1));
+    let holds = rig.status().holds;
+    assert_eq!(holds[0].silent_holders, ["worker"]);
+    assert_eq!(rig.ask(CatalogRequest::SilentHolds), Ok(CatalogResponse::Holds(holds)));
+    assert_eq!(lasts(&mut rig, &short), Some(3501));
+}
+
+#[test]
+fn a_tick_looks_at_only_some_of_very_many_holds_and_all_have_their_turn() {
+    let (mut rig, _, lifeline) = with_hold();
+    for serial in 2..5000 {
+        let (id, model) = (HoldId::new(HOLDER, serial), MODEL.into());
+        rig.catalog.apply(Command::Hold { id, model, selector: Selector::Latest, by_node: true }).unwrap();
+    }
+    let holds = Vec::from_iter(rig.catalog.holds.keys().copied());
+    rig.send(renewal(HOLDER, &holds));
+    rig.handle(Event::Hangup(lifeline));
+    for _ in 0..Duration::from_secs(32).div_duration_f64(LEADER_TICK) as u32 {
+        let before = rig.catalog.holds.len();
+        rig.tick(1);
+        assert!(before - rig.catalog.holds.len() < 2000);
+    }
+    assert!(rig.catalog.holds.is_empty());
+}
+
+#[test]
+fn nothing_is_read_for_a_caller_that_has_hung_up() {
+    let mut rig = Rig::with_version();
+    rig.stalled = true;
+    let [gone, waiting] = [(); 2].map(|()| rig.send(CatalogRequest::Models));
+    rig.handle(Event::Hangup(gone));
+    rig.resume();
+    assert_eq!([gone, waiting].map(|call| rig.reply(call).is_some()), [false, true]);
 }
 
 #[test]

@@ -49,7 +49,13 @@ fn what_a_stores_last_process_confirmed_does_not_count_for_the_next() {
 fn a_store_is_not_ready_until_this_leader_has_the_inventory_of_its_present_process() {
     let mut rig = healthy();
     rig.send(heartbeat_with(1, None, Standing { process: 2, ..Default::default() }));
-    assert_eq!(rig.status().problems(), ["store 0000000000000001 at store1:7400 is starting or stopping"]);
+    assert_eq!(
+        rig.status().problems(),
+        [
+            "1 of 1 extents have only one copy within reach",
+            "store 0000000000000001 at store1:7400 is starting or stopping"
+        ]
+    );
     rig.send(report(1, 2, &[FIRST]));
     assert_eq!(rig.status().problems(), [""; 0]);
 }

@@ -31,7 +31,12 @@ fn another_scope_can_neither_renew_a_hold_nor_declare_its_holder_dead() {
         rig.scope = scope;
         rig.pass(1, &[]);
         let lifeline = rig.send(CatalogRequest::Lifeline(1));
-        let renewed = rig.ask(CatalogRequest::Renew { holder, holds: vec![hold], lifeline: Some(1) });
+        let renewed = rig.ask(CatalogRequest::Renew {
+            holder,
+            name: "reader".into(),
+            holds: vec![hold],
+            lifeline: Some(1),
+        });
         rig.handle(Event::Hangup(lifeline));
         rig.pass(100, &[]);
         (renewed.unwrap(), rig.catalog.holds.len())

@@ -32,7 +32,7 @@ pub(super) struct Record {
     held: BTreeMap<HoldId, ((PublishId, u64), usize)>,
     /// When each machine's node last died.
     node_deaths: BTreeMap<usize, Time>,
-    /// The last time at which a store may have been short of room, or an operator ended silent holds.
+    /// The last time at which an operator ended silent holds.
     silence_ended_holds: Option<Time>,
     /// The changes that have been made, so that a retry is passed over.
     requests: BTreeSet<u64>,
@@ -43,14 +43,9 @@ pub fn leader_hears(request: &CatalogRequest) {
     let (holder, holds) = match request {
         CatalogRequest::Resolve { hold, .. } => (hold.holder(), std::slice::from_ref(hold)),
         CatalogRequest::Renew { holder, holds, .. } => (*holder, &holds[..]),
-        CatalogRequest::ReleaseSilent { .. } => return room_runs_short(),
-        CatalogRequest::Heartbeat(beat) if beat.standing.is_short || !beat.standing.refusals.is_empty() => {
-            let world = world();
-            let store = world.machines.iter().find(|machine| machine.disk.borrow().id == beat.peer.id);
-            return store
-                .filter(|store| store.disk.borrow().full)
-                .into_iter()
-                .for_each(|_| room_runs_short());
+        CatalogRequest::ReleaseSilent { .. } => {
+            world().judge.deletion.borrow_mut().silence_ended_holds = Some(now());
+            return;
         }
         _ => return,
     };
@@ -70,10 +65,6 @@ pub fn leader_hears(request: &CatalogRequest) {
 
 pub fn node_dies(machine: usize) {
     world().judge.deletion.borrow_mut().node_deaths.insert(machine, now());
-}
-
-pub fn room_runs_short() {
-    world().judge.deletion.borrow_mut().silence_ended_holds = Some(now());
 }
 
 /// Whether a live reader may lose a hold. Silence is not enough, since no run lasts an hour.
