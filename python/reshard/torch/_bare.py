@@ -23,6 +23,12 @@ def inside_torch_wrapper(module: Module) -> str | None:
     return next((name for name in module._modules if name in _names.WRAPPED_CHILDREN), None)
 
 
+def unwrapped(module: Module) -> Module:
+    """The model inside the wrappers around its root."""
+    inner = inside_torch_wrapper(module)
+    return module if inner is None else unwrapped(module.get_submodule(inner))
+
+
 class Bare:
     """A copy of a module tree that shares its tensors, so the live model is never changed.
 

@@ -62,7 +62,7 @@ class Binding:
         self._borrowed: list[tuple[int, Cut, list[Shard]]] = []
 
         self.shards = list(files)
-        self.fingerprint = scan.fingerprint
+        self._fingerprint, self.adapters = scan.fingerprint, scan.adapters
         self._geometry: list[tuple[str, Cut, torch.dtype, dict[str, Any]]] = []
         for name, (position, cut) in chosen:
             array, keywords = buffers.get(position, scan.tensors[position]), options(name)
@@ -71,6 +71,10 @@ class Binding:
             if position not in buffers:
                 self._borrowed.append((position, cut, shards))
         self._is_lent = True
+
+    def fits(self, scan: Scan) -> bool:
+        """Whether the scan found the same memory, under the same names."""
+        return scan.adapters == self.adapters and scan.fingerprint == self._fingerprint
 
     def let_go(self) -> None:
         """Drop every reference to the caller's memory, so that offloading frees it. `borrow` undoes this."""
@@ -81,7 +85,7 @@ class Binding:
                     shard.array.data = _nothing(shard.array.dtype, shard.array.is_inference())
 
     def borrow(self, scan: Scan) -> None:
-        """Point the shards at the tensors of a scan that has this binding's fingerprint."""
+        """Point the shards at the tensors of a scan that fits this binding."""
         self._is_lent = True
         for position, cut, shards in self._borrowed:
             for shard, view in zip(shards, _arrays(scan.tensors[position], cut), strict=True):

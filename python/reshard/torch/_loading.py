@@ -13,7 +13,7 @@ from torch.nn.parameter import is_lazy
 
 from reshard import Error, Info, InvalidArgument, TensorInfo
 
-from . import _names
+from . import _fsdp, _names
 from ._dtypes import dtype_of
 from ._keys import Keys, pair
 from ._modules import may_take_other_keys, state_dict_of
@@ -28,7 +28,7 @@ class Loader:
 
     def __init__(self, module: Module, strict: bool, scanner: Scanner) -> None:
         self._module, self._strict, self._scanner = module, strict, scanner
-        shown = state_dict_of(module)
+        shown = state_dict_of(_fsdp.at_rest(module))
         self._metadata = getattr(shown, "_metadata", None)
         known = {key: it for key, it in shown.items() if not is_lazy(it)}
         # Loading into a tensor that has no memory does nothing, so it is refused as on any other path.
@@ -56,15 +56,8 @@ class Loader:
         state: Any = OrderedDict(it for it in self._state.items() if it[0] in filled or it[0] in keys.filled)
         state._metadata = self._metadata
         given, self._shown = set(state), _blanks(self._shown)
-        try:
-            # A replaced `load_state_dict` may take no other arguments.
-            whole = self._strict and not keys.missing and given >= self._shown.keys()
-            result = self._module.load_state_dict(state, **({} if whole else {"strict": False}))
-        except Exception as error:
-            raise Error(
-                f"the target's load_state_dict failed, and may have loaded some tensors; mend the cause and "
-                f"fetch again before using the model: {error!r}"
-            ) from error
+        whole = self._strict and not keys.missing and given >= self._shown.keys()
+        result = load_into(self._module, state, strict=whole)
         if given and given <= set(getattr(result, "unexpected_keys", ())):
             raise Error(
                 f"the target's load_state_dict took none of the version's tensors, such as {min(given)!r}; "
@@ -108,6 +101,17 @@ class Loader:
             if key is not None and key not in self._shown and stem(key) == key:
                 offered[key] = tensor
         return offered
+
+
+def load_into(module: Module, state: Any, *, strict: bool) -> object:
+    try:
+        # A replaced `load_state_dict` may take no other arguments.
+        return module.load_state_dict(state, **({} if strict else {"strict": False}))
+    except Exception as error:
+        raise Error(
+            f"the target's load_state_dict failed, and may have loaded some tensors; mend the cause and "
+            f"fetch again before using the model: {error!r}"
+        ) from error
 
 
 def _is_extra(key: str) -> bool:

@@ -12,12 +12,15 @@ from torch.nn import Module
 #: A module that replaces one of these decides for itself what is saved or loaded.
 LOAD_METHODS = frozenset({"load_state_dict", "_load_from_state_dict"})
 METHODS = LOAD_METHODS | {"state_dict", "_save_to_state_dict", "get_extra_state", "set_extra_state"}
-#: The hooks and methods from here change no values. They reshard, rename, or take formats from before 1.0.
-TRANSPARENT_CODE = (
-    "torch.nn.modules.",
-    "torch.distributed.fsdp._fully_shard.",
-    "torch.distributed.algorithms._checkpoint.",
+HOOK_TABLES = (
+    "_state_dict_hooks",
+    "_state_dict_pre_hooks",
+    "_load_state_dict_pre_hooks",
+    "_load_state_dict_post_hooks",
 )
+FSDP2_CODE = "torch.distributed.fsdp._fully_shard."
+#: The hooks and methods from here change no values. They reshard, rename, or take formats from before 1.0.
+TRANSPARENT_CODE = ("torch.nn.modules.", FSDP2_CODE, "torch.distributed.algorithms._checkpoint.")
 #: FSDP1's hooks gather and scatter, but take no keys that its state dict doesn't show.
 FSDP_CODE = "torch.distributed.fsdp."
 #: A model has few classes of module, however many modules it has.
@@ -33,7 +36,7 @@ def plain_state_dict(root: Module) -> Mapping[str, Any] | None:
     hooked: list[Module] = []
     if not _gather(root, "", state, hooked):
         return None
-    if not all(_origin(hook).startswith(TRANSPARENT_CODE) for module in hooked for hook in _hooks(module)):
+    if not all(origin(hook).startswith(TRANSPARENT_CODE) for module in hooked for hook in _hooks(module)):
         return None
     return state_dict_of(root) if hooked else state
 
@@ -74,12 +77,25 @@ def may_take_other_keys(module: Module) -> bool:
     """Whether loading may consume keys that the module's state dict doesn't show."""
     if not LOAD_METHODS.isdisjoint({*_replaced_methods(type(module)), *vars(module)}):
         return True
-    origins = map(_origin, module._load_state_dict_pre_hooks.values())
-    return not all(origin.startswith((*TRANSPARENT_CODE, FSDP_CODE)) for origin in origins)
+    sources = map(origin, module._load_state_dict_pre_hooks.values())
+    return not all(it.startswith((*TRANSPARENT_CODE, FSDP_CODE)) for it in sources)
+
+
+def has_load_code(root: Module) -> bool:
+    """Whether loading runs code of the model's own, which may derive something from the values."""
+    for module in root.modules():
+        if not {*LOAD_METHODS, "set_extra_state"}.isdisjoint(
+            {*_replaced_methods(type(module)), *vars(module)}
+        ):
+            return True
+        hooks = (*module._load_state_dict_pre_hooks.values(), *module._load_state_dict_post_hooks.values())
+        if not all(origin(hook).startswith((*TRANSPARENT_CODE, FSDP_CODE)) for hook in hooks):
+            return True
+    return False
 
 
 def _find_replaced(kind: type) -> frozenset[str]:
-    replaced = frozenset(it for it in METHODS if not _origin(getattr(kind, it)).startswith(TRANSPARENT_CODE))
+    replaced = frozenset(it for it in METHODS if not origin(getattr(kind, it)).startswith(TRANSPARENT_CODE))
     # A scripted module keeps its tensors in C++.
     return replaced | {"state_dict"} if issubclass(kind, torch.jit.ScriptModule) else replaced
 
@@ -88,15 +104,10 @@ _replaced_methods: Callable[[type], frozenset[str]] = functools.lru_cache(CACHED
 
 
 def _hooks(module: Module) -> list[Callable[..., Any]]:
-    return [
-        *module._state_dict_hooks.values(),
-        *module._state_dict_pre_hooks.values(),
-        *module._load_state_dict_pre_hooks.values(),
-        *module._load_state_dict_post_hooks.values(),
-    ]
+    return [hook for table in HOOK_TABLES for hook in vars(module)[table].values()]
 
 
-def _origin(function: Any) -> str:
+def origin(function: Any) -> str:
     """The Python module whose code runs. `__module__` would not do, since decorators copy it."""
     if isinstance(function, torch.nn.modules.module._WrappedHook):
         function = function.hook

@@ -12,7 +12,7 @@ from reshard import InvalidArgument
 from reshard._arguments import refuse
 
 from . import _pretrained
-from ._bare import Bare
+from ._bare import Bare, unwrapped
 from ._boxes import Cut
 from ._state import Entry, Local, Scan, Scanner, stem
 from ._tracing import boxes_from, inputs_of, stand_in
@@ -49,7 +49,7 @@ class _Naming:
     def __init__(self, as_checkpoint: bool, publishes: bool, merge_lora: bool) -> None:
         self.as_checkpoint, self.publishes, self._merge_lora = as_checkpoint, publishes, merge_lora
         #: The last plan, with what it was made for. Tensors that were only reloaded keep it.
-        self._planned: tuple[list[_Form], _Plan] | None = None
+        self._planned: tuple[tuple[list[_Form], tuple[str, ...]], _Plan] | None = None
 
     def scan(self, state: Mapping[str, Any], module: torch.nn.Module | None) -> Scan:
         if module is None:
@@ -67,8 +67,9 @@ class _Naming:
         )
 
     def plan(self, model: torch.nn.Module, forms: list[_Form]) -> _Plan:
-        if self._planned is None or self._planned[0] != forms:
-            self._planned = forms, _plan(model, forms)
+        made_for = forms, _pretrained.active_adapters(model)
+        if self._planned is None or self._planned[0] != made_for:
+            self._planned = made_for, _plan(model, forms)
         return self._planned[1]
 
 
@@ -99,7 +100,9 @@ class _RenamedScan(Scan):
         self.has_module_keys = False
         self._state, self._live, self._naming, self._merge = state, live, naming, merge
         self._positions = {key: position for position, (key, *_) in enumerate(self.fingerprint)}
-        if merge is not None:
+        if merge is None:
+            self.adapters = _pretrained.active_adapters(unwrapped(live))
+        else:
             self.computed = {self._positions[key] for key in merge.keys()}  # noqa: SIM118
 
     def compute(self) -> Iterator[tuple[int, torch.Tensor]]:

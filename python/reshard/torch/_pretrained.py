@@ -41,6 +41,12 @@ def saved_form(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn
         ) from error
 
 
+def active_adapters(model: Any) -> tuple[str, ...]:
+    if not _has_adapter(model):
+        return ()
+    return tuple(model.active_adapters if _is_peft(model) else model.active_adapters())
+
+
 def ties(model: Any) -> Mapping[str, str]:
     """The keys that the model's config ties to others, each with that other."""
     return {} if _has_adapter(model) else getattr(model, "all_tied_weights_keys", {})
@@ -104,7 +110,7 @@ def _adapter_config(model: Any) -> str:
 
 
 def _active_adapter(model: Any) -> str:
-    names: list[str] = model.active_adapters if _is_peft(model) else model.active_adapters()
+    names = list(active_adapters(model))
     if len(names) != 1:
         raise InvalidArgument(
             f"a checkpoint has one adapter, and {names} are active; choose one with set_adapter, or pass "

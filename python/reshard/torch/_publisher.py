@@ -212,9 +212,14 @@ class Publisher(ClosingAfterCommits):
 
     def _follow(self, scan: Scan, old: Binding) -> Binding:
         """The binding for a scan. The writer has its shards."""
-        if scan.fingerprint == old.fingerprint:
+        if old.fits(scan):
             old.borrow(scan)
             return old
+        if scan.adapters != old.adapters:
+            raise InvalidArgument(
+                f"the active adapters were {list(old.adapters)} when the Publisher read their config, and "
+                f"are now {list(scan.adapters)}; activate those again, or make a new one on every rank"
+            )
         refuse_offloaded(named(scan), self._had_elements)
         binding = self._bind(scan, self._entries(scan))
         _refuse_changes(binding.differences(old))

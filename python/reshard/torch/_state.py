@@ -75,6 +75,8 @@ class Scan:
         self.has_module_keys = module is not None or hasattr(state_dict, "_metadata")
         #: Whether every tensor's memory is its values.
         self.all_direct = True
+        #: The active adapters, where they decide which tensors the names stand for.
+        self.adapters: tuple[str, ...] = ()
         self.tensors: list[torch.Tensor] = []
         #: The positions of the tensors that are published with the values from `compute`, not their own.
         self.computed: Collection[int] = ()

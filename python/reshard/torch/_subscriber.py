@@ -221,8 +221,7 @@ class Subscriber(Closing):
         look, staged, checked = attempt
         keys = self._target.keys
         token = hash((tuple(keys.missing), tuple(keys.unexpected), bool(keys.read)))
-        runs_targets_code = look.loader is not None or not look.scan.all_direct
-        may_fail = runs_targets_code or (checked is not None and checked.may_fail)
+        may_fail = look.may_fail or (checked is not None and checked.may_fail)
         return _Vote(staged.version, asked, token, self._compared_keys, may_fail, self._listing.name)
 
     def _check(self, call: Call, votes: list[_Vote]) -> None:

@@ -11,11 +11,13 @@ import torch
 from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Staged, Store, _native
 from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline
 
+from . import _fsdp
 from ._binding import Binding, shards_of
 from ._keys import Keys, match
 from ._loading import Loader
 from ._modules import plain_state_dict
 from ._offloading import named, refuse_offloaded, with_elements
+from ._owners import Owner, reload
 from ._ownership import lasting, refuse_orphans
 from ._state import Found, Scan, Scanner, State, resolve
 
@@ -29,12 +31,17 @@ class Look:
     def __init__(self, found: Found, strict: bool, scanner: Scanner, info: Info | None) -> None:
         self.loader: Loader | None = None
         self._module = found if isinstance(found, torch.nn.Module) else None
+        #: The target, if it is a dict, and the module that it came from, if that has load hooks.
+        self.state = None if isinstance(found, torch.nn.Module) else found
+        self.owner: torch.nn.Module | None = None
         self.offered: dict[str, str] = {}
         #: Why the target can't be filled now, if this is only the memory of an earlier look.
         self.asleep: str | None = None
         if not isinstance(found, torch.nn.Module):
-            self.scan = scanner(found, None)
-        elif (own := plain_state_dict(found)) is not None and (scan := scanner(own, found)).all_direct:
+            self.scan = scanner(_fsdp.with_shards(found), None)
+        elif (own := plain_state_dict(_fsdp.at_rest(found))) is not None and (
+            scan := scanner(own, found)
+        ).all_direct:
             self.scan = scan
         else:
             self.loader = Loader(found, strict, scanner)
@@ -43,6 +50,11 @@ class Look:
     def fit(self, info: Info | None) -> None:
         if self.loader is not None:
             self.scan, self.offered = self.loader.scan(info)
+
+    @property
+    def may_fail(self) -> bool:
+        """Whether filling the target runs code of its own."""
+        return self.loader is not None or self.owner is not None or not self.scan.all_direct
 
     def own_tensors(self) -> Iterable[tuple[str, torch.Tensor]]:
         """The target's tensors, and not those that a loader fills in their place."""
@@ -53,7 +65,8 @@ class Look:
     def remembered(self) -> Look:
         """The names and shapes alone, which keep no tensor alive."""
         look = copy.copy(self)
-        look.loader, look.scan = None, Scan({}, self.scan.module)
+        look.loader = look.state = look.owner = None
+        look.scan = Scan({}, self.scan.module)
         look.scan.fingerprint, look.scan.has_module_keys = self.scan.fingerprint, self.scan.has_module_keys
         return look
 
@@ -81,6 +94,7 @@ class Target:
         #: The one reference to the target. Until the constructor has returned, its caller has another.
         self._holder = [state]
         self._owner_checked = False
+        self._owner = Owner()
         #: The version that the tensors hold, or None if there is none or they hold only part of one.
         self.version: int | None = None
         self._open: tuple[Reader, Binding] | None = None
@@ -99,13 +113,14 @@ class Target:
             self._owner_checked = True
         found = resolve(self._holder[0])
         look = Look(found, self._strict, self._scanner, self._matched)
-        if look.loader is not None or look.scan.fingerprint != binding.fingerprint:
+        if look.loader is not None or not binding.fits(look.scan):
             refuse_offloaded(look.own_tensors(), self._had_elements)
             if (kept := lasting(self._holder[0], found)) is not found:
                 look = Look(kept, self._strict, self._scanner, self._matched)
             self._bind(look, self._matched)
         else:
             binding.borrow(look.scan)
+        look.owner = self._owner.with_load_code()
         return look
 
     def look_to_stage(self) -> Look:
@@ -196,6 +211,9 @@ class Target:
             if look.loader is None:
                 # Autograd, and caches of derived weights, go by this count to notice a change.
                 torch.autograd.graph.increment_version(look.scan.given)
+                _fsdp.notice_writes(look.scan.tensors)
+                if look.owner is not None:
+                    reload(look.owner)
             else:
                 look.loader.load(self.keys)
             self.version = staged.version
@@ -254,5 +272,6 @@ class Target:
         if look.loader is not None or (self._mirror and binding.borrows):
             reader._native.keep_mirror()
         self._open, self._preloaded = (reader, binding), None
+        self._owner.find(look.state or {}, look.scan.tensors)
         self._had_elements = with_elements(look.own_tensors())
         self._entries, self.keys, self._matched, self._remembered = entries, keys, info, look.remembered()

@@ -60,6 +60,14 @@ def backing(tensor: torch.Tensor) -> Iterator[torch.Tensor]:
             yield from backing(inner)
 
 
+def storages(tensor: torch.Tensor) -> set[torch.UntypedStorage]:
+    """Tensors that share memory have one of these in common, even while it is empty or freed."""
+    dense = (
+        it for it in backing(tensor) if it.layout is torch.strided and not torch.nn.parameter.is_lazy(it)
+    )
+    return {it.untyped_storage() for it in dense}
+
+
 def identity(tensor: torch.Tensor) -> Hashable:
     """Equal for two live tensors only if they are the same memory, read the same way."""
     memory = tuple(

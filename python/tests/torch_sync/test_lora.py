@@ -1,5 +1,6 @@
 """PEFT models: merged against `merge_and_unload`, and as adapters against `save_pretrained`."""
 
+import copy
 import json
 
 import peft
@@ -48,6 +49,25 @@ def test_the_merged_model_is_published_and_the_live_one_left_alone(store, model,
             assert_same(stored(store, model), saved(adapted(kind, seed, dtype).merge_and_unload(), tmp_path))
             assert_same(wholes(trainer), before)
             assert torch.equal(logits(trainer), logits(adapted(kind, seed, dtype)))
+
+
+def test_a_switch_of_adapter_is_refused_by_a_publisher_and_followed_by_a_subscriber(store, model):
+    trainer, worker = adapted("dora", 1), adapted("dora", 1)
+    with (
+        Publisher(store, model, trainer, names="checkpoint") as publisher,
+        Subscriber(store, model, worker, names="checkpoint") as subscriber,
+    ):
+        for it in (trainer, worker):
+            it.add_adapter("second", copy.deepcopy(it.peft_config["default"]))
+        subscriber.fetch(publisher.publish().wait())
+        expected = logits(trainer)
+        for it in (trainer, worker):
+            it.set_adapter("second")
+        with pytest.raises(reshard.InvalidArgument, match=r"active adapters were \['default'\]"):
+            publisher.publish()
+        assert not torch.equal(logits(worker), expected)
+        subscriber.fetch()
+        assert torch.equal(logits(worker), expected)
 
 
 def publish_merged(store, model: str, kind: str, how: str) -> None:

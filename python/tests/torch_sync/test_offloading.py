@@ -93,6 +93,20 @@ def test_swapped_data_gets_a_clear_error_and_then_a_delta(store, model, trainer)
     assert_got_a_delta(subscriber, worker, trained, subscriber.fetch(version))
 
 
+def test_a_new_tensor_at_a_freed_ones_address_is_used(store, model):
+    memory, worker = bytearray(16), torch.nn.Module()
+    worker.register_buffer("w", torch.frombuffer(memory, dtype=torch.float32))
+    with Publisher(store, model, worker) as publisher, Subscriber(store, model, worker) as subscriber:
+        for value in (1, 2):
+            old, worker.w = worker.w.untyped_storage(), torch.frombuffer(memory, dtype=torch.float32)
+            # A borrowed storage can't be resized, but it can be given an empty one's memory.
+            old._swap_data_ptr_(torch.UntypedStorage(0))
+            worker.w.fill_(value)
+            version = publisher.publish().wait()
+            worker.w.zero_()
+            assert subscriber.fetch() == version and worker.w.eq(value).all()
+
+
 def test_a_publisher_keeps_no_offloaded_tensor_alive(store, model):
     trained, worker = Net(), Net()
     publisher, subscriber = Publisher(store, model, trained), Subscriber(store, model, worker)

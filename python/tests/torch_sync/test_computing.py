@@ -1,0 +1,157 @@
+"""After a fetch the model computes with the new weights, however it was given and whatever it was doing."""
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+
+import reshard
+from reshard.torch import Part, Subscriber
+
+from . import traits
+from .ranks import mesh, same_bits
+from .traits import publish
+
+X = torch.linspace(-1, 1, 2 * traits.WIDTH).view(2, -1)
+
+
+def layers(seed: int, last=traits.linear) -> nn.Sequential:
+    torch.manual_seed(seed)
+    return nn.Sequential(traits.linear(), last())
+
+
+def sharded(module: nn.Sequential, **options) -> nn.Sequential:
+    """The last layer belongs to the root, which stays gathered after a forward pass."""
+    fully_shard(module[0], mesh=mesh((8,)), **options)
+    return fully_shard(module, mesh=mesh((8,)))
+
+
+@pytest.fixture
+def two_versions(store, model) -> None:
+    for seed in (1, 2):
+        publish(store, model, layers(seed))
+
+
+def replace_locals(worker: nn.Module) -> None:
+    for parameter in worker.parameters():
+        parameter._local_tensor = parameter._local_tensor.clone()
+
+
+CHANGES = {
+    "to_empty": lambda worker: worker[1].to_empty(device="meta").to_empty(device="cpu"),
+    "cast": lambda worker: worker[1].to(torch.float64).to(torch.float32),
+    "local tensors": replace_locals,
+}
+
+
+@torch.no_grad()
+def fetch_after_a_change(store, model: str, change: str) -> None:
+    worker = sharded(layers(0))
+    with Subscriber(store, model, worker, group=dist.group.WORLD) as subscriber:
+        for version in (1, 2, 1):
+            subscriber.fetch(version)
+            assert same_bits(worker(X), layers(version)(X))
+            worker.reshard()
+            CHANGES[change](worker)
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_fsdp2_gathers_from_the_tensors_that_were_filled(ranks, model, two_versions, change):
+    ranks.run(fetch_after_a_change, model, change)
+
+
+TARGETS = {
+    "state dict": lambda worker: worker.state_dict(),
+    "parameters": lambda worker: dict(worker.named_parameters()),
+    "function": lambda worker: lambda: {name: it.detach() for name, it in worker.named_parameters()},
+}
+
+
+@torch.no_grad()
+def fetch_while_gathered(store, model: str, target: str) -> None:
+    worker = sharded(layers(0), reshard_after_forward=2)
+    worker(X)
+    with Subscriber(store, model, TARGETS[target](worker), group=dist.group.WORLD) as subscriber:
+        for version in (1, 2):
+            worker(X)
+            subscriber.fetch(version)
+            assert same_bits(worker(X), layers(version)(X))
+            for part in (worker, worker[0]):
+                part.reshard()
+            assert same_bits(worker(X), layers(version)(X))
+    with pytest.raises(reshard.InvalidArgument, match="FSDP2 has gathered"):
+        Subscriber(store, model, {"1.bias": Part(worker[1].bias[:2], (0,), (traits.WIDTH,))})
+
+
+@pytest.mark.parametrize("target", TARGETS)
+def test_a_dict_of_a_gathered_fsdp2_module_reaches_its_shards(ranks, model, two_versions, target):
+    ranks.run(fetch_while_gathered, model, target)
+
+
+@torch.no_grad()
+def stage_inside_a_forward_pass(store, model: str, is_hooked: bool) -> None:
+    worker, staged = sharded(layers(1)), []
+    if is_hooked:
+        worker.register_load_state_dict_post_hook(lambda *_: None)
+    with Subscriber(store, model, worker, group=dist.group.WORLD) as subscriber:
+        # This is where another thread's call would find the module.
+        hook = worker[1].register_forward_pre_hook(lambda *_: staged.append(subscriber.stage(2)))
+        assert same_bits(worker(X), layers(1)(X))
+        hook.remove()
+        staged[0].apply()
+        assert same_bits(worker(X), layers(2)(X))
+
+
+@pytest.mark.parametrize("is_hooked", [False, True])
+def test_staging_leaves_a_running_fsdp2_module_alone(ranks, model, two_versions, is_hooked):
+    ranks.run(stage_inside_a_forward_pass, model, is_hooked)
+
+
+def show_halves(_module, state, prefix, _metadata) -> None:
+    state[prefix + "gate"], state[prefix + "up"] = state.pop(prefix + "weight").chunk(2)
+
+
+def fetch_into_copies_of_shards(store, model: str) -> None:
+    worker = fully_shard(nn.Linear(4, 16, bias=False), mesh=mesh((8,)))
+    worker.register_state_dict_post_hook(show_halves)
+    subscriber = Subscriber(store, model, worker.state_dict(), group=dist.group.WORLD)
+    with pytest.raises(reshard.InvalidArgument, match=r"'gate'.*copy.*pass the module"):
+        subscriber.fetch()
+
+
+def test_dtensor_copies_that_nothing_keeps_are_refused(ranks, store, model):
+    publish(store, model, {"gate": torch.ones(8, 4), "up": torch.ones(8, 4)})
+    ranks.run(fetch_into_copies_of_shards, model)
+
+
+@pytest.mark.parametrize("copy", [nn.Parameter, traits.Boxed])
+def test_copies_of_other_classes_are_refused_too(store, model, copy):
+    worker = traits.linear()
+    worker.register_state_dict_post_hook(lambda _, state, *__: state.update(bias=copy(state["bias"].clone())))
+    publish(store, model, traits.linear())
+    subscriber = Subscriber(store, model, worker.state_dict())
+    with pytest.raises(reshard.InvalidArgument, match=r"'bias'.*copy.*pass the module"):
+        subscriber.fetch()
+
+
+def without_the_first_layer(worker: nn.Module) -> dict:
+    state = worker.state_dict()
+    del state["0.weight"], state["0.bias"]
+    return state
+
+
+@pytest.mark.parametrize("layer", [traits.Derived, traits.Halved])
+@pytest.mark.parametrize(
+    "target", [nn.Module.state_dict, lambda it: lambda: it.state_dict(), without_the_first_layer]
+)
+def test_a_state_dict_as_the_target_runs_its_modules_load_hooks(store, model, layer, target):
+    worker, control, bystander = (layers(0, layer) for _ in range(3))
+    before = bystander(X)
+    with Subscriber(store, model, target(worker), strict=False) as subscriber:
+        for seed in (1, 2):
+            trainer = layers(0, layer)
+            trainer[1] = layers(seed, layer)[1]
+            control.load_state_dict(trainer.state_dict())
+            subscriber.fetch(publish(store, model, trainer))
+            assert same_bits(worker(X), control(X)) and same_bits(bystander(X), before)
