@@ -43,7 +43,7 @@ class Load:
         #: The host buffers of tensors whose loaders do more than copy.
         self._whole: dict[str, torch.Tensor] = {}
 
-        metas = [ParamMeta(it.name, dtype_of(it), it.shape) for it in info.tensors.values()]
+        metas = [ParamMeta(it.name, dtype_of(it), it.shape) for it in _of_checkpoint(model, info)]
         plan = _plan(model, metas)
         planned = {it.name: it for it in metas if plan is not None and plan.get_dest(it.name) is not None}
         self._copies = self._add_boxes(plan, planned.values(), device)
@@ -114,5 +114,22 @@ def _plan(model: torch.nn.Module, metas: list[ParamMeta]) -> Any:
         return None
 
 
-def _forms(info: reshard.Info) -> dict[str, tuple[str, tuple[int, ...]]]:
-    return {it.name: (it.dtype, it.shape) for it in info.tensors.values()}
+def _of_checkpoint(model: torch.nn.Module, info: reshard.Info) -> list[reshard.TensorInfo]:
+    """The version's tensors, less the second names of those that the model has only once.
+
+    A checkpoint leaves out a tied head, and some of vLLM's loaders refuse one. vLLM's names start otherwise
+    than a checkpoint's for many models, so only their ends are compared.
+    """
+
+    def end(name: str) -> tuple[str, ...]:
+        return tuple(name.split(".")[-2:])
+
+    own = {end(name) for name, _ in model.named_parameters()}
+    found = {it.alias_of or it.name for it in info.tensors.values() if end(it.name) in own}
+    return [
+        it for it in info.tensors.values() if end(it.name) in own or (it.alias_of or it.name) not in found
+    ]
+
+
+def _forms(info: reshard.Info) -> dict[str, tuple[str, tuple[int, ...], str | None]]:
+    return {it.name: (it.dtype, it.shape, it.alias_of) for it in info.tensors.values()}

@@ -12,7 +12,7 @@ from typing import Any
 import torch
 from vllm.config import ModelConfig
 from vllm.distributed.weight_transfer.base import ParamMeta
-from vllm.model_executor.model_loader.reload import direct, lifecycle, plan_loads
+from vllm.model_executor.model_loader.reload import direct, layerwise, lifecycle, plan_loads
 
 import reshard
 
@@ -44,7 +44,9 @@ def mark_loaded(model: torch.nn.Module, names: Iterable[str]) -> None:
 
 def check_complete(model: torch.nn.Module, config: ModelConfig, loaded: set[str] | None) -> None:
     """Raise if the reload has left out a parameter, as `finish_reload` would when it is too late to undo."""
-    if hasattr(direct, "_check_update_complete"):
+    if not is_direct(model):
+        _check_layers_complete(model)
+    elif hasattr(direct, "_check_update_complete"):
         direct._check_update_complete(model, config)
     elif loaded is not None and config.quantization is None:
         # vLLM 0.34 has no such check. A quantised model has scales that a checkpoint may lack.
@@ -54,6 +56,23 @@ def check_complete(model: torch.nn.Module, config: ModelConfig, loaded: set[str]
             preserved = any(fnmatchcase(name, it) for it in config.sleep_preserve_parameter_names or ())
             if hasattr(parameter, "_ckpt") and parameter not in covered and not preserved:
                 raise reshard.InvalidArgument(f"the version has no tensor for the parameter {name!r}")
+
+
+def _check_layers_complete(model: torch.nn.Module) -> None:
+    """A layerwise reload only warns of a layer that got nothing, and keeps its old weight."""
+    unloaded: dict[torch.Tensor, str] = {}
+    loaded: set[torch.Tensor] = set()
+    for path, layer in model.named_modules():
+        info = layerwise.LAYERWISE_INFO.get(layer)
+        if info is None or info.kernel_tensors is None:
+            loaded.update(layer.parameters(recurse=False))
+        elif info.load_numel:
+            loaded.update(info.kernel_tensors[0].values())
+        elif (weight := info.kernel_tensors[0].get("weight")) is not None:
+            unloaded[weight] = f"{path}.weight"
+    # A tied weight is loaded through one of its layers.
+    if name := next((name for weight, name in unloaded.items() if weight not in loaded), None):
+        raise reshard.InvalidArgument(f"the version has no tensor for the parameter {name!r}")
 
 
 @contextlib.contextmanager
@@ -81,6 +100,24 @@ def undone(model: torch.nn.Module, *, only_on_failure: bool = False) -> Iterator
             vars(model).pop("_direct_reload_begun", None)
             vars(model).pop("_loaded_params", None)
             lifecycle._weight_update_active = False
+
+
+@contextlib.contextmanager
+def abandoned_on_failure(model: torch.nn.Module) -> Iterator[None]:
+    """Drop what a layerwise reload that fails in the block has gathered for the layers that it left open.
+
+    vLLM would add the next reload's tensors to those, take a layer for complete too early, and drop the rest.
+    """
+    try:
+        yield
+    except BaseException:
+        for layer in model.modules():
+            if (info := layerwise.LAYERWISE_INFO.get(layer)) is not None and info.can_load():
+                if info.kernel_tensors is not None:
+                    layerwise._place_kernel_tensors(layer, info)
+                info.reset()
+        layerwise.LOADING_LAYERS.clear()
+        raise
 
 
 def _bytes(tensor: torch.Tensor) -> torch.Tensor:

@@ -9,6 +9,7 @@ from __future__ import annotations
 import contextlib
 import os
 import socket
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
 import torch
@@ -122,8 +123,9 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             return
         self._list(None)
         try:
-            self._write(self._load, self._pending[1])
-            finish_reload(self.model, self.model_config, self.device)
+            with _reload.abandoned_on_failure(self.model):
+                self._write(self._load, self._pending[1])
+                finish_reload(self.model, self.model_config, self.device)
             self.torn, self._load.proven, self._loaded = False, True, self._pending[0]
         finally:
             self._list(None if self.torn else self._loaded)
@@ -184,12 +186,14 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         # Only a load can show that these tensors are the model's, so the first is made to be taken back.
         guarded = not load.proven and _reload.is_direct(self.model)
         self.torn = self.torn or not guarded
-        with _reload.undone(self.model, only_on_failure=True) if guarded else contextlib.nullcontext():
+        with contextlib.ExitStack() as undo, _on_all_ranks():
+            if guarded:
+                undo.enter_context(_reload.undone(self.model, only_on_failure=True))
             start_reload(self.model)
             # A version with streamed tensors is always held.
             keep, timeout = load.streamed.__contains__, self._connected()[1].timeout
             loaded = load.write(() if held is None else whole_tensors(held, keep, BATCH_BYTES, timeout))
-            if guarded:
+            if not load.proven:
                 _reload.check_complete(self.model, self.model_config, loaded)
         self.torn = True
 
@@ -209,6 +213,19 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         follower, self._follower, self._load = self._follower, None, None
         if follower:
             follower.close()
+
+
+@contextlib.contextmanager
+def _on_all_ranks() -> Iterator[None]:
+    """Fail on every rank if the block fails on one. A version may fit one pipeline stage and not the next."""
+    try:
+        yield
+    except BaseException as error:
+        of_all_ranks(describe(error))
+        raise
+    outcomes: list[str | None] = of_all_ranks(None)
+    if failure := next((it for it in outcomes if it is not None), None):
+        raise reshard.Unavailable(f"another rank failed to load the version: {failure}")
 
 
 # vLLM imports this module only in workers that use this back end.

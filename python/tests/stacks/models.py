@@ -18,6 +18,12 @@ def mixture(seed: int) -> torch.nn.Module:
     return _random(transformers.Qwen3MoeConfig(**SIZES, **experts, num_key_value_heads=2, head_dim=64), seed)
 
 
+def gemma(seed: int) -> torch.nn.Module:
+    """Its head is tied, and vLLM's model has none."""
+    sizes = {**SIZES, "intermediate_size": 512, "num_key_value_heads": 2, "head_dim": 64}
+    return _random(transformers.Gemma2Config(**sizes), seed)
+
+
 def _random(config, seed: int) -> torch.nn.Module:
     torch.manual_seed(seed)
     model = transformers.AutoModelForCausalLM.from_config(config)

@@ -16,10 +16,11 @@ from vllm.engine.arg_utils import EngineArgs
 from vllm.model_executor.model_loader import get_model
 from vllm.model_executor.model_loader import utils as loading
 from vllm.model_executor.model_loader.reload import weight_update_active
+from vllm.model_executor.model_loader.weight_utils import default_weight_loader
 
 import reshard.vllm
 
-now = SimpleNamespace(engine=None, patches=[])
+now = SimpleNamespace(engine=None, patches=[], stumbles=False)
 
 
 def awkwardly(model, weights, load):
@@ -45,6 +46,32 @@ def combining(model, weights, load):
     model.get_parameter(first).data.copy_(summed)
     model.get_parameter(second).data.fill_(1)
     return load(model, weights.items()) | {first, second}
+
+
+def stumbling(model, weights, load):
+    """Like DeepSeek's loader, it looks its parameters up once. After `stumble`, it fails in a fused layer."""
+    parameters, loaded = dict(model.named_parameters()), set()
+    fused = {"q_proj": "q", "k_proj": "k", "v_proj": "v"}, {"gate_proj": 0, "up_proj": 1}
+    for name, weight in sorted(weights, key=lambda it: it[0]):
+        part, shard = name.split(".")[-2], ()
+        if now.stumbles and part == "up_proj":
+            now.stumbles = False
+            raise OSError("the loader stumbled")
+        for whole, shards in zip(("qkv_proj", "gate_up_proj"), fused, strict=True):
+            if part in shards:
+                name, shard = name.replace(part, whole), (shards[part],)
+        getattr(parameters[name], "weight_loader", default_weight_loader)(parameters[name], weight, *shard)
+        loaded.add(name)
+    return loaded
+
+
+def stumbling_unplanned(model, weights, load):
+    """Its arithmetic keeps vLLM from planning, so that it runs in a direct reload too."""
+    return stumbling(model, ((name, weight * 1) for name, weight in weights), load)
+
+
+def stumble(rank: int, *ranks: int) -> None:
+    now.stumbles = rank in ranks
 
 
 def repack(layer, process):

@@ -10,7 +10,7 @@ import reshard
 from reshard.torch import Publisher
 
 from . import rank
-from .models import llama, mixture, nudge
+from .models import gemma, llama, mixture, nudge
 from .pair import Pair
 
 
@@ -164,6 +164,42 @@ def test_another_models_version_leaves_every_rank_as_it_was(pair, model, publish
     version, folder = publish(llama(3))
     pair.run(rank.update, version)
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+def test_a_layerwise_update_that_lacks_a_layer_raises(pair, model, publish, start):
+    pair.run(rank.boot, start, {"model": model}, mode="layerwise")
+    assert errors(pair, publish(llama(1, num_hidden_layers=1))[0]) == [reshard.InvalidArgument] * 2
+    version, folder = publish(llama(2))
+    pair.run(rank.update, version)
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+def test_an_update_after_one_that_failed_in_a_fused_layer_is_whole(pair, model, publish, start):
+    pair.run(rank.boot, start, {"model": model}, mode="layerwise", loader=rank.stumbling)
+    version, folder = publish(llama(1))
+    pair.run(rank.stumble, 0, 1)
+    assert errors(pair, version) == [OSError] * 2
+    pair.run(rank.update, version)
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+def test_a_first_load_that_fails_on_one_rank_is_taken_back_on_all(pair, model, publish, start):
+    pair.run(rank.boot, start, {"model": model}, loader=rank.stumbling_unplanned)
+    old, (version, _) = pair.run(rank.weights), publish(llama(1))
+    pair.run(rank.receive, version)
+    pair.run(rank.stumble, 1)
+    assert [type(it.exception()) for it in pair.start(rank.finish)] == [reshard.Unavailable, OSError]
+    assert pair.run(rank.weights) == old
+
+
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_a_tied_head_that_vllms_model_lacks_is_left_out(pair, store, model, tmp_path, mode):
+    for seed in (0, 1):
+        (trainer := gemma(seed)).save_pretrained(tmp_path / str(seed))
+    pair.run(rank.boot, tmp_path / "0", {"model": model}, mode=mode)
+    with Publisher(store, model, trainer) as publisher:
+        pair.run(rank.update, publisher.publish().wait())
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, tmp_path / "1")
 
 
 def test_an_older_version_than_the_staged_one_is_loaded(pair, model, publish, start):
