@@ -16,7 +16,7 @@ pub use hash::{Checksum, Hash, checksum};
 pub use id::{NodeId, random_u64};
 pub use owner::Owner;
 pub use scope::{MAX_SCOPE_BYTES, Scope, fits_pattern};
-pub use stamp::{Era, Line, Sighting, Stamp};
+pub use stamp::{BareSighting, Era, Line, Reign, Sighting, Stamp};
 
 /// Encodes a message or a stored record.
 pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {

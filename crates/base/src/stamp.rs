@@ -1,6 +1,6 @@
 //! Places in the catalog's history, by which nodes and clients recognise an old or a forked catalog.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The time between two forced majorities. A later era replaces all earlier ones, and may lack their last entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +31,9 @@ pub struct Stamp {
     pub alone: bool,
     /// The highest era into whose version numbers it has strayed. A forced majority must open a higher one.
     pub reach: u64,
+    /// The random name that the leader of its last entry drew. Voters that are restored together use their terms and
+    /// indexes again, but never these. It is 0 if there is none, as in stamps from before release 0.4.
+    pub reign: u64,
 }
 
 /// The newest catalog that a process has seen.
@@ -40,4 +43,32 @@ pub struct Sighting {
     pub stamp: Stamp,
     /// The addresses of its voters.
     pub voters: Vec<String>,
+}
+
+/// A [`Sighting`] without its reign. Format 2 stored this, and later formats store the [`Reign`] at the record's end.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct BareSighting((Line, u64, bool, u64), Vec<String>);
+
+/// A stamp's reign as the last field of a stored record. Records of format 2 end before it.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Reign(u64);
+
+impl<'de> Deserialize<'de> for Reign {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(u64::deserialize(deserializer).unwrap_or_default()))
+    }
+}
+
+impl From<Sighting> for (BareSighting, Reign) {
+    fn from(Sighting { stamp: Stamp { line, entries, alone, reach, reign }, voters }: Sighting) -> Self {
+        (BareSighting((line, entries, alone, reach), voters), Reign(reign))
+    }
+}
+
+impl From<(BareSighting, Reign)> for Sighting {
+    fn from(
+        (BareSighting((line, entries, alone, reach), voters), Reign(reign)): (BareSighting, Reign),
+    ) -> Self {
+        Self { stamp: Stamp { line, entries, alone, reach, reign }, voters }
+    }
 }

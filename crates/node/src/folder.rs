@@ -122,8 +122,9 @@ impl Folder {
             }
             LogState::Damaged(error) if seat.is_alone => {
                 return Err(Error::invalid(format!(
-                    "{error}, and this voter knows of no other to get it from. If there are others, add their \
-                     addresses to its URL. If not, restore {:?} from a backup and keep the rest of the folder",
+                    "{error}, and this voter knows of no other to get it from. If there are others, move {:?} \
+                     aside and add their addresses to its URL. If not, restore that from a backup and keep the rest of \
+                     the folder",
                     self.catalog()
                 )));
             }

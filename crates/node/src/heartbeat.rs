@@ -14,7 +14,7 @@ use std::{
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use reshard_base::{
-    NodeId, Result,
+    Error, ErrorKind, NodeId, Result,
     timing::{HEARTBEAT, NODE_READY_FOR},
 };
 use reshard_proto::{
@@ -68,12 +68,14 @@ struct Sent {
     silences: BTreeMap<NodeId, Duration>,
 }
 
-pub(crate) async fn run(node: Arc<Node>) {
+/// Returns when the leader says that another process has this node's id.
+pub(crate) async fn run(node: Arc<Node>) -> Error {
     node.session.keep_renewing();
     let mut sent = Sent::default();
     loop {
         match timeout(STALE_AFTER, beat(&node, &mut sent)).await {
             Ok(Ok(())) => {}
+            Ok(Err(error)) if error.kind == ErrorKind::Conflict => return error,
             Ok(Err(error)) => tracing::warn!(%error, "a heartbeat failed"),
             Err(_) => tracing::warn!("the catalog has no leader that this node can reach"),
         }

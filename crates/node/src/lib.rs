@@ -176,19 +176,20 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
         accepting.spawn(web.run(node.clone()));
     }
     accepting.spawn(heap::keep_trimming(node.clone()));
-    let beating = lanes.catalog.spawn(heartbeat::run(node.clone()));
+    let mut beating = JoinSet::new();
+    beating.spawn_on(heartbeat::run(node.clone()), &lanes.catalog);
     let voter_failed = async { Some(voter.as_ref()?.failed().await) };
     let result = tokio::select! {
         _ = terminate.recv() => Ok(Ending::Stopped),
         _ = interrupt.recv() => Ok(Ending::Stopped),
         Some(error) = voter_failed => Err(error),
+        Some(Ok(error)) = beating.join_next() => Err(error),
         path = folder_lost => {
             tracing::error!("{path:?} was deleted or replaced, so the node starts again");
             Ok(Ending::NeedsRestart)
         }
     };
-    beating.abort();
-    _ = beating.await;
+    beating.shutdown().await;
     heartbeat::say_goodbye(&node).await;
     drop(stop_saving);
     _ = saving.await;
@@ -281,7 +282,9 @@ impl Node {
         Url::check_address(&address).context(|| format!("cannot advertise {address:?}"))?;
         if config.voter {
             let seen = seen::load(&config.dir).voters;
-            let is_alone = config.url.addresses().iter().chain(&seen).all(|voter| *voter == address);
+            // The URL may still list voters that have left, so it counts only for a node that has seen no catalog.
+            let voters = if seen.is_empty() { config.url.addresses() } else { &seen };
+            let is_alone = voters.iter().all(|voter| *voter == address);
             folder.prepare_log(&Seat { address: &address, is_alone, id: config.voter_id })?;
         }
         folder.save()?;

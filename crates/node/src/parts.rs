@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
+use futures::{FutureExt, future::OptionFuture};
 use reshard_base::Result;
 use reshard_memory::Budget;
 use reshard_net::Connection;
@@ -64,7 +64,7 @@ impl Parts {
     pub fn start(self) -> Embedded {
         let (node, lead) = self.assemble(None);
         node.session.environment.spawn(lead);
-        node.session.environment.spawn(heartbeat::run(node.clone()));
+        node.session.environment.spawn(heartbeat::run(node.clone()).map(drop));
         Embedded(node)
     }
 }

@@ -9,28 +9,40 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Sighting, Stamp};
+use reshard_base::{BareSighting, Reign, Sighting, Stamp};
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 
 use crate::summed;
 
 const FILE: &str = "seen";
+/// A later stamp of the same reign. It is never synced, since a sync for each commit would compete with extents.
+const LATER_FILE: &str = "seen.later";
 /// The least time between two saves.
 const SAVE_PAUSE: Duration = Duration::from_millis(250);
+const WHAT: &str = "which catalog it has seen";
 
 /// What the folder holds. A file that can't be trusted counts as none: a wrong stamp would stop a sound catalog.
 pub(crate) fn load(dir: &Path) -> Sighting {
-    summed::load(&dir.join(FILE), "which catalog it has seen")
+    let synced = load_synced(dir);
+    let later = Sighting { stamp: summed::load(&dir.join(LATER_FILE), WHAT), voters: synced.voters.clone() };
+    if has_only_grown(&synced, &later) { later } else { synced }
+}
+
+fn load_synced(dir: &Path) -> Sighting {
+    summed::load::<(BareSighting, Reign)>(&dir.join(FILE), WHAT).into()
 }
 
 fn save(dir: &Path, sighting: &Sighting) -> io::Result<()> {
-    summed::save(&dir.join(FILE), sighting)
+    // Several voters have each other to vouch for their logs, so a loss of power may cost the last of their stamps.
+    if !sighting.stamp.alone && has_only_grown(&load_synced(dir), sighting) {
+        return summed::overwrite(&dir.join(LATER_FILE), &sighting.stamp);
+    }
+    summed::save(&dir.join(FILE), &<(BareSighting, Reign)>::from(sighting.clone()))
 }
 
-/// Several voters check each other's logs, so a stamp from after they joined is as good as any later one.
-fn is_worth_saving(saved: &Sighting, now: &Sighting) -> bool {
-    let has_only_grown = Stamp { entries: saved.stamp.entries, ..now.stamp } == saved.stamp;
-    saved != now && (now.stamp.alone || !has_only_grown || saved.voters != now.voters)
+fn has_only_grown(before: &Sighting, now: &Sighting) -> bool {
+    let is_same_reign = Stamp { entries: before.stamp.entries, ..now.stamp } == before.stamp;
+    is_same_reign && before.stamp.entries < now.stamp.entries && before.voters == now.voters
 }
 
 /// Saves what the node sees, until `stop` resolves and the last of it is saved.
@@ -40,14 +52,14 @@ pub(crate) async fn keep(dir: PathBuf, mut seen: watch::Receiver<Sighting>, stop
     while !is_stopping {
         let news = async {
             sleep(SAVE_PAUSE).await;
-            _ = seen.wait_for(|now| is_worth_saving(&saved, now)).await;
+            _ = seen.wait_for(|now| *now != saved).await;
         };
         is_stopping = tokio::select! {
             _ = &mut stop => true,
             () = news => false,
         };
         let (now, to) = (seen.borrow().clone(), dir.clone());
-        if !is_worth_saving(&saved, &now) {
+        if now == saved {
             continue;
         }
         match spawn_blocking(move || save(&to, &now).map(|()| now)).await.expect("saving doesn't panic") {
@@ -66,6 +78,24 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn each_stamp_is_kept_and_one_of_an_earlier_reign_never_returns() {
+        let dir = tempfile::tempdir().unwrap();
+        for (reign, entries) in [(1, 7), (1, 300), (1, 301), (2, 8), (2, 9)] {
+            let sighting =
+                Sighting { stamp: Stamp { entries, reign, ..Stamp::default() }, voters: Vec::new() };
+            save(dir.path(), &sighting).unwrap();
+            assert_eq!(load(dir.path()), sighting);
+        }
+    }
+
+    #[test]
+    fn a_file_of_format_2_is_read() {
+        let (dir, stamp) = (tempfile::tempdir().unwrap(), Stamp { entries: 7, reach: 1, ..Stamp::default() });
+        summed::save(&dir.path().join(FILE), &((stamp.line, 7u64, false, 1u64), vec!["a:1"])).unwrap();
+        assert_eq!(load(dir.path()), Sighting { stamp, voters: vec!["a:1".into()] });
+    }
 
     #[test]
     fn any_flipped_bit_makes_the_file_count_as_none() {

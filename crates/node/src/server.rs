@@ -86,7 +86,7 @@ pub(crate) async fn serve_lane(node: &Node, mut connection: Connection) -> Resul
     match (connection.lane(), &node.catalog) {
         (Lane::Data, _) => data::serve(node, connection).await?,
         (Lane::Catalog, Some(catalog)) => catalog.serve(connection).await?,
-        (Lane::Raft, _) => reshard_raft::serve_as_witness(connection, seen).await?,
+        (Lane::Raft, _) => reshard_raft::serve_as_witness(connection, node.peer.id, seen).await?,
         (Lane::Catalog, None) => {
             while connection.next_request::<CatalogCall>().await?.is_some() {
                 connection

@@ -31,11 +31,24 @@ fn read<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
     }
 }
 
+fn summed(value: &impl Serialize) -> Vec<u8> {
+    let record = encode(value);
+    [&checksum(&record).to_le_bytes()[..], &record].concat()
+}
+
+/// Writes the file in place, with no sync. A crash of the machine may leave the old value, or a damaged file.
+pub(crate) fn overwrite(path: &Path, value: &impl Serialize) -> io::Result<()> {
+    let (bytes, mut file) =
+        (summed(value), File::options().create(true).write(true).truncate(false).open(path)?);
+    file.write_all(&bytes)?;
+    file.set_len(bytes.len() as u64)
+}
+
 /// Replaces the file in one step.
 pub(crate) fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    let (record, draft_path) = (encode(value), path.with_extension("new"));
+    let draft_path = path.with_extension("new");
     let mut draft = File::create(&draft_path)?;
-    draft.write_all(&[&checksum(&record).to_le_bytes()[..], &record].concat())?;
+    draft.write_all(&summed(value))?;
     draft.sync_all()?;
     fs::rename(draft_path, path)?;
     File::open(path.parent().expect("the file is in a folder"))?.sync_all()

@@ -4,7 +4,7 @@
 //! that a campaign may take, and the slowest round trip at which a leader still takes writes. A value
 //! that fails over in a second can never elect a leader on a disk that takes a second to sync.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use openraft::raft::{VoteRequest, VoteResponse};
 use reshard_base::{Error, Result};
@@ -15,12 +15,12 @@ use tokio::{
 
 use crate::{
     member::Member,
-    message::{Ballot, Request},
+    message::{Ballot, Request, Status},
     network::Link,
     peers::Statuses,
     quorum::{Witnesses, suffices},
     silence::TICK,
-    types::{Membership, Raft, Types, Vote, sole_voter, unavailable},
+    types::{Id, Membership, Raft, Types, Vote, sole_voter, unavailable},
 };
 
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -33,10 +33,40 @@ const UNLED_WAIT: Duration = Duration::from_secs(5);
 pub(crate) struct Campaign {
     vote: Vote,
     membership: Membership,
-    rounds: [watch::Sender<Witnesses>; 2],
+    rounds: [watch::Sender<Tally>; 2],
+}
+
+/// The voters that agree.
+#[derive(Default)]
+struct Tally {
+    grants: Witnesses,
+    /// The ids that one of them knows to have moved. Each may run twice, and so counts as a suspect.
+    moved: BTreeSet<Id>,
+}
+
+impl Tally {
+    fn add(&mut self, id: Id, suspect: bool, moved: impl IntoIterator<Item = Id>) {
+        self.grants.insert(id, suspect);
+        self.moved.extend(moved);
+    }
+
+    fn of<'a>(voters: impl IntoIterator<Item = &'a Status>) -> Self {
+        let mut tally = Self::default();
+        voters.into_iter().for_each(|voter| tally.add(voter.id, voter.suspect, voter.moves.keys().copied()));
+        tally
+    }
+
+    fn wins(&self, membership: &Membership) -> bool {
+        let witnesses = self.grants.iter().map(|(id, suspect)| (*id, *suspect || self.moved.contains(id)));
+        suffices(membership, &witnesses.collect())
+    }
 }
 
 impl Campaign {
+    pub fn has_counted_a_suspect(&self) -> bool {
+        self.rounds[1].borrow().grants.values().any(|suspect| *suspect)
+    }
+
     pub async fn canvass(&self, voter: &Link, request: VoteRequest<Types>) -> Result<VoteResponse<Types>> {
         let first = self.ask(&self.rounds[0], voter, request.clone()).await?;
         if !first.is_granted_to(&self.vote) {
@@ -48,15 +78,15 @@ impl Campaign {
     /// Returns a refusal at once, and holds a grant back until the round has enough of them.
     async fn ask(
         &self,
-        round: &watch::Sender<Witnesses>,
+        round: &watch::Sender<Tally>,
         voter: &Link,
         request: VoteRequest<Types>,
     ) -> Result<VoteResponse<Types>> {
-        let Ballot { response, suspect } = voter.call(Request::Vote(request)).await?;
+        let Ballot { response, suspect, moved } = voter.call(Request::Vote(request)).await?;
         if response.is_granted_to(&self.vote) {
-            round.send_modify(|grants| _ = grants.insert(voter.target, suspect));
+            round.send_modify(|grants| grants.add(voter.target, suspect, moved));
             let mut grants = round.subscribe();
-            let enough = grants.wait_for(|grants| suffices(&self.membership, grants));
+            let enough = grants.wait_for(|grants| grants.wins(&self.membership));
             if timeout(CAMPAIGN_TIMEOUT, enough).await.is_err() {
                 return Err(Error::unavailable("too few voters agreed"));
             }
@@ -72,7 +102,7 @@ impl Member {
         current.take_if(|campaign| campaign.vote != vote);
         let begin = || {
             let own = self.status();
-            let rounds = [(); 2].map(|()| watch::Sender::new([(own.id, own.suspect)].into()));
+            let rounds = [(); 2].map(|()| watch::Sender::new(Tally::of([&own])));
             Arc::new(Campaign { vote, membership: own.membership.membership().clone(), rounds })
         };
         current.get_or_insert_with(begin).clone()
@@ -85,7 +115,7 @@ impl Member {
         // it is for a handover. No read depends on that lease.
         request.leadership_transfer_from = own.vote;
         let response = self.silence.during(raft.vote(request)).await.map_err(unavailable)?;
-        Ok(Ballot { response, suspect: own.suspect })
+        Ok(Ballot { response, suspect: own.suspect, moved: own.moves.into_keys().collect() })
     }
 
     /// Campaigns whenever there is no working leader and a pre-vote says that it would win.
@@ -123,13 +153,13 @@ impl Member {
     async fn wins_pre_vote(&self) -> bool {
         let own = self.status();
         // openraft knows who may campaign: that includes a voter whose removal isn't committed.
-        if !own.wants_election {
+        if !own.wants_election || own.is_barred {
             return false;
         }
         let would_win = |answers: &Statuses| {
-            let all = answers.values().chain([&own]);
+            let all = answers.values().filter(|other| own.counts(other)).chain([&own]);
             let willing = all.filter(|voter| voter.wants_election && voter.last_log_id <= own.last_log_id);
-            suffices(own.membership.membership(), &willing.map(|voter| (voter.id, voter.suspect)).collect())
+            Tally::of(willing).wins(own.membership.membership())
         };
         self.peers.survey(&own.membership, &mut Statuses::new(), would_win).await
             && !self.silence.leader_works()

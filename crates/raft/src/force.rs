@@ -1,16 +1,18 @@
 //! Forcing a majority: making one stopped voter the whole group, after the others are lost for good.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use openraft::{EntryPayload, LogIdOptionExt};
-use reshard_base::{Era, Error, NodeId, Result, Stamp};
+use reshard_base::{Era, Error, NodeId, Result};
 
 use crate::{
     disk::Change,
     lineage::Lineage,
     machine::{Applied, State, apply_commands},
+    reigns::name_in,
     storage::{Contents, Standing, afresh_changes, restart_changes},
-    types::{Entry, Id, LeaderId, LogId, Membership, Vote, sole_voter},
+    types::{Batch, Entry, Id, LeaderId, LogId, Membership, Vote, sole_voter},
 };
 
 /// Puts a forced membership ahead of any term that the lost voters may have reached.
@@ -32,7 +34,10 @@ impl Contents {
         self.replay(&*whole)?;
         // A voter that was alone already is forced because nobody is left to vouch for it.
         let written_off = match sole_voter(&membership) == Some(id) {
-            true => whole.witnesses(),
+            true => {
+                let addresses = whole.witnesses().into_values().chain(self.standing.written_off.clone());
+                Vec::from_iter(BTreeSet::from_iter(addresses))
+            }
             false => membership.nodes().map(|(_, address)| address.clone()).collect(),
         };
         self.force_with(state, id, Era { number: era.number.max(whole.reach() + 1), ..era }, written_off)
@@ -59,16 +64,12 @@ impl Contents {
         let mut applied = Applied::restore(state, self.snapshot.as_ref())?;
         apply_all(state, &mut applied, self.past_snapshot().filter(|entry| entry.log_id.index < certain))?;
         let doubtful = self.past_snapshot().filter(|entry| entry.log_id.index >= certain);
-        let commands = doubtful.filter(|entry| matches!(entry.payload, EntryPayload::Normal(_)));
-        let rewrite = |(index, entry): (u64, &Entry)| Entry {
+        let rewrite = |(index, batch)| Entry {
             log_id: LogId { index, ..log_id },
-            payload: entry.payload.clone(),
+            payload: EntryPayload::Normal(batch),
         };
-        let entries = Vec::from_iter((log_id.index + 1..).zip(commands).map(rewrite));
-        let may_be_whole = entries.is_empty() && certain > 0 && self.standing.rival.is_none();
-        let line = self.standing.lineage.line_at(log_id.index);
-        let end = Stamp { line, entries: log_id.index, ..Stamp::default() };
-        state.note_lost_commands(era.number, may_be_whole.then_some(end));
+        let entries = Vec::from_iter((log_id.index + 1..).zip(carry_over(state, doubtful)?).map(rewrite));
+        state.note_lost_commands(era.number);
 
         // The era keeps the lost voters' logs out. Without those they may join again.
         let retired = applied.retired.clone();
@@ -87,8 +88,8 @@ impl Contents {
 
     /// How many entries are surely the same in every log that has committed as many.
     fn certain_count(&self, id: Id) -> u64 {
-        let (lineage, is_alone) = (&self.standing.lineage, sole_voter(&self.membership()) == Some(id));
-        if lineage.era.number > 0 && lineage.is_unbranched() {
+        let is_alone = sole_voter(&self.membership()) == Some(id);
+        if self.standing.lineage.is_newly_forced() {
             // Its entries are those that the last force had its doubts about.
             return 0;
         }
@@ -102,6 +103,23 @@ impl Contents {
     pub fn replay(&self, state: &dyn State) -> Result<()> {
         apply_all(state, &mut Applied::restore(state, self.snapshot.as_ref())?, self.past_snapshot())
     }
+}
+
+/// The commands of the `entries` that follow `state`, in a form that does after a force what they would have done here.
+fn carry_over<'a>(state: &dyn State, entries: impl Iterator<Item = &'a Entry>) -> Result<Vec<Batch>> {
+    let unforced = state.blank();
+    unforced.load(&state.freeze()())?;
+    let carry = |command: &Bytes| {
+        let carried = unforced.carry_over(command)?;
+        unforced.apply(command).map(|_| carried)
+    };
+    let batches = entries.filter_map(|entry| match &entry.payload {
+        EntryPayload::Normal(batch) if batch.0.iter().all(|command| name_in(command).is_none()) => {
+            Some(batch)
+        }
+        _ => None,
+    });
+    batches.map(|batch| batch.0.iter().map(carry).collect::<Result<_>>().map(Batch)).collect()
 }
 
 fn apply_all<'a>(

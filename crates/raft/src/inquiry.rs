@@ -3,16 +3,22 @@
 //! Every store is a witness: it remembers the newest catalog that answered it. A voter whose quorum may be a thing of
 //! the past asks them before it runs Raft, and goes on asking those that were silent while it leads.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use reshard_base::{Era, Error, Result, Sighting, Stamp, timing::RAFT_LISTEN_ALONE};
+use reshard_base::{Era, Error, NodeId, Result, Sighting, Stamp, timing::RAFT_LISTEN_ALONE};
 use tokio::time::{interval, sleep, timeout};
 
 use crate::{
     lineage::Lineage,
     member::Member,
     message::{Account, Status},
+    quorum::suffices,
     types::{StoredMembership, sole_voter, unavailable},
 };
 
@@ -20,13 +26,16 @@ use crate::{
 const ASK_WITHIN: Duration = Duration::from_millis(20);
 /// How often a leader asks the nodes that have not answered it yet.
 const ASK_SILENT_EVERY: Duration = Duration::from_secs(1);
+/// How often it asks them all again. One that has answered may since have met other voters, and never call this one.
+const ASK_ALL_EVERY: Duration = Duration::from_secs(10);
 /// How long voters that have all restarted wait for witnesses of a forced majority.
 const GROUP_WAIT: Duration = Duration::from_secs(1);
-/// A sole voter that knows more other nodes than this must hear from one, or it may be the one that is cut off.
-const MAX_ALL_SILENT: usize = 1;
 
 /// What the node around a voter has seen.
 pub type OwnSighting = Arc<dyn Fn() -> Sighting + Send + Sync>;
+
+/// What nodes have answered, by their addresses.
+type Accounts = BTreeMap<String, Account>;
 
 /// Why a voter must leave Raft, and what it does before it enters again.
 pub(crate) enum Verdict {
@@ -43,13 +52,16 @@ impl Member {
     pub async fn inquire(&self) -> Verdict {
         let (mut asking, mut answered) = (BTreeSet::new(), BTreeSet::new());
         let (mut soon, mut seldom) = (interval(ASK_WITHIN), interval(ASK_SILENT_EVERY));
-        let mut calls = FuturesUnordered::new();
+        let (mut again, mut calls) = (interval(ASK_ALL_EVERY), FuturesUnordered::new());
         loop {
             let due = tokio::select! {
                 biased;
                 Some((address, account)) = calls.next() => {
                     asking.remove(&address);
-                    let Ok(account) = account else { continue };
+                    let Ok((account, disproves)): Result<(Account, bool)> = account else { continue };
+                    if disproves {
+                        return self.give_way_to(account.sighting);
+                    }
                     answered.insert(address);
                     match self.judge(&account) {
                         Some(verdict) => return verdict,
@@ -62,12 +74,16 @@ impl Member {
                     }
                     &self.witnesses_of_a_leader() - &answered
                 }
+                _ = again.tick() => {
+                    answered.clear();
+                    continue;
+                }
                 _ = soon.tick() => self.peers.take_contacts(),
             };
             for address in due {
                 if asking.insert(address.clone()) {
                     calls.push(async move {
-                        let account = self.peers.account_at(&address).await;
+                        let account = self.examine(&address).await;
                         (address, account)
                     });
                 }
@@ -75,87 +91,139 @@ impl Member {
         }
     }
 
+    /// A node's account, unless it is a copy of a voter that runs elsewhere.
+    async fn consult(&self, address: &str) -> Result<Account> {
+        let account = self.peers.account_at(address).await?;
+        if let Some(other) = account.status.as_ref().filter(|other| other.process != self.peers.process) {
+            self.recognize(other.id, &other.address, false).await?;
+        }
+        Ok(account)
+    }
+
+    /// A node's account, and whether it shows that this leader's quorum has forgotten commits. Only a member's word does.
+    async fn examine(&self, address: &str) -> Result<(Account, bool)> {
+        let account = self.consult(address).await?;
+        let is_member = || {
+            let is_voter = self.storage.contents().membership().nodes().any(|(_, listed)| listed == address);
+            is_voter || self.applier.state.witnesses().values().any(|store| store == address)
+        };
+        let disproves = self.is_disproved_by(account.sighting.stamp).await && is_member();
+        Ok((account, disproves))
+    }
+
     fn witnesses_of_a_leader(&self) -> BTreeSet<String> {
         if self.leading().is_err() {
             return BTreeSet::new();
         }
         let membership = self.storage.contents().membership();
-        self.witnesses(self.applier.state.witnesses(), &membership)
+        self.witnesses(&self.applier.state.witnesses(), &membership)
     }
 
-    fn witnesses(&self, stores: Vec<String>, membership: &StoredMembership) -> BTreeSet<String> {
+    fn witnesses(
+        &self,
+        stores: &BTreeMap<NodeId, String>,
+        membership: &StoredMembership,
+    ) -> BTreeSet<String> {
         let mut all = self.peers.addresses(membership);
-        all.extend(stores.into_iter().filter(|address| *address != self.peers.address));
+        all.extend(stores.values().filter(|address| **address != self.peers.address).cloned());
         all
     }
 
     /// The node around this voter is a witness too, since its log may have been restored apart from the rest.
     fn own_node(&self) -> Account {
-        Account { sighting: (self.peers.own_sighting)(), status: None }
+        Account { id: self.peers.id, sighting: (self.peers.own_sighting)(), status: None }
     }
 
     /// The check before a voter leads alone. Without a verdict, it may do so unless the inner result says why not.
     pub async fn check_alone(&self, own: &Status) -> Result<Result<Option<Verdict>>> {
-        let mut known = BTreeSet::from_iter(self.logged_witnesses()?);
-        let mut asked = self.witnesses(Vec::from_iter(known.clone()), &own.membership);
+        let stores = self.logged_witnesses()?;
+        let mut named = BTreeSet::from_iter(stores.values().cloned());
+        let written_off = self.storage.contents().standing.written_off.clone();
+        let mut asked = self.witnesses(&stores, &own.membership);
+        if own.lineage.is_newly_forced() {
+            asked.extend(written_off.iter().cloned());
+        } else {
+            named.extend(self.peers.seeds.iter().cloned());
+        }
         let mut accounts = self.ask_all(&asked, Duration::MAX).await;
-        if accounts.is_empty() {
+        // This voter may be among them under another name.
+        let is_own = |account: &Account| account.id == own.id;
+        named.retain(|address| !accounts.get(address).is_some_and(is_own));
+        if accounts.values().all(is_own) {
             sleep(RAFT_LISTEN_ALONE).await;
         }
-        // Nodes that have called meanwhile may be unknown to an old log, or at new addresses.
-        asked = &self.peers.callers() - &asked;
-        accounts.extend(self.ask_all(&asked, Duration::MAX).await);
-        if let Some(verdict) = self.judge_all(&accounts) {
+        // Nodes that have called meanwhile may be unknown to an old log, or at new addresses. So may the voters.
+        let mut others = self.peers.callers();
+        if own.lineage.is_newly_forced() {
+            others.extend(accounts.values().flat_map(|account| account.sighting.voters.clone()));
+        }
+        accounts.extend(self.ask_all(&(&others - &asked), Duration::MAX).await);
+        accounts.retain(|_, account| !is_own(account));
+        if let Some(verdict) = self.judge_all(&accounts).or_else(|| self.judge_force(own, &accounts)) {
             return Ok(Ok(Some(verdict)));
         }
-        let stamps =
-            accounts.iter().map(|account| account.sighting.stamp).chain([self.own_node().sighting.stamp]);
-        if let Some(taken) = stamps.filter_map(|stamp| era_to_outbid(own, stamp)).max() {
-            return Ok(Ok(Some(Verdict::Outbid(Era { number: taken + 1, ..own.lineage.era }))));
-        }
-        let contents = self.storage.contents();
-        known.retain(|address| *address != own.address && !contents.standing.written_off.contains(address));
-        known.retain(|address| own.membership.get_node(&own.id) != Some(address));
-        if accounts.is_empty() && known.len() > MAX_ALL_SILENT {
+        named.retain(|address| *address != own.address && !written_off.contains(address));
+        named.retain(|address| own.membership.get_node(&own.id) != Some(address));
+        // A new node that has seen nothing can't vouch for this log.
+        let vouches = |(address, account): (&String, &Account)| {
+            asked.contains(address)
+                || stores.contains_key(&NodeId(account.id))
+                || account.sighting.stamp != Stamp::default()
+        };
+        if !named.is_empty() && !accounts.iter().any(vouches) {
             return Ok(Err(Error::unavailable(format!(
-                "its log makes it the only voter, and none of the stores at {known:?} answers to confirm that; if \
+                "its log makes it the only voter, and none of the nodes at {named:?} answers to confirm that; if \
                  they are all gone for good, stop it and run `reshard force-majority`"
             ))));
         }
         Ok(Ok(None))
     }
 
+    /// Whether a force that has not led yet was needless, or must go higher.
+    fn judge_force(&self, own: &Status, accounts: &Accounts) -> Option<Verdict> {
+        if let Some(rival) = working_catalog(own, accounts) {
+            return Some(self.give_way_to(rival.clone()));
+        }
+        let stamps = accounts.values().map(|account| account.sighting.stamp);
+        let stamps = stamps.chain([self.own_node().sighting.stamp]);
+        let taken = stamps.filter_map(|stamp| era_to_outbid(own, stamp)).max()?;
+        Some(Verdict::Outbid(Era { number: taken + 1, ..own.lineage.era }))
+    }
+
     /// The check before voters that have all restarted elect a leader: they may have been given up for lost.
-    pub async fn check_group(&self, own: &Status) -> Result<Option<Verdict>> {
-        let mut stores = BTreeSet::from_iter(self.logged_witnesses()?);
-        stores.remove(&own.address);
+    pub async fn check_group(&self) -> Result<Option<Verdict>> {
+        let stores = BTreeSet::from_iter(self.logged_witnesses()?.into_values());
         Ok(self.judge_all(&self.ask_all(&stores, GROUP_WAIT).await))
     }
 
     /// The witnesses that the whole log names. Before Raft runs, only the snapshot has been applied.
-    fn logged_witnesses(&self) -> Result<Vec<String>> {
+    fn logged_witnesses(&self) -> Result<BTreeMap<NodeId, String>> {
         let state = self.applier.state.blank();
         self.storage.contents().replay(&*state)?;
         Ok(state.witnesses())
     }
 
-    async fn ask_all(&self, addresses: &BTreeSet<String>, limit: Duration) -> Vec<Account> {
-        let calls = addresses.iter().map(|address| timeout(limit, self.peers.account_at(address)));
-        let accounts = join_all(calls).await.into_iter().flatten().flatten();
-        // This voter may be among them under another name.
-        accounts
-            .filter(|account| account.status.as_ref().is_none_or(|other| other.id != self.peers.id))
-            .collect()
+    /// The accounts of the other nodes at `addresses` that answer in time.
+    pub async fn ask_all(&self, addresses: &BTreeSet<String>, limit: Duration) -> Accounts {
+        let ask = async |address: &String| {
+            Some((address.clone(), timeout(limit, self.consult(address)).await.ok()?.ok()?))
+        };
+        let others = addresses.iter().filter(|address| **address != self.peers.address);
+        join_all(others.map(ask)).await.into_iter().flatten().collect()
     }
 
-    fn judge_all(&self, accounts: &[Account]) -> Option<Verdict> {
-        accounts.iter().chain([&self.own_node()]).find_map(|account| self.judge(account))
+    fn judge_all(&self, accounts: &Accounts) -> Option<Verdict> {
+        accounts.values().chain([&self.own_node()]).find_map(|account| self.judge(account))
     }
 
     /// Learns what it can from one node's account.
-    fn judge(&self, Account { sighting, status }: &Account) -> Option<Verdict> {
+    fn judge(&self, Account { sighting, status, .. }: &Account) -> Option<Verdict> {
         let own = self.status();
-        if era_to_outbid(&own, sighting.stamp).is_some() {
+        // A force on a copy opens an era too. If this voter has been replaced, the stores say so.
+        let is_forced_copy = |other: &Status| {
+            other.lineage.era > own.lineage.era && !own.counts(other) && other.locate(own.id).is_none()
+        };
+        if era_to_outbid(&own, sighting.stamp).is_some() || status.as_ref().is_some_and(is_forced_copy) {
             return None;
         }
         if !self.covers(sighting.stamp) {
@@ -168,23 +236,27 @@ impl Member {
         if !self.is_barred_by(sighting.stamp) {
             return None;
         }
-        let mut standing = self.storage.contents().standing.clone();
         let rank = |stamp: Stamp| (stamp.line.era, !stamp.alone);
         let is_news = self.bar().is_none_or(|known| rank(known.stamp) < rank(sighting.stamp));
-        if !is_news {
-            return None;
-        }
-        standing.rival = Some(sighting.clone());
+        is_news.then(|| self.give_way_to(sighting.clone()))
+    }
+
+    /// Remembers a catalog that keeps this voter from leading.
+    pub fn give_way_to(&self, rival: Sighting) -> Verdict {
+        let mut standing = self.storage.contents().standing.clone();
+        standing.rival = Some(rival);
         // The write isn't awaited, since a slow disk must not leave this voter time to go on leading.
         self.storage.queue_standing(standing);
-        Some(Verdict::Reenter)
+        Verdict::Reenter
     }
 
     /// Whether this voter's log has all that led up to `stamp`, or is of a later era.
     pub fn covers(&self, stamp: Stamp) -> bool {
-        let contents = self.storage.contents();
-        let lineage = &contents.standing.lineage;
-        lineage.admits(stamp) && (stamp.line.era < lineage.era || stamp.entries <= contents.entry_count())
+        let is_reached = {
+            let contents = self.storage.contents();
+            stamp.line.era < contents.standing.lineage.era || stamp.entries <= contents.entry_count()
+        };
+        is_reached && self.admits(stamp)
     }
 
     /// A later era bars any voter. Within an era, only a sole voter has no quorum to vouch for its log.
@@ -200,8 +272,11 @@ impl Member {
 
     /// The newer catalog that keeps this voter from leading on its own log.
     pub fn bar(&self) -> Option<Sighting> {
-        let rival = self.storage.contents().standing.rival.clone();
-        rival.filter(|rival| self.is_barred_by(rival.stamp))
+        let (rival, is_newly_forced) = {
+            let standing = &self.storage.contents().standing;
+            (standing.rival.clone()?, standing.lineage.is_newly_forced())
+        };
+        (is_newly_forced || self.is_barred_by(rival.stamp) || self.lacks(rival.stamp)).then_some(rival)
     }
 
     /// Carries a verdict out. Raft must have stopped.
@@ -229,6 +304,20 @@ impl Member {
         self.storage.replace(changes, self.peers.id).await?;
         self.applier.reload()
     }
+}
+
+/// The catalog that a force has not replaced yet, if enough of its voters answer to go on without the forced one.
+fn working_catalog<'a>(own: &Status, accounts: &'a Accounts) -> Option<&'a Sighting> {
+    let works = |voter: &&Status| {
+        voter.lineage.era < own.lineage.era && !voter.is_barred && (!voter.suspect || voter.wants_election)
+    };
+    let voters =
+        || accounts.values().filter_map(|account| Some((account.status.as_ref().filter(works)?, account)));
+    let has_quorum = |(one, _): &(&Status, _)| {
+        let peers = voters().filter(|(other, _)| other.lineage.tip() == one.lineage.tip());
+        suffices(one.membership.membership(), &peers.map(|(other, _)| (other.id, other.suspect)).collect())
+    };
+    voters().find(has_quorum).filter(|_| own.lineage.is_newly_forced()).map(|(_, account)| &account.sighting)
 }
 
 /// The era whose numbers `stamp` shows to be taken, if the voter with `own` status was about to use them.
@@ -266,12 +355,16 @@ fn should_adopt(own: &Status, other: &Status) -> bool {
 /// Why a voter waits while `rival` bars it.
 pub(crate) fn barred(own: &Status, rival: &Sighting) -> Error {
     let voters = &rival.voters;
-    Error::conflict(match rival.stamp.line.era > own.lineage.era {
-        true => format!(
+    Error::conflict(match rival.stamp.line.era.cmp(&own.lineage.era) {
+        Ordering::Less => format!(
+            "a majority was forced on its log, but the voters at {voters:?} still had one; stop it and move its \
+             `catalog` folder away to let it join them, or force it again once they are gone for good"
+        ),
+        Ordering::Greater => format!(
             "a majority has been forced since its log was written, and the voters are at {voters:?}; if they don't \
              list it, stop it and move its `catalog` folder away to let it vote again"
         ),
-        false => format!(
+        Ordering::Equal => format!(
             "its log is older than a catalog that another node has seen, with voters at {voters:?}; if that catalog \
              is lost for good, stop this voter and run `reshard force-majority`"
         ),

@@ -10,7 +10,11 @@
 //! 4. A voter that is a quorum by itself asks the stores what they have seen (`inquiry`), and names the entries that it
 //!    goes on to write, so that they are never taken for those that it may have lost (`lineage`).
 //!
-//! This keeps every acknowledged command while at most one voter at a time has an old disk.
+//! This keeps every acknowledged command while at most one voter at a time has an old disk. Two more rules limit what
+//! copies of disks can do:
+//!
+//! - An id counts at one address, and moves only when no process answers for it there (`identity`).
+//! - Each leader names its entries, and stops if a store has seen entries that it lacks (`reigns`).
 
 #![forbid(unsafe_code)]
 
@@ -18,6 +22,7 @@ mod disk;
 mod election;
 mod file;
 mod force;
+mod identity;
 mod inquiry;
 mod lineage;
 mod machine;
@@ -31,6 +36,7 @@ mod progress;
 mod proposals;
 mod quorum;
 mod recovery;
+mod reigns;
 mod salvage;
 mod silence;
 #[cfg(test)]

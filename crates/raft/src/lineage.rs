@@ -7,7 +7,7 @@
 use reshard_base::{Era, Line, Stamp};
 use serde::{Deserialize, Serialize};
 
-/// How many branches are remembered. A stamp from before them is taken to be in this history.
+/// How many branches are remembered. A stamp from before them is judged by its reign alone.
 const MAX_BRANCHES: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +43,11 @@ impl Lineage {
     /// Whether no voter has begun to lead alone in this era.
     pub fn is_unbranched(&self) -> bool {
         self.branches.is_empty()
+    }
+
+    /// Whether a majority has been forced, and its voter has yet to lead.
+    pub fn is_newly_forced(&self) -> bool {
+        self.era.number > 0 && self.is_unbranched()
     }
 
     pub fn branch(&mut self, name: u64, after: u64) {
@@ -81,7 +86,7 @@ mod tests {
     }
 
     fn stamp(lineage: &Lineage, entries: u64) -> Stamp {
-        Stamp { line: lineage.line_at(entries), entries, alone: true, reach: 0 }
+        Stamp { line: lineage.line_at(entries), entries, alone: true, ..Stamp::default() }
     }
 
     #[test]

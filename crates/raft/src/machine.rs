@@ -1,6 +1,11 @@
 //! Applies the log to the caller's state machine, and takes its snapshots.
 
-use std::{collections::VecDeque, fmt::Debug, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt::Debug,
+    io,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -9,11 +14,12 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::{Mutex, RwLock};
-use reshard_base::{Result, Stamp, decode, encode};
+use reshard_base::{NodeId, Result, decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     pieces,
+    reigns::{Reigns, name_in},
     storage::Storage,
     types::{Entry, Id, LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
 };
@@ -61,8 +67,13 @@ pub trait Machine: Default + Saved + Send + Sync + 'static {
     }
 
     /// Runs when a majority is forced. Commands after this state may be lost, and yet have been answered. So may those
-    /// of any other era below `era`. `end` is where the log ended, unless there are signs of such commands already.
-    fn note_lost_commands(&mut self, _era: u64, _end: Option<Stamp>) {}
+    /// of any other era below `era`.
+    fn note_lost_commands(&mut self, _era: u64) {}
+
+    /// Rewrites a command that would come next, so that it still takes effect after [`Self::note_lost_commands`].
+    fn carry_over(&self, command: Self::Command) -> Self::Command {
+        command
+    }
 
     /// An era that a forced majority must exceed, because this state uses names that belong to it.
     fn reach(&self) -> u64 {
@@ -70,8 +81,8 @@ pub trait Machine: Default + Saved + Send + Sync + 'static {
     }
 
     /// The addresses of the nodes that remember which state they have seen, and run [`crate::serve_as_witness`].
-    fn witnesses(&self) -> Vec<String> {
-        Vec::new()
+    fn witnesses(&self) -> BTreeMap<NodeId, String> {
+        BTreeMap::new()
     }
 }
 
@@ -80,9 +91,10 @@ pub(crate) trait State: Send + Sync {
     fn apply(&self, command: &[u8]) -> Result<Bytes>;
     fn freeze(&self) -> Frozen;
     fn load(&self, saved: &[u8]) -> Result<()>;
-    fn note_lost_commands(&self, era: u64, end: Option<Stamp>);
+    fn note_lost_commands(&self, era: u64);
+    fn carry_over(&self, command: &[u8]) -> Result<Bytes>;
     fn reach(&self) -> u64;
-    fn witnesses(&self) -> Vec<String>;
+    fn witnesses(&self) -> BTreeMap<NodeId, String>;
     /// Another state of the same type, to which nothing has been applied.
     fn blank(&self) -> Box<dyn State>;
 }
@@ -103,15 +115,19 @@ impl<M: Machine> State for RwLock<M> {
         Ok(())
     }
 
-    fn note_lost_commands(&self, era: u64, end: Option<Stamp>) {
-        self.write().note_lost_commands(era, end);
+    fn note_lost_commands(&self, era: u64) {
+        self.write().note_lost_commands(era);
+    }
+
+    fn carry_over(&self, command: &[u8]) -> Result<Bytes> {
+        Ok(self.read().carry_over(M::Command::load(command)?).save().into())
     }
 
     fn reach(&self) -> u64 {
         self.read().reach()
     }
 
-    fn witnesses(&self) -> Vec<String> {
+    fn witnesses(&self) -> BTreeMap<NodeId, String> {
         self.read().witnesses()
     }
 
@@ -128,6 +144,7 @@ pub(crate) struct Applied {
     pub leader_since: u64,
     pub membership: StoredMembership,
     pub retired: VecDeque<Id>,
+    pub reigns: Reigns,
 }
 
 impl Applied {
@@ -136,37 +153,53 @@ impl Applied {
         let Some(Snapshot { meta, snapshot }) = snapshot else { return Ok(Self::default()) };
         let (retired, saved): (_, &[u8]) = decode(snapshot, "a Raft snapshot")?;
         state.load(saved)?;
+        // A snapshot ends before these if no leader in it had a name, as in formats 1 and 2.
+        let (_, _, reigns): (VecDeque<Id>, &[u8], _) =
+            decode(snapshot, "a Raft snapshot").unwrap_or_default();
         Ok(Self {
             last: meta.last_log_id,
             leader_since: 0,
             membership: meta.last_membership.clone(),
             retired,
+            reigns,
         })
     }
 
     /// Follows [`apply_commands`].
-    pub fn note(&mut self, Entry { log_id, payload }: Entry) {
-        if let EntryPayload::Membership(next) = payload {
+    pub fn note(&mut self, entry: Entry) {
+        let log_id = entry.log_id;
+        let is_first = self.last.replace(log_id).is_none_or(|last| last.leader_id != log_id.leader_id);
+        if is_first {
+            self.leader_since = log_id.index;
+        }
+        self.reigns.note(&entry, is_first);
+        if let EntryPayload::Membership(next) = entry.payload {
             self.retired.extend(self.membership.voter_ids().filter(|id| next.get_node(id).is_none()));
             self.retired.drain(..self.retired.len().saturating_sub(MAX_RETIRED));
             self.membership = StoredMembership::new(Some(log_id), next);
-        }
-        if self.last.replace(log_id).is_none_or(|last| last.leader_id != log_id.leader_id) {
-            self.leader_since = log_id.index;
         }
     }
 
     /// `saved` is the state after the same entries.
     pub fn snapshot(&self, saved: Vec<u8>) -> Snapshot {
         let meta = SnapshotMeta { last_log_id: self.last, last_membership: self.membership.clone() };
-        Snapshot { meta, snapshot: encode(&(&self.retired, Bytes::from(saved))).into() }
+        let snapshot = match self.reigns.has_a_name() {
+            true => encode(&(&self.retired, Bytes::from(saved), &self.reigns)),
+            false => encode(&(&self.retired, Bytes::from(saved))),
+        };
+        Snapshot { meta, snapshot: snapshot.into() }
     }
 }
 
 /// Applies an entry's commands, and returns their outcomes.
 pub(crate) fn apply_commands(state: &dyn State, entry: &Entry) -> Result<Vec<Bytes>> {
     match &entry.payload {
-        EntryPayload::Normal(batch) => batch.0.iter().map(|command| state.apply(command)).collect(),
+        EntryPayload::Normal(batch) => batch
+            .0
+            .iter()
+            .filter(|command| name_in(command).is_none())
+            .map(|command| state.apply(command))
+            .collect(),
         _ => Ok(Vec::new()),
     }
 }

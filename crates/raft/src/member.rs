@@ -38,7 +38,7 @@ use crate::{
     recovery::Entrance,
     silence::Silence,
     storage::Storage,
-    types::{Raft, Snapshot, Types, sole_voter, unavailable},
+    types::{Id, LeaderId, Raft, Snapshot, Types, sole_voter, unavailable},
     upkeep::Compaction,
 };
 
@@ -52,6 +52,12 @@ pub(crate) struct Member {
     pub applier: Applier,
     /// True from the start until this voter is known to hold every entry that it ever acknowledged.
     pub suspect: AtomicBool,
+    /// True once a leader has said that this voter was removed.
+    pub is_removed: AtomicBool,
+    /// The last term that this voter has won and opened.
+    pub opened: Mutex<Option<LeaderId>>,
+    /// The last voter that it has agreed to follow at an address that its log doesn't list.
+    pub tolerated: Mutex<Option<(Id, String)>>,
     pub silence: Silence,
     pub campaign: Mutex<Option<Arc<Campaign>>>,
     pub changing_members: tokio::sync::Mutex<()>,
@@ -95,6 +101,9 @@ impl Member {
             storage,
             applier,
             suspect: AtomicBool::new(true),
+            is_removed: AtomicBool::new(false),
+            opened: Mutex::default(),
+            tolerated: Mutex::default(),
             silence: Silence::default(),
             campaign: Mutex::default(),
             changing_members: tokio::sync::Mutex::default(),
@@ -177,9 +186,12 @@ impl Member {
         let upkeep = async {
             futures::try_join!(self.watch_raft(raft), self.run_ticks(raft, tenure.compaction), chores)
         };
+        let names = tenure.random.fork();
         tokio::select! {
             biased;
             Err(error) = upkeep => Err(error),
+            rival = self.open_reigns(raft, names) => rival.map(|rival| self.give_way_to(rival)),
+            () = self.displaced() => Ok(Verdict::Reenter),
             ended = self.run_elections(raft, &mut tenure.random, checked) => ended.map(|()| Verdict::Reenter),
         }
     }
@@ -196,6 +208,7 @@ impl Member {
         tenure.raft = None;
         self.silence.give_up();
         *self.campaign.lock() = None;
+        *self.opened.lock() = None;
     }
 
     pub fn raft(&self) -> Result<Raft> {
@@ -226,38 +239,49 @@ impl Member {
         // Read first, so that a voter is never called trusted along with an older log.
         let suspect = self.suspect.load(SeqCst);
         let applied = self.applier.applied.lock().last;
-        let reach = self.applier.state.reach();
+        let (reach, is_barred) = (self.applier.state.reach(), self.bar().is_some());
         let contents = self.storage.contents();
         let (membership, lineage) = (contents.membership(), contents.standing.lineage.clone());
         // For a moment after a log has been dropped, the state is still that of the old one.
         let applied = applied.filter(|_| applied <= contents.last_log_id());
         let entries = contents.proven_count().max(applied.next_index());
+        let (vote, last_log_id) = (contents.vote, contents.last_log_id());
+        drop(contents);
         Status {
             id: self.peers.id,
             address: self.peers.address.clone(),
-            vote: contents.vote,
-            last_log_id: contents.last_log_id(),
+            process: self.peers.process,
+            moves: self.peers.moves(&membership),
+            vote,
+            last_log_id,
             committed: Stamp {
                 line: lineage.line_at(entries),
                 entries,
                 alone: sole_voter(&membership).is_some(),
                 reach,
+                reign: self.reign_at(entries).unwrap_or_default(),
             },
             membership,
             lineage,
             suspect,
             wants_election: self.runs_raft() && !self.silence.leader_works(),
+            is_barred,
         }
     }
 
     /// The newer of what this voter's log and its node have seen.
     fn account(&self) -> Account {
         let (status, by_node) = (self.status(), (self.peers.own_sighting)());
+        // A later era stops every voter that hears of it, so a force stays unseen until it is known to be needed.
+        if status.lineage.is_newly_forced() {
+            return Account { id: status.id, sighting: by_node, status: None };
+        }
         let voters = status.membership.nodes().map(|(&id, listed)| self.peers.locate(id, listed)).collect();
         let is_ahead =
             by_node.stamp.line.era > status.lineage.era || status.suspect && !self.covers(by_node.stamp);
         let sighting = if is_ahead { by_node } else { Sighting { stamp: status.committed, voters } };
-        Account { sighting, status: Some(status) }
+        let sighting = self.bar().filter(|rival| self.lacks(rival.stamp)).unwrap_or(sighting);
+        Account { id: status.id, sighting, status: Some(status) }
     }
 
     pub fn set_leadership(&self, next: Leadership) {
@@ -316,7 +340,7 @@ impl Member {
         fn reply<T: serde::Serialize>(value: T) -> Vec<u8> {
             encode(&Ok::<T, Error>(value))
         }
-        let (is_in_line, asks_status) = (line == self.peers.line(), matches!(request, Request::Status));
+        let (is_in_line, asks_status) = (line == self.peers.line(), request.is_question());
         // Whoever sends a sole voter more than a question believes that it is not alone.
         if !is_in_line || !asks_status && !self.runs_raft() {
             self.peers.note_contact(&from_address);
@@ -328,9 +352,17 @@ impl Member {
             let (id, address) = (NodeId(self.peers.id), &self.peers.address);
             return Err(Error::unavailable(format!("the node at {address:?} is now {id}, another voter")));
         }
-        self.peers.note_address(from, &from_address);
+        if !asks_status && !matches!(request, Request::Join) {
+            self.recognize(from, &from_address, matches!(request, Request::Vote(_))).await?;
+        }
         Ok(match request {
             Request::Status => reply(self.account()),
+            Request::Claim => {
+                if is_in_line {
+                    self.hear_claim(from, &from_address).await;
+                }
+                reply(self.account())
+            }
             Request::Join => reply(self.admit(from, from_address).await?),
             Request::Vote(request) => reply(self.answer_vote(request).await?),
             Request::Append { request, heard } => reply(self.answer_append(request, heard).await?),
@@ -392,7 +424,8 @@ fn config(compaction: Compaction) -> Arc<Config> {
         // `upkeep` decides when to take a snapshot.
         snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: compaction.tail().entries,
-        backoff: Some(format!("{HEARTBEAT_MS}ms")),
+        // The pause doesn't grow, since the log isn't purged during one.
+        backoff: Some(format!("{HEARTBEAT_MS}ms ...{HEARTBEAT_MS}ms")),
         // Followers sync an entry while the leader does.
         broadcast_submitted_on_append: Some(true),
         // Safe only because of `recovery`.

@@ -60,7 +60,11 @@ impl Member {
             if !roster.nodes.contains_key(&id) && !replaces && roster.nodes.len() >= MAX_MEMBERS {
                 return Err(Error::full(format!("the group has {MAX_MEMBERS} members; remove one first")));
             }
-            // Moving an id is safe, since every message names its recipient.
+            let is_claimed =
+                |listed: &String| id == self.peers.id || self.peers.locate(id, listed) == address;
+            if !roster.nodes.get(&id).is_none_or(is_claimed) {
+                return Err(Error::unavailable(format!("voter {} has yet to claim {address:?}", NodeId(id))));
+            }
             let place = ChangeMembers::SetNodes([(id, address)].into());
             return self.as_leader(self.raft()?.change_membership(place, true)).await;
         }

@@ -1,5 +1,7 @@
 //! What voters say to each other, and the seam that carries it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use openraft::raft::{
@@ -22,9 +24,9 @@ pub(crate) trait Transport: Send + Sync + 'static {
 pub(crate) struct Envelope {
     pub from: Id,
     pub from_address: String,
-    /// Keeps a wiped node from being taken for the old one. Only [`Request::Status`] may go without.
+    /// Keeps a wiped node from being taken for the old one. Only questions may go without.
     pub to: Option<Id>,
-    /// The sender's. A voter on another line answers only [`Request::Status`].
+    /// The sender's. A voter on another line answers only questions.
     pub line: Line,
     pub request: Request,
 }
@@ -45,6 +47,16 @@ pub(crate) enum Request {
     Transfer(TransferLeaderRequest<Types>),
     /// `()`, once the leader has moved the sender a step towards being a voter at its address.
     Join,
+    /// [`Account`], once the receiver has decided whether the sender's id counts at the sender's address from now on.
+    /// Only a voter that runs no Raft sends it.
+    Claim,
+}
+
+impl Request {
+    /// Whether any node answers it, with an [`Account`].
+    pub fn is_question(&self) -> bool {
+        matches!(self, Self::Status | Self::Claim)
+    }
 }
 
 /// openraft's `AppendError`, which has no encoding of its own.
@@ -70,11 +82,14 @@ pub(crate) type Appended = Result<Option<LogId>, Rejection>;
 pub(crate) struct Ballot {
     pub response: VoteResponse<Types>,
     pub suspect: bool,
+    /// The keys of the voter's [`Status::moves`].
+    pub moved: Vec<Id>,
 }
 
 /// What any store or voter tells a voter that asks.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Account {
+    pub id: Id,
     pub sighting: Sighting,
     /// Only a voter has one.
     pub status: Option<Status>,
@@ -85,6 +100,10 @@ pub(crate) struct Account {
 pub(crate) struct Status {
     pub id: Id,
     pub address: String,
+    /// Drawn at each start. It tells two copies of a folder from one process with two names.
+    pub process: u64,
+    /// The voters whose claims to other addresses it has taken, and that its log doesn't list there yet.
+    pub moves: BTreeMap<Id, String>,
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
     pub membership: StoredMembership,
@@ -94,9 +113,16 @@ pub(crate) struct Status {
     pub suspect: bool,
     /// It runs Raft and knows of no working leader.
     pub wants_election: bool,
+    /// It knows of a catalog that keeps it from leading.
+    pub is_barred: bool,
 }
 
 impl Status {
+    /// The address at which this voter counts `id`, if that is a member.
+    pub fn locate(&self, id: Id) -> Option<&String> {
+        self.moves.get(&id).or(self.membership.get_node(&id))
+    }
+
     /// The end of its log, if it is a leader and has written an entry as one.
     pub fn end_as_leader(&self) -> Option<LogId> {
         let leader = self.vote?.leader_id;

@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     member::{Member, stopped},
-    message::{Appended, Request},
+    message::{Account, Appended, Request},
     types::{Id, Snapshot, Types, Vote},
 };
 
@@ -83,10 +83,15 @@ impl RaftNetworkV2<Types> for Link {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let send = async {
+            // A voter that is down is tried often, and each message is a copy of the whole state.
+            self.call::<Account>(Request::Status).await?;
+            self.call(Request::Snapshot { vote, meta, data: snapshot }).await
+        };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            reply = self.call(Request::Snapshot { vote, meta, data: snapshot }) => Ok(reply.map_err(unreachable)?),
+            reply = send => Ok(reply.map_err(unreachable)?),
         }
     }
 

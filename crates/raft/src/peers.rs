@@ -29,6 +29,7 @@ pub(crate) type Statuses = BTreeMap<Id, Status>;
 pub(crate) struct Peers {
     pub id: Id,
     pub address: String,
+    pub process: u64,
     pub seeds: Vec<String>,
     pub own_sighting: OwnSighting,
     /// The tip of this voter's lineage.
@@ -38,9 +39,9 @@ pub(crate) struct Peers {
     /// The nodes that have called and may know more than this voter, each with whether it is still to be asked.
     callers: Mutex<BTreeMap<String, bool>>,
     transport: Arc<dyn Transport>,
-    /// Where each voter last said it was. Changing the membership's addresses takes a leader, and
-    /// voters that have moved need these to elect one.
-    heard_at: Mutex<BTreeMap<Id, String>>,
+    /// Where voters were listed, and where they have claimed to be since. Changing the membership's addresses takes a
+    /// leader, and voters that have moved need these to elect one.
+    moves: Mutex<BTreeMap<Id, (String, String)>>,
     messages: AtomicU64,
     bytes: AtomicU64,
 }
@@ -49,6 +50,7 @@ impl Peers {
     pub fn new(
         id: Id,
         address: String,
+        process: u64,
         seeds: Vec<String>,
         own_sighting: OwnSighting,
         transport: Arc<dyn Transport>,
@@ -56,24 +58,32 @@ impl Peers {
         Self {
             id,
             address,
+            process,
             seeds,
             own_sighting,
             line: Mutex::default(),
             hints: Mutex::default(),
             callers: Mutex::default(),
             transport,
-            heard_at: Mutex::default(),
+            moves: Mutex::default(),
             messages: 0.into(),
             bytes: 0.into(),
         }
     }
 
-    pub fn note_address(&self, id: Id, address: &str) {
-        let mut heard_at = self.heard_at.lock();
-        if heard_at.len() >= MAX_KNOWN_ADDRESSES {
-            heard_at.clear();
-        }
-        heard_at.insert(id, address.into());
+    /// Counts `id` at `address`, for as long as the membership lists it at `listed`.
+    pub fn note_move(&self, id: Id, listed: &str, address: &str) {
+        match listed == address {
+            true => self.moves.lock().remove(&id),
+            false => self.moves.lock().insert(id, (listed.into(), address.into())),
+        };
+    }
+
+    /// The moves that `membership` hasn't overtaken. The others are forgotten.
+    pub fn moves(&self, membership: &StoredMembership) -> BTreeMap<Id, String> {
+        let mut moves = self.moves.lock();
+        moves.retain(|id, (from, _)| membership.get_node(id) == Some(from));
+        moves.iter().map(|(id, (_, to))| (*id, to.clone())).collect()
     }
 
     pub fn line(&self) -> Line {
@@ -123,7 +133,8 @@ impl Peers {
 
     /// Where to reach `id`, which the membership lists at `listed`.
     pub fn locate(&self, id: Id, listed: &str) -> String {
-        self.heard_at.lock().get(&id).map_or(listed, String::as_str).into()
+        let moves = self.moves.lock();
+        moves.get(&id).filter(|(from, _)| from == listed).map_or(listed, |(_, to)| to).into()
     }
 
     /// The messages that carried entries or snapshots, with their replies, and the bytes of both.
@@ -137,10 +148,12 @@ impl Peers {
         address: &str,
         request: Request,
     ) -> Result<A> {
+        // Entries and snapshots take as long as the link needs. The transport gives up when their bytes stop flowing.
         let (limit, counted) = match &request {
-            Request::Status => (RAFT_STATUS_TIMEOUT, false),
-            Request::Append { request, .. } => (CALL_TIMEOUT, !request.entries.is_empty()),
-            other => (CALL_TIMEOUT, matches!(other, Request::Snapshot { .. })),
+            Request::Status | Request::Claim => (RAFT_STATUS_TIMEOUT, false),
+            Request::Append { request, .. } if !request.entries.is_empty() => (Duration::MAX, true),
+            Request::Snapshot { .. } => (Duration::MAX, true),
+            _ => (CALL_TIMEOUT, false),
         };
         let count = |message: &[u8]| {
             if counted {
@@ -163,16 +176,16 @@ impl Peers {
     }
 
     pub async fn account_at(&self, address: &str) -> Result<Account> {
-        let account: Account = self.call(None, address, Request::Status).await?;
-        if let Some(status) = &account.status {
-            self.note_address(status.id, &status.address);
-        }
-        Ok(account)
+        self.call(None, address, Request::Status).await
     }
 
     /// The status of a voter on this voter's line. Logs on different lines can't be compared.
     pub async fn status_at(&self, address: &str) -> Result<Status> {
-        let status = self.account_at(address).await?.status;
+        self.ask_status(address, Request::Status).await
+    }
+
+    async fn ask_status(&self, address: &str, question: Request) -> Result<Status> {
+        let Account { status, .. } = self.call(None, address, question).await?;
         let status =
             status.ok_or_else(|| Error::unavailable(format!("the node at {address:?} is no voter")))?;
         if status.lineage.tip() != self.line() {
@@ -200,11 +213,23 @@ impl Peers {
         answers: &mut Statuses,
         enough: impl Fn(&Statuses) -> bool,
     ) -> bool {
-        let addresses = self.addresses(membership);
-        let mut calls: FuturesUnordered<_> =
-            addresses.into_iter().map(|address| async move { self.status_at(&address).await }).collect();
+        self.survey_with(|| Request::Status, membership, answers, enough).await
+    }
+
+    /// [`Self::survey`], with another question.
+    pub async fn survey_with(
+        &self,
+        question: fn() -> Request,
+        membership: &StoredMembership,
+        answers: &mut Statuses,
+        enough: impl Fn(&Statuses) -> bool,
+    ) -> bool {
+        let ask = |address: String| async move { self.ask_status(&address, question()).await };
+        let mut calls: FuturesUnordered<_> = self.addresses(membership).into_iter().map(ask).collect();
         while !enough(answers) {
             match calls.next().await {
+                // A copy of this voter is no other voter.
+                Some(Ok(status)) if status.id == self.id && status.process != self.process => {}
                 Some(Ok(status)) => drop(answers.insert(status.id, status)),
                 Some(Err(error)) => tracing::debug!(%error, "a voter gave no status"),
                 None => return false,

@@ -1,6 +1,10 @@
 //! From a start to being a trusted voter: founding, adopting a vote, catching up and joining.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering::SeqCst, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering::SeqCst,
+    time::Duration,
+};
 
 use futures::future::join_all;
 use openraft::{LogIdOptionExt, storage::RaftLogStorage};
@@ -8,6 +12,7 @@ use reshard_base::{Error, ErrorKind, NodeId, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
+    identity::runs_twice,
     inquiry::{Verdict, barred},
     member::Member,
     message::{Request, Status},
@@ -50,12 +55,19 @@ impl Complaints {
     }
 }
 
-/// The membership of the most advanced log, since this voter's own may be an old one.
+/// The voter with the most advanced log, since this voter's own may be an old one.
+fn newest<'a>(own: &'a Status, answers: &'a Statuses) -> &'a Status {
+    answers.values().fold(own, |best, other| if other.last_log_id > best.last_log_id { other } else { best })
+}
+
 fn newest_membership<'a>(own: &'a Status, answers: &'a Statuses) -> &'a StoredMembership {
-    &answers
-        .values()
-        .fold(own, |best, other| if other.last_log_id > best.last_log_id { other } else { best })
-        .membership
+    &newest(own, answers).membership
+}
+
+/// Where the newest log has this voter, and where those that have refused its claim do.
+fn seats(own: &Status, answers: &Statuses) -> BTreeSet<String> {
+    let voters = answers.values().chain([newest(own, answers)]);
+    voters.filter_map(|voter| voter.locate(own.id)).cloned().collect()
 }
 
 /// Two voters that have plainly forgotten everything can't vouch for each other. At the founding, when no log has
@@ -67,7 +79,8 @@ fn have_both_lost_their_logs(own: &Status, other: &Status, answers: &Statuses) -
 
 fn heard_enough(own: &Status, answers: &Statuses) -> bool {
     // Only this voter's disk is in question here: if another's is old, this one's is not.
-    let others = answers.values().filter(|other| !have_both_lost_their_logs(own, other, answers));
+    let others =
+        answers.values().filter(|other| other.counts(own) && !have_both_lost_their_logs(own, other, answers));
     let witnesses = others.map(|other| (other.id, false)).chain([(own.id, true)]).collect();
     suffices(newest_membership(own, answers).membership(), &witnesses)
 }
@@ -89,10 +102,11 @@ impl Member {
     async fn try_to_enter(&self, answers: &mut Statuses, branch: u64) -> Result<Result<Entrance>> {
         let (own, founder) = (self.status(), self.storage.contents().founder);
         let (membership, bar) = (newest_membership(&own, answers).clone(), self.bar());
+        self.check_unique(seats(&own, answers)).await?;
         if let Some(rival) = &bar {
             self.peers.add_hints(&rival.voters);
         } else if founder && own.vote.is_none() && membership.log_id().is_none() {
-            return match self.find_founders(answers).await {
+            return match self.find_founders(answers).await? {
                 Ok(voters) if voters.len() == 1 => {
                     self.enter_alone(&own, branch, Entrance::Found(voters)).await
                 }
@@ -103,9 +117,14 @@ impl Member {
         // A sole voter still hears the others out, in case its disk is from before they joined.
         let early = |answers: &Statuses| {
             let newest = newest_membership(&own, answers);
-            bar.is_none() && sole_voter(newest) != Some(own.id) && heard_enough(&own, answers)
+            // One that has moved waits for all, since the leader must have its claim.
+            let is_listed_here = |voter: &Status| {
+                voter.membership.get_node(&own.id).is_none_or(|listed| *listed == own.address)
+            };
+            let has_stayed = answers.values().chain([&own]).all(is_listed_here);
+            bar.is_none() && has_stayed && sole_voter(newest) != Some(own.id) && heard_enough(&own, answers)
         };
-        self.peers.survey(&membership, answers, early).await;
+        self.peers.survey_with(|| Request::Claim, &membership, answers, early).await;
         let is_own = |membership| sole_voter(membership) == Some(own.id);
         let alone = is_own(&own.membership) && is_own(newest_membership(&own, answers));
         if let Some(rival) = bar.filter(|rival| alone || rival.stamp.line.era > own.lineage.era) {
@@ -119,7 +138,7 @@ impl Member {
             return self.enter_alone(&own, branch, Entrance::Alone).await;
         }
         if answers.values().all(|other| other.suspect)
-            && let Some(verdict) = self.check_group(&own).await?
+            && let Some(verdict) = self.check_group().await?
         {
             return Ok(Ok(Entrance::Overruled(verdict)));
         }
@@ -133,6 +152,11 @@ impl Member {
             Err(obstacle) => return Ok(Err(obstacle)),
         }
         let mut standing = self.storage.contents().standing.clone();
+        if standing.lineage.is_newly_forced() {
+            // The force couldn't read the URL, which may have other names for the lost voters.
+            standing.written_off.retain(|address| !self.peers.seeds.contains(address));
+            standing.written_off.extend(self.peers.seeds.iter().cloned());
+        }
         standing.lineage.branch(branch, own.last_log_id.next_index());
         self.peers.set_line(standing.lineage.tip());
         self.storage.queue_standing(standing);
@@ -140,17 +164,31 @@ impl Member {
         Ok(Ok(entrance))
     }
 
-    /// The voters at the URL's addresses, if all answer and none has a log.
-    async fn find_founders(&self, answers: &mut Statuses) -> Result<BTreeMap<Id, String>> {
+    /// The voters at the URL's addresses, if all answer and none has a log. The outer error stops the voter.
+    async fn find_founders(&self, answers: &mut Statuses) -> Result<Result<BTreeMap<Id, String>>> {
         let replies = join_all(self.peers.seeds.iter().map(|seed| self.peers.status_at(seed))).await;
+        let is_twin = |other: &&Status| other.id == self.peers.id && other.process != self.peers.process;
+        match replies.iter().flatten().find(is_twin) {
+            Some(twin) => Err(runs_twice(twin.id, &twin.address)),
+            None => Ok(self.founders(replies, answers)),
+        }
+    }
+
+    fn founders(&self, replies: Vec<Result<Status>>, answers: &mut Statuses) -> Result<BTreeMap<Id, String>> {
         answers.extend(replies.iter().flatten().map(|status| (status.id, status.clone())));
         if answers.values().any(|status| status.last_log_id.is_some()) {
             return Err(Error::unavailable("the cluster already exists"));
         }
-        let voters = replies.into_iter().map(|reply| reply.map(|status| (status.id, status.address)));
-        let voters: BTreeMap<_, _> = voters
-            .collect::<Result<_>>()
-            .map_err(|error| error.context("founding needs every listed voter"))?;
+        let replies: Result<Vec<_>> = replies.into_iter().collect();
+        let replies = replies.map_err(|error| error.context("founding needs every listed voter"))?;
+        if let Some(twin) = replies.iter().find(|status| answers[&status.id].process != status.process) {
+            let (id, addresses) = (NodeId(twin.id), [&twin.address, &answers[&twin.id].address]);
+            return Err(Error::invalid(format!(
+                "the founders at {addresses:?} are both {id}, so one has a copy of the other's folder; start it on an \
+                 empty one"
+            )));
+        }
+        let voters = BTreeMap::from_iter(replies.into_iter().map(|status| (status.id, status.address)));
         if !voters.contains_key(&self.peers.id) {
             return Err(Error::invalid(format!(
                 "its folder founds the cluster, but it is at {:?}, and other nodes answer at the URL's {:?}",
@@ -197,10 +235,16 @@ impl Member {
                         goal = goal.or(leader.end_as_leader());
                         self.peers.call(Some(leader.id), &leader.address, Request::Join).await
                     }
-                    None => Err(Error::unavailable("no leader answers")),
+                    None => Err(Error::unavailable(match self.bar() {
+                        Some(rival) => barred(&self.status(), &rival).message,
+                        None => "no leader answers".into(),
+                    })),
                 };
                 match outcome {
-                    Err(error) if error.kind == ErrorKind::Conflict => return tracing::error!("{error}"),
+                    Err(error) if error.kind == ErrorKind::Conflict => {
+                        self.is_removed.store(true, SeqCst);
+                        return tracing::error!("{error}");
+                    }
                     Err(error) => complaints.note(&error),
                     Ok(()) => {}
                 }
@@ -216,7 +260,9 @@ fn waiting_for(membership: &StoredMembership, own: &Status, answers: &Statuses) 
     if membership.log_id().is_none() {
         return Error::unavailable("no voter at the URL's addresses has founded the cluster");
     }
-    let silent = membership.nodes().filter(|(id, _)| **id != own.id && !answers.contains_key(id));
+    let silent = membership
+        .nodes()
+        .filter(|(id, _)| **id != own.id && !answers.get(id).is_some_and(|other| other.counts(own)));
     let silent: Vec<_> = silent.map(|(&id, address)| format!("{} at {address:?}", NodeId(id))).collect();
     Error::unavailable(format!(
         "after a start it must hear from most of the other voters, and has no answer from {}",

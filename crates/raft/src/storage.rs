@@ -17,7 +17,7 @@ use openraft::{
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::{Mutex, MutexGuard};
-use reshard_base::{Error, NodeId, Result, Sighting, decode, encode};
+use reshard_base::{BareSighting, Error, NodeId, Reign, Result, Sighting, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
@@ -48,12 +48,29 @@ const MAX_APPEND_BYTES: usize = 4 << 20;
 
 /// What a voter knows about its log's place among other histories. A log without this record has the default.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "StoredStanding", into = "StoredStanding")]
 pub(crate) struct Standing {
     pub lineage: Lineage,
     /// A catalog that another node has seen, and that this log didn't cover when the voter heard of it.
     pub rival: Option<Sighting>,
     /// The addresses that an operator has given up on, by forcing a majority here.
     pub written_off: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredStanding(Lineage, Option<BareSighting>, Vec<String>, Reign);
+
+impl From<Standing> for StoredStanding {
+    fn from(Standing { lineage, rival, written_off }: Standing) -> Self {
+        let (rival, reign) = rival.map(Into::into).unzip();
+        Self(lineage, rival, written_off, reign.unwrap_or_default())
+    }
+}
+
+impl From<StoredStanding> for Standing {
+    fn from(StoredStanding(lineage, rival, written_off, reign): StoredStanding) -> Self {
+        Self { lineage, rival: rival.map(|rival| (rival, reign).into()), written_off }
+    }
 }
 
 /// What a voter's disk holds, or will once the queued writes are done.
@@ -163,6 +180,11 @@ impl Contents {
             Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
         });
         logged.or_else(|| Some(self.snapshot.as_ref()?.meta.last_membership.clone())).unwrap_or_default()
+    }
+
+    /// The entries in a range of indexes.
+    pub fn entries(&self, indexes: impl RangeBounds<u64>) -> impl Iterator<Item = &Entry> {
+        self.range(indexes).map(|(entry, _)| entry)
     }
 
     /// The number of entries in a range of indexes, and their bytes.

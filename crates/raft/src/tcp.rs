@@ -5,12 +5,12 @@ use futures::{
     FutureExt,
     future::{BoxFuture, ready},
 };
-use reshard_base::{Error, Result, Sighting, decode, encode, timing::RAFT_PATIENCE};
+use reshard_base::{Error, NodeId, Result, Sighting, decode, encode, timing::RAFT_PATIENCE};
 use reshard_net::{Address, Connection, Endpoint, Lane, Role};
 
 use crate::{
     member::Member,
-    message::{Account, Envelope, Request, Transport},
+    message::{Account, Envelope, Transport},
 };
 
 const MAX_MESSAGE_BYTES: u64 = 2 << 30;
@@ -36,15 +36,21 @@ pub(crate) async fn serve(member: &Member, connection: Connection) -> Result<()>
 }
 
 /// Tells voters what a node that doesn't vote has seen, on a connection of the Raft lane, until it closes.
-pub async fn serve_as_witness(connection: Connection, seen: impl Fn() -> Sighting + Sync) -> Result<()> {
-    serve_with(connection, |request| ready(testify(&request, seen())).boxed()).await
+pub async fn serve_as_witness(
+    connection: Connection,
+    id: NodeId,
+    seen: impl Fn() -> Sighting + Sync,
+) -> Result<()> {
+    serve_with(connection, |request| ready(testify(&request, id, seen())).boxed()).await
 }
 
 /// The reply of a node that doesn't vote.
-pub(crate) fn testify(request: &[u8], sighting: Sighting) -> Vec<u8> {
-    encode(&decode(request, "a voter's request").and_then(|envelope: Envelope| match envelope.request {
-        Request::Status => Ok(Account { sighting, status: None }),
-        _ => Err(Error::unavailable("this node is no voter")),
+pub(crate) fn testify(request: &[u8], id: NodeId, sighting: Sighting) -> Vec<u8> {
+    encode(&decode(request, "a voter's request").and_then(|envelope: Envelope| {
+        match envelope.request.is_question() {
+            true => Ok(Account { id: id.0, sighting, status: None }),
+            false => Err(Error::unavailable("this node is no voter")),
+        }
     }))
 }
 

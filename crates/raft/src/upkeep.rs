@@ -88,13 +88,16 @@ impl Member {
         }
     }
 
-    fn report(&self, metrics: &Metrics) {
+    pub fn report(&self, metrics: &Metrics) {
         let works = self.silence.leader_works();
         let leader = metrics.current_leader.filter(|&id| works && id != metrics.id);
         let listed =
             leader.and_then(|id| Some(self.peers.locate(id, metrics.membership_config.get_node(&id)?)));
         let mut leadership = Leadership::Following { leader: listed };
-        if works && metrics.state == ServerState::Leader {
+        if works
+            && metrics.state == ServerState::Leader
+            && *self.opened.lock() == Some(metrics.vote.leader_id)
+        {
             let applied = self.applier.applied.lock();
             if applied.last.is_some_and(|last| last.leader_id == metrics.vote.leader_id) {
                 leadership = Leadership::Leading { term: applied.leader_since };

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::SystemTime,
 };
 
@@ -123,7 +123,7 @@ impl<M: Machine> Voter<M> {
         let (files, records) =
             tokio::task::spawn_blocking(move || Files::open(&opened)).await.map_err(unavailable)??;
         let seeds = endpoint.url().addresses().to_vec();
-        let peers = Peers::new(id.0, address, seeds, own_sighting, Arc::new(Tcp(endpoint)));
+        let peers = Peers::new(id.0, address, random_u64(), seeds, own_sighting, Arc::new(Tcp(endpoint)));
         Storage::new(Arc::new(FileDisk::start(files)?), records, id.0)
             .and_then(|storage| Self::assemble(peers, storage, Compaction::DEFAULT, random_u64()))
             .context(|| format!("cannot use the Raft log in {dir:?}"))
@@ -154,9 +154,16 @@ impl<M: Machine> Voter<M> {
         self.member.leadership.subscribe()
     }
 
-    /// Whether it has caught up since it started, and so counts towards a quorum again.
+    /// Whether it has caught up since it started, and so counts towards a quorum again, or has no seat to count for.
     pub fn has_recovered(&self) -> bool {
-        !self.member.suspect.load(std::sync::atomic::Ordering::SeqCst)
+        let member = &self.member;
+        let is_left_out = |rival: Sighting| {
+            let era = member.storage.contents().standing.lineage.era;
+            rival.stamp.line.era > era && !rival.voters.contains(&member.peers.address)
+        };
+        !member.suspect.load(SeqCst)
+            || member.is_removed.load(SeqCst)
+            || member.bar().is_some_and(is_left_out)
     }
 
     /// Commits and applies `command`, on the leader. After an error it may yet be committed.
@@ -181,10 +188,11 @@ impl<M: Machine> Voter<M> {
         let applied = self.member.applier.applied.lock();
         let entries = applied.last.next_index();
         let line = self.member.storage.contents().standing.lineage.line_at(entries);
+        let (alone, reign) = (sole_voter(&applied.membership).is_some(), applied.reigns.name_at(entries));
         let is_news = line != seen.line || applied.membership.log_id().next_index() > seen.entries;
         let voters = applied.membership.nodes().filter(|_| is_news).map(|(_, address)| address.clone());
         Sighting {
-            stamp: Stamp { line, entries, alone: sole_voter(&applied.membership).is_some(), reach },
+            stamp: Stamp { line, entries, alone, reach, reign: reign.unwrap_or_default() },
             voters: voters.collect(),
         }
     }
@@ -207,8 +215,7 @@ impl<M: Machine> Voter<M> {
     /// Whether `stamp` is from a voter that led alone beside this group, and that must give way to it. A node can't
     /// connect afresh as a client can, so one that has followed such a voter is taken back.
     pub fn outweighs(&self, stamp: Stamp) -> bool {
-        let own = self.member.status();
-        stamp.alone && !own.committed.alone && stamp.line.era == own.lineage.era && !own.lineage.admits(stamp)
+        self.member.outweighs(stamp)
     }
 
     /// The members, by this voter's log.

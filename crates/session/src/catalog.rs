@@ -60,7 +60,7 @@ impl Bearings {
     fn accept(&self, sent: Stamp, Sighting { stamp, voters }: Sighting) -> Result<()> {
         let mut is_in_line = true;
         self.seen.send_if_modified(|seen| {
-            let is_same_line = stamp.line == seen.stamp.line;
+            let is_same_line = (stamp.line, stamp.reign) == (seen.stamp.line, seen.stamp.reign);
             is_in_line = is_same_line || seen.stamp == sent;
             if !is_in_line || is_same_line && stamp.entries <= seen.stamp.entries {
                 return false;
@@ -226,8 +226,10 @@ impl Session {
     async fn refresh_voters(&self, node: Option<&Address>) {
         if let Some(node) = node
             && let Ok(DataResponse::Voters(voters)) = self.ask(node, &DataRequest::Voters, PATIENCE).await
+            && !voters.is_empty()
         {
-            return self.bearings.search.lock().set_voters(&voters);
+            // The node may know less than this client does, so only a leader's list replaces the voters.
+            return self.bearings.search.lock().add_hints(&voters);
         }
         _ = timeout(FOLLOW_FOR, self.call_leader(&CatalogRequest::Ping)).await;
     }

@@ -142,7 +142,7 @@ async fn a_disk_from_when_a_voter_was_alone_does_not_lead_and_then_catches_up() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_only_voter_restarts_by_itself_with_a_store_gone_for_good() {
-    for roles in [&[BOTH, STORE][..], &[VOTER, STORE, STORE]] {
+    for roles in [&[BOTH, STORE, STORE][..], &[VOTER, STORE, STORE]] {
         let rig = Rig::launch(roles, &[]).await;
         assert_eq!(rig.publish(&weights(1)).await, Ok(1));
         rig.kill(1);
@@ -162,18 +162,13 @@ async fn the_only_voters_backup_is_refused_and_frees_nothing_until_it_is_forced(
     assert_eq!(rig.publish(&weights(2)).await, Ok(2));
     stop_as_witness(&rig, 1).await;
 
-    // With its one store down it can't tell, but a client that has seen more can.
+    // With its one store down it can't tell, and so it waits.
     restore(&rig, 0, &backup);
     rig.start(0).unwrap();
-    assert_eq!(newcomer(&rig, 0).await.latest(MODEL, WAIT).await, Ok(Some(1)));
-    assert_error(
-        rig.store.latest(MODEL, REFUSAL_TIME).await,
-        Timeout,
-        &["older than one that this process has seen"],
-    );
+    assert_error(newcomer(&rig, 0).await.latest(MODEL, REFUSAL_TIME).await, Timeout, &[]);
 
     rig.start(1).unwrap();
-    until("the store's word stops the voter", async || !rig.counters(0).await.leader).await;
+    rig.counters(1).await;
     assert_error(newcomer(&rig, 0).await.latest(MODEL, REFUSAL_TIME).await, Timeout, &[]);
     assert_eq!(rig.disks_with(&weights(2), 0), [1]);
 
@@ -181,6 +176,30 @@ async fn the_only_voters_backup_is_refused_and_frees_nothing_until_it_is_forced(
     force(&rig, 0);
     assert_eq!(rig.publish(&weights(3)).await, Ok(BAND + 1));
     rig.check(1, &weights(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_refuses_an_older_catalog_however_long_that_grows() {
+    for roles in [&[BOTH, STORE][..], &[BOTH; 3]] {
+        let rig = Rig::launch(roles, &[]).await;
+        assert_eq!(rig.publish(&weights(1)).await, Ok(1));
+        let mut backups = Vec::new();
+        for host in 0..roles.len() {
+            backups.push(back_up(&rig, host).await);
+        }
+        (0..roles.len()).for_each(|host| rig.start(host).unwrap());
+        assert_eq!(rig.publish(&weights(2)).await, Ok(2));
+
+        // No node is left that has seen version 2.
+        backups.iter().enumerate().for_each(|(host, backup)| restore(&rig, host, backup));
+        (0..roles.len()).for_each(|host| rig.start(host).unwrap());
+        let client = newcomer(&rig, 0).await;
+        for retain in 1..50 {
+            client.configure("other", Some(retain), None, WAIT).await.unwrap();
+        }
+        let refusal = rig.store.latest(MODEL, 2 * REFUSAL_TIME).await;
+        assert_error(refusal, Timeout, &[]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -225,7 +244,7 @@ async fn a_forced_majority_gives_no_number_twice_and_no_lower_latest() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_new_model_leaps_only_if_a_store_shows_that_the_force_lost_something() {
+async fn a_new_model_leaps_whether_or_not_anything_shows_that_the_force_lost_it() {
     for is_lost in [false, true] {
         let rig = Rig::launch(&[VOTER, STORE, STORE], &[]).await;
         assert_eq!(rig.publish(&weights(1)).await, Ok(1));
@@ -238,8 +257,9 @@ async fn a_new_model_leaps_only_if_a_store_shows_that_the_force_lost_something()
         }
         restore(&rig, 0, &backup);
         force(&rig, 0);
-        let (client, first) = (newcomer(&rig, 0).await, if is_lost { BAND + 1 } else { 1 });
-        assert_eq!(publish(&client, "unheard", &weights(3)).await, Ok(first));
+        let client = newcomer(&rig, 0).await;
+        assert_eq!(client.next_number("unheard", WAIT).await, Ok(BAND + 1));
+        assert_eq!(publish(&client, "unheard", &weights(3)).await, Ok(BAND + 1));
         assert_eq!(publish(&client, MODEL, &weights(3)).await, Ok(BAND + 1));
     }
 }

@@ -132,7 +132,7 @@ async fn the_chains_of_an_earlier_release_get_parity() {
         rig.wipe(1).unwrap();
         rig.kill(0);
         files(&rig, 0).iter().for_each(|file| file.rot(1));
-        rig.start(0).unwrap();
+        (0..HOSTS).for_each(|host| rig.start(host).unwrap());
         rig.check(last + 1, &next).await;
     };
     tokio::join!(carry_on(unpacked(1), 3), carry_on(unpacked(CHAINS), 5));

@@ -1,4 +1,4 @@
-//! After a forced majority, a model that only the lost voters knew gets no number before the stores have been heard.
+//! After a forced majority, a model that only the lost voters knew never starts again, whatever the stores say.
 
 use std::{fs, time::Duration};
 
@@ -136,5 +136,5 @@ async fn a_store_that_is_gone_for_good_does_not_stop_a_new_model() {
     rig.stop(0, WAIT).await.unwrap();
     rig.kill(3);
     force(&rig, 0);
-    assert_eq!(rig.publish(&weights(1)).await, Ok(1));
+    assert_eq!(rig.publish(&weights(1)).await, Ok(BAND + 1));
 }

@@ -34,7 +34,7 @@ pub trait Consensus: Send + Sync {
     fn log_entries(&self) -> u64;
 }
 
-impl dyn Consensus {
+impl dyn Consensus + '_ {
     /// Takes something from the applied catalog.
     pub(super) fn read<T>(&self, take: impl Fn(&Catalog) -> T) -> T {
         let mut taken = None;

@@ -9,6 +9,7 @@ use reshard_base::{
 };
 use reshard_proto::{
     Peer, Time,
+    catalog::{Catalog, Command},
     leader::{Action, Call, Clock, Event, Leader, Ticket},
     message::{CatalogRequest, CatalogResponse, DataRequest},
 };
@@ -19,7 +20,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Consensus, census, losses::Losses, passing::Routes};
+use super::{Consensus, census, passing::Routes};
 
 /// The longest that a store may take to confirm a publish's extents.
 const CONFIRM_DEADLINE: Duration = Duration::from_secs(60);
@@ -36,7 +37,6 @@ pub(super) async fn run(
     environment: Environment,
     voter: Arc<dyn Consensus>,
     routes: Arc<Routes>,
-    losses: Arc<Losses>,
     census: Arc<census::Copy>,
     mut inputs: mpsc::UnboundedReceiver<Input>,
 ) {
@@ -52,13 +52,8 @@ pub(super) async fn run(
             }
             epoch = epoch.wrapping_add(1);
             tracing::info!("this voter leads the catalog");
-            let term = Term {
-                environment: &environment,
-                voter: &*voter,
-                routes: &routes,
-                losses: &losses,
-                replies: BTreeMap::new(),
-            };
+            let term =
+                Term { environment: &environment, voter: &*voter, routes: &routes, replies: BTreeMap::new() };
             let mut leader = Leader::new(epoch, Time::ZERO);
             leader.inherit(census.get());
             let error = term.lead(leader, &mut inputs).await;
@@ -77,13 +72,17 @@ struct Term<'a> {
     environment: &'a Environment,
     voter: &'a dyn Consensus,
     routes: &'a Routes,
-    losses: &'a Losses,
     replies: BTreeMap<Call, Reply>,
 }
 
 impl<'a> Term<'a> {
     /// Returns when a proposal or a barrier fails, which leaves the leader's state in doubt.
     async fn lead(mut self, mut leader: Leader, inputs: &mut mpsc::UnboundedReceiver<Input>) -> Error {
+        if self.voter.read(Catalog::has_yet_to_leap)
+            && let Err(error) = self.voter.propose(Command::NoteLoss).await
+        {
+            return error;
+        }
         let mut running = FuturesUnordered::new();
         let mut tick = tokio::time::interval(LEADER_TICK);
         tick.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -151,11 +150,8 @@ impl<'a> Term<'a> {
         request: DataRequest,
         deadline: Duration,
     ) -> BoxFuture<'a, Result<Event>> {
-        let (routes, losses) = (self.routes, self.losses);
-        let asked = async move {
-            losses.hear(&store).await?;
-            routes.ask(&store.address, request).await.map(drop)
-        };
+        let routes = self.routes;
+        let asked = async move { routes.ask(&store.address, request).await.map(drop) };
         let answered = move |result: Result<Result<()>, _>| {
             let result = result.unwrap_or_else(|_| Err(Error::timeout("a store took too long")));
             Ok(Event::Answered(

@@ -8,10 +8,11 @@ mod census;
 mod consensus;
 mod direct_reads;
 mod lead;
-mod losses;
 mod passing;
+mod twins;
 
 use std::{
+    collections::BTreeMap,
     path::PathBuf,
     sync::{
         Arc,
@@ -25,7 +26,7 @@ pub use consensus::Consensus;
 use futures::{FutureExt, future::join_all};
 use lead::Input;
 use reshard_base::{
-    Error, ErrorKind, Result, Scope, Stamp, decode,
+    Error, ErrorKind, NodeId, Result, Scope, Stamp, decode,
     timing::{ATTEND_KEEPALIVE, KEEPALIVE, PATIENCE},
 };
 use reshard_net::{Connection, Role};
@@ -56,16 +57,20 @@ impl Machine for Replicated {
         Box::new(move || catalog.to_stored())
     }
 
-    fn note_lost_commands(&mut self, era: u64, end: Option<Stamp>) {
-        self.0.skip_lost_names(era, end);
+    fn note_lost_commands(&mut self, era: u64) {
+        self.0.skip_lost_names(era);
+    }
+
+    fn carry_over(&self, Logged(command): Logged) -> Logged {
+        Logged(self.0.carry_over(command))
     }
 
     fn reach(&self) -> u64 {
         self.0.reach()
     }
 
-    fn witnesses(&self) -> Vec<String> {
-        self.0.stores.values().map(|store| store.address.clone()).collect()
+    fn witnesses(&self) -> BTreeMap<NodeId, String> {
+        self.0.stores.iter().map(|(id, store)| (*id, store.address.clone())).collect()
     }
 }
 
@@ -104,7 +109,7 @@ pub(crate) struct CatalogServer {
     traffic: Arc<Traffic>,
     direct: direct_reads::DirectReaders,
     answers: answers::Answers,
-    losses: Arc<losses::Losses>,
+    twins: twins::Twins,
 }
 
 /// Messages to and from the catalog, heartbeats aside.
@@ -138,13 +143,12 @@ impl CatalogServer {
         let (inputs, receiver) = mpsc::unbounded_channel();
         let traffic = Arc::<Traffic>::default();
         let routes = Arc::new(passing::Routes::new(session.clone(), traffic.clone()));
-        let losses = Arc::new(losses::Losses::new(voter.clone(), routes.clone()));
+        let twins = twins::Twins::new(voter.clone(), routes.clone());
         let (census, environment) = (Arc::new(census::Copy::load(census_file)), session.environment.clone());
-        let lead =
-            lead::run(environment, voter.clone(), routes.clone(), losses.clone(), census.clone(), receiver);
+        let lead = lead::run(environment, voter.clone(), routes.clone(), census.clone(), receiver);
         let lead = futures::future::join(lead, census.follow(session.clone())).map(drop);
         let (calls, direct, answers) = Default::default();
-        (Self { voter, address, session, routes, inputs, calls, traffic, direct, answers, losses }, lead)
+        (Self { voter, address, session, routes, inputs, calls, traffic, direct, answers, twins }, lead)
     }
 
     pub fn report(&self, stats: &mut NodeStats) {
@@ -234,14 +238,13 @@ impl CatalogServer {
         if let Err(error) = connection.working(Box::pin(self.check_scope(&access.scope, &subjects))).await? {
             return refused(error);
         }
-        // A reply with no stamp leaves the caller's as it is, so that it can show a loss again.
-        if let Err(error) = connection.working(Box::pin(self.losses.watch(seen, &request))).await? {
-            return refused(error);
-        }
         // The leader asks only voters and stores, and a stager could claim the address of one.
         if let CatalogRequest::Heartbeat(beat) = &request
             && access.covers(Role::Node)
         {
+            if let Err(error) = connection.working(Box::pin(self.twins.check(beat))).await? {
+                return refused(error);
+            }
             self.routes.note(&beat.peer.address, through.as_deref());
         }
         let direct = self.begins_direct_read(&request);

@@ -31,7 +31,7 @@ pub enum Command {
     Move { extent: ExtentId, from: NodeId, to: NodeId },
     /// A user's change, applied once for each `request` number.
     Change { request: u64, change: Change },
-    /// Records a sign that the last forced majority lost entries, so that every model's numbers leap.
+    /// Has new models' numbers leap too, after a majority that release 0.3 has forced.
     NoteLoss,
     /// Gives a version's extents a new number as well, once for each `request` number. Its holders have confirmed them.
     Revert { request: u64, model: String, version: u64, time_ms: u64 },

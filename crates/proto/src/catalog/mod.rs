@@ -21,15 +21,15 @@ use std::{
 use bytes::Bytes;
 pub use command::{Change, Command, Commit, NewGroup, Outcome};
 pub use model::{Model, Version};
+pub use numbering::BAND;
 use numbering::Numbering;
-pub use numbering::{BAND, Fork};
-use reshard_base::{Error, Hash, NodeId, Result, Scope, Stamp};
+use reshard_base::{Error, Hash, NodeId, Result, Scope};
 pub(crate) use scopes::no_layout;
 pub use size::check_size;
 
 use crate::{
     ExtentId, HoldId, Manifest, ManifestEntry, Peer, Placed, PublishId, Selector,
-    limits::{check_name, check_pin},
+    limits::{MAX_VERSION, check_name, check_pin},
     message::Resolved,
 };
 
@@ -131,22 +131,28 @@ impl Catalog {
     /// Passes over the group ids and the version numbers that lost voters, or any era before `era`, may have given out.
     ///
     /// If a group's id were given out again, the lost group's ranks, which may still run, would publish into the new
-    /// group. `end` is where the survivor's log ended, unless it is known that entries were lost.
-    pub fn skip_lost_names(&mut self, era: u64, end: Option<Stamp>) {
-        let known = self.last_group;
+    /// group.
+    pub fn skip_lost_names(&mut self, era: u64) {
         self.last_group = (self.last_group + GROUPS_PER_ERA).max(era.saturating_mul(GROUPS_PER_ERA));
-        let fork = end.map(|end| Fork { end, era, groups: (known, self.last_group) });
-        self.numbering.leap(era, fork, &self.models);
+        self.numbering.leap(era, &self.models);
     }
 
-    /// The last forced majority, as long as nothing has shown that it lost entries.
-    pub fn fork(&self) -> Option<Fork> {
-        self.numbering.fork()
+    /// Rewrites a command that would come next, so that it still takes effect after [`Self::skip_lost_names`].
+    ///
+    /// A commit gives up the number that it asked for, which the lost voters may have given to other contents.
+    pub fn carry_over(&self, mut command: Command) -> Command {
+        if let Command::Commit(commit) = &mut command
+            && let Ok(group) = self.group(commit.publish.group)
+        {
+            let free = self.next_number(&group.sealed.model)..=MAX_VERSION;
+            commit.options.version.take_if(|number| free.contains(number));
+        }
+        command
     }
 
-    /// Whether the model was unknown at the last force, and has had no version since.
-    pub fn is_taken_for_new(&self, model: &str) -> bool {
-        self.latest(model).is_none() && !self.numbering.own_floors.contains_key(model)
+    /// Whether release 0.3 has forced a majority, and new models don't leap until a [`Command::NoteLoss`].
+    pub fn has_yet_to_leap(&self) -> bool {
+        self.numbering.is_watching()
     }
 
     /// The highest era whose version numbers this catalog has used, or come close to.

@@ -1,11 +1,11 @@
 //! Keeping version numbers unique when a forced majority has lost the commits that used them.
 //!
 //! Each era has a band of numbers. A force opens a band above all that any earlier era is known to have reached, and
-//! every model that the survivor knows goes on from there. So do all others, once there is a sign that entries were lost.
+//! every model goes on from there. That includes new ones, since the lost voters may have known them.
 
 use std::collections::BTreeMap;
 
-use reshard_base::Stamp;
+use reshard_base::Line;
 
 use super::Model;
 
@@ -14,27 +14,22 @@ pub const BAND: u64 = 1_000_000_000_000;
 /// A model whose numbers are this high leaps by itself. The others then stay under 2^53, where JSON is exact.
 pub(super) const OUTLIER: u64 = 1 << 52;
 
-/// Where the survivor's log ended when a majority was forced.
+/// Where the survivor's log ended when release 0.3 forced a majority. It only gives old snapshots their meaning.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Fork {
-    pub(super) end: Stamp,
+pub(super) struct Fork {
+    pub end: End,
     /// The number of the era that the force opened.
-    pub(super) era: u64,
-    /// The last group that the survivor knew, and the last id that it passed over.
-    pub(super) groups: (u64, u64),
+    pub era: u64,
+    pub groups: (u64, u64),
 }
 
-impl Fork {
-    /// Whether a catalog from before the force, with this stamp, may have had more than the survivor.
-    pub fn is_passed_by(&self, seen: Stamp) -> bool {
-        let is_older_era = seen.entries > 0 && seen.line.era.number < self.era;
-        is_older_era && (seen.line != self.end.line || seen.entries > self.end.entries)
-    }
-
-    /// Whether only the lost voters can have opened this writer group.
-    pub fn has_lost(&self, group: u64) -> bool {
-        self.groups.0 < group && group <= self.groups.1
-    }
+/// A stamp of release 0.3.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct End {
+    pub line: Line,
+    pub entries: u64,
+    pub alone: bool,
+    pub reach: u64,
 }
 
 /// The number up to which no model may commit.
@@ -44,7 +39,7 @@ pub(super) enum Floor {
     #[default]
     None,
     At(u64),
-    /// It rises to the band of the fork's era at the first sign of a loss.
+    /// Release 0.3 let new models start from 1 after a force. A `NoteLoss` raises this to the band of the fork's era.
     Watching(u64, Fork),
 }
 
@@ -81,29 +76,22 @@ impl Numbering {
         self.own_floors.get(model).copied().unwrap_or(0).max(self.common_floor())
     }
 
-    pub fn fork(&self) -> Option<Fork> {
-        match self.floor {
-            Floor::Watching(_, fork) => Some(fork),
-            Floor::None | Floor::At(_) => None,
-        }
+    pub fn is_watching(&self) -> bool {
+        matches!(self.floor, Floor::Watching(..))
     }
 
     pub fn note_loss(&mut self) {
-        if let Some(fork) = self.fork() {
+        if let Floor::Watching(_, fork) = self.floor {
             self.floor = Floor::At(band_start(fork.era));
         }
     }
 
-    /// Without a `fork`, entries are known to be lost.
-    pub fn leap(&mut self, era: u64, fork: Option<Fork>, models: &BTreeMap<String, Model>) {
+    pub fn leap(&mut self, era: u64, models: &BTreeMap<String, Model>) {
         for (name, model) in models {
             let own = if model.latest >= OUTLIER { model.latest.max(self.floor(name)) } else { 0 };
             self.own_floors.insert(name.clone(), own.saturating_add(band_start(era)));
         }
-        self.floor = match fork {
-            Some(fork) => Floor::Watching(self.common_floor(), fork),
-            None => Floor::At(band_start(era)),
-        };
+        self.floor = Floor::At(band_start(era));
     }
 }
 

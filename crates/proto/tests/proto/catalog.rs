@@ -4,7 +4,7 @@ use bytes::Bytes;
 use reshard_base::{Error, ErrorKind::*, Hash, NodeId, Result};
 use reshard_proto::{
     Durability, ExtentId, HoldId, PublishId, PublishOptions, Selector, Settings,
-    catalog::{Catalog, Change, Command, Commit, NewGroup, Outcome},
+    catalog::{BAND, Catalog, Change, Command, Commit, NewGroup, Outcome},
     limits::MAX_VERSION,
 };
 
@@ -283,4 +283,16 @@ fn the_state_stays_bounded() {
     assert_eq!(size_after(2000..4000), size_after(4000..8000));
     assert_refused(subject.catalog.outcome(FIRST), Conflict, "too long ago");
     assert!(subject.catalog.is_dead(FIRST));
+}
+
+#[test]
+fn a_commit_that_a_force_carries_over_gives_up_its_number_unless_that_was_refused() {
+    for (wanted, outcome) in [(200, Some(BAND + 1)), (2, None)] {
+        let mut catalog = Subject::with_versions(2).catalog;
+        let options = PublishOptions { version: Some(wanted), ..Default::default() };
+        let carried = catalog.carry_over(Command::Commit(Commit { options, ..commit(1, 2) }));
+        catalog.skip_lost_names(1);
+        assert_eq!(catalog.apply(carried).ok(), outcome.map(Outcome::Version));
+        assert_eq!(catalog.next_number("unheard"), BAND + 1);
+    }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use reshard_base::Sighting;
+use reshard_base::{Era, Sighting};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -52,6 +52,7 @@ pub struct Cluster {
     pub history: History,
     random: Mutex<fastrand::Rng>,
     next_value: AtomicU64,
+    next_process: AtomicU64,
 }
 
 impl Cluster {
@@ -76,6 +77,7 @@ impl Cluster {
             history: History::default(),
             random: Mutex::new(random),
             next_value: AtomicU64::new(0),
+            next_process: AtomicU64::new(0),
         };
         cluster.edit_disk(0, vec![founder_mark()]);
         Arc::new(cluster)
@@ -130,6 +132,7 @@ impl Cluster {
         let peers = Peers::new(
             host.id,
             host.address.clone(),
+            self.next_process.fetch_add(1, Relaxed),
             seeds,
             Arc::new(move || seen.lock().clone()),
             transport,
@@ -166,12 +169,18 @@ impl Cluster {
 
     /// Stops a host and forces a majority there. The new era must keep the first `kept` values.
     pub fn force(&self, host: usize, kept: usize) {
+        let (from, to) = self.force_unjudged(host);
+        self.history.force(from, to, kept);
+    }
+
+    /// Forces a majority that the history isn't told of. Returns the old era and the new.
+    pub fn force_unjudged(&self, host: usize) -> (Era, Era) {
         self.crash(host);
         let contents = Contents::load(self.backup(host), self.id(host)).unwrap();
         let seen = self.hosts[host].lock().seen.lock().stamp.line.era;
         let era = contents.next_era(seen, self.net.lock().began.elapsed().as_micros() as u64);
-        self.history.force(contents.standing.lineage.era, era, kept);
         self.edit_disk(host, contents.force(&RwLock::new(List::default()), self.id(host), era).unwrap());
+        (contents.standing.lineage.era, era)
     }
 
     pub fn edit_disk(&self, host: usize, changes: Vec<Change>) {

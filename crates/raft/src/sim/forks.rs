@@ -9,7 +9,7 @@ use super::{ms, operator::Site, setting, simulate};
 const DEFAULT_SEEDS: u64 = 8;
 
 /// Gives `scenario` a founded site of seven hosts, whose stores have not registered yet.
-fn each_seed(founders: usize, scenario: impl AsyncFn(&Site)) {
+pub fn each_seed(founders: usize, scenario: impl AsyncFn(&Site)) {
     for seed in 0..setting("RESHARD_SIM_SCENARIO_SEEDS", DEFAULT_SEEDS) {
         println!("seed {seed}");
         simulate(async {
@@ -25,7 +25,7 @@ async fn grow_to_five(site: &Site) {
     site.settle().await;
 }
 
-async fn assert_none_leads(site: &Site, hosts: &[usize]) {
+pub async fn assert_none_leads(site: &Site, hosts: &[usize]) {
     for _ in 0..1000 {
         assert!(!hosts.iter().any(|&host| site.leads(host)), "STALE LEADER among {hosts:?}");
         sleep(ms(10)).await;

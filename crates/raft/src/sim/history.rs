@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use reshard_base::{Era, Stamp};
+use reshard_base::{Era, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Leadership, Machine, Voter, types::Id};
@@ -46,13 +46,13 @@ impl Machine for List {
         (self.values.len(), self.number(self.values.len() - 1))
     }
 
-    fn note_lost_commands(&mut self, era: u64, _end: Option<Stamp>) {
+    fn note_lost_commands(&mut self, era: u64) {
         self.leaps.push((self.values.len(), era * BAND));
     }
 
-    fn witnesses(&self) -> Vec<String> {
+    fn witnesses(&self) -> BTreeMap<NodeId, String> {
         let hosts = self.values.iter().filter_map(|value| value.checked_sub(FIRST_REGISTRATION));
-        hosts.map(|host| format!("host{host}")).collect()
+        hosts.map(|host| (NodeId(host), format!("host{host}"))).collect()
     }
 }
 
@@ -87,6 +87,7 @@ struct Records {
     by_number: BTreeMap<u64, u64>,
     /// A voter that isn't judged while it is alone, and whether it has committed like that.
     ignored: Option<(Id, bool)>,
+    disowned: Vec<String>,
     writes: u64,
     reads: u64,
 }
@@ -96,7 +97,8 @@ impl Records {
     fn era_of(&self, voter: &Voter<List>) -> Option<u64> {
         let stamp = voter.sighting(Default::default()).stamp;
         let is_ignored = stamp.alone && self.ignored.is_some_and(|(id, _)| id == voter.member.peers.id);
-        (!is_ignored).then_some(stamp.line.era.forced_at_us)
+        (!is_ignored && !self.disowned.contains(&voter.member.peers.address))
+            .then_some(stamp.line.era.forced_at_us)
     }
 
     fn era(&mut self, era: u64) -> &mut Record {
@@ -179,6 +181,15 @@ impl History {
             value.inspect(|&value| _ = record.agree(place, value));
         }
         record.shown = kept;
+    }
+
+    /// Stops judging the voter at `address`, a copy that has a cluster of its own.
+    pub fn disown(&self, address: String) {
+        self.0.lock().disowned.push(address);
+    }
+
+    pub fn is_disowned(&self, address: &String) -> bool {
+        self.0.lock().disowned.contains(address)
     }
 
     /// Stops judging one voter while it is alone. Says whether the one that was ignored until now has committed.

@@ -4,6 +4,7 @@
 //! `RESHARD_SIM_SCENARIO_SEEDS` and `RESHARD_SIM_REPLAYS` do the same for the other tests.
 
 mod cluster;
+mod copies;
 mod disk;
 mod forks;
 mod history;
@@ -12,6 +13,7 @@ mod members;
 mod net;
 mod operator;
 mod random;
+mod restores;
 mod scenarios;
 mod witness;
 

@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use reshard_base::{Error, Result, Sighting, checksum, decode, encode, timing::RAFT_PATIENCE};
+use reshard_base::{Error, NodeId, Result, Sighting, checksum, decode, encode, timing::RAFT_PATIENCE};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -35,7 +35,7 @@ impl Process {
     async fn answer(&self, request: Vec<u8>) -> Vec<u8> {
         match &self.member {
             Some(member) => member.answer(request).await,
-            None => testify(&request, self.seen.lock().clone()),
+            None => testify(&request, NodeId(self.host as u64), self.seen.lock().clone()),
         }
     }
 }
@@ -49,6 +49,8 @@ pub struct Net {
     /// Picks requests that are held up as if their link were cut.
     pub stall: Box<Stall>,
     pub delay_ms: u64,
+    /// How long a snapshot's bytes flow before they have all arrived.
+    pub snapshot_ms: u64,
     /// The share of messages that is reset, and the share that is a hundred times later.
     pub trouble: f32,
 }
@@ -63,6 +65,7 @@ impl Net {
             cut,
             stall: Box::new(|_, _, _| false),
             delay_ms: 2,
+            snapshot_ms: 0,
             trouble: 0.0,
         }
     }
@@ -76,6 +79,10 @@ async fn carry(net: &Mutex<Net>, link: (usize, usize), request: Option<Request>)
         let slowdown = if random.f32() < net.trouble { 100 } else { 1 };
         (random.u64(1..=net.delay_ms * slowdown), random.f32() < net.trouble)
     };
+    if let Some(Request::Snapshot { .. }) = request {
+        let flow = ms(net.lock().snapshot_ms);
+        sleep(flow).await;
+    }
     let deadline = Instant::now() + RAFT_PATIENCE;
     sleep(ms(delay).min(RAFT_PATIENCE)).await;
     let held = || {
@@ -103,6 +110,8 @@ impl Transport for SimTransport {
         let (net, from, address, crashed) =
             (self.net.clone(), self.host, address.to_owned(), self.crashed.clone());
         let gone = || Error::unavailable("the process is gone");
+        let (began, hung_up) = (Instant::now(), CancellationToken::new());
+        let waiting = hung_up.clone().drop_guard();
         // A task of its own, since a message that was sent may arrive after its sender has crashed.
         let exchange = tokio::spawn(async move {
             sleep(ms(1)).await;
@@ -110,11 +119,18 @@ impl Transport for SimTransport {
             let server = server.filter(|_| !crashed.is_cancelled()).ok_or_else(gone)?;
             carry(&net, (from, server.host), Some(decode::<Envelope>(&request, "a request")?.request))
                 .await?;
+            // A caller that hangs up cuts a long message short.
+            if hung_up.is_cancelled() && began.elapsed() > 2 * RAFT_PATIENCE {
+                return Err(gone());
+            }
             let reply = server.crashed.run_until_cancelled(server.answer(request)).await;
             let reply = reply.filter(|_| !server.crashed.is_cancelled()).ok_or_else(gone)?;
             carry(&net, (server.host, from), None).await?;
             if crashed.is_cancelled() { Err(gone()) } else { Ok(reply) }
         });
-        Box::pin(async move { exchange.await.unwrap_or_else(|_| Err(gone())) })
+        Box::pin(async move {
+            let _waiting = waiting;
+            exchange.await.unwrap_or_else(|_| Err(gone()))
+        })
     }
 }

@@ -26,16 +26,16 @@ impl Backup {
         Contents::load(self.records.clone(), self.id).unwrap().membership().get_node(&self.id).is_some()
     }
 
-    /// Whether it knows too few other nodes to notice that it has been cut off from them.
+    /// Whether it knows no other node, and so cannot notice that it has been cut off from them.
     pub fn is_blind(&self, host: usize) -> bool {
         let contents = Contents::load(self.records.clone(), self.id).unwrap();
         let state = parking_lot::RwLock::new(List::default());
         contents.replay(&state).unwrap();
-        let mut known = BTreeSet::from_iter(state.witnesses());
+        let mut known = BTreeSet::from_iter(state.witnesses().into_values());
         known.retain(|address| {
             *address != format!("host{host}") && !contents.standing.written_off.contains(address)
         });
-        known.len() <= 1
+        known.is_empty()
     }
 }
 
@@ -72,9 +72,13 @@ impl Site {
 
     pub async fn register_stores(&self) {
         for host in self.all() {
-            let voter = self.voter(self.leader().await).unwrap();
-            assert!(self.history.write(&voter, registration(host)).await);
+            self.register_store(host).await;
         }
+    }
+
+    pub async fn register_store(&self, host: usize) {
+        let voter = self.voter(self.leader().await).unwrap();
+        assert!(self.history.write(&voter, registration(host)).await);
     }
 
     pub fn start_all(&self) {

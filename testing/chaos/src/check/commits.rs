@@ -2,7 +2,7 @@
 
 use reshard_client::Selector;
 
-use super::{History, Judge};
+use super::{History, Judge, forced::has_leapt, history::Publish};
 use crate::{
     models::{Model, Stamp},
     record::{Call, Found, Time},
@@ -65,10 +65,17 @@ fn origins(history: &History, number: u64) -> Vec<(Stamp, Time)> {
         return version.claims.iter().map(|stamp| (*stamp, history.publishes[stamp].began)).collect();
     }
     let unheard = history.unheard_of(number).filter(|(_, publish)| {
-        !history.before(version.first_seen.to, publish.began) && publish.wanted.is_none_or(|it| it == number)
+        !history.before(version.first_seen.to, publish.began) && may_have_number(history, publish, number)
     });
     let published = unheard.chain(history.renumbered_as(number));
     published.map(|(stamp, publish)| (stamp, publish.began)).chain(reverted).collect()
+}
+
+/// A publish gets the number that it asked for, unless a forced majority was unsure of its commit and moved it past the leap.
+fn may_have_number(history: &History, publish: &Publish, number: u64) -> bool {
+    let seen = history.versions[&number].first_seen.to;
+    let is_moved = |wanted| has_leapt(wanted, number) && history.may_be_forgotten(publish.began, seen);
+    publish.wanted.is_none_or(|wanted| wanted == number || is_moved(wanted))
 }
 
 fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -> Option<String> {
@@ -87,19 +94,21 @@ fn flaw(history: &History, number: u64, stamp: Stamp, previous: Option<Stamp>) -
             .is_some_and(|it| history.may_be_forgotten(it.began, history.versions[&number].first_seen.to));
     // Ranks that recover go on after steps that failed.
     let before = before.filter(|it| history.model != Model::Adapter || !it.numbers.is_empty());
-    let follows = |before: &super::history::Publish| {
+    let follows = |before: &Publish| {
         let during = (before.began, history.versions[&number].first_seen.to);
         before.numbers.iter().any(|last| history.are_reverts_between((*last, number), during))
     };
+    let mut numbers = publish.numbers.iter().zip(publish.numbers.iter().skip(1));
+    let is_renumbered_rightly = numbers.all(|(first, second)| may_be_lost && has_leapt(*first, *second));
+    // A number that a later force gave to the step before says nothing about their order.
+    let last_number = |before: &Publish| before.numbers.iter().copied().rfind(|it| !has_leapt(number, *it));
     if !history.is_whole(stamp) {
         Some(format!("which only ranks {:?} began", publish.ranks))
     } else if let Some(error) = publish.refusals.values().next().filter(|_| !may_be_lost) {
         Some(format!("and a rank was told that this failed: {:?}", error.message))
-    } else if (publish.numbers.len() > 1 && !may_be_lost)
-        || publish.wanted.is_some_and(|wanted| wanted != number)
-    {
+    } else if !is_renumbered_rightly || !may_have_number(history, publish, number) {
         Some(format!("which asked for {:?} and became {:?}", publish.wanted, publish.numbers))
-    } else if before.is_some_and(|before| before.numbers.first().is_none_or(|it| *it >= number)) {
+    } else if before.is_some_and(|before| last_number(before).is_none_or(|it| it >= number)) {
         Some("and the step before it is no earlier version".into())
     } else if !may_skip && before.is_some_and(|it| !follows(it)) {
         Some("and a number was skipped that nobody asked to skip".into())

@@ -1,5 +1,7 @@
 //! What a forced majority may lose: the changes that its survivor hadn't received, and nothing older.
 
+use reshard_proto::catalog::BAND;
+
 use crate::record::{Entry, Event, Time};
 
 /// A time whose changes to the catalog may have been forgotten.
@@ -16,6 +18,11 @@ impl Lapse {
     pub fn overlaps(self, from: Time, to: Time) -> bool {
         from <= self.to && self.from <= to
     }
+}
+
+/// Whether `later` lies in a higher band of numbers, as all that a forced majority gives out do.
+pub fn has_leapt(earlier: u64, later: u64) -> bool {
+    earlier / BAND < later / BAND
 }
 
 /// The lapses of a record, in order.

@@ -6,7 +6,7 @@ use reshard_base::{Error, ErrorKind};
 use reshard_client::Durability;
 
 use super::{
-    forced::{Lapse, lapses},
+    forced::{Lapse, has_leapt, lapses},
     reverts::{self, Revert},
 };
 use crate::{
@@ -209,7 +209,7 @@ impl<'a> History<'a> {
             .filter(|lapse| self.versions.range(..number).all(|(_, version)| version.began <= lapse.to));
         self.publishes.iter().map(|(stamp, publish)| (*stamp, publish)).filter(move |(_, publish)| {
             lapse.zip(publish.numbers.first()).is_some_and(|(lapse, first)| {
-                *first < number && lapse.overlaps(publish.began, self.versions[first].first_seen.to)
+                has_leapt(*first, number) && lapse.overlaps(publish.began, self.versions[first].first_seen.to)
             })
         })
     }

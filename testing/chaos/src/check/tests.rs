@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use reshard_base::{Error, checksum};
 use reshard_client::{Durability, Selector};
+use reshard_proto::catalog::BAND;
 
 use super::{
     judge,
@@ -356,18 +357,23 @@ fn a_forced_majority_may_skip_numbers_but_not_reuse_one_or_lower_a_clients_lates
 
 #[test]
 fn only_a_commit_in_the_lapse_of_a_forced_majority_may_get_a_second_number() {
-    let renumbered = |from| {
+    const LEAPT: u64 = BAND + 1;
+    let renumbered = |from, number| {
         let record = Record::good().commit(230, stamp(1, 2), 3).forced(from, 250);
-        record.found(300, Selector::Latest, 9, stamp(1, 1)).broken()
+        record.found(300, Selector::Latest, number, stamp(1, 1))
     };
-    assert_eq!(renumbered(190), []);
-    assert!(renumbered(210).contains(&Rule::Commits));
+    assert_eq!(renumbered(190, LEAPT).broken(), []);
+    assert!(renumbered(210, LEAPT).broken().contains(&Rule::Commits));
+    assert!(renumbered(190, 9).broken().contains(&Rule::Commits));
+    let swapped = renumbered(190, LEAPT + 1).found(290, Selector::Latest, LEAPT, stamp(1, 2));
+    assert!(swapped.broken().contains(&Rule::Commits));
     // Nobody heard more of it than its number.
     let unnamed = |from| Record::good().forced(from, 250);
-    assert_eq!(unnamed(190).latest(300, 9).read(310, 9, stamp(1, 1)).broken(), []);
-    assert_eq!(unnamed(190).latest(300, 9).read(310, 9, stamp(1, 0)).broken(), [Rule::Bytes]);
-    assert_eq!(unnamed(210).latest(300, 9).broken(), [Rule::Commits]);
-    assert_eq!(unnamed(190).commit(300, stamp(1, 2), 9).latest(400, 10).broken(), [Rule::Commits]);
+    assert_eq!(unnamed(190).latest(300, LEAPT).read(310, LEAPT, stamp(1, 1)).broken(), []);
+    assert_eq!(unnamed(190).latest(300, LEAPT).read(310, LEAPT, stamp(1, 0)).broken(), [Rule::Bytes]);
+    assert_eq!(unnamed(210).latest(300, LEAPT).broken(), [Rule::Commits]);
+    assert_eq!(unnamed(190).latest(300, 9).broken(), [Rule::Commits]);
+    assert_eq!(unnamed(190).commit(300, stamp(1, 2), LEAPT).latest(400, LEAPT + 1).broken(), [Rule::Commits]);
 }
 
 #[test]

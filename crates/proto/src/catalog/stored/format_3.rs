@@ -207,9 +207,9 @@ stored_enum!(Floor for numbering::Floor {
     Watching(floor: u64, fork: Fork),
 });
 
-stored_struct!(Fork for catalog::Fork { end: Stamp, era: u64, groups: (u64, u64) });
+stored_struct!(Fork for numbering::Fork { end: Stamp, era: u64, groups: (u64, u64) });
 
-stored_struct!(Stamp for reshard_base::Stamp { line: Line, entries: u64, alone: bool, reach: u64 });
+stored_struct!(Stamp for numbering::End { line: Line, entries: u64, alone: bool, reach: u64 });
 
 stored_struct!(Line for reshard_base::Line { era: Era, branch: u64 });
 

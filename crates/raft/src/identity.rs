@@ -1,0 +1,136 @@
+//! An id counts at one address, for one process.
+//!
+//! A copy of a voter's folder has the voter's id, and both may run. So each voter sends to an id at one address only:
+//! the listed one, until a process *claims* another and nothing answers for that id at the old one.
+//!
+//! In a partition the old process may be silent and yet alive. Three rules keep the two from making two quorums:
+//!
+//! 1. A voter claims its address only before it runs Raft, and needs enough others to meet every quorum without it.
+//! 2. Until their logs list the new address, those voters have the id counted as a suspect in every election. So any
+//!    later leader's electors share a voter besides this one with any quorum.
+//! 3. A voter that has been displaced leaves Raft. To return it must claim again, and is then a suspect.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::future::join_all;
+use reshard_base::{Error, NodeId, Result, timing::RAFT_STATUS_TIMEOUT};
+use tokio::time::{sleep, timeout};
+
+use crate::{member::Member, message::Status, peers::Statuses, types::Id};
+
+/// How long an id's old address has to answer. The claim that waits for it must still be answered in time.
+const OLD_ADDRESS_WAIT: Duration = Duration::from_secs(2);
+const _: () = assert!(2 * OLD_ADDRESS_WAIT.as_millis() < RAFT_STATUS_TIMEOUT.as_millis());
+/// How often a voter without a leader looks whether it has been displaced.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// Why a process stops when another with its id answers at `address`.
+pub(crate) fn runs_twice(id: Id, address: &str) -> Error {
+    Error::conflict(format!(
+        "voter {} already runs at {address:?}, so this folder is a copy of that one's. To move the voter, stop it there \
+         first. To add a voter, start it on an empty folder",
+        NodeId(id)
+    ))
+}
+
+impl Status {
+    /// Whether this voter would count the one with `other` status where that runs, once it is a member.
+    pub fn counts(&self, other: &Self) -> bool {
+        self.locate(other.id).is_none_or(|address| *address == other.address)
+    }
+}
+
+impl Member {
+    /// The status of `id`, if it answers at `address`.
+    async fn holder(&self, id: Id, address: &str) -> Option<Status> {
+        let account = timeout(OLD_ADDRESS_WAIT, self.peers.account_at(address)).await.ok()?.ok()?;
+        account.status.filter(|status| status.id == id)
+    }
+
+    /// Refuses `id` at `address` while a process with another address answers for it at `seat`.
+    async fn check_vacant(&self, id: Id, seat: &str, address: &str) -> Result<()> {
+        match self.holder(id, seat).await {
+            Some(holder) if holder.address != address => {
+                Err(Error::unavailable(runs_twice(id, seat).message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if another process answers for this voter at one of the `seats`.
+    pub async fn check_unique(&self, seats: BTreeSet<String>) -> Result<()> {
+        let check = async |seat: &String| match self.holder(self.peers.id, seat).await {
+            Some(holder) if holder.process != self.peers.process => Err(runs_twice(holder.id, seat)),
+            _ => Ok(()),
+        };
+        join_all(seats.iter().filter(|seat| **seat != self.peers.address).map(check))
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    /// Counts `id` at `address` from now on, unless its present address is taken.
+    pub async fn hear_claim(&self, id: Id, address: &str) {
+        let listed = self.storage.contents().membership().get_node(&id).cloned();
+        let Some(listed) = listed.filter(|_| id != self.peers.id) else { return };
+        let seat = self.peers.locate(id, &listed);
+        // Another claim may have been taken during the wait.
+        if seat != address
+            && self.check_vacant(id, &seat, address).await.is_ok()
+            && self.peers.locate(id, &listed) == seat
+        {
+            self.peers.note_move(id, &listed, address);
+        }
+    }
+
+    /// Whether to listen to the voter `id` that speaks from `address`. Copies that have formed a cluster of their own
+    /// must not be taken for leaders, but a voter that is behind must follow one that has moved.
+    pub async fn recognize(&self, id: Id, address: &str, is_candidate: bool) -> Result<()> {
+        let is_seated = |listed: &String| self.peers.locate(id, listed) == address;
+        if self.applier.applied.lock().membership.get_node(&id).is_some_and(is_seated) {
+            return Ok(());
+        }
+        let own = self.status();
+        let Some(seat) = own.locate(id).filter(|seat| *seat != address) else { return Ok(()) };
+        let refusal =
+            || Error::unavailable(format!("voter {} is at {seat:?}, not at {address:?}", NodeId(id)));
+        // Two processes that were both elected under one id could have the same term.
+        if id == own.id || is_candidate && own.moves.contains_key(&id) {
+            return Err(refusal());
+        }
+        let stranger = Some((id, address.to_owned()));
+        if *self.tolerated.lock() != stranger {
+            if self.silence.leader_works() {
+                return Err(refusal());
+            }
+            self.check_vacant(id, seat, address).await?;
+            self.peers.add_hints(&[address.to_owned()]);
+            *self.tolerated.lock() = stranger;
+        }
+        Ok(())
+    }
+
+    /// Resolves when this voter has no leader, and must claim its address to get one.
+    pub async fn displaced(&self) {
+        loop {
+            sleep(LOOK_EVERY).await;
+            if self.silence.leader_works() {
+                continue;
+            }
+            let own = self.status();
+            // A voter whose log is behind this one's may only have missed a move, which this one can send it.
+            let has_lost_its_seat = |other: &Status| {
+                let is_current =
+                    own.suspect || other.moves.contains_key(&own.id) || other.last_log_id >= own.last_log_id;
+                other.id != own.id
+                    && own.counts(other)
+                    && !other.counts(&own)
+                    && (is_current || !own.counts(&own))
+            };
+            let is_displaced = |answers: &Statuses| answers.values().any(has_lost_its_seat);
+            if self.peers.survey(&own.membership, &mut Statuses::new(), is_displaced).await {
+                return;
+            }
+        }
+    }
+}

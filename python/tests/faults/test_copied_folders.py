@@ -1,0 +1,98 @@
+"""Copies of nodes' folders never harm the cluster that they came from."""
+
+import shutil
+import signal
+
+import pytest
+
+from .rig import PATIENCE, publish, until
+
+
+def copy(host, to):
+    """Copy a node's folder while it is stopped."""
+    host.stop(signal.SIGTERM)
+    shutil.copytree(host.folder, to.folder)
+    to.role = host.role
+
+
+def assert_refused(host, original):
+    assert host.node.wait(PATIENCE) != 0
+    assert f'already runs at "{original.address}"' in host.log.read_text()
+    host.stop()
+
+
+def give_own_url(cluster, hosts):
+    secret = (cluster.folder / "node.url").read_text().split("@")[0]
+    (cluster.folder / "trial.url").write_text(f"{secret}@{','.join(it.address for it in hosts)}")
+    for host in hosts:
+        host.url_file = cluster.folder / "trial.url"
+
+
+def test_copies_of_running_voters_are_refused(make_cluster):
+    cluster = make_cluster(["voter"] * 3 + ["bare"] * 3).up()
+    real, spare, store = cluster.hosts[:3], cluster.hosts[3:], cluster.connect()
+    for host, to in zip(real, spare, strict=True):
+        copy(host, to)
+        cluster.up([host])
+    give_own_url(cluster, spare)
+    for host in spare:
+        host.start()
+    for host, original in zip(spare, real, strict=True):
+        assert_refused(host, original)
+    assert publish(store, "m", 7) == 1
+    assert {it["address"] for it in cluster.status()["voters"]} == {it.address for it in real}
+
+
+@pytest.mark.parametrize("role", ["store", "voter"])
+def test_a_node_that_has_moved_keeps_its_id_when_its_old_host_returns(make_cluster, role):
+    cluster = make_cluster(["voter", "voter", role, "bare"]).up()
+    old, new = cluster.hosts[2:]
+    copy(old, new)
+    cluster.up([new])
+    old.start()
+    assert_refused(old, new)
+    until(cluster.is_healthy, "a healthy cluster")
+    assert publish(cluster.connect(), "m", 7) == 1
+
+
+def test_a_force_on_a_backup_is_void_while_the_cluster_has_a_majority(make_cluster):
+    cluster = make_cluster(["voter"] * 3 + ["store", "bare"]).up()
+    host, backup, store = cluster.hosts[0], cluster.hosts[4], cluster.connect()
+    copy(host, backup)
+    assert publish(store, "m", 7, pin="keep") == 1
+    shutil.rmtree(host.folder)
+    backup.folder.rename(host.folder)
+    assert cluster.offline("force-majority", "--dir", host.folder).returncode == 0
+    host.start()
+    until(lambda: "still had one" in host.log.read_text(), "the refusal")
+
+    # This is what the refusal advises.
+    host.stop(signal.SIGTERM)
+    shutil.rmtree(host.folder / "catalog")
+    cluster.up([host])
+    assert store.get("m", "w", "keep", timeout=PATIENCE)[0] == 7
+    assert publish(store, "m", 8) == 2
+
+
+def test_a_removed_voter_that_starts_again_only_stores(make_cluster):
+    cluster = make_cluster(["voter"] * 4).up()
+    host = cluster.hosts[3]
+    host.stop(signal.SIGTERM)
+    until(lambda: cluster.cli("remove-node", host.name).returncode == 0, "the removal")
+    cluster.up([host])
+    assert len(cluster.status()["voters"]) == 3
+
+
+def test_the_only_voter_leaves_its_damaged_log_although_its_url_lists_others(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
+    survivor = cluster.hosts[0]
+    for host in cluster.of("catalog"):
+        host.stop()
+    assert cluster.offline("force-majority", "--dir", survivor.folder).returncode == 0
+    cluster.up([survivor])
+    survivor.stop(signal.SIGTERM)
+    with (survivor.folder / "catalog/log.redb").open("r+b") as log:
+        log.write(bytes(512))
+    survivor.start()
+    assert survivor.node.wait(PATIENCE) != 0
+    assert not list(survivor.folder.glob("catalog/set-aside-*"))
