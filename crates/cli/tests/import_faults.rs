@@ -23,12 +23,27 @@ fn model(seed: u64) -> Model {
 
 /// Imports the file as model "m", and calls `change` once the import has read one tensor. It gives the exit code.
 fn import_during(cluster: &Cluster, file: &Path, change: impl FnOnce()) -> Option<i32> {
+    import_stopped_at(cluster, file, ("pread64", file), change)
+}
+
+/// The same for any `path`, with the change after the first such system call on that file.
+fn import_stopped_at(
+    cluster: &Cluster,
+    path: &Path,
+    (call, file): (&str, &Path),
+    change: impl FnOnce(),
+) -> Option<i32> {
     let trace = cluster.home.path("trace");
     fs::write(&trace, "").unwrap();
     let mut import = Command::new("strace");
-    import.arg("-o").arg(&trace).arg("-P").arg(file).args(["-f", "--inject=pread64:signal=STOP:when=1"]);
+    import
+        .arg("-o")
+        .arg(&trace)
+        .arg("-P")
+        .arg(file)
+        .args(["-f", &format!("--inject={call}:signal=STOP:when=1")]);
     import.args([env!("CARGO_BIN_EXE_reshard"), "import", "m", "--timeout", "90", "--url", &cluster.url]);
-    let mut import = Process::start(import.arg(file).env("RESHARD_RUNTIME_DIR", cluster.home.path("")));
+    let mut import = Process::start(import.arg(path).env("RESHARD_RUNTIME_DIR", cluster.home.path("")));
     let traced = || fs::read_to_string(&trace).unwrap();
     eventually("the import stops", || traced().contains("stopped by SIGSTOP"));
     change();
@@ -78,6 +93,40 @@ fn a_file_that_another_replaces_by_name_is_imported_as_it_was() {
     assert_eq!(import_during(&cluster, &file, || fs::rename(&next, &file).unwrap()), Some(0));
     cluster.json(&["export", "m", "out.safetensors"]);
     assert_eq!(load(&cluster.home.path("out.safetensors")).0, model(1));
+}
+
+#[test]
+fn a_folder_that_an_export_replaces_while_its_small_files_are_read_is_refused() {
+    let cluster = Cluster::start();
+    let (source, out) = (cluster.home.path("in"), cluster.home.path("out"));
+    fs::create_dir(&source).unwrap();
+    for version in [1, 2] {
+        save(&model(version), &source.join("model.safetensors"), None);
+        fs::write(source.join("config.json"), "{}").unwrap();
+        fs::write(source.join("vocab.json"), version.to_string()).unwrap();
+        cluster.json(&["import", "source", "in"]);
+    }
+    for size in ["1GB", "150kB"] {
+        let export = |version| {
+            cluster.json(&["export", "source", "out", "--version", version, "--shard-size", size]);
+        };
+        export("1");
+        let code = import_stopped_at(&cluster, &out, ("read", &out.join("vocab.json")), || export("2"));
+        assert_eq!(code, Some(4), "{size}");
+    }
+}
+
+#[test]
+fn other_weights_and_pickles_stay_behind() {
+    let cluster = Cluster::start();
+    let folder = cluster.home.path("in");
+    fs::create_dir(&folder).unwrap();
+    save(&model(1), &folder.join("model.safetensors"), None);
+    for name in ["config.json", "args.pkl", "a.pickle", "weights.npz", "w.npy", "last.pth.tar", "OLD.PT"] {
+        fs::write(folder.join(name), "{}").unwrap();
+    }
+    fs::write(folder.join("pickled_none"), b"\x80\x04N.").unwrap();
+    assert_eq!(cluster.json(&["import", "m", "in"])["files"], serde_json::json!(["config.json"]));
 }
 
 #[test]

@@ -29,17 +29,20 @@ impl Checkpoint {
     pub fn open(path: &Path) -> Result<Self> {
         reshard_net::raise_file_limit();
         let source = Source::find(path)?;
-        let (extras, left_out) = if path.is_dir() { Extras::in_folder(path)? } else { Default::default() };
         let opened = match &source {
             Source::Files(paths) => Self::from_files(paths),
             Source::Indexed(index) => Self::from_index(index),
         };
-        // An export may have replaced the files between two of the opens. One file alone is always whole.
+        // An export removes the weights before it changes a small file. So the small files that are read between
+        // the opening of the weights and the check below belong to those weights.
+        let (extras, left_out) = if path.is_dir() { Extras::in_folder(path)? } else { Default::default() };
+        // One file alone is always whole.
+        let has_several_files = path.is_dir() || source.has_several_files();
         let is_unchanged = || {
             Source::find(path).is_ok_and(|now| now == source)
                 && opened.iter().flat_map(|checkpoint| &checkpoint.parts).all(Part::is_in_place)
         };
-        if (source.has_several_files() && !is_unchanged()) || !extras.config_is_in(path) {
+        if (has_several_files && !is_unchanged()) || !extras.config_is_in(path) {
             return Err(Error::conflict(format!("{path:?} changed while it was opened; import it again")));
         }
         let mut checkpoint = opened?;

@@ -25,19 +25,36 @@ const MAX_TOTAL_BYTES: u64 = 256 << 20;
 const MAX_FILES: usize = 1000;
 /// Files with these endings hold other weights or an optimiser's state, which loaders must never mistake for
 /// a later version's.
-const WEIGHTS_SUFFIXES: [&str; 13] = [
+const WEIGHTS_SUFFIXES: &[&str] = &[
     FILE_SUFFIX,
     ".bin",
     ".ckpt",
+    ".dill",
     ".distcp",
+    ".engine",
+    ".ggml",
     ".gguf",
     ".h5",
+    ".hdf5",
     ".index.json",
+    ".joblib",
+    ".keras",
+    ".mlmodel",
     ".msgpack",
+    ".nemo",
+    ".npy",
+    ".npz",
     ".onnx",
+    ".onnx.data",
+    ".onnx_data",
     ".ot",
+    ".pb",
+    ".pdparams",
+    ".pickle",
+    ".pkl",
     ".pt",
     ".pth",
+    ".pth.tar",
     ".tflite",
 ];
 
@@ -72,11 +89,11 @@ impl Extras {
             let path = folder.join(&name);
             let room = if extras.0.len() < MAX_FILES { MAX_TOTAL_BYTES - total } else { 0 };
             match read_if_small(&path, room.min(MAX_FILE_BYTES)) {
-                Ok(Some(bytes)) => {
+                Ok(Some(bytes)) if !is_pickle(&bytes) => {
                     total += bytes.len() as u64;
                     extras.0.insert(name, bytes);
                 }
-                Ok(None) => {}
+                Ok(_) => {}
                 Err(error) => left_out.push(error.message),
             }
         }
@@ -173,7 +190,13 @@ pub fn is_plain(name: &str) -> bool {
 }
 
 pub fn holds_weights(name: &str) -> bool {
-    is_index(name) || WEIGHTS_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+    let lower = name.to_ascii_lowercase();
+    is_index(name) || WEIGHTS_SUFFIXES.iter().any(|suffix| lower.ends_with(suffix))
+}
+
+/// A pickle of protocol 2 or later starts with that number and ends with a full stop, whatever its name.
+fn is_pickle(bytes: &[u8]) -> bool {
+    matches!(bytes, [0x80, 2..=5, .., b'.'])
 }
 
 /// It gives `None` for a folder, a pipe or anything else that is no regular file.
