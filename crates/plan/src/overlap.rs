@@ -1,6 +1,6 @@
 //! Finds destinations that share memory.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, iter, ops::Range};
 
 use reshard_base::{Error, Result};
 use smallvec::SmallVec;
@@ -38,11 +38,51 @@ pub(crate) fn check(shards: &[Shard], arrays: &[RawArray]) -> Result<()> {
     for (shard, array) in shards.iter().zip(arrays) {
         lattices.extend(shard.checked(|| Lattice::new(shard, array, &mut steps_left))?);
     }
+    let mut crowds = vec![&mut lattices[..]];
+    while let Some(crowd) = crowds.pop() {
+        spend(&mut steps_left, crowd.len() as u64)?;
+        let Some(lengths) = divide(crowd) else {
+            check_pairs(crowd, &mut steps_left)?;
+            continue;
+        };
+        let mut rest = crowd;
+        let parts = lengths.into_iter().filter_map(|length| rest.split_off_mut(..length));
+        crowds.extend(parts.filter(|part| part.len() > 1));
+    }
+    Ok(())
+}
+
+/// Sorts the arrays into parts that can't meet each other, and gives their lengths if there are several. Parts lie
+/// at different addresses, or in different columns of rows that are as long as one of the widest array's strides.
+fn divide(crowd: &mut [Lattice<'_>]) -> Option<Vec<usize>> {
+    let origin = crowd.iter().map(|lattice| lattice.low).min()?;
+    let axes = crowd.iter().max_by_key(|lattice| lattice.slice().reach())?.axes.clone();
+    // All of memory is one row of the first length.
+    let mut rows = iter::once(1 << 100).chain(axes.iter().map(|axis| axis.stride));
+    rows.find_map(|row| {
+        let columns = |lattice: &Lattice<'_>| lattice.columns(origin, row);
+        if crowd.iter().any(|lattice| columns(lattice).end > row) {
+            return None;
+        }
+        crowd.sort_by_cached_key(|lattice| columns(lattice).start);
+        let (mut lengths, mut end) = (Vec::new(), 0);
+        for columns in crowd.iter().map(columns) {
+            match lengths.last_mut() {
+                Some(length) if columns.start < end => *length += 1,
+                _ => lengths.push(1),
+            }
+            end = end.max(columns.end);
+        }
+        (lengths.len() > 1).then_some(lengths)
+    })
+}
+
+fn check_pairs(lattices: &mut [Lattice<'_>], steps_left: &mut u64) -> Result<()> {
     lattices.sort_by_key(|lattice| lattice.low);
     for (index, a) in lattices.iter().enumerate() {
         let end = a.low + a.slice().reach();
         for b in lattices[index + 1..].iter().take_while(|b| b.low < end) {
-            if meet(a.slice(), b.slice(), &mut steps_left)? {
+            if meet(a.slice(), b.slice(), steps_left)? {
                 return Err(Error::invalid(format!(
                     "the destinations for tensor {:?} and tensor {:?} overlap in memory",
                     a.name, b.name
@@ -88,6 +128,14 @@ impl<'a> Lattice<'a> {
         Slice { low: self.low, element_bytes: self.element_bytes, axes: &self.axes }
     }
 
+    /// The columns within which its bytes lie, if memory from `origin` on is rows of this length. An array that goes
+    /// on in the next row ends past the last column.
+    fn columns(&self, origin: i128, row: i128) -> Range<i128> {
+        let start = (self.low - origin) % row;
+        let width: i128 = self.axes.iter().map(|axis| (axis.count - 1) * (axis.stride % row)).sum();
+        start..start + width + self.element_bytes
+    }
+
     fn meets_itself(&self, steps_left: &mut u64) -> Result<bool> {
         for (index, axis) in self.axes.iter().enumerate().rev() {
             let inner = Slice { axes: &self.axes[index + 1..], ..self.slice() };
@@ -119,11 +167,16 @@ impl Slice<'_> {
     }
 }
 
-/// Whether two slices share a byte. Along a common stride only the difference of their indices matters.
-fn meet(mut a: Slice<'_>, mut b: Slice<'_>, steps_left: &mut u64) -> Result<bool> {
-    *steps_left = steps_left.checked_sub(1).ok_or_else(|| {
+fn spend(steps_left: &mut u64, steps: u64) -> Result<()> {
+    *steps_left = steps_left.checked_sub(steps).ok_or_else(|| {
         Error::invalid("the destinations interleave too intricately to rule out an overlap in memory")
     })?;
+    Ok(())
+}
+
+/// Whether two slices share a byte. Along a common stride only the difference of their indices matters.
+fn meet(mut a: Slice<'_>, mut b: Slice<'_>, steps_left: &mut u64) -> Result<bool> {
+    spend(steps_left, 1)?;
     let Some(stride) = a.axes.first().into_iter().chain(b.axes.first()).map(|axis| axis.stride).max() else {
         return Ok(a.low < b.low + b.element_bytes && b.low < a.low + a.element_bytes);
     };
