@@ -32,7 +32,8 @@ spec:
   template:
     metadata: { labels: { app: reshard-store } }
     spec:
-      terminationGracePeriodSeconds: 120
+      # A store that stops first writes the versions that it has only in memory to its disk.
+      terminationGracePeriodSeconds: 3600
       # Otherwise the service called `reshard` would add RESHARD_* variables of its own.
       enableServiceLinks: false
       affinity:

@@ -9,6 +9,7 @@ import ssl
 import subprocess
 import tempfile
 import time
+import tomllib
 import urllib.request
 from pathlib import Path
 
@@ -121,3 +122,40 @@ def test_slurm_is_asked_for_gpus_in_the_way_that_a_step_can_decline():
     script = (ROOT / "deploy/slurm/inference.sbatch").read_text()
     assert "--gres=none" in script
     assert re.findall(r"^#SBATCH (--(?:gres|gpus).*)$", script, re.MULTILINE) == ["--gres=gpu:8"]
+
+
+def test_a_stopping_store_has_time_to_save_all_its_memory_on_a_slow_disk():
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(ROOT / "deploy/systemd/reshard.service")
+    pod = PODS["StatefulSet"]
+    # A disk that writes less than 50 MB/s is called slow.
+    needed_s = size(pod["containers"][0]["resources"]["limits"]["memory"]) * 1000 / 50
+    assert min(int(unit["Service"]["TimeoutStopSec"]), pod["terminationGracePeriodSeconds"]) >= needed_s
+
+
+def test_enrolling_again_changes_the_roles_and_keeps_the_operators_settings(tmp_path):
+    # This stands in for ssh, and runs only the commands on files, below this folder.
+    (tmp_path / "ssh").write_text(f"""#!/bin/bash
+        command=${{@: -1}}
+        case $command in
+            systemd-detect-virt*) echo none ;;
+            install*) install -D /dev/stdin "{tmp_path}${{command##* }}" ;;
+            cat*) bash -c "${{command//\\/etc/{tmp_path}/etc}}" ;;
+        esac""")
+    (tmp_path / "ssh").chmod(0o755)
+    (tmp_path / "node.url").touch()
+    path = tmp_path / "etc/reshard/node.toml"
+
+    def enroll(role):
+        environment = dict(os.environ, PATH=f"{tmp_path}:{os.environ['PATH']}")
+        subprocess.run([ROOT / "deploy/systemd/enroll", "vm-1", role, tmp_path], env=environment, check=True)
+        return tomllib.loads(path.read_text())
+
+    first = enroll("store")
+    assert (first["host_id"], first["store"], "voter" in first) == ("vm-1", True, False)
+    edited = path.read_text().replace('host_id = "vm-1"', ' host_id="machine-a"')
+    path.write_text(edited + '# Ours\ndisk = "38GB"\nstore_memory = "1GB"')
+    settings = first | {"host_id": "machine-a", "disk": "38GB", "store_memory": "1GB"}
+    assert enroll("voter") == settings | {"voter": True}
+    assert enroll("store") == settings
+    assert "# Ours" in path.read_text()

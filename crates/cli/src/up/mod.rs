@@ -27,7 +27,7 @@ const START_TIME: Duration = Duration::from_secs(120);
 const PROBE_TIME: Duration = Duration::from_millis(500);
 const PROBE_PAUSE: Duration = Duration::from_millis(20);
 /// A stopping store writes to its disk the versions that it has only in memory, which can take minutes.
-const STOP_TIME: Duration = Duration::from_secs(600);
+const STOP_TIME: Duration = Duration::from_secs(3600);
 const STOP_NOTICE_AFTER: Duration = Duration::from_secs(3);
 const WATCH_PAUSE: Duration = Duration::from_millis(100);
 
