@@ -154,21 +154,27 @@ impl LocalNode {
 
     /// Has the node resolve and hold a version.
     pub async fn hold(&self, model: &str, selector: &Selector) -> Result<NodeHold> {
-        let (asked, response) = self.ask_for_hold(model, selector, None).await?;
+        let (asked, response) = self.ask_for_hold(model, selector, None, None).await?;
         asked.into_hold(response)
     }
 
-    /// Asks for that, and gives the first answer. A `waiter` may be sent patches before the hold.
+    /// Asks for that, and gives the first answer. A `waiter` may be sent patches before the hold. A version that is
+    /// asked for by its number may be served `under` a hold that this client has on it.
     pub async fn ask_for_hold<'a>(
         &'a self,
         model: &'a str,
         selector: &Selector,
         waiter: Option<Waiter>,
+        under: Option<HoldId>,
     ) -> Result<(AskedHold<'a>, DataResponse)> {
         let mark = (*selector == Selector::Latest).then(|| self.session.marks.lock().of(model));
         let mut connection = self.connect().await?.trusted_with(Some(model))?;
         if self.is_stranded {
             self.exchange(&mut connection, &DataRequest::Stranded).await?;
+        }
+        if let (Some(hold), &Selector::Number(number)) = (under, selector) {
+            self.exchange(&mut connection, &DataRequest::Adopt { model: model.to_owned(), number, hold })
+                .await?;
         }
         let request = DataRequest::Hold { model: model.to_owned(), selector: selector.clone(), waiter };
         let response = self.exchange(&mut connection, &request).await?;

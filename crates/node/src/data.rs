@@ -9,7 +9,7 @@ use reshard_base::{
 use reshard_net::Connection;
 use reshard_proto::message::{CatalogRequest, DataRequest, DataResponse, Subject, Tier};
 use reshard_session::{
-    Recent, Renewal,
+    Recent,
     serve::{Failure, Served, reply, working},
 };
 use reshard_store::{Offer, Store};
@@ -101,16 +101,11 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             Box::pin(node.stager.hold(connection, &model, selector, waiter)).await
         }
         Stranded => {
-            working(connection, Box::pin(node.session.outlast_death())).await?;
+            let told = working(connection, Box::pin(node.session.outlast_death())).await;
+            told.map_err(Failure::of_own_credential)?;
             reply(connection, DataResponse::Done, &[]).await
         }
-        Adopt { model, number, hold } => {
-            let renewal = Renewal::adopt(&node.session, hold);
-            renewal.set_version(&model, number);
-            reply(connection, DataResponse::Done, &[]).await?;
-            connection.closed().await;
-            Ok(())
-        }
+        Adopt { model, number, hold } => Box::pin(node.stager.adopt(connection, &model, number, hold)).await,
         Report(report) => Box::pin(readers::serve(node, connection, report)).await,
         Stage { .. } | Ping | Release => Err(Error::invalid("this connection holds no version").into()),
     }

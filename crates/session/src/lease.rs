@@ -159,6 +159,12 @@ impl Lease {
         Ok(Self { resolved, renewal })
     }
 
+    /// Resolves a version under a hold that exists. That works for a removed version too, which takes no new hold.
+    pub async fn under(renewal: Renewal, model: &str, number: u64) -> Result<Self> {
+        let resolved = renewal.session.resolve_again(model, number, renewal.hold.id).await?;
+        Ok(Self { resolved, renewal })
+    }
+
     /// The hold.
     pub fn id(&self) -> HoldId {
         self.renewal.hold.id

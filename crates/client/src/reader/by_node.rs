@@ -6,7 +6,7 @@ use reshard_base::{Error, Result};
 use reshard_net::Connection;
 use reshard_plan::{Demand, Plan};
 use reshard_proto::{
-    Relapse, Selector,
+    HoldId, Relapse, Selector,
     message::{DataRequest, DataResponse, Waiter},
 };
 use reshard_session::unexpected_answer;
@@ -35,6 +35,8 @@ pub(super) struct ByNode<'a> {
     pub mappings: &'a Mappings,
     /// Why the reader has no base to offer, if it has read before.
     pub relapse: Option<Relapse>,
+    /// The hold to use in the place of a new one.
+    pub under: Option<HoldId>,
 }
 
 impl ByNode<'_> {
@@ -43,7 +45,8 @@ impl ByNode<'_> {
         let first_base = base();
         let basis = first_base.as_ref().map(|base| base.contents.basis);
         let waiter = Waiter { view: self.wanted.demand.hash(), basis };
-        let (mut asked, mut response) = self.node.ask_for_hold(model, selector, Some(waiter)).await?;
+        let (mut asked, mut response) =
+            self.node.ask_for_hold(model, selector, Some(waiter), self.under).await?;
         let mut ahead = None;
         if let (DataResponse::Patches { .. }, Some(base)) = (&response, first_base) {
             let bound = self.wanted.bind(self.store, base.contents.basis.layout).await?;

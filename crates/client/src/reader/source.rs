@@ -87,15 +87,20 @@ impl Source {
         let (store, wanted, mappings) = (&self.store, &*self.wanted, &Mappings::default());
         let resolved = loop {
             if let Some(node) = store.node() {
-                let by_node = ByNode { store, node, wanted, mappings, relapse: Some(why) };
-                match by_node.arrive(&Selector::Number(hold.version.number), &|| base.clone()).await {
+                let arrive = async |under| {
+                    let by_node = ByNode { store, node, wanted, mappings, relapse: Some(why), under };
+                    by_node.arrive(&Selector::Number(hold.version.number), &|| base.clone()).await
+                };
+                let arrived = match Box::pin(arrive(None)).await {
+                    // A version that a user has removed takes no new hold, and can still be read under the old one.
+                    Err(error) if error.kind == ErrorKind::NotFound => Box::pin(arrive(Some(hold.id))).await,
+                    arrived => arrived,
+                };
+                match arrived {
                     Ok((again, arrival)) if again.version.publish == hold.version.publish => {
                         return Box::pin(self.complete(&again, arrival)).await;
                     }
-                    // A version that a user has removed takes no new hold, and can still be read under the old one.
-                    Err(error) if !error.is_transient() && error.kind != ErrorKind::NotFound => {
-                        return Err(error);
-                    }
+                    Err(error) if !error.is_transient() => return Err(error),
                     _ => {}
                 }
             }
@@ -202,7 +207,9 @@ impl Source {
             if let Some(node) = store.node() {
                 let by_node = async {
                     registration.ensure(self, node).await?;
-                    ByNode { store, node, wanted, mappings, relapse }.arrive(selector, base).await
+                    ByNode { store, node, wanted, mappings, relapse, under: None }
+                        .arrive(selector, base)
+                        .await
                 };
                 match by_node.await.map_err(NodeError::from) {
                     Ok(arrived) => {

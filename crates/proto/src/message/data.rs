@@ -70,7 +70,7 @@ pub enum DataRequest {
     /// Answered with `Held`. While it waits, the node pulls ahead for `waiter`.
     Hold { model: String, selector: Selector, waiter: Option<Waiter> },
     /// Renews a hold that an earlier process of this node took for a local reader, until the connection closes.
-    /// Answered with `Done`.
+    /// Answered with `Done`. A `Hold` of that number may follow, and then uses this hold, so the version may be a removed one.
     Adopt { model: String, number: u64, hold: HoldId },
     /// A local reader has no network, so it couldn't take its holds over if the node died. Answered with `Done`.
     Stranded,

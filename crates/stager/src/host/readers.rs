@@ -11,10 +11,13 @@ use reshard_memory::Budget;
 use reshard_net::Connection;
 use reshard_plan::{Demand, Layout};
 use reshard_proto::{
-    PublishId, Relapse, Selector,
+    HoldId, PublishId, Relapse, Selector,
     message::{Basis, DataRequest, DataResponse, Waiter},
 };
-use reshard_session::serve::{Failure, Served, reply, working};
+use reshard_session::{
+    Lease, Renewal,
+    serve::{Failure, Served, reply, working},
+};
 use tokio::time::Instant;
 
 use super::{Model, Stager, steps::Step};
@@ -86,6 +89,22 @@ async fn lend(
     connection.send_fd(staging.slots.space.fd()).await.map_err(Failure::Broken)
 }
 
+/// Runs the conversation under a hold. A reader that is paused keeps its place and its hold, however long it takes none
+/// of the patches that come.
+async fn patiently(
+    connection: &mut Connection,
+    converse: impl AsyncFnOnce(&mut Connection) -> Served,
+) -> Served {
+    connection.set_patience(Duration::MAX);
+    let served = converse(connection).await;
+    connection.set_patience(PEER_PATIENCE);
+    served.map_err(Failure::of_own_credential)
+}
+
+fn out_of_place() -> Failure {
+    Failure::Broken(Error::invalid("a request that doesn't belong under a hold"))
+}
+
 fn unknown_view() -> Error {
     Error::unavailable("unknown view")
 }
@@ -125,22 +144,40 @@ impl Stager {
         selector: Selector,
         waiter: Option<Waiter>,
     ) -> Served {
-        // A reader that is paused keeps its place and its hold, although it takes none of the patches that come.
-        connection.set_patience(Duration::MAX);
-        let served = self.converse(connection, model, selector, waiter).await;
-        connection.set_patience(PEER_PATIENCE);
-        served.map_err(Failure::of_own_credential)
+        let model = self.model(model)?;
+        patiently(connection, async |connection| {
+            let (step, handover) = model.step_for(connection, selector, waiter).await?;
+            self.converse(connection, &model, step, handover).await
+        })
+        .await
     }
 
+    /// Renews a hold that a reader has already, and serves the version under it if asked, until the reader hangs up.
+    pub async fn adopt(&self, connection: &mut Connection, model: &str, number: u64, hold: HoldId) -> Served {
+        let renewal = Renewal::adopt(&self.session, hold);
+        renewal.set_version(model, number);
+        reply(connection, DataResponse::Done, &[]).await?;
+        match connection.next_request().await.map_err(Failure::Broken)? {
+            None => return Ok(()),
+            Some(DataRequest::Hold { model: named, selector, .. })
+                if named == model && selector == Selector::Number(number) => {}
+            Some(_) => return Err(out_of_place()),
+        }
+        patiently(connection, async |connection| {
+            let step = Step::of(working(connection, Lease::under(renewal, model, number)).await?);
+            self.converse(connection, &*self.model(model)?, step, None).await
+        })
+        .await
+    }
+
+    /// Grants a hold, and answers the requests that follow under it.
     async fn converse(
         &self,
         connection: &mut Connection,
-        model: &str,
-        selector: Selector,
-        waiter: Option<Waiter>,
+        model: &Model,
+        step: Arc<Step>,
+        mut handover: Option<Handover>,
     ) -> Served {
-        let model = self.model(model)?;
-        let (step, mut handover) = model.step_for(connection, selector, waiter).await?;
         let held = DataResponse::Held { hold: step.lease.id(), version: step.lease.resolved.version.clone() };
         reply(connection, held, &[]).await?;
         let mut lent = Lent(None);
@@ -164,18 +201,14 @@ impl Stager {
                     }
                     let waiter = Waiter { view, basis };
                     let Some((staging, reason)) =
-                        self.stage(connection, &model, &step, waiter, relapse, handover.take()).await?
+                        self.stage(connection, model, &step, waiter, relapse, handover.take()).await?
                     else {
                         reply(connection, DataResponse::Done, &[]).await?;
                         continue;
                     };
-                    lend(connection, &model, &step, lent.0.insert(staging), (known, reason)).await?;
+                    lend(connection, model, &step, lent.0.insert(staging), (known, reason)).await?;
                 }
-                _ => {
-                    return Err(Failure::Broken(Error::invalid(
-                        "a request that doesn't belong under a hold",
-                    )));
-                }
+                _ => return Err(out_of_place()),
             }
         }
         Ok(())

@@ -31,6 +31,11 @@ pub(super) struct Step {
 }
 
 impl Step {
+    /// One that a single reader has to itself.
+    pub fn of(lease: Lease) -> Arc<Self> {
+        Arc::new(Self { lease, pulling_ahead: Mutex::default() })
+    }
+
     /// A hold that stages nothing would otherwise keep a buffer for as long as it lasts.
     pub fn stop_pulling_ahead(&self) {
         *self.pulling_ahead.lock() = None;
