@@ -8,7 +8,7 @@ from . import _native
 from ._arguments import TRANSFER_TIMEOUT, Deadline, read_timeout, seconds, selector, text
 from ._closing import Closing
 from ._dtypes import numpy_dtype
-from ._errors import Full, NotFound
+from ._errors import Full, InvalidArgument, NotFound
 from ._files import FILE_PREFIX
 from ._index import select
 from ._info import Info, _Tensors, describe
@@ -221,8 +221,11 @@ class Held(Closing):
         except MemoryError as error:
             raise Full(f"tensor {name!r} doesn't fit in this process's memory: {error}") from None
         self.read([Shard(name, box, offset)], timeout=timeout)
-        # Only an index with steps makes this a copy.
-        return np.asarray(box[rest], order="C")
+        try:
+            # Only an index with steps makes this a copy.
+            return np.asarray(box[rest], order="C")
+        except IndexError as error:
+            raise InvalidArgument(f"NumPy can't take this index: {error}") from None
 
     def files(self, *, timeout: float | None = None) -> dict[str, bytes]:
         """Return the small files that came with the version, such as `config.json`, by name."""

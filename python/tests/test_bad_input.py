@@ -219,6 +219,7 @@ def test_a_missing_rank_is_named(store, model):
         (lambda store, model: store.get(model, "w", index=4), "out of range"),
         (lambda store, model: store.get(model, "w", index=(0, 0, 0)), "3 dimensions"),
         (lambda store, model: store.get(model, "w", index=(..., ...)), "Ellipsis"),
+        (lambda store, model: store.get(model, "w", index=(None,) * 70), "dimensions"),
         (lambda store, model: store.get(model, "w", index=[0, 1]), "slice"),
         (lambda store, model: store.get(model, "w", index=np.s_[::0]), "step"),
         (lambda store, model: reshard.connect("http://127.0.0.1"), "URL"),

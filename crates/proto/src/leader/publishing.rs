@@ -9,7 +9,7 @@ use super::{Call, Pending, Step, Ticket, aligning::Alignment, confirming::Confir
 use crate::{
     Durability, Placed, PublishId, PublishOptions, Time,
     catalog::{Catalog, Command, Commit, NewGroup},
-    limits::check_rank,
+    limits::{MAX_VERSION, check_rank},
     message::{CatalogResponse, Closing, Receipt},
 };
 
@@ -75,7 +75,7 @@ impl OpenPublish {
         if !matches!(self.phase, Phase::Collecting) || self.closings.len() < group.tokens.len() {
             return;
         }
-        if let Err(reason) = self.options() {
+        if let Err(reason) = self.options().and_then(|_| check_numbers_left(catalog, &group.model)) {
             return self.abort(step, id, reason);
         }
         if !ReplicaSums::agree(self.closings.values().map(|closing| closing.replica_balance)) {
@@ -288,6 +288,16 @@ impl Publishes {
             publish.alignment.calls.remove(&call);
         }
     }
+}
+
+/// The catalog would call this a `Conflict`, after which a trainer reopens in vain. Old logs need it to go on doing so.
+fn check_numbers_left(catalog: &Catalog, model: &str) -> Result<()> {
+    if catalog.next_number(model) > MAX_VERSION {
+        return Err(Error::invalid(format!(
+            "model {model:?} has reached version {MAX_VERSION}, the highest number; publish under another name"
+        )));
+    }
+    Ok(())
 }
 
 /// A holder whose copy must be stored elsewhere before the commit. `drain` may already have said that a draining one

@@ -2,8 +2,9 @@
 
 use reshard_base::{Error, ErrorKind::*, NodeId, Result};
 use reshard_proto::{
-    Durability, PublishOptions,
+    Durability, PublishId, PublishOptions,
     catalog::Change,
+    limits::MAX_VERSION,
     message::{CatalogRequest, CatalogResponse, Receipt},
 };
 
@@ -113,6 +114,15 @@ fn receipts_that_do_not_fit_are_refused() {
     assert_refused(rig.ask(close(2, [1, 2])), InvalidArgument, "rank 2 is outside");
     let zero = PublishOptions { version: Some(0), ..Default::default() };
     assert_refused(rig.ask(closing(FIRST, 0, [1, 2], zero)), InvalidArgument, "not 0");
+}
+
+#[test]
+fn a_publish_past_the_last_number_is_invalid() {
+    let (mut rig, version) = (Rig::with_group(1), Some(MAX_VERSION));
+    rig.send(closing(FIRST, 0, [1, 2], PublishOptions { version, ..Default::default() }));
+    rig.confirm_all();
+    let next = closing(PublishId { sequence: 1, ..FIRST }, 0, [1, 2], PublishOptions::default());
+    assert_refused(rig.ask(next), InvalidArgument, "the highest number");
 }
 
 #[test]
