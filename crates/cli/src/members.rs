@@ -13,7 +13,7 @@ use crate::{
 };
 
 const POLL: Duration = Duration::from_millis(200);
-/// How many polls in a row must find a store empty. An extent that was on its way shows only with its receipt.
+/// How many polls in a row must find a store empty. A leader that starts afresh forgets the entries that are on their way.
 const EMPTY_POLLS: u32 = 5;
 
 #[derive(clap::Args)]
@@ -48,7 +48,14 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
         let mut empty_polls = 0;
         loop {
             let status = store.status(client.timeout()).await?;
-            let left = status.nodes.iter().find(|node| node.id == id).map_or(0, |node| node.extents);
+            let left = match status.nodes.iter().find(|node| node.id == id) {
+                Some(node) if node.draining => node.extents,
+                _ => {
+                    return Err(Error::conflict(format!(
+                        "node {id} was removed meanwhile, or its drain was undone"
+                    )));
+                }
+            };
             let total = bar.length().unwrap_or(0).max(left);
             bar.set_length(total);
             bar.set_position(total - left);
