@@ -5,7 +5,7 @@
 //!
 //! | What the leader sees | What it shows |
 //! |---|---|
-//! | The holder's lifeline is closed from the other end. | The kernel has closed it, since the process has ended. |
+//! | The holder's lifeline is closed from the other end, and not reset. | The kernel has closed it, since the process has ended. |
 //! | The holder renews other holds, and leaves this one out. | Its release was lost, or a node has restarted. |
 //! | An hour has passed, or an operator says so. | |
 //!
@@ -139,19 +139,18 @@ impl Holds {
         self.lifelines.contains_key(&name)
     }
 
-    pub fn hangup(&mut self, call: Call) {
-        let Some(name) = self.lifeline_names.remove(&call) else { return };
+    /// Gives the lifeline's name, if this was its last call. A holder that lives opens another.
+    pub fn close_lifeline(&mut self, call: Call) -> Option<u64> {
+        let name = self.lifeline_names.remove(&call)?;
         let calls = self.lifelines.entry(name).or_default();
         calls.remove(&call);
-        if calls.is_empty() {
-            self.lifelines.remove(&name);
-            let holders = self
-                .holders
-                .values_mut()
-                .flat_map(BTreeMap::values_mut)
-                .filter(|holder| holder.lifeline == Some(name));
-            holders.for_each(|holder| holder.is_dead = true);
-        }
+        calls.is_empty().then(|| self.lifelines.remove(&name)).map(|_| name)
+    }
+
+    pub fn hangup(&mut self, call: Call) {
+        let Some(name) = self.close_lifeline(call) else { return };
+        let holders = self.holders.values_mut().flat_map(BTreeMap::values_mut);
+        holders.filter(|holder| holder.lifeline == Some(name)).for_each(|holder| holder.is_dead = true);
     }
 
     pub fn is_silent(&self, step: &Step, hold: HoldId) -> bool {

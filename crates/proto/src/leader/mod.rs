@@ -62,6 +62,8 @@ pub enum Event {
     Recount(Call, Scope, Answers),
     /// Its sender hung up. For a lifeline, that comes after the answer.
     Hangup(Call),
+    /// A lifeline was reset or timed out, which a partition does too.
+    Severed(Call),
     /// Time has passed.
     Tick,
     /// A proposal was applied, with this outcome.
@@ -224,6 +226,12 @@ impl Leader {
                 step.reply(call, Ok(CatalogResponse::Status(self.state.status(step, &scope, Some(&answers)))))
             }
             Event::Hangup(call) => self.state.hangup(step, call),
+            Event::Severed(call) => {
+                self.state
+                    .holds
+                    .close_lifeline(call)
+                    .inspect(|name| self.state.fleets.forget_lifeline(*name));
+            }
             Event::Tick => self.state.tick(step),
             Event::Applied(ticket, _)
             | Event::Passed(ticket)

@@ -217,8 +217,11 @@ fn readers_go_at_once_with_their_lifeline_and_only_late_with_silence() {
     let lifeline = rig.send(CatalogRequest::Lifeline(9));
     dead.lifeline = Some(9);
     dead.report(&mut rig);
+    let severed = rig.send(CatalogRequest::Lifeline(10));
+    silent.lifeline = Some(10);
     silent.report(&mut rig);
     rig.handle(Event::Hangup(lifeline));
+    rig.handle(Event::Severed(severed));
     assert_eq!(behind(&mut rig, wait(1, None, None), &mut []).unwrap(), "silent");
     rig.pass(READER_FORGOTTEN_AFTER.as_secs() - 2, &[]);
     assert_eq!(listed(&mut rig, &mut []), [("silent".into(), None, ReaderState::Silent)]);

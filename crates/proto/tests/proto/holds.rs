@@ -73,6 +73,15 @@ fn only_the_lifeline_that_a_holder_counts_on_shows_its_death() {
 }
 
 #[test]
+fn a_lifeline_that_is_reset_shows_no_death_and_is_asked_for_again() {
+    let (mut rig, hold, lifeline) = with_hold();
+    rig.handle(Event::Severed(lifeline));
+    rig.pass(100, &[]);
+    let renewed = rig.ask(renewal(HOLDER, &[hold]));
+    assert_eq!(renewed, Ok(CatalogResponse::Renewed { lapsed: vec![], has_lifeline: false }));
+}
+
+#[test]
 fn a_new_leader_asks_for_a_lifeline() {
     let (mut rig, hold, _) = with_hold();
     rig.change_leader();

@@ -90,6 +90,10 @@ impl Fleets {
         self.register.inherit(census, self.began);
     }
 
+    pub fn forget_lifeline(&mut self, name: u64) {
+        self.register.forget_lifeline(name);
+    }
+
     pub fn request(
         &mut self,
         step: &mut Step,

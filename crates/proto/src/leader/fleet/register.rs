@@ -139,6 +139,11 @@ impl Register {
         }
     }
 
+    /// Keeps the end of this lifeline from showing a death.
+    pub fn forget_lifeline(&mut self, name: u64) {
+        self.reporters.values_mut().for_each(|reporter| _ = reporter.lifeline.take_if(|it| *it == name));
+    }
+
     /// Forgets the reporters that have died or been silent for too long, and their readers.
     pub fn expire(&mut self, step: &mut Step, holds: &Holds) {
         let (now, before) = (step.now, self.entries.len());
