@@ -225,10 +225,9 @@ class Store(ClosingAfterCommits):
 
         A name that is on another version is a `Conflict`. With `move`, it changes versions in one step.
         """
-        deadline = Deadline(timeout, ASK_TIMEOUT)
-        number = self._number(model, version, deadline)
-        pin = self._native.move_pin if flag("move", move) else self._native.pin
-        pin(_model(model), number, text("a pin's name", name), deadline.left())
+        which = text("a pin's name", version) if isinstance(version, str) else natural("version", version)
+        name, limit = text("a pin's name", name), seconds(timeout, ASK_TIMEOUT)
+        self._native.pin(_model(model), which, name, flag("move", move), limit)
 
     def revert(self, model: str, version: int | str, *, timeout: float | None = None) -> int:
         """Commit an earlier version's contents under a new number, and return that number.

@@ -60,11 +60,7 @@ pub struct PinArgs {
 
 pub async fn pin(PinArgs { model, version, name, moving, client }: PinArgs) -> Result<()> {
     let store = client.connect().await?;
-    let version = number(&store, &model, version, &client).await?;
-    match moving {
-        true => store.move_pin(&model, version, &name, client.timeout()).await?,
-        false => store.pin(&model, version, &name, client.timeout()).await?,
-    }
+    let version = store.pin_selected(&model, version, &name, moving, client.timeout()).await?;
     let json = json!({ "model": model, "version": version, "pin": name });
     client.format.announce(json, || format!("Pinned version {version} of {model:?} as {name:?}."))
 }

@@ -89,7 +89,8 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
     let (id, durability) = (ExtentId { publish, index: 0 }, Durability::Disk);
     let changes =
         [Change::Remove { model: "m".into(), version: None }, Change::RemoveNode(holder), Change::Revoke(1)];
-    let mut above_writer: Vec<_> = changes.map(|change| CatalogRequest::Change { request: 1, change }).into();
+    let mut above_writer: Vec<_> =
+        changes.map(|change| CatalogRequest::Change { request: 1.into(), change }).into();
     above_writer.extend([heartbeat(NodeId(1), true), heartbeat(holder, false)]);
     let writes = [
         opening("m".into(), 1),

@@ -121,10 +121,7 @@ async fn a_drained_store_can_go_with_another_and_nothing_is_lost() {
         common::member(&cluster.json(&["status"]), &last.address)["alive"] == false
     });
     cluster.json(&["remove-node", &id]);
-    let status = cluster.json(&["status", "--check"]);
-    assert!(
-        status["nodes"].as_array().unwrap().iter().all(|node| node["id"] != id || node["store"] == false)
-    );
+    assert!(!cluster.json(&["status", "--check"])["nodes"].to_string().contains(&id));
 
     cluster.nodes[1].kill();
     let store = cluster.store().await;

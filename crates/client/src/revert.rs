@@ -17,12 +17,12 @@ impl Store {
     /// Like any commit, it waits until two stores have confirmed each part. After a `Timeout` it may still commit.
     pub async fn revert(&self, model: &str, selector: Selector, timeout: Duration) -> Result<u64> {
         let session = self.session();
-        let request = session.environment.random_u64();
-        let revert = CatalogRequest::Revert { request, model: model.to_owned(), selector };
         let mut awaited = "the catalog and the version's stores".to_owned();
         let attempts = async {
+            let request = session.new_request().await?;
+            let revert = CatalogRequest::Revert { request, model: model.to_owned(), selector };
             loop {
-                match session.call(&revert).await? {
+                match session.call_once(&revert).await? {
                     CatalogResponse::Unconfirmed(what) => awaited = what,
                     response => return Ok(response),
                 }

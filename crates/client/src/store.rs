@@ -283,6 +283,42 @@ impl Store {
             .map(drop)
     }
 
+    /// [`Self::pin`] or [`Self::move_pin`], for a version that `selector` means during the call. Returns its number.
+    pub async fn pin_selected(
+        &self,
+        model: &str,
+        selector: Selector,
+        name: &str,
+        moving: bool,
+        timeout: Duration,
+    ) -> Result<u64> {
+        let resolve = async || match selector {
+            Selector::Number(number) => Ok(number),
+            _ => Ok::<_, Error>(self.info(model, selector.clone(), timeout).await?.version.number),
+        };
+        let attempts = async {
+            let mut version = resolve().await?;
+            loop {
+                let pinned = match moving {
+                    true => self.move_pin(model, version, name, timeout).await,
+                    false => self.pin(model, version, name, timeout).await,
+                };
+                let Err(error) = pinned else { return Ok(version) };
+                // A pin that has moved on may have taken its last version with it.
+                let last = version;
+                if error.kind == ErrorKind::NotFound {
+                    version = resolve().await?;
+                }
+                if version == last {
+                    return Err(error);
+                }
+            }
+        };
+        self.session
+            .within(timeout, || "asking the catalog, which may still make the change".into(), attempts)
+            .await
+    }
+
     /// Removes a pin.
     pub async fn unpin(&self, model: &str, name: &str, timeout: Duration) -> Result<()> {
         self.change(Change::Unpin { model: model.to_owned(), name: name.to_owned() }, timeout).await.map(drop)
@@ -333,9 +369,12 @@ impl Store {
     }
 
     async fn change(&self, change: Change, timeout: Duration) -> Result<CatalogResponse> {
-        let request = CatalogRequest::Change { request: self.session.environment.random_u64(), change };
+        let change = async {
+            let request = self.session.new_request().await?;
+            self.session.call_once(&CatalogRequest::Change { request, change }).await
+        };
         let what = || "asking the catalog, which may still make the change".into();
-        self.session.within(timeout, what, self.session.call(&request)).await
+        self.session.within(timeout, what, change).await
     }
 
     pub(crate) async fn ask(&self, request: CatalogRequest, timeout: Duration) -> Result<CatalogResponse> {

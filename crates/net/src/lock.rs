@@ -3,7 +3,7 @@
 use std::{
     fs::{File, TryLockError},
     io,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::Path,
 };
 
@@ -18,7 +18,7 @@ const SPARE_FILE: &str = "lock.spare";
 /// is open for writing. So the lock is on a file in the folder. The directory is locked as well, which still holds
 /// on this machine after the folder has been emptied.
 pub struct FolderLock {
-    _folder: File,
+    folder: File,
     _file: File,
 }
 
@@ -30,10 +30,16 @@ impl FolderLock {
     pub fn try_take(dir: &Path) -> io::Result<Option<Self>> {
         let (folder, file) = open(dir)?;
         match folder.try_lock().and_then(|()| file.try_lock()) {
-            Ok(()) => Ok(Some(Self { _folder: folder, _file: file })),
+            Ok(()) => Ok(Some(Self { folder, _file: file })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         }
+    }
+
+    /// Whether `dir` still names the folder that was locked.
+    pub fn is_on(&self, dir: &Path) -> io::Result<bool> {
+        let (locked, named) = (self.folder.metadata()?, dir.metadata()?);
+        Ok((locked.dev(), locked.ino()) == (named.dev(), named.ino()))
     }
 
     /// Waits until `dir` is free, and locks it.
@@ -41,7 +47,7 @@ impl FolderLock {
         let (folder, file) = open(dir)?;
         folder.lock()?;
         file.lock()?;
-        Ok(Self { _folder: folder, _file: file })
+        Ok(Self { folder, _file: file })
     }
 }
 

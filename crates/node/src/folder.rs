@@ -5,6 +5,7 @@ mod watch;
 
 use std::{
     collections::BTreeSet,
+    io,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -29,7 +30,7 @@ pub(crate) struct Folder {
     is_record_new: bool,
     /// The log as it was found. Only a voter minds an error.
     log: Result<LogState>,
-    _lock: FolderLock,
+    lock: FolderLock,
 }
 
 /// Where a voter stands in its group, as far as its settings tell.
@@ -66,14 +67,7 @@ impl Folder {
         // Raised before anything is written in this format, so that an earlier release refuses the folder. Its
         // older contents stay as they are, since this release reads them.
         record.format = FORMAT;
-        Ok(Self {
-            id: record.id,
-            dir: dir.to_owned(),
-            record: record.into(),
-            is_record_new,
-            log,
-            _lock: lock,
-        })
+        Ok(Self { id: record.id, dir: dir.to_owned(), record: record.into(), is_record_new, log, lock })
     }
 
     pub fn catalog(&self) -> PathBuf {
@@ -165,8 +159,13 @@ impl Folder {
         self.record.lock().revoked.extend(credentials);
     }
 
+    /// Writes only to the folder that was opened. A disk that has since been mounted over it has a record of its own.
     pub fn save(&self) -> Result<()> {
-        self.record.lock().save(&self.dir)
+        let check = || match self.lock.is_on(&self.dir)? {
+            true => Ok(()),
+            false => Err(io::Error::other("the folder has been replaced")),
+        };
+        self.record.lock().save(&self.dir, check)
     }
 }
 
@@ -180,5 +179,23 @@ fn lock(dir: &Path) -> Result<FolderLock> {
             return Err(Error::conflict(format!("another node is using the folder {dir:?}")));
         }
         std::thread::sleep(LOCK_POLL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_that_takes_the_place_of_the_open_one_keeps_its_record() {
+        let home = tempfile::tempdir().unwrap();
+        let [dir, disk, hidden] = ["dir", "disk", "hidden"].map(|name| home.path().join(name));
+        let [stand_in, real] = [&dir, &disk].map(|path| Folder::open(path).unwrap());
+        real.save().unwrap();
+        let id = real.id;
+        drop(real);
+        std::fs::rename(&dir, hidden).and_then(|()| std::fs::rename(disk, &dir)).unwrap();
+        assert!(stand_in.save().is_err());
+        assert_eq!(Folder::open(&dir).unwrap().id, id);
     }
 }

@@ -35,7 +35,7 @@ impl Needs {
         use CatalogRequest::*;
         use Role::*;
         match request {
-            Ping | Lifeline(_) => needs(Reader, []),
+            Ping | Lifeline(_) | ChangesMade => needs(Reader, []),
             // The leader leaves other scopes' models and holds out of these.
             Models | Names | Fleets | Status | SilentHolds | Timeline { .. } | Renew { .. } => {
                 needs(Reader, [])

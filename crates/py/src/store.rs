@@ -204,12 +204,18 @@ impl Store {
         self.handle.call(py, async |store| store.model_names(seconds(timeout)).await)
     }
 
-    fn pin(&self, py: Python<'_>, model: &str, version: u64, name: &str, timeout: f64) -> PyResult<()> {
-        self.handle.call(py, async |store| store.pin(model, version, name, seconds(timeout)).await)
-    }
-
-    fn move_pin(&self, py: Python<'_>, model: &str, version: u64, name: &str, timeout: f64) -> PyResult<()> {
-        self.handle.call(py, async |store| store.move_pin(model, version, name, seconds(timeout)).await)
+    fn pin(
+        &self,
+        py: Python<'_>,
+        model: &str,
+        which: Which,
+        name: &str,
+        moving: bool,
+        timeout: f64,
+    ) -> PyResult<u64> {
+        let selector = selector(Some(which));
+        self.handle
+            .call(py, async |store| store.pin_selected(model, selector, name, moving, seconds(timeout)).await)
     }
 
     fn revert(&self, py: Python<'_>, model: &str, which: Option<Which>, timeout: f64) -> PyResult<u64> {

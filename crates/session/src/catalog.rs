@@ -15,13 +15,16 @@ use reshard_base::{
     timing::{ATTEND_PATIENCE, PATIENCE},
 };
 use reshard_net::{Address, Connection, Endpoint, Lane};
-use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+use reshard_proto::{
+    catalog::{RequestId, forgotten_request},
+    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
+};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
 
-use super::{CatalogCall, CatalogReply, Errand, Session, Signed, search::LeaderSearch};
+use super::{CatalogCall, CatalogReply, Errand, Session, Signed, expect, search::LeaderSearch};
 
 /// The pause before trying again, times the failures so far.
 const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
@@ -109,6 +112,21 @@ impl Session {
         let mut response = answer.await?;
         self.marks.lock().after(mark, request, &mut response)?;
         Ok(response)
+    }
+
+    /// Names a call that changes the catalog, so that no attempt of it is carried out after another.
+    pub async fn new_request(&self) -> Result<RequestId> {
+        let made = self.call(&CatalogRequest::ChangesMade).await?;
+        let after = expect!(made, CatalogResponse::Numbers(numbers) => numbers)?.pop();
+        Ok(RequestId { number: self.environment.random_u64(), after })
+    }
+
+    /// [`Self::call`], for a request that [`Self::new_request`] has named.
+    pub async fn call_once(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
+        // Only a timeout leaves a call's outcome open. The leader can't send one, since that is retried.
+        let reword =
+            |error: Error| if error == forgotten_request() { Error::timeout(error.message) } else { error };
+        self.call(request).await.map_err(reword)
     }
 
     async fn call_leader(&self, request: &CatalogRequest) -> Result<CatalogResponse> {

@@ -17,7 +17,7 @@ use reshard_session::Session;
 use crate::{
     judge::{self, Question},
     process::Process,
-    world::{DEADLINE, VOTERS, below, chance, note, random, sleep_ms, until, world},
+    world::{DEADLINE, VOTERS, below, chance, note, sleep_ms, until, world},
 };
 
 /// The pin that is moved, by users and by trainers, and that some workers follow.
@@ -126,5 +126,6 @@ pub async fn release_silent(session: &Session, model: &str) {
 
 pub async fn change(session: &Session, change: Change) -> Result<CatalogResponse> {
     note("change", &change);
-    session.call(&CatalogRequest::Change { request: random(|random| random.u64(..)), change }).await
+    let request = session.new_request().await?;
+    session.call(&CatalogRequest::Change { request, change }).await
 }

@@ -24,7 +24,10 @@ async fn connect(rig: &Rig, endpoint: &Endpoint, host: usize) -> Connection {
 }
 
 fn removal() -> CatalogRequest {
-    CatalogRequest::Change { request: 1, change: Change::Remove { model: MODEL.into(), version: None } }
+    CatalogRequest::Change {
+        request: 1.into(),
+        change: Change::Remove { model: MODEL.into(), version: None },
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -61,7 +61,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
     use CatalogRequest::*;
     match request {
         Ping | Lifeline(_) | Renew { .. } | Models | Status | SilentHolds | Timeline { .. } => Gets::Answer,
-        Names | Fleets | AwaitRoll { .. } => Gets::Answer,
+        Names | Fleets | ChangesMade | AwaitRoll { .. } => Gets::Answer,
         Report(_) | Census { .. } | Readers { .. } | WaitApplied { .. } => Gets::Refusal,
         Layout(_) | Answer(_) => Gets::Absence,
         ByHash(request) => from_catalog(&decode(request, "a request").unwrap()),
@@ -122,8 +122,9 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         IsLost(ExtentId { publish, index: 0 }),
         Models,
         Names,
+        ChangesMade,
         Status,
-        Revert { request: 1, model: model(), selector: selector() },
+        Revert { request: 1.into(), model: model(), selector: selector() },
         Timeline { detail: Some(publish) },
         Answer(answer),
         Vet { scope: Scope::ALL, subject: Subject::Group(group) },
@@ -141,7 +142,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Fleets,
         WaitApplied { model: model(), version: 1, among: Default::default(), within_ms: 0 },
     ];
-    requests.extend(changes(store).map(|change| Change { request: 1, change }));
+    requests.extend(changes(store).map(|change| Change { request: 1.into(), change }));
     requests.extend(heartbeats(known).map(Heartbeat));
     let by_hash = requests.iter().filter(|it| !matches!(it, Lifeline(_))).map(|it| ByHash(encode(it).into()));
     by_hash.chain(requests.clone()).collect()

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
-    io::{ErrorKind, Write},
+    io::{self, ErrorKind, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
@@ -89,8 +89,11 @@ impl Record {
     }
 
     /// Makes the file in `dir` hold this record, and writes nothing if it does already.
-    pub fn save(&self, dir: &Path) -> Result<()> {
+    ///
+    /// `check` fails if `dir` has become another folder. If that happens after its last call, the draft isn't there.
+    pub fn save(&self, dir: &Path, check: impl Fn() -> io::Result<()>) -> Result<()> {
         let path = path_in(dir);
+        check().context(|| format!("cannot write {path:?}"))?;
         match Self::read(dir)? {
             Found::Sound(saved) if saved == *self => return Ok(()),
             Found::Damaged(error) => {
@@ -105,6 +108,7 @@ impl Record {
                 File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
             file.write_all(&serde_json::to_vec(&Saved { record: self, format_again: self.format })?)?;
             file.sync_all()?;
+            check()?;
             fs::rename(&draft, &path)?;
             File::open(dir)?.sync_all()
         };

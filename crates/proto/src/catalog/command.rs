@@ -6,6 +6,7 @@ use bytes::Bytes;
 use reshard_base::{Error, Hash, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::RequestId;
 use crate::{
     Durability, ExtentId, HoldId, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
     rejoin::Footing,
@@ -30,13 +31,13 @@ pub enum Command {
     /// Replaces one holder of an extent with a store that has made a copy.
     Move { extent: ExtentId, from: NodeId, to: NodeId },
     /// A user's change, applied once for each `request` number.
-    Change { request: u64, change: Change },
+    Change { request: RequestId, change: Change },
     /// Has new models' numbers leap too, after a majority that release 0.3 has forced.
     NoteLoss,
     /// Gives a version's extents a new number as well, once for each `request` number. Its holders have confirmed them.
-    Revert { request: u64, model: String, version: u64, time_ms: u64 },
+    Revert { request: RequestId, model: String, version: u64, time_ms: u64 },
     /// Records that a revert is refused, unless its `request` has an outcome already.
-    Refuse { request: u64, reason: Error },
+    Refuse { request: RequestId, reason: Error },
 }
 
 /// What users and operators change.

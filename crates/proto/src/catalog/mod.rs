@@ -8,6 +8,7 @@ mod command;
 mod model;
 mod numbering;
 mod pins;
+mod requests;
 mod reverts;
 mod scopes;
 mod size;
@@ -23,6 +24,7 @@ pub use command::{Change, Command, Commit, NewGroup, Outcome};
 pub use model::{Model, Version};
 pub use numbering::BAND;
 use numbering::Numbering;
+pub use requests::{RequestId, forgotten_request};
 use reshard_base::{Error, Hash, NodeId, Result, Scope};
 pub(crate) use scopes::no_layout;
 pub use size::check_size;
@@ -35,8 +37,6 @@ use crate::{
 
 /// How many ended groups are remembered, so that a slow rank can still learn its publish's outcome.
 const ENDED_GROUPS_KEPT: usize = 256;
-/// How many changes are remembered, so that a retry isn't applied again.
-const CHANGES_KEPT: usize = 1024;
 /// More groups than lost voters can have opened without the survivor.
 pub const GROUPS_PER_ERA: u64 = 1 << 32;
 
@@ -96,6 +96,7 @@ pub struct Catalog {
     numbering: Numbering,
     ended_groups: VecDeque<u64>,
     changes: VecDeque<(u64, Result<Outcome>)>,
+    changes_forgotten: u64,
 }
 
 impl Catalog {
@@ -382,23 +383,6 @@ impl Catalog {
             Arc::make_mut(&mut version.extents)[extent.index as usize].holders = holders;
         }
         Ok(())
-    }
-
-    /// What became of a change or a revert with this request number, if it has been decided.
-    pub fn outcome_of(&self, request: u64) -> Option<Result<Outcome>> {
-        self.changes.iter().find(|(seen, _)| *seen == request).map(|(_, outcome)| outcome.clone())
-    }
-
-    fn once(&mut self, request: u64, change: impl FnOnce(&mut Self) -> Result<Outcome>) -> Result<Outcome> {
-        if let Some(outcome) = self.outcome_of(request) {
-            return outcome;
-        }
-        let outcome = change(self);
-        self.changes.push_back((request, outcome.clone()));
-        if self.changes.len() > CHANGES_KEPT {
-            self.changes.pop_front();
-        }
-        outcome
     }
 
     fn change(&mut self, change: Change) -> Result<Outcome> {

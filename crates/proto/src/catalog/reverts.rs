@@ -2,7 +2,7 @@
 
 use reshard_base::{Error, Result};
 
-use super::{Catalog, Outcome, Version};
+use super::{Catalog, Outcome, RequestId, Version};
 use crate::Selector;
 
 impl Catalog {
@@ -20,7 +20,13 @@ impl Catalog {
         Ok(version)
     }
 
-    pub(super) fn revert(&mut self, request: u64, name: &str, old: u64, time_ms: u64) -> Result<Outcome> {
+    pub(super) fn revert(
+        &mut self,
+        request: RequestId,
+        name: &str,
+        old: u64,
+        time_ms: u64,
+    ) -> Result<Outcome> {
         // The leader has checked this, but versions, stores and settings can change while it asks the holders. That
         // decides nothing: the caller asks again, and its selector may mean another version by then.
         let is_as_confirmed = self

@@ -344,6 +344,7 @@ impl State {
             | Latest { .. }
             | Versions { .. }
             | NextNumber { .. }
+            | ChangesMade
             | Info { .. }
             | IsLost(_)
             | Models
@@ -391,6 +392,7 @@ impl State {
                 CatalogResponse::Numbers(ranks.into_iter().flatten().map(u64::from).collect())
             }
             Latest { model } => CatalogResponse::Numbers(catalog.latest(model).into_iter().collect()),
+            ChangesMade => CatalogResponse::Numbers(vec![catalog.changes_made()]),
             NextNumber { model } => CatalogResponse::Numbers(vec![catalog.next_number(model)]),
             Versions { model } => {
                 let versions = catalog.models.get(model).into_iter().flat_map(|model| model.visible());

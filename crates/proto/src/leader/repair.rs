@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     ExtentId, Peer, Placed, Time,
-    catalog::{Change, Command},
+    catalog::{Change, Command, RequestId},
     salvage::RepairOrder,
 };
 
@@ -201,7 +201,10 @@ impl Repair {
             lost.into_iter().filter(|id| !self.load.contains_key(id) && nodes.is_replaced(step, **id));
         for id in emptied.collect::<Vec<_>>() {
             let request = id.0 ^ step.unix_ms;
-            let removal = Command::Change { request, change: Change::RemoveNode(*id) };
+            let removal = Command::Change {
+                request: RequestId { number: request, after: Some(step.catalog.changes_made()) },
+                change: Change::RemoveNode(*id),
+            };
             step.propose(Pending::RemoveNode(*id, None), removal);
         }
     }

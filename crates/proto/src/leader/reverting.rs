@@ -13,14 +13,14 @@ use reshard_base::{Error, NodeId, Result, timing::NODE_DEAD_AFTER};
 use super::{Call, Pending, Step, Ticket, confirming::Confirmation, nodes::Nodes, repair::Repair, response};
 use crate::{
     ExtentId, Placed, Selector,
-    catalog::{Command, Version},
+    catalog::{Command, RequestId, Version},
     message::CatalogResponse,
 };
 
 /// What a caller has asked for.
 #[derive(Debug)]
 pub(super) struct Wish {
-    pub request: u64,
+    pub request: RequestId,
     pub model: String,
     pub selector: Selector,
 }
@@ -29,7 +29,7 @@ pub(super) struct Wish {
 #[derive(Debug)]
 struct Attempt {
     call: Call,
-    request: u64,
+    request: RequestId,
     model: String,
     version: u64,
 }

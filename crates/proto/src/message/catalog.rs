@@ -12,7 +12,7 @@ use crate::{
     Among, Attempt, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus,
     HolderId, Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
     Standing, SyncReport, Usage, VersionInfo,
-    catalog::Change,
+    catalog::{Change, RequestId},
     placement::{Shift, Stores},
     rejoin::{Footing, Past},
 };
@@ -77,11 +77,13 @@ pub enum CatalogRequest {
     Names,
     /// Answered with `Status`.
     Status,
-    /// Makes a change once, however often it is sent with this `request` number.
-    Change { request: u64, change: Change },
+    /// Answered with `Numbers`: the one that a new [`RequestId`] comes after.
+    ChangesMade,
+    /// Makes a change once, however often it is sent with this `request`.
+    Change { request: RequestId, change: Change },
     /// Commits a version's contents under a new number, once for each `request`. Answered with `Numbers`: that one,
     /// or with `Unconfirmed`.
-    Revert { request: u64, model: String, selector: Selector },
+    Revert { request: RequestId, model: String, selector: Selector },
     /// A node's report. Answered with `Guidance`.
     Heartbeat(Heartbeat),
     /// Answered with `Timeline`: the last syncs, newest first. `detail`, or else the newest that any host has

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use reshard_base::{Error, ErrorKind::*, Hash, NodeId, Result};
 use reshard_proto::{
     Durability, ExtentId, HoldId, PublishId, PublishOptions, Selector, Settings,
-    catalog::{BAND, Catalog, Change, Command, Commit, NewGroup, Outcome},
+    catalog::{BAND, Catalog, Change, Command, Commit, NewGroup, Outcome, RequestId, forgotten_request},
     limits::MAX_VERSION,
 };
 
@@ -56,7 +56,7 @@ impl Subject {
 
     fn change(&mut self, change: Change) -> Result<Outcome> {
         self.requests += 1;
-        self.catalog.apply(Command::Change { request: self.requests, change })
+        self.catalog.apply(Command::Change { request: self.requests.into(), change })
     }
 
     fn retain(&mut self, count: u32) -> Result<Outcome> {
@@ -202,7 +202,7 @@ fn numbers_only_grow() {
 fn retries_change_nothing() {
     let mut subject = Subject::with_versions(2);
     let pin = Change::Pin { model: MODEL.into(), version: 1, name: "best".into() };
-    let pin = Command::Change { request: 99, change: pin };
+    let pin = Command::Change { request: 99.into(), change: pin };
     subject.catalog.apply(pin.clone()).unwrap();
     subject.unpin("best").unwrap();
     subject.remove(Some(2)).unwrap();
@@ -294,5 +294,22 @@ fn a_commit_that_a_force_carries_over_gives_up_its_number_unless_that_was_refuse
         catalog.skip_lost_names(1);
         assert_eq!(catalog.apply(carried).ok(), outcome.map(Outcome::Version));
         assert_eq!(catalog.next_number("unheard"), BAND + 1);
+    }
+}
+
+#[test]
+fn a_change_that_may_have_been_forgotten_is_never_made_again() {
+    let mut catalog = Subject::with_versions(1).catalog;
+    let new = |catalog: &Catalog, number| RequestId { number, after: Some(catalog.changes_made()) };
+    let change = Change::Pin { model: MODEL.into(), version: 1, name: "once".into() };
+    let first = Command::Change { request: new(&catalog, 0), change };
+    assert_eq!(catalog.apply(first.clone()), Ok(Outcome::Done));
+    for number in 1..1100 {
+        let change = Change::Unpin { model: MODEL.into(), name: "once".into() };
+        let unpinned = catalog.apply(Command::Change { request: new(&catalog, number), change });
+        assert_eq!(unpinned.err().map(|error| error.kind), (number > 1).then_some(NotFound));
+        let answer = if number < 1024 { Ok(Outcome::Done) } else { Err(forgotten_request()) };
+        assert_eq!(catalog.apply(first.clone()), answer);
+        assert!(!catalog.models[MODEL].is_pinned(1));
     }
 }

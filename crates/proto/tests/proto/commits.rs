@@ -73,7 +73,7 @@ fn a_copy_on_a_store_that_was_drained_meanwhile_is_sent_back() {
     let mut rig = Rig::with_group(1);
     for store in [1, 2] {
         let change = Change::Drain { node: NodeId(store), draining: true };
-        rig.send(CatalogRequest::Change { request: store, change });
+        rig.send(CatalogRequest::Change { request: store.into(), change });
     }
     assert_eq!(Some(rig.ask(close(0, [1, 2]))), redo(Some(1)));
     assert_eq!(Some(rig.ask(close(0, [3, 2]))), redo(Some(2)));

@@ -6,7 +6,7 @@ use std::{fs, path::PathBuf};
 use reshard_base::{Error, ErrorKind::InvalidArgument, NodeId, decode, encode};
 use reshard_proto::{
     Durability, ExtentId, Footprint, HoldId, PublishOptions, Selector,
-    catalog::{Catalog, Change, Command, Commit},
+    catalog::{Catalog, Change, Command, Commit, RequestId},
     rejoin::Footing,
 };
 
@@ -60,7 +60,9 @@ fn history() -> Vec<Command> {
         from: NodeId(1),
         to: NodeId(3),
     });
-    history.extend((1..).zip(changes).map(|(request, change)| Command::Change { request, change }));
+    history.extend(
+        (1u64..).zip(changes).map(|(request, change)| Command::Change { request: request.into(), change }),
+    );
     history.extend(errors.map(|error| Command::EndGroup { group: 1, reason: error("a reason") }));
     history.push(open("b", &[3]));
     history
@@ -80,15 +82,18 @@ fn format_2_history() -> Vec<Command> {
     with_deltas.extents[0].is_delta = true;
     history.push(Command::Commit(with_deltas));
     let change = Change::MovePin { model: MODEL.into(), version: 41, name: "first".into() };
-    history.push(Command::Change { request: 99, change });
+    history.push(Command::Change { request: 99.into(), change });
     history
 }
 
 /// [`format_2_history`], and then what format 3 added.
 fn format_3_history() -> Vec<Command> {
     let footprint = Some(Footprint { stored_bytes: 1 << 40, elements: 400, compared: 400, changed: 8 });
-    let revert = Command::Revert { request: 900, model: MODEL.into(), version: 44, time_ms: 9 };
-    let refuse = Command::Refuse { request: 901, reason: Error::not_found("a reason") };
+    let revert = Command::Revert { request: 900.into(), model: MODEL.into(), version: 44, time_ms: 9 };
+    let refuse = Command::Refuse {
+        request: RequestId { number: 901, after: Some(7) },
+        reason: Error::not_found("a reason"),
+    };
     [format_2_history(), vec![Command::Commit(Commit { footprint, ..commit(4, 1) }), revert, refuse]].concat()
 }
 

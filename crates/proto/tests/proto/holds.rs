@@ -117,7 +117,7 @@ fn a_silent_hold_stays_on_a_store_that_is_short_of_room_and_its_holder_is_named(
         "it is retained anyway"
     );
     let change = Change::Remove { model: MODEL.into(), version: Some(1) };
-    rig.send(CatalogRequest::Change { request: 1, change });
+    rig.send(CatalogRequest::Change { request: 1.into(), change });
     let holds = rig.status().holds;
     assert_eq!(holds[0].silent_holders, ["worker"]);
     assert_eq!(rig.ask(CatalogRequest::SilentHolds), Ok(CatalogResponse::Holds(holds)));

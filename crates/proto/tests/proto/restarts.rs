@@ -75,7 +75,7 @@ fn a_refusal_is_a_problem_until_the_model_has_another_version_or_is_gone() {
         assert!(matches!(&rig.status().problems()[..], [problem] if problem.ends_with("\"m\": it is full")));
         if is_removed {
             let change = Change::Remove { model: MODEL.into(), version: None };
-            rig.send(CatalogRequest::Change { request: 1, change });
+            rig.send(CatalogRequest::Change { request: 1.into(), change });
         } else {
             rig.send(closing(SECOND, 0, [2, 3], Default::default()));
             rig.confirm_all();
@@ -157,7 +157,7 @@ fn only_a_stores_newest_inventory_counts() {
 fn the_status_names_an_unreadable_revert_too() {
     let mut rig = healthy();
     rig.send(CatalogRequest::Revert {
-        request: 1,
+        request: 1.into(),
         model: MODEL.into(),
         selector: reshard_proto::Selector::Number(1),
     });
@@ -172,7 +172,7 @@ fn a_store_is_not_drained_while_repair_copies_to_it() {
     rig.pass(22, &[report(2, 1, &[FIRST]), report(3, 1, &[])]);
     assert_eq!(rig.asked_stores(), [3]);
     rig.send(CatalogRequest::Change {
-        request: 1,
+        request: 1.into(),
         change: Change::Drain { node: NodeId(3), draining: true },
     });
     assert_eq!(rig.status().nodes[2].state(), "draining");

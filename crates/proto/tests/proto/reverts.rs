@@ -19,7 +19,11 @@ fn commit(rig: &mut Rig, sequence: u64) {
 }
 
 fn revert(request: u64, number: u64) -> CatalogRequest {
-    CatalogRequest::Revert { request, model: MODEL.into(), selector: Selector::Number(number) }
+    CatalogRequest::Revert {
+        request: request.into(),
+        model: MODEL.into(),
+        selector: Selector::Number(number),
+    }
 }
 
 /// Reverts while every holder confirms.
@@ -37,7 +41,7 @@ fn assert_put_off(answer: Option<Result<CatalogResponse>>, words: &str) {
 }
 
 fn change(rig: &mut Rig, request: u64, change: Change) {
-    rig.ask(CatalogRequest::Change { request, change }).unwrap();
+    rig.ask(CatalogRequest::Change { request: request.into(), change }).unwrap();
 }
 
 fn numbers(numbers: &[u64]) -> Result<CatalogResponse> {
@@ -179,8 +183,8 @@ fn the_confirmed_version_commits_though_its_pin_moves_and_none_does_if_it_goes()
     let mut rig = Rig::with_version();
     commit(&mut rig, 1);
     let pin = |version| Change::MovePin { model: MODEL.into(), version, name: "prod".into() };
-    let to_pin = |request| CatalogRequest::Revert {
-        request,
+    let to_pin = |request: u64| CatalogRequest::Revert {
+        request: request.into(),
         model: MODEL.into(),
         selector: Selector::Pin("prod".into()),
     };
@@ -242,5 +246,5 @@ fn a_revert_whose_caller_hangs_up_before_the_holders_answer_never_commits() {
     rig.confirm_all();
     rig.pass(5, &[]);
     assert_eq!((rig.reply(call), rig.catalog.latest(MODEL)), (None, Some(1)));
-    assert_eq!((rig.catalog.outcome_of(7), rig.asked_stores()), (None, vec![]));
+    assert_eq!((rig.catalog.outcome_of(7.into()), rig.asked_stores()), (None, vec![]));
 }

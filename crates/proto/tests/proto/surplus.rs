@@ -28,7 +28,10 @@ fn nameless(store: u64, has_it: bool) -> CatalogRequest {
 }
 
 fn drain(store: u64) -> CatalogRequest {
-    CatalogRequest::Change { request: store, change: Change::Drain { node: NodeId(store), draining: true } }
+    CatalogRequest::Change {
+        request: store.into(),
+        change: Change::Drain { node: NodeId(store), draining: true },
+    }
 }
 
 fn status(rig: &mut Rig) -> ClusterStatus {
@@ -104,7 +107,7 @@ fn a_check_from_before_a_copy_moved_away_and_back_frees_nothing() {
     rig.confirm_all();
     for (from, to) in [(1, 3), (3, 1)] {
         let change = Change::Drain { node: NodeId(to), draining: false };
-        rig.send(CatalogRequest::Change { request: 10 + to, change });
+        rig.send(CatalogRequest::Change { request: (10 + to).into(), change });
         rig.send(drain(from));
         rig.pass(1, &everyone_has_it());
         rig.answer(to, Ok(()));

@@ -99,7 +99,7 @@ fn a_store_that_lost_its_copy_gets_it_back() {
 fn a_drained_store_gives_its_copies_away() {
     let mut rig = Rig::with_version();
     rig.send(CatalogRequest::Change {
-        request: 1,
+        request: 1.into(),
         change: Change::Drain { node: NodeId(2), draining: true },
     });
     rig.pass(2, &[report(1, true), report(2, true), report(3, false)]);

@@ -114,7 +114,7 @@ pub(super) fn applied(command: &Command, outcome: &Result<Outcome>) {
     let world = world();
     let mut record = world.judge.deletion.borrow_mut();
     match (command, outcome) {
-        (Command::Change { request, change }, Ok(_)) if record.requests.insert(*request) => {
+        (Command::Change { request, change }, Ok(_)) if record.requests.insert(request.number) => {
             match change.clone() {
                 Change::Pin { model, version, name } | Change::MovePin { model, version, name } => {
                     pins::set(&model, &name, Some(version))

@@ -108,7 +108,9 @@ impl From<Command> for new::Command {
             }
             Command::Release(ids) => Self::Release(ids),
             Command::Move { extent, from, to } => Self::Move { extent, from, to },
-            Command::Change { request, change } => Self::Change { request, change },
+            Command::Change { request, change } => {
+                Self::Change { request: new::RequestId { number: request, after: None }, change }
+            }
             Command::NoteLoss => Self::NoteLoss,
         }
     }
@@ -128,6 +130,7 @@ impl From<Catalog> for new::Catalog {
             numbering: catalog.numbering,
             ended_groups: catalog.ended_groups,
             changes: catalog.changes,
+            changes_forgotten: 0,
         }
     }
 }

@@ -27,11 +27,13 @@ stored_enum!(Command for catalog::Command {
     Hold { id: HoldId, model: String, selector: Selector, by_node: bool },
     Release(holds: Vec<HoldId>),
     Move { extent: ExtentId, from: NodeId, to: NodeId },
-    Change { request: u64, change: Change },
+    Change { request: RequestId, change: Change },
     NoteLoss,
-    Revert { request: u64, model: String, version: u64, time_ms: u64 },
-    Refuse { request: u64, reason: Error },
+    Revert { request: RequestId, model: String, version: u64, time_ms: u64 },
+    Refuse { request: RequestId, reason: Error },
 });
+
+stored_struct!(RequestId for catalog::RequestId { number: u64, after: Option<u64> });
 
 stored_enum!(Change for catalog::Change {
     Pin { model: String, version: u64, name: String },
@@ -121,6 +123,7 @@ stored_struct!(Catalog for catalog::Catalog {
     numbering: Numbering,
     ended_groups: VecDeque<u64>,
     changes: VecDeque<(u64, Result<Outcome, Error>)>,
+    changes_forgotten: u64,
 });
 
 stored_struct!(Model for catalog::Model {
