@@ -14,7 +14,7 @@ import torch
 import torch.distributed as dist
 from peft import PeftMixedModel, PeftModel
 from peft.tuners import lora
-from peft.tuners.lora.variants import DoraLinearVariant
+from peft.tuners.lora.variants import DoraEmbeddingVariant, DoraLinearVariant
 from peft.tuners.tuners_utils import BaseTuner, BaseTunerLayer
 from peft.utils.other import AuxiliaryTrainingWrapper, ModulesToSaveWrapper
 from torch.distributed.device_mesh import DeviceMesh
@@ -57,7 +57,7 @@ class Merge:
         """This rank's merged part of each of `keys`. It gathers the LoRA's own tensors, if sharded."""
         # Every rank takes the same layers in the same order, also one that has none of a weight.
         for batch in self._batches():
-            factors = _gathered({key: self._state[key] for layer in batch for key in layer.own_keys})
+            factors = _gathered({key: self._state[key] for layer in batch for key in layer.gathered_keys})
             for layer in batch:
                 yield from layer.merged(self._state, factors).items()
 
@@ -65,7 +65,7 @@ class Merge:
         batch, total = [], 0
         for layer in self._layers:
             batch.append(layer)
-            total += sum(self._state[key].nbytes for key in layer.own_keys)
+            total += sum(self._state[key].nbytes for key in layer.gathered_keys)
             if total >= GATHERED_BYTES:
                 yield batch
                 batch, total = [], 0
@@ -90,8 +90,17 @@ class _Layer:
             for name, _ in live.named_parameters(remove_duplicate=False)
             if not _names.key_prefix(name).startswith("base_layer.")
         ]
+        #: DoRA's norm of an embedding runs over the vocabulary, which is what gets sharded.
+        self._needs_whole = any(isinstance(it, DoraEmbeddingVariant) for it in live.lora_variant.values())
+        self.gathered_keys = self.own_keys + (self.keys if self._needs_whole else [])
 
     def check(self, state: Mapping[str, Any]) -> None:
+        if absent := next((it for it in (*self.keys, *self.own_keys) if it not in state), None):
+            raise InvalidArgument(
+                f"merge_lora can't merge layer {self._prefix[:-1]!r}, since the state dict has no "
+                f"{absent!r}; FSDP1 needs use_orig_params=True and a state dict on every rank, and lora_bias "
+                "needs a layer that has a bias"
+            )
         weight = state[self.keys[0]]
         if not isinstance(self._live, MERGEABLE) or not weight.is_floating_point():
             kind = f"{type(self._live).__module__}.{type(self._live).__name__}"
@@ -107,7 +116,11 @@ class _Layer:
 
     def _works_on(self, cut: Cut, variant: object) -> bool:
         by_rows = isinstance(variant, DoraLinearVariant) and not self._live.fan_in_fan_out
-        return cut.local_shape == cut.shape or (by_rows and cut.local_shape[1:] == cut.shape[1:])
+        return (
+            self._needs_whole
+            or cut.local_shape == cut.shape
+            or (by_rows and cut.local_shape[1:] == cut.shape[1:])
+        )
 
     @torch.no_grad()
     def merged(
@@ -115,7 +128,8 @@ class _Layer:
     ) -> dict[str, torch.Tensor]:
         box = self._only_box(_cut(state[self.keys[0]]))
         bases = {
-            key: _local(key, state[key]).clone() if box else _spread(key, state[key]) for key in self.keys
+            key: _local(key, state[key]).clone() if box else _spread(key, factors.get(key, state[key]))
+            for key in self.keys
         }
 
         def tensor_of(key: str) -> torch.Tensor | None:

@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import math
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 import psutil
 import torch
+from vllm.config import ModelConfig
 from vllm.distributed.weight_transfer.base import ParamMeta
 from vllm.model_executor.model_loader.reload import check_plannable, start_reload
 from vllm.utils.cpu_resource_utils import get_cgroup_memory_limit
@@ -18,10 +19,19 @@ from reshard.torch._mirrors import Mirrors
 
 from . import _reload
 from ._copies import Copies
+from ._fit import TiedHead, ending, forms_of
 from ._follower import logger
 
 #: A rank keeps whole tensors only within this share of its host's memory, so that eight ranks leave half.
 WHOLE_SHARE = 1 / 16
+
+
+class _Place(NamedTuple):
+    """Where a box goes: a view of one of the model's tensors, so many bytes from its start."""
+
+    module: str
+    tensor: str
+    offset_bytes: int
 
 
 class Load:
@@ -30,24 +40,36 @@ class Load:
     Attributes:
         shards: The host buffers, for a reader to fill.
         streamed: The tensors that have none, because their loaders need them whole and there is no room.
+        forms: The tensors of those versions.
         proven: Whether a version has been loaded this way.
     """
 
-    def __init__(self, model: torch.nn.Module, device: torch.device, info: reshard.Info) -> None:
+    def __init__(
+        self, model: torch.nn.Module, config: ModelConfig, device: torch.device, info: reshard.Info
+    ) -> None:
         self._model, self._layout, self._tensors = model, info.layout, _forms(info)
         self.shards: list[reshard.Shard] = []
         self.streamed: set[str] = set()
         self.proven = False
+        self.forms = forms_of(info)
         #: The parameters that the planned boxes are in.
         self._written: set[str] = set()
         #: The host buffers of tensors whose loaders do more than copy.
         self._whole: dict[str, torch.Tensor] = {}
 
-        metas = [ParamMeta(it.name, dtype_of(it), it.shape) for it in _of_checkpoint(model, info)]
-        plan = _plan(model, metas)
+        #: One for each of the copies.
+        self._places: list[_Place] = []
+        self._head = TiedHead.of(model, config, info)
+
+        tensors = (
+            it for it in _of_checkpoint(model, info) if not (self._head and it.name == self._head.name)
+        )
+        metas = [ParamMeta(it.name, dtype_of(it), it.shape) for it in tensors]
+        plan, addresses = _plan(model, metas)
         planned = {it.name: it for it in metas if plan is not None and plan.get_dest(it.name) is not None}
-        self._copies = self._add_boxes(plan, planned.values(), device)
+        self._copies = self._add_boxes(plan, addresses, planned.values(), device)
         self._add_whole([it for it in metas if it.name not in planned])
+        self.shards += self._head.shards if self._head else []
 
     def fits(self, info: reshard.Info) -> bool:
         """Whether a version has the same tensors, however its trainer cut them."""
@@ -56,11 +78,17 @@ class Load:
         self._layout = info.layout
         return True
 
+    def check(self, version: int) -> None:
+        """Refuse the values that are in the buffers, if the model couldn't hold them."""
+        if self._head is not None:
+            self._head.check(version)
+
     def write(self, streamed: Iterable[tuple[str, torch.Tensor]]) -> set[str] | None:
         """Load the buffers into the model, between `start_reload` and `finish_reload`.
 
         Return the names of the parameters that were loaded, or None if the model doesn't tell.
         """
+        self._follow_moves()
         # `finish_reload` waits for the device.
         self._copies.start()
         _reload.mark_loaded(self._model, self._written)
@@ -71,8 +99,34 @@ class Load:
         loaded = self._model.load_weights(whole)  # type: ignore[operator]
         return None if loaded is None else self._written.union(loaded)
 
-    def _add_boxes(self, plan: Any, metas: Iterable[ParamMeta], device: torch.device) -> Copies:
-        boxes = [(meta, box, live) for meta in metas for box, live in plan.get_dest(meta.name)]
+    def _follow_moves(self) -> None:
+        """Repacking a quantised weight for its kernel may give it new memory after every load."""
+        tensors, pairs = _reload.loadable(self._model) if self._places else {}, []
+        for (live, host), (*name, offset_bytes) in zip(self._copies.pairs, self._places, strict=True):
+            tensor = tensors[tuple(name)]
+            if live.data_ptr() != tensor.data_ptr() + offset_bytes:
+                start = (tensor.storage_offset() * tensor.itemsize + offset_bytes) // live.itemsize
+                live = live.new_empty(0).set_(tensor.untyped_storage(), start, live.shape, live.stride())
+            pairs.append((live, host))
+        if any(new is not old for (new, _), (old, _) in zip(pairs, self._copies.pairs, strict=True)):
+            self._copies = Copies(pairs)
+
+    def _add_boxes(
+        self,
+        plan: Any,
+        addresses: dict[tuple[str, ...], int],
+        metas: Iterable[ParamMeta],
+        device: torch.device,
+    ) -> Copies:
+        boxes = []
+        for meta in metas:
+            for write, (box, live) in zip(
+                plan.entries[meta.name].writes, plan.get_dest(meta.name), strict=True
+            ):
+                boxes.append((meta, box, live))
+                offset_bytes = live.data_ptr() - addresses[write.module, write.tensor]
+                self._places.append(_Place(write.module, write.tensor, offset_bytes))
+                self._written.add(f"{write.module}.{write.tensor}".removeprefix("."))
         forms = [
             torch.empty([stop - start for start, stop in box], dtype=meta.dtype, device="meta")
             for meta, box, _ in boxes
@@ -83,8 +137,6 @@ class Load:
         for (meta, box, live), host in zip(boxes, buffers, strict=True):
             self.shards.append(reshard.Shard(meta.name, host, [start for start, _ in box], meta.shape))
             pairs.append((live, host.view(live.shape)))
-            writes = plan.entries[meta.name].writes
-            self._written.update(f"{write.module}.{write.tensor}".removeprefix(".") for write in writes)
         return Copies(pairs)
 
     def _add_whole(self, metas: list[ParamMeta]) -> None:
@@ -101,34 +153,28 @@ class Load:
             self.shards += [reshard.Shard(name, buffer) for name, buffer in self._whole.items()]
 
 
-def _plan(model: torch.nn.Module, metas: list[ParamMeta]) -> Any:
-    """vLLM's load plan, or None if it refuses the model or one of its loaders."""
+def _plan(model: torch.nn.Module, metas: list[ParamMeta]) -> tuple[Any, dict[tuple[str, ...], int]]:
+    """vLLM's load plan, or None if it refuses the model or a loader, and where the model's tensors began."""
     try:
         check_plannable(model)
         # vLLM plans only within a reload, but the boxes must be known while the old weights still serve.
         with _reload.undone(model):
             start_reload(model)
-            return _reload.plan_with_casts(model, metas)
+            addresses = {name: it.data_ptr() for name, it in _reload.loadable(model).items()}
+            return _reload.plan_with_casts(model, metas), addresses
     except RuntimeError as reason:
         logger.warning("reshard reads whole tensors on every rank: %s", reason)
-        return None
+        return None, {}
 
 
 def _of_checkpoint(model: torch.nn.Module, info: reshard.Info) -> list[reshard.TensorInfo]:
     """The version's tensors, less the second names of those that the model has only once.
 
-    A checkpoint leaves out a tied head, and some of vLLM's loaders refuse one. vLLM's names start otherwise
-    than a checkpoint's for many models, so only their ends are compared.
+    A checkpoint leaves out a tied head, and some of vLLM's loaders refuse one.
     """
-
-    def end(name: str) -> tuple[str, ...]:
-        return tuple(name.split(".")[-2:])
-
-    own = {end(name) for name, _ in model.named_parameters()}
-    found = {it.alias_of or it.name for it in info.tensors.values() if end(it.name) in own}
-    return [
-        it for it in info.tensors.values() if end(it.name) in own or (it.alias_of or it.name) not in found
-    ]
+    own, tensors = {ending(name) for name, _ in model.named_parameters()}, info.tensors.values()
+    found = {it.alias_of or it.name for it in tensors if ending(it.name) in own}
+    return [it for it in tensors if ending(it.name) in own or (it.alias_of or it.name) not in found]
 
 
 def _forms(info: reshard.Info) -> dict[str, tuple[str, tuple[int, ...], str | None]]:

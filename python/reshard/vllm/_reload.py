@@ -22,6 +22,11 @@ def is_direct(model: torch.nn.Module) -> bool:
     return hasattr(model, "_ckpt_param_names")
 
 
+def loadable(model: torch.nn.Module) -> dict[tuple[str, ...], torch.Tensor]:
+    """The model's tensors by their module and their own name, as a load plan gives them."""
+    return {name.rpartition(".")[::2]: it for name, it in direct.loadable_tensors(model)}
+
+
 def plan_with_casts(model: torch.nn.Module, metas: list[ParamMeta]) -> Any:
     """vLLM's load plan. vLLM 0.34 plans no cast, so it is asked again with the dtypes that it wants."""
     plan = plan_loads(model, metas)
@@ -46,10 +51,11 @@ def check_complete(model: torch.nn.Module, config: ModelConfig, loaded: set[str]
     """Raise if the reload has left out a parameter, as `finish_reload` would when it is too late to undo."""
     if not is_direct(model):
         _check_layers_complete(model)
-    elif hasattr(direct, "_check_update_complete"):
+    elif hasattr(direct, "_check_update_complete") and getattr(model, "_required_params", None) != set():
         direct._check_update_complete(model, config)
     elif loaded is not None and config.quantization is None:
-        # vLLM 0.34 has no such check. A quantised model has scales that a checkpoint may lack.
+        # vLLM 0.34 has no such check, and later ones have none for the first update after a dummy start.
+        # A quantised model has scales that a checkpoint may lack.
         parameters = dict(model.named_parameters(remove_duplicate=False))
         covered = {parameters[name] for name in loaded if name in parameters}
         for name, parameter in parameters.items():

@@ -10,13 +10,14 @@ import torch
 from vllm.distributed.weight_transfer.base import ModuleSource, ParamMeta, Shard, WeightSource
 
 from reshard.torch import Part
+from reshard.torch._fsdp import at_rest
 
 
 def publishable(source: Any, rank: int) -> Any:
     """This rank's boxes of a `WeightSource`. Any other source is one that a `Publisher` takes as it is."""
     if type(source) is ModuleSource:
         # Its own iterators gather, and reshard can read any DTensor where it lies.
-        return lambda: dict(source._module.named_parameters())
+        return lambda: dict(at_rest(source._module).named_parameters())
     if not isinstance(source, WeightSource):
         return source
     metas = {meta.name: meta for meta in source.metadata}

@@ -28,7 +28,7 @@ from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
 from reshard.torch._team import describe
 from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
-from . import _reload
+from . import _fit, _reload
 from ._follower import Follower
 from ._load import Load
 from ._worker import extend_worker, of_all_ranks
@@ -76,6 +76,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     _listing: _native.Listing | None = None
     _loaded: int | None = None
     _load: Load | None = None
+    #: Tensors that are known to be the model's: its checkpoint's, or else those of the first load.
+    _known: dict[str, _fit.Form] | None = None
     _follower: Follower | None = None
     #: The version that `finish_weight_update` loads, and its hold unless it was staged already.
     _pending: tuple[int, reshard.Held | None] | None = None
@@ -127,6 +129,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
                 self._write(self._load, self._pending[1])
                 finish_reload(self.model, self.model_config, self.device)
             self.torn, self._load.proven, self._loaded = False, True, self._pending[0]
+            self._known = self._known or self._load.forms
         finally:
             self._list(None if self.torn else self._loaded)
             self._release()
@@ -157,30 +160,36 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         staged = self._follower.freeze(version) if self._follower else None
         load = self._load
         if staged is not None and load is not None and load.fits(staged) and not load.streamed:
+            load.check(version)
             self._pending = version, None
             return
         deadline = Deadline(init.timeout, TRANSFER_TIMEOUT)
         held = store.hold(init.model, version, timeout=deadline.left())
         with contextlib.ExitStack() as unless_kept:
             unless_kept.enter_context(held)
-            self._prepare(held.info)
+            load = self._prepare(held.info)
             if self._follower is not None:
                 self._follower.fetch(held.info, deadline)
+            load.check(version)
             self._pending = version, held
             unless_kept.pop_all()
 
     @torch.no_grad()
-    def _prepare(self, info: reshard.Info) -> None:
+    def _prepare(self, info: reshard.Info) -> Load:
         """Have a load and a follower for versions with these tensors."""
         if self._load is not None and self._load.fits(info):
-            return
+            return self._load
         store, init = self._connected()
+        if self._known is None:
+            self._known = _fit.forms_at_start(self.model_config)
+        _fit.check_forms(self.model, self.model_config, info, self._known)
         self._drop_load()
         with set_current_vllm_config(self.vllm_config):
-            load = Load(self.model, self.device, info)
+            load = Load(self.model, self.model_config, self.device, info)
         if load.shards:
             self._follower = Follower(store._unlisted_reader(init.model, load.shards), info.version)
         self._load = load
+        return load
 
     def _write(self, load: Load, held: reshard.Held | None) -> None:
         # Only a load can show that these tensors are the model's, so the first is made to be taken back.

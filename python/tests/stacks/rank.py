@@ -74,11 +74,13 @@ def stumble(rank: int, *ranks: int) -> None:
     now.stumbles = rank in ranks
 
 
-def repack(layer, process):
+def repack(layer, process, moves=False):
     """Changes a weight's layout after loading, in its own memory, as the kernels for GPUs do."""
     process(layer)
     weight = layer.weight
     weight.data = weight.data.view(weight.shape[::-1]).copy_(weight.data.t().clone())
+    if moves:
+        weight.data = weight.data.clone()
 
 
 def configure(checkpoint: Path, **options) -> VllmConfig:
@@ -109,14 +111,14 @@ def cold_start(config: VllmConfig) -> torch.nn.Module:
 
 
 def boot(
-    rank: int, checkpoint: Path, init: dict, mode="direct", loader=None, repacks=False, room=True
+    rank: int, checkpoint: Path, init: dict, mode="direct", loader=None, repacks=False, room=True, **options
 ) -> None:
     """Start a new engine from a checkpoint."""
     if now.engine:
         now.engine.shutdown()
     mock.patch.stopall()
     os.environ["VLLM_RELOAD_MODE"] = mode
-    config = configure(checkpoint)
+    config = configure(checkpoint, **options)
     with set_current_vllm_config(config):
         kind, _ = loading.get_model_architecture(config.model_config)
     if loader:
@@ -126,7 +128,7 @@ def boot(
         from vllm.model_executor.layers.linear import UnquantizedLinearMethod as Method
 
         process = Method.process_weights_after_loading
-        hook = lambda method, layer: repack(layer, lambda it: process(method, it))  # noqa: E731
+        hook = lambda method, layer: repack(layer, lambda it: process(method, it), repacks == "elsewhere")  # noqa: E731
         mock.patch.object(Method, "process_weights_after_loading", hook).start()
     # On CPUs vLLM packs experts for its kernel at a cold start, and forgets to after any back end's update.
     packer = "vllm.model_executor.layers.fused_moe.experts.cpu_moe.cpu_prepack_moe_weight"

@@ -50,6 +50,7 @@ WAYS = {
     "planned": ({}, {"planned"}, (0.5, 0.6)),
     "awkward": ({"loader": rank.awkwardly}, {"planned", "whole"}, (0.5, 0.6)),
     "repacked": ({"repacks": True}, {"planned"}, (0.5, 0.6)),
+    "moved": ({"repacks": "elsewhere"}, {"planned"}, (0.5, 0.6)),
     "refused": ({"loader": rank.combining, "repacks": True}, {"whole"}, (1.0, 1.3)),
     "layerwise": ({"mode": "layerwise"}, {"whole"}, (1.0, 1.3)),
     "little room": ({"loader": rank.awkwardly, "room": False}, {"planned", "streamed"}, (0.5, 0.6)),
@@ -174,6 +175,44 @@ def test_a_layerwise_update_that_lacks_a_layer_raises(pair, model, publish, star
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_a_version_that_vllms_loaders_would_take_in_part_is_refused(pair, store, model, start, mode):
+    def publish(source) -> int:
+        with Publisher(store, model, source) as publisher:
+            return publisher.publish().wait()
+
+    def without(part: str) -> dict:
+        return {name: it for name, it in llama(1).state_dict().items() if part not in name}
+
+    pair.run(rank.boot, start, {"model": model}, mode=mode)
+    old, untied = pair.run(rank.weights), llama(1, tie_word_embeddings=False)
+    for source in (
+        without("0.self_attn.k_proj"),
+        without("up_proj"),
+        llama(1, intermediate_size=1024),
+        untied,
+    ):
+        assert errors(pair, publish(source)) == [reshard.InvalidArgument] * 2
+        assert pair.run(rank.weights) == old
+
+    # A head that is stored by itself is taken for as long as it equals the embedding.
+    untied.lm_head.weight.data.copy_(untied.model.embed_tokens.weight)
+    pair.run(rank.update, publish(untied))
+    new = pair.run(rank.weights)
+    untied.lm_head.weight.data[-1, -1] += 1
+    pair.run(rank.wait_until_staged, version := publish(untied))
+    assert errors(pair, version) == [reshard.Unavailable, reshard.InvalidArgument]
+    assert pair.run(rank.weights) == new != old
+
+
+def test_the_first_version_after_a_dummy_start_must_be_whole_too(pair, model, publish, start):
+    pair.run(rank.boot, start, {"model": model}, load_format="dummy")
+    assert errors(pair, publish(llama(1, num_hidden_layers=1))[0]) == [reshard.InvalidArgument] * 2
+    version, folder = publish(llama(2))
+    pair.run(rank.update, version)
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
 def test_an_update_after_one_that_failed_in_a_fused_layer_is_whole(pair, model, publish, start):
     pair.run(rank.boot, start, {"model": model}, mode="layerwise", loader=rank.stumbling)
     version, folder = publish(llama(1))
@@ -252,7 +291,7 @@ def test_a_replica_is_one_reader_with_the_version_that_its_model_holds(
     pair.run(rank.initialise, {"model": model})
     store.wait_applied(model, second, count=1)
     # Only a direct reload can be taken back.
-    assert type(None) not in errors(pair, publish(llama(3, hidden_size=128))[0])
+    assert type(None) not in errors(pair, publish(llama(3, num_hidden_layers=3))[0])
     listed(store, model, {name: second if way == "planned" else None})
 
     pair.run(rank.initialise, {"model": f"{model}-other"})

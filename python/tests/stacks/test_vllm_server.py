@@ -182,6 +182,11 @@ def test_two_ranks_send_any_source_without_gathering(server, pair, model, source
         assert (server.checksums() == server.cold_start) == (seed == 0)
 
 
+def test_an_fsdp2_module_is_sent_after_a_forward_pass(server, pair, model):
+    pair.run(trainers.send_after_a_forward_pass, server.url, model, 0)
+    assert server.version() == "2" and server.checksums() == server.cold_start
+
+
 def test_a_failure_on_one_rank_raises_on_both_and_the_next_send_works(server, pair, model):
     for errors in pair.run(trainers.send_after_failures, server.url, model, -1):
         assert len(errors) == 2 and "iter_full" in errors[0] and "update_weights" in errors[1]

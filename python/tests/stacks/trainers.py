@@ -3,6 +3,7 @@
 from functools import cached_property
 from unittest import mock
 
+import torch
 import torch.distributed as dist
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, init_device_mesh
@@ -76,6 +77,17 @@ def send(rank: int, url: str, name: str, make_source, seed: int) -> int:
             return sender.send_weights()
         finally:
             sender.shutdown()
+
+
+def send_after_a_forward_pass(rank: int, url: str, name: str, seed: int) -> None:
+    """FSDP2 leaves the root's parameters gathered after one."""
+    source = sharded(rank, seed)
+    sender = engine(rank, url, name, source)
+    sender.send_weights()
+    with torch.no_grad():
+        source._module(torch.tensor([[5, 17]]))
+    sender.send_weights()
+    sender.shutdown()
 
 
 def send_after_failures(rank: int, url: str, name: str, seed: int) -> list[str]:

@@ -22,6 +22,7 @@ ATTENTION = ["q_proj", "k_proj", "o_proj"]
 KINDS = {
     "plain": ("llama", {"target_modules": "all-linear", "use_rslora": True}),
     "dora": ("llama", {"target_modules": ATTENTION, "use_dora": True}),
+    "dora on the embedding": ("llama", {"target_modules": ["embed_tokens"], "use_dora": True}),
     "bias": ("llama", {"target_modules": ATTENTION, "lora_bias": True}),
     "embedding and head": ("llama", {"target_modules": ["embed_tokens"], "modules_to_save": ["lm_head"]}),
     "experts": (
@@ -49,6 +50,14 @@ def test_the_merged_model_is_published_and_the_live_one_left_alone(store, model,
             assert_same(stored(store, model), saved(adapted(kind, seed, dtype).merge_and_unload(), tmp_path))
             assert_same(wholes(trainer), before)
             assert torch.equal(logits(trainer), logits(adapted(kind, seed, dtype)))
+
+
+def test_a_layer_whose_tensors_the_state_dict_lacks_is_refused(store, model):
+    trainer = peft.get_peft_model(
+        build("llama", 1), peft.LoraConfig(target_modules=ATTENTION, lora_bias=True)
+    )
+    with pytest.raises(reshard.InvalidArgument, match=r"state dict has no .*base_layer.bias"):
+        Publisher(store, model, trainer, names="checkpoint", merge_lora=True)
 
 
 def test_a_switch_of_adapter_is_refused_by_a_publisher_and_followed_by_a_subscriber(store, model):

@@ -1,0 +1,145 @@
+"""Whether a version is one of the model that vLLM serves.
+
+vLLM's loaders cut off a tensor that is too large, take a fused parameter for loaded once any part of it is,
+and skip the head of a tied model. Each would leave an engine with weights that no version has.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import re
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+import huggingface_hub
+import safetensors
+import torch
+from vllm.config import ModelConfig
+from vllm.distributed.parallel_state import get_tp_group
+
+import reshard
+from reshard.torch._dtypes import dtype_of
+
+HEAD = ("lm_head", "weight")
+#: What all of a layer's experts have in common, which vLLM keeps in one or two parameters.
+EXPERT = re.compile(r"(.*\.experts)\.\d+\.")
+#: Layers that use an earlier one's keys and values need no weights for those, whatever their checkpoint has.
+SHARED_KEYS = re.compile(r".*\.[kv]_proj\.")
+#: The dtypes, as safetensors calls them, of tensors that no quantisation has packed into another shape.
+UNPACKED = ("F", "BF")
+
+
+class Form(NamedTuple):
+    shape: tuple[int, ...]
+    is_unpacked: bool
+
+
+def forms_of(info: reshard.Info) -> dict[str, Form]:
+    return {it.name: Form(it.shape, it.dtype.upper().startswith(UNPACKED)) for it in info.tensors.values()}
+
+
+def forms_at_start(config: ModelConfig) -> dict[str, Form]:
+    """The tensors of the checkpoint that the engine started with, as far as its files are on this host."""
+    folder, forms = Path(config.model), {}
+    # A name that is neither a folder nor the hub's, or a file that is being written again, tells nothing.
+    with contextlib.suppress(OSError, ValueError, safetensors.SafetensorError):
+        if not folder.is_dir():
+            cached = huggingface_hub.try_to_load_from_cache(
+                config.model, "config.json", None, config.revision
+            )
+            folder = Path(cached).parent if isinstance(cached, str) else folder
+        for path in folder.glob("*.safetensors"):
+            with safetensors.safe_open(path, "pt") as file:
+                for name in file.keys():  # noqa: SIM118
+                    tensor = file.get_slice(name)
+                    forms[name] = Form(tuple(tensor.get_shape()), tensor.get_dtype().startswith(UNPACKED))
+    return forms
+
+
+def check_forms(
+    model: torch.nn.Module, config: ModelConfig, info: reshard.Info, known: Mapping[str, Form]
+) -> None:
+    """Compare a version with tensors that are known to be the model's. Only equal names say anything."""
+    forms = forms_of(info)
+    for name in sorted(forms.keys() & known.keys()):
+        ours, theirs = known[name], forms[name]
+        if ours.is_unpacked == theirs.is_unpacked and _squeezed(ours.shape) != _squeezed(theirs.shape):
+            raise reshard.InvalidArgument(
+                f"version {info.version} is of another model: tensor {name!r} has the shape {theirs.shape}, "
+                f"and the engine's has {ours.shape}"
+            )
+    wholes = dict(_fused(model, known))
+    begun = {whole for name, whole in wholes.items() if name in forms}
+    shares_keys = getattr(config.hf_text_config, "num_kv_shared_layers", 0)
+    for name, whole in wholes.items():
+        if whole in begun and name not in forms and not (shares_keys and SHARED_KEYS.match(name)):
+            raise reshard.InvalidArgument(
+                f"version {info.version} has no tensor {name!r}, which is part of a fused parameter"
+            )
+
+
+def _fused(model: torch.nn.Module, known: Mapping[str, Form]) -> Iterator[tuple[str, str]]:
+    """The tensors that are parts of a fused parameter, each with a name for that."""
+    groups = getattr(model, "packed_modules_mapping", {})
+    whole_of = {part: whole for whole, parts in groups.items() for part in parts}
+    for name in known:
+        *path, part, kind = ["", *name.split(".")]
+        if expert := EXPERT.match(name):
+            yield name, f"{expert[1]}.{kind}"
+        elif part in whole_of:
+            yield name, ".".join([*path, whole_of[part], kind])
+
+
+def _squeezed(shape: tuple[int, ...]) -> list[int]:
+    return [length for length in shape if length != 1]
+
+
+def ending(name: str) -> tuple[str, ...]:
+    """vLLM's names start otherwise than a checkpoint's for many models, so only the ends are compared."""
+    return tuple(it for it in name.split(".") if it != "base_layer")[-2:]
+
+
+class TiedHead:
+    """A head that a version stores by itself, though the engine computes with the embedding in its place.
+
+    Attributes:
+        name: The head's name in the version.
+        shards: Buffers for this rank's share of the rows of both, for a reader to fill.
+    """
+
+    def __init__(self, head: reshard.TensorInfo, embedding: reshard.TensorInfo) -> None:
+        group, rows = get_tp_group(), head.shape[0]
+        start, stop = (rows * it // group.world_size for it in (group.rank_in_group, group.rank_in_group + 1))
+        self.name = head.name
+        self.shards = [
+            reshard.Shard(
+                it.name, torch.empty(stop - start, it.shape[1], dtype=dtype_of(it), device="cpu"), (start, 0)
+            )
+            for it in (head, embedding)
+        ]
+
+    @staticmethod
+    def of(model: torch.nn.Module, config: ModelConfig, info: reshard.Info) -> TiedHead | None:
+        own = {ending(name) for name, _ in model.named_parameters()}
+        head = next((it for it in info.tensors.values() if ending(it.name) == HEAD), None)
+        is_tied = any(
+            getattr(it, "tie_word_embeddings", 0) for it in (config.hf_config, config.hf_text_config)
+        )
+        if head is None or HEAD in own or not is_tied or len(head.shape) != 2:
+            return None
+        alike = (it for it in info.tensors.values() if it.shape == head.shape and it.name != head.name)
+        embedding = next((it for it in alike if re.search("emb|wte", it.name)), None)
+        if embedding is None or (embedding.alias_of or embedding.name) == (head.alias_of or head.name):
+            return None
+        return TiedHead(head, embedding)
+
+    def check(self, version: int) -> None:
+        """A trainer may have cast only one of the two."""
+        narrow, wide = sorted((it.array for it in self.shards), key=lambda it: it.itemsize)
+        if not torch.equal(narrow, wide.to(narrow.dtype)):
+            head, embedding = (it.name for it in self.shards)
+            raise reshard.InvalidArgument(
+                f"tensors {head!r} and {embedding!r} are tied in the engine, but differ in version "
+                f"{version}; start vLLM with tie_word_embeddings=false, or tie them in the trainer"
+            )
