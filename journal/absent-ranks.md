@@ -58,3 +58,4 @@ One GPU can't show the fault, so the test gives each thread a stand-in for its c
 The checkpoint back end finds a save's process group in torch's stack frame, and knows a saving thread by its name. No
 public hook gives either. Rather than pin torch's version, each is checked by its effect: a save or load that reaches
 set-up without the ranks having met is refused, and the first writer asks one of torch's own executors whether it is known.
+The thread's name is [no longer needed](seeing-a-save-begin.md).

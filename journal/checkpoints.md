@@ -20,6 +20,7 @@ the last collective or after a planner's error.
 A turn ends when its thread does, which covers every way to fail. To learn which thread has the save, `stage` wraps one
 value in a `Stateful`: torch unwraps it in the saving thread, or pickles it there for the saving process. With several
 ranks the thread also waits for other models' saves, since two saves on one process group interleave their collectives.
+[A later design](seeing-a-save-begin.md) replaced the wrapped value.
 
 ## A rank that never arrives
 

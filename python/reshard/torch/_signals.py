@@ -64,6 +64,8 @@ def deferred() -> Iterator[None]:
         else:
             deferral = _Deferral()
             afterwards.callback(deferral.handle_pending)
+            # Code in the block may have kept it, to put it back later as the program's handler.
+            afterwards.callback(setattr, deferral, "defers", False)
             for number, handler in deferral.handlers.items():
                 afterwards.callback(_restore, number, deferral, handler)
                 signal.signal(number, deferral)
