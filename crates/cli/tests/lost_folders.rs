@@ -14,7 +14,10 @@ use common::{
     tensors::{check_fetch, cut, publish, small_model},
 };
 use reshard_client::{ErrorKind::*, Selector};
-use rustix::process::Signal;
+use rustix::{
+    fs::{CWD, RenameFlags, renameat_with},
+    process::Signal,
+};
 use serde_json::Value;
 
 #[derive(Clone, Copy, Debug)]
@@ -162,6 +165,20 @@ async fn a_folder_that_is_lost_under_a_running_node_comes_back() {
         trial.start_again();
         trial.check_and_publish().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_lists_its_files_again_when_their_folder_is_replaced() {
+    let mut trial = Trial::start("2").await;
+    trial.cluster.stop(Signal::TERM);
+    let dirs = [0, 1].map(|index| trial.cluster.nodes[index].dir.clone());
+    dirs.iter().for_each(|dir| fs::rename(dir.join("extents"), dir.join("late")).unwrap());
+    trial.start_again();
+    // A mount, too, leaves no moment without a folder.
+    for dir in dirs {
+        renameat_with(CWD, dir.join("late"), CWD, dir.join("extents"), RenameFlags::EXCHANGE).unwrap();
+    }
+    trial.check_and_publish().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

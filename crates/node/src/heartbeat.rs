@@ -131,7 +131,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             version: env!("CARGO_PKG_VERSION").into(),
             unready,
             scrub_overdue,
-            disk_trouble: node.store.as_ref().and_then(|store| store.disk_trouble()),
+            disk_trouble: node.store.as_ref().and_then(|store| store.disk_trouble()).map(Box::new),
             whole_reads: node.stager.whole_reads(),
             stagings: stagings.clone(),
         },

@@ -67,6 +67,8 @@ pub struct Inventory {
     pub generation: Generation,
     /// The copies in which no damage has been found.
     pub sound: ExtentSet,
+    /// Those of them that a loss of power would take.
+    pub in_memory: ExtentSet,
     /// The extents of which it has a copy in quarantine.
     pub damaged: ExtentSet,
     /// Whether it has files in quarantine whose headers don't say which extent they hold.
@@ -78,6 +80,15 @@ pub struct Inventory {
 }
 
 impl Inventory {
+    /// Takes the copies that are only in memory for damaged ones where a file `is_due`, so that repair has them written.
+    /// A store that fetches a chain for a version in memory doesn't know what the earlier versions in it ask for.
+    pub fn demote(&mut self, mut is_due: impl FnMut(PublishId) -> bool) {
+        for (publish, indices) in self.in_memory.0.iter().filter(|(publish, _)| is_due(**publish)) {
+            self.sound.0.entry(*publish).or_default().retain(|index| !indices.contains(index));
+            self.damaged.0.entry(*publish).or_default().extend(indices);
+        }
+    }
+
     /// The publishes of which it has anything.
     pub fn publishes(&self) -> BTreeSet<PublishId> {
         self.sound.0.keys().chain(self.damaged.0.keys()).copied().collect()

@@ -134,12 +134,19 @@ impl Files {
         self.disk.dir()
     }
 
-    /// Writes and deletes a small file, to see how long that takes. If a crash leaves it behind, it is a spare.
+    /// Writes a small file, reads it back and deletes it, to see whether that works and how long it takes. If a crash
+    /// leaves it behind, it is a spare.
     pub fn probe(&self) {
-        let path = self.new_path();
-        // A disk that refuses at once isn't slow.
-        self.health.probe(|| _ = self.disk.write(&path, true, [&Header::of_spare().0, &[], &[]]));
-        self.remove(&path);
+        let (path, header) = (self.new_path(), Header::of_spare());
+        self.health.probe(|| {
+            self.disk.write(&path, true, [&header.0, &header.0, &[]])?;
+            let (file, mut body) = (self.disk.read(&path)?, [0; HEADER_BYTES]);
+            file.forget_cache()?;
+            file.read_at(&mut body, HEADER_BYTES)?;
+            (body == header.0).then_some(()).ok_or_else(|| io::Error::other("it gives back other bytes"))
+        });
+        // A disk that fails would fill the log with this.
+        _ = self.disk.remove(&path);
     }
 
     fn new_path(&self) -> PathBuf {

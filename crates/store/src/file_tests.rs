@@ -1,4 +1,4 @@
-//! Files that can't be read, the space that files take, and when they are scrubbed.
+//! Files that can't be read, disks that fail, the space that files take, and when they are scrubbed.
 
 use std::{
     fs, io,
@@ -13,7 +13,10 @@ use reshard_base::ErrorKind;
 use reshard_proto::{Durability, Seal};
 use rustix::io::Errno;
 use tempfile::TempDir;
-use tokio::time::sleep;
+use tokio::{
+    task::yield_now,
+    time::{advance, sleep},
+};
 
 use super::{header::Header, *};
 
@@ -23,11 +26,13 @@ const TOTAL_BYTES: u64 = 32 << 20;
 struct Faults {
     /// What opening a file gives.
     read_error: Mutex<Option<Errno>>,
-    /// Writes wait while it is locked.
+    write_error: Mutex<Option<Errno>>,
+    /// Writes, and the opening of files, wait while it is locked.
     stall: Mutex<()>,
     /// If set, the file system is this small.
     is_small: AtomicBool,
     space_asked: AtomicU64,
+    opened: AtomicU64,
 }
 
 struct FaultyDisk(Folder, Arc<Faults>);
@@ -57,7 +62,7 @@ impl Disk for FaultyDisk {
 
     fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {
         drop(self.1.stall.lock());
-        self.0.write(path, new, parts)
+        self.1.write_error.lock().map_or_else(|| self.0.write(path, new, parts), |errno| Err(errno.into()))
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -69,6 +74,8 @@ impl Disk for FaultyDisk {
     }
 
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
+        self.1.opened.fetch_add(1, Relaxed);
+        drop(self.1.stall.lock());
         self.1.read_error.lock().map_or_else(|| self.0.read(path), |errno| Err(errno.into()))
     }
 
@@ -96,11 +103,14 @@ impl Rig {
 }
 
 async fn put(store: &Arc<Store>, index: u32, len: usize) -> State {
+    try_put(store, index, len).await.unwrap()
+}
+
+async fn try_put(store: &Arc<Store>, index: u32, len: usize) -> Result<State> {
     let seal = Seal::of(ExtentId { publish: PublishId::default(), index }, &vec![0; len]);
     let (state, mut arrival) = (State::of(&seal), store.buffer_for(&seal).await.unwrap());
     arrival.buffer.fill(0);
-    store.save(seal, arrival, Durability::Disk).await.unwrap();
-    state
+    store.save(seal, arrival, Durability::Disk).await.map(|()| state)
 }
 
 fn path_of(store: &Store, state: State) -> PathBuf {
@@ -139,6 +149,84 @@ async fn a_repeated_put_is_not_acknowledged_once_its_file_is_gone() {
     assert_eq!(store.has(state, Durability::Disk).await, Ok(true));
     fs::remove_file(path_of(&store, state)).unwrap();
     assert_eq!(store.has(state, Durability::Disk).await, Ok(false));
+}
+
+/// A store with one extent, which watches its disk and its files.
+async fn watched(rig: &Rig) -> (Arc<Store>, State) {
+    let store = rig.open().unwrap();
+    tokio::spawn(store.clone().watch_disk());
+    tokio::spawn(store.clone().watch_files());
+    tokio::spawn(store.clone().scrub());
+    let state = put(&store, 0, 64).await;
+    (store, state)
+}
+
+/// Why its disk fails and whether it confirms the extent, ten seconds from now.
+async fn soon(store: &Arc<Store>, State { id, digest }: State) -> (Option<String>, bool) {
+    sleep(Duration::from_secs(10)).await;
+    let confirmed = store.confirm(id.publish, &[(id.index, digest)], Durability::Disk).await;
+    (store.disk_trouble().and_then(|trouble| trouble.failure), confirmed.is_ok())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_refuses_writes_fails_unless_it_is_full_and_counts_again_once_it_works() {
+    for (errno, failure) in [(Errno::ROFS, Some(Errno::ROFS.to_string())), (Errno::NOSPC, None)] {
+        let rig = Rig::new();
+        let (store, state) = watched(&rig).await;
+        *rig.faults.write_error.lock() = Some(errno);
+        assert!(try_put(&store, 1, 64).await.is_err());
+        assert_eq!(soon(&store, state).await, (failure.clone(), failure.is_none()));
+        *rig.faults.write_error.lock() = None;
+        assert_eq!(soon(&store, state).await, (None, true));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_store_finds_that_its_disk_fails_every_read() {
+    let rig = Rig::new();
+    let (store, state) = watched(&rig).await;
+    sleep(Duration::from_secs(250)).await;
+    *rig.faults.read_error.lock() = Some(Errno::IO);
+    assert_eq!(soon(&store, state).await, (Some(Errno::IO.to_string()), false));
+}
+
+#[tokio::test]
+async fn a_store_that_has_found_damage_reads_back_what_repair_writes() {
+    let rig = Rig::new();
+    let store = rig.open().unwrap();
+    let state = put(&store, 0, 64).await;
+    let (damaged, path) = (store.find_readable(state.id, state.digest).unwrap(), path_of(&store, state));
+    *rig.faults.read_error.lock() = Some(Errno::IO);
+    assert!(store.verify(&damaged).is_err());
+    let arrival = store.buffer_for(&damaged.seal).await.unwrap();
+    let copy = ExtentCopy::of_whole(damaged.seal.clone(), arrival.buffer);
+    let error = store.keep_mended(copy, arrival.counted, Durability::Disk, false).await.unwrap_err();
+    assert_eq!((error.kind, path_of(&store, state)), (ErrorKind::Unavailable, path));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_read_fails_the_first_time_and_is_waited_for_when_it_is_asked_for_again() {
+    let rig = Rig::new();
+    let state = put(&rig.open().unwrap(), 0, 64).await;
+    let store = rig.open().unwrap();
+    let copy = store.find_readable(state.id, state.digest).unwrap();
+    for is_served in [false, true] {
+        let (stall, opened) = (rig.faults.stall.lock(), rig.faults.opened.load(Relaxed));
+        let take_three_seconds = async {
+            while rig.faults.opened.load(Relaxed) == opened {
+                yield_now().await;
+            }
+            advance(Duration::from_secs(3)).await;
+            (0..12).for_each(|_| store.files.health.tick());
+            yield_now().await;
+            drop(stall);
+        };
+        let (read, ()) = tokio::join!(biased; store.read_once(&copy), take_three_seconds);
+        assert_eq!(read.is_ok(), is_served);
+        // The clock moves only once the thread has ended.
+        sleep(Duration::from_secs(1)).await;
+        store.files.health.tick();
+    }
 }
 
 #[tokio::test]

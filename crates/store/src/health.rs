@@ -1,7 +1,9 @@
-//! Noticing that the disk is slow or hangs, so that nobody else waits for it. `journal/slow-disks.md` has the reasons.
+//! Noticing that the disk is slow, hangs or fails, so that nobody else waits for it. `journal/slow-disks.md` has the reasons.
 //!
 //! A call to the disk can't be cancelled, so its thread is left to it. Each call is timed, and has an allowance for
 //! all the bytes that the disk was moving meanwhile. So a disk that is merely busy isn't called slow.
+//!
+//! An error may be one file's, so it only has the disk probed. A disk *fails* for as long as its probes do.
 
 use std::{
     collections::BTreeMap,
@@ -15,7 +17,10 @@ use parking_lot::Mutex;
 use reshard_base::timing::{DISK_CALL_STUCK_AFTER, DISK_HANGS_AFTER};
 use tokio::sync::watch;
 
-use super::disk::{Disk, FileReader, Space, Stamp};
+use super::{
+    disk::{Disk, FileReader, Space, Stamp},
+    fault::is_damage,
+};
 
 /// Calls age by ticks and not by the clock, so that a process that was paused doesn't blame its disk.
 pub(super) const TICK: Duration = Duration::from_millis(250);
@@ -62,6 +67,16 @@ struct Calls {
     is_suspect: bool,
     /// Set by a stuck call or a late probe, and cleared by a probe that is in time.
     is_slow: bool,
+    /// Whether a call has failed or damage was found since the last probe began.
+    has_error: bool,
+    /// Why the last probe failed.
+    failure: Option<String>,
+}
+
+/// Whether an error speaks against the disk. A full one is sound, and so is one from which a file was deleted.
+fn is_the_disks(error: &io::Error) -> bool {
+    use io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
+    is_damage(error) && !matches!(error.kind(), NotFound | QuotaExceeded | StorageFull)
 }
 
 /// What the last tick found.
@@ -69,6 +84,7 @@ struct Calls {
 pub(super) struct Verdict {
     pub is_slow: bool,
     pub hangs: bool,
+    pub fails: bool,
     stuck_reads: usize,
     /// The number of the newest of those.
     last_stuck_read: u64,
@@ -110,14 +126,24 @@ impl Health {
                 }
             }
         }
-        verdict.is_slow = calls.is_slow;
+        (verdict.is_slow, verdict.fails) = (calls.is_slow, calls.failure.is_some());
         self.verdict.send_if_modified(|last| std::mem::replace(last, verdict) != verdict);
     }
 
     /// Whether a probe could change the verdict.
     pub fn wants_probe(&self) -> bool {
         let calls = self.calls.lock();
-        calls.is_slow || calls.has_long_write
+        calls.is_slow || calls.has_long_write || calls.has_error || calls.failure.is_some()
+    }
+
+    /// Has the disk probed, since it may be what spoils files.
+    pub fn note_damage(&self) {
+        self.calls.lock().has_error = true;
+    }
+
+    /// Why the disk fails, if it does.
+    pub fn failure(&self) -> Option<String> {
+        self.calls.lock().failure.clone()
     }
 
     /// Whether a write is or has been late, and no probe has shown since that the disk is well.
@@ -126,18 +152,20 @@ impl Health {
         calls.is_suspect || calls.has_late_write || calls.running.values().any(Call::is_a_late_write)
     }
 
-    /// Runs a small write, which shows whether the disk is slow now. One late write may have been a hiccup.
-    pub fn probe(&self, write: impl FnOnce()) {
+    /// Runs a small write, which shows whether the disk is slow or fails now. One late write may have been a hiccup.
+    pub fn probe(&self, write: impl FnOnce() -> io::Result<()>) {
         {
             let calls = &mut *self.calls.lock();
             (calls.is_suspect, calls.has_long_write) = (std::mem::take(&mut calls.has_late_write), false);
+            calls.has_error = false;
         }
-        write();
+        let result = write();
         let calls = &mut *self.calls.lock();
+        calls.failure = result.err().filter(is_the_disks).map(|error| error.to_string());
         (calls.is_slow, calls.is_suspect) = (calls.has_late_write, false);
     }
 
-    fn time<T>(&self, kind: Kind, bytes: usize, call: impl FnOnce() -> T) -> T {
+    fn time<T>(&self, kind: Kind, bytes: usize, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         let number = {
             let calls = &mut *self.calls.lock();
             calls.begun += 1;
@@ -152,6 +180,7 @@ impl Health {
         let call = calls.running.remove(&number).expect("only its own thread ends a call");
         calls.has_long_write |= kind == Kind::Write && call.waited + TICK / 2 > LATE_AFTER;
         calls.has_late_write |= call.is_a_late_write();
+        calls.has_error |= result.as_ref().is_err_and(is_the_disks);
         result
     }
 }
@@ -222,13 +251,20 @@ mod tests {
 
     /// Makes a call during which this much time passes, and gives the verdict just before it ends.
     fn call(health: &Health, kind: Kind, bytes: usize, millis: u32) -> Verdict {
-        health.time(kind, bytes, || (0..millis / TICK.as_millis() as u32).for_each(|_| health.tick()));
+        during(health, kind, bytes, || (0..millis / TICK.as_millis() as u32).for_each(|_| health.tick()));
         health.verdict()
+    }
+
+    fn during<T>(health: &Health, kind: Kind, bytes: usize, work: impl FnOnce() -> T) -> T {
+        health.time(kind, bytes, || Ok(work())).unwrap()
     }
 
     fn is_slow_after_probe(health: &Health, millis: u32) -> bool {
         assert!(health.wants_probe());
-        health.probe(|| _ = call(health, Kind::Write, 4096, millis));
+        health.probe(|| {
+            call(health, Kind::Write, 4096, millis);
+            Ok(())
+        });
         health.tick();
         health.verdict().is_slow
     }
@@ -237,7 +273,7 @@ mod tests {
     fn a_disk_that_is_busy_is_not_slow() {
         let health = Health::default();
         let small_behind_large =
-            health.time(Kind::Write, 500 << 20, || call(&health, Kind::Write, 4096, 10_000));
+            during(&health, Kind::Write, 500 << 20, || call(&health, Kind::Write, 4096, 10_000));
         assert!(!small_behind_large.is_slow && !health.is_suspect());
         assert!(!is_slow_after_probe(&health, 0) && !health.wants_probe());
     }
@@ -255,7 +291,7 @@ mod tests {
     #[test]
     fn a_write_makes_the_disk_suspect_before_it_returns() {
         let health = Health::default();
-        health.time(Kind::Write, 4096, || {
+        during(&health, Kind::Write, 4096, || {
             call(&health, Kind::Read, 0, 1250);
             assert!(health.is_suspect());
         });
@@ -265,7 +301,7 @@ mod tests {
     fn a_stuck_read_holds_up_its_own_asker_and_no_later_one() {
         let health = Health::default();
         let is_held_up = health.holds_up_next_read();
-        health.time(Kind::Read, 0, || {
+        during(&health, Kind::Read, 0, || {
             let verdict = call(&health, Kind::Write, 0, 2500);
             assert!(is_held_up(&verdict) && !health.holds_up_next_read()(&verdict));
             assert!(verdict.is_slow && !verdict.hangs);

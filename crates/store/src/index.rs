@@ -122,6 +122,10 @@ impl Index {
             Inventory {
                 generation,
                 sound: self.listed().filter(|id| sound.contains_key(id)).collect(),
+                in_memory: self
+                    .listed()
+                    .filter(|id| sound.get(id).is_some_and(|it| !it.is_on_disk()))
+                    .collect(),
                 damaged: self.listed().filter(is_damaged).collect(),
                 nameless: !self.nameless.is_empty(),
                 unlisted: self.unlisted.iter().copied().filter(|id| sound.contains_key(id)).collect(),

@@ -102,7 +102,7 @@ impl Ladder<'_> {
 impl Store {
     /// Makes sure that this store has a sound copy of an extent. What was lying around is read back first.
     pub async fn repair(self: &Arc<Self>, session: &Session, order: &RepairOrder) -> Result<()> {
-        self.check_running()?;
+        self.check_fit()?;
         let _anchor = {
             let mut index = self.index.lock();
             index.note_repair(order.id);
@@ -127,7 +127,7 @@ impl Store {
         })?;
         self.index.lock().list(order.id);
         self.compaction.note_repair(&chain);
-        self.check_running()
+        self.check_fit()
     }
 
     /// Takes a state's chain from the first of its holders that can give it. The caller has anchored the state.

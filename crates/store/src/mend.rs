@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::Result;
+use reshard_base::{Error, Result};
 use reshard_plan::CHUNK_BYTES;
 use reshard_proto::{
     Durability, Seal,
@@ -171,7 +171,9 @@ impl Store {
         }
         self.blocking(move |store| {
             let _counted = counted;
-            match store.save_copied(&copy, credit_bytes) {
+            let saved = store.save_copied(&copy, credit_bytes);
+            saved.is_ok().then(|| store.read_back_if_suspect(&copy)).transpose()?;
+            match saved {
                 Err(error) if durability == Durability::Disk => {
                     // Readers get it from memory until a disk has room.
                     is_pieced.then(|| store.index.lock().set_aside(copy));
@@ -181,6 +183,18 @@ impl Store {
             }
         })
         .await
+    }
+
+    /// A disk that has spoiled a file may spoil its replacement too. The error then has the leader turn to another store.
+    fn read_back_if_suspect(&self, copy: &Arc<ExtentCopy>) -> Result<()> {
+        if self.index.lock().damage_found() == 0 {
+            return Ok(());
+        }
+        self.verify(copy).map_err(|fault| {
+            copy.free();
+            let why = Error::from(fault).message;
+            Error::unavailable(format!("store {} can't read back what it has written: {why}", self.id))
+        })
     }
 
     /// Writes the sound chains of damaged files to the disk, where that failed at first or wasn't asked for. The leader

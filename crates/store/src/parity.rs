@@ -7,7 +7,7 @@
 //! | After the body | Length |
 //! |---|---|
 //! | Zeros | To the end of the body's last block |
-//! | The parity | One block for each column |
+//! | The parity, which goes on round the columns where the body ends | One block for each column |
 //! | The blocks' checksums, zeros, and the start of the header again | Whole blocks |
 //! | Zeros | The body's length modulo a block, so that the file's length gives the body's |
 
@@ -84,6 +84,12 @@ impl Shape {
         HEADER_BYTES + self.blocks() * BLOCK_BYTES
     }
 
+    /// Where the parity of a block's column is. No run of as many blocks as there are columns has two of one column.
+    fn parity_of(self, block: usize) -> usize {
+        let columns = self.columns();
+        self.parity_at() + (block + columns - self.blocks() % columns) % columns * BLOCK_BYTES
+    }
+
     fn sums_at(self) -> usize {
         self.parity_at() + self.columns() * BLOCK_BYTES
     }
@@ -126,7 +132,7 @@ impl Tail {
         let shape = self.shape;
         self.part(shape.sums_at() + number * SUM_BYTES, SUM_BYTES)
             .copy_from_slice(&checksum(block).to_le_bytes());
-        xor(self.part(shape.parity_at() + number % shape.columns() * BLOCK_BYTES, BLOCK_BYTES), block);
+        xor(self.part(shape.parity_of(number), BLOCK_BYTES), block);
     }
 
     /// `at` is a place in the file.
@@ -172,7 +178,7 @@ fn make_right(file: &dyn FileReader, shape: Shape, number: usize, block: &mut Bl
         return Ok(true);
     }
     let (column, mut made, mut other) = (number % shape.columns(), [0; BLOCK_BYTES], [0; BLOCK_BYTES]);
-    read_or_zeros(file, &mut made, shape.parity_at() + column * BLOCK_BYTES)?;
+    read_or_zeros(file, &mut made, shape.parity_of(number))?;
     for place in (column..shape.blocks()).step_by(shape.columns()).filter(|place| *place != number) {
         read_or_zeros(file, &mut other, HEADER_BYTES + place * BLOCK_BYTES)?;
         xor(&mut made, &other);
@@ -216,6 +222,17 @@ mod tests {
         for body in LENS.map(body) {
             for start in (0..Shape { body_len: body.len() }.file_len()).step_by(BLOCK_BYTES) {
                 let (read, _) = read_after(&body, &[start..start + BLOCK_BYTES, 0..0]);
+                assert!(read == body, "byte {start} of the file of {}", body.len());
+            }
+        }
+    }
+
+    #[test]
+    fn a_run_of_as_many_blocks_as_there_are_columns_may_be_lost_across_the_bodys_end() {
+        for body in [3, 97, 98, 99, 100].map(|blocks| body(blocks * BLOCK_BYTES)) {
+            let run = Shape { body_len: body.len() }.columns() * BLOCK_BYTES;
+            for start in (HEADER_BYTES + body.len() - run..=HEADER_BYTES + body.len()).step_by(BLOCK_BYTES) {
+                let (read, _) = read_after(&body, &[start..start + run, 0..0]);
                 assert!(read == body, "byte {start} of the file of {}", body.len());
             }
         }

@@ -39,7 +39,7 @@ impl Store {
         extents: &[(u32, Hash)],
         durability: Durability,
     ) -> Result<Vec<Chain>> {
-        self.check_running()?;
+        self.check_fit()?;
         let vouch = |(index, digest): &(u32, Hash)| {
             let (id, held) = (ExtentId { publish, index: *index }, self.index.lock());
             let chain = held.chain(State { id, digest: *digest }).filter(|_| held.is_listed(id));
@@ -59,12 +59,23 @@ impl Store {
     }
 
     pub(super) async fn watch_files(self: Arc<Self>) {
-        loop {
+        for round in 0.. {
             sleep(LOOK_EVERY).await;
-            // A disk that doesn't answer is reported by its own watch.
+            // A disk that doesn't answer, or fails, is reported by its own watch.
             _ = self.look_at(self.copies()).await;
+            _ = self.touch_a_file(round).await;
             self.retry_unread().await;
         }
+    }
+
+    /// Finds a disk that has died while the store has nothing to write or to read.
+    async fn touch_a_file(self: &Arc<Self>, round: usize) -> Result<(), Fault> {
+        let mut copies = self.copies();
+        copies.retain(|copy| copy.is_on_disk());
+        let Some(place) = round.checked_rem(copies.len()) else { return Ok(()) };
+        let copy = copies.swap_remove(place);
+        drop(copies);
+        self.on_disk(move |store| copy.with_file(&store.index, |file| file.touch())).await
     }
 
     /// Tries again to read the headers for which the disk gave an error at the start.

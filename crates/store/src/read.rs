@@ -129,7 +129,7 @@ impl Store {
             return Ok(Span::Memory(memory));
         }
         let (copy, gather, _permit) = (copy.clone(), gather.clone(), self.reading.scans.acquire().await);
-        self.on_disk(move |store| {
+        self.on_disk_for(copy.seal.id, move |store| {
             let mut parcel = vec![0; gather.check(copy.seal.len.into())? as usize];
             store.rebuild(&copy, |rebuilder| {
                 rebuilder
@@ -162,7 +162,7 @@ impl Store {
     /// Puts the whole extent at the start of the buffer.
     async fn load(self: &Arc<Self>, copy: &Arc<ExtentCopy>, mut buffer: Buffer) -> Result<Buffer, Fault> {
         let copy = copy.clone();
-        self.on_disk(move |store| {
+        self.on_disk_for(copy.seal.id, move |store| {
             store.rebuild(&copy, |rebuilder| rebuilder.fill(0, &mut buffer[..copy.seal.len as usize]))?;
             Ok(buffer)
         })

@@ -176,7 +176,7 @@ impl Store {
 
     /// Whether it has the extent already, as durably as asked. It is listed then, even if it was only an ancestor.
     pub(super) async fn has(self: &Arc<Self>, state: State, durability: Durability) -> Result<bool> {
-        self.check_running()?;
+        self.check_fit()?;
         let _anchor = self.index.lock().anchor(state.id);
         let has_it = self.look_at_chain(state).await.is_ok()
             && self.settle(state, durability, Check::Unchecked).await.is_ok();

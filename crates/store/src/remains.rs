@@ -26,7 +26,7 @@ impl Store {
 
     /// Sends a delta, from whichever file has it right.
     pub async fn send_delta(self: &Arc<Self>, connection: &mut Connection, link: Link) -> Served {
-        let read = self.on_disk(move |store| store.find_delta(&link));
+        let read = self.on_disk_for(link.seal.id, move |store| store.find_delta(&link));
         let delta = working(connection, read.err_into()).await?;
         reply(connection, DataResponse::Done, &delta).await
     }
@@ -115,7 +115,7 @@ impl Store {
     /// Sends one chunk, from whichever file has it right.
     pub async fn send_chunk(self: &Arc<Self>, connection: &mut Connection, seal: Seal, chunk: u32) -> Served {
         let chunk = check_chunk(&seal, chunk)?;
-        let read = self.on_disk(move |store| store.find_chunk(&seal, chunk));
+        let read = self.on_disk_for(seal.id, move |store| store.find_chunk(&seal, chunk));
         let bytes = working(connection, read.err_into()).await?;
         reply(connection, DataResponse::Done, &bytes).await
     }

@@ -136,7 +136,8 @@ impl Store {
     /// Fills the queues afresh, and gives the speed at which even a store that is always busy keeps the longest gaps.
     fn plan_scrub(&self, queues: &mut [Queue; 3]) -> f64 {
         queues.iter_mut().for_each(|queue| queue.due.clear());
-        let copies = self.copies();
+        // A disk that fails would have all its files put in quarantine, though they may be right once it works again.
+        let copies = if self.files.health.failure().is_some() { Vec::new() } else { self.copies() };
         let parents: BTreeSet<_> = copies.iter().filter_map(|copy| copy.parent()).collect();
         let mut bytes_per_s = 0.0;
         for copy in &copies {

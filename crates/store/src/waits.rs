@@ -1,34 +1,76 @@
 //! Waiting for the disk in ways that end when the disk doesn't answer.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
-use reshard_base::{Error, Result};
-use reshard_proto::DiskTrouble;
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use reshard_base::{Error, Result, timing::DISK_CALL_STUCK_AFTER};
+use reshard_proto::{DiskTrouble, ExtentId};
+use tokio::time::{Instant, sleep};
 
 use super::{
     Store,
     fault::Fault,
     health::{TICK, Verdict},
+    scrub::Schedule,
 };
 
-/// The pause between two probes of a disk that is slow.
+/// The pause between two probes of a disk that is slow or fails.
 const PROBE_GAP: Duration = Duration::from_millis(500);
+/// How long a chain's reads are waited for after one of them has come late.
+const LATE_READS_REMEMBERED: Duration = Duration::from_secs(60);
+
+/// The chains that the disk has lately given, but only after a long time. By writer group and extent.
+#[derive(Default)]
+pub(super) struct LateReads(Mutex<BTreeMap<(u64, u32), Instant>>);
+
+impl LateReads {
+    fn note(&self, id: ExtentId) {
+        let mut chains = self.0.lock();
+        chains.retain(|_, when| when.elapsed() < LATE_READS_REMEMBERED);
+        chains.insert((id.publish.group, id.index), Instant::now());
+    }
+
+    fn has(&self, id: ExtentId) -> bool {
+        self.0
+            .lock()
+            .get(&(id.publish.group, id.index))
+            .is_some_and(|when| when.elapsed() < LATE_READS_REMEMBERED)
+    }
+}
 
 impl Store {
-    /// What operators and the leader are told of a disk that is slow or hangs.
+    /// What operators and the leader are told of a disk that is slow, hangs or fails.
     pub fn disk_trouble(&self) -> Option<DiskTrouble> {
-        let Verdict { is_slow, hangs, .. } = self.files.health.verdict();
-        is_slow.then(|| DiskTrouble { folder: self.files.dir().display().to_string(), hangs })
+        let (Verdict { is_slow, hangs, .. }, failure) =
+            (self.files.health.verdict(), self.files.health.failure());
+        let folder = || self.files.dir().display().to_string();
+        (is_slow || failure.is_some()).then(|| DiskTrouble { folder: folder(), hangs, failure })
+    }
+
+    /// A store that is stopping, or whose disk fails, takes nothing and vouches for nothing. It still gives what it can.
+    pub(super) fn check_fit(&self) -> Result<()> {
+        self.check_running()?;
+        self.files.health.failure().map_or(Ok(()), |why| {
+            Err(Error::unavailable(format!(
+                "the disk of {:?} on store {} fails: {why}",
+                self.files.dir(),
+                self.id
+            )))
+        })
     }
 
     /// Resolves when the disk's trouble begins, changes or ends.
     pub async fn disk_news(&self) {
-        let Verdict { is_slow, hangs, .. } = self.files.health.verdict();
-        self.files.health.until(|now| (now.is_slow, now.hangs) != (is_slow, hangs)).await;
+        let trouble = |verdict: &Verdict| (verdict.is_slow, verdict.hangs, verdict.fails);
+        let before = trouble(&self.files.health.verdict());
+        self.files.health.until(|now| trouble(now) != before).await;
     }
 
-    /// Times the disk's calls, and probes the disk for as long as it is or may be slow.
+    /// Times the disk's calls, and probes the disk for as long as it is or may be in trouble.
     pub(super) async fn watch_disk(self: Arc<Self>) {
         let health = &self.files.health;
         let tick = async {
@@ -46,20 +88,62 @@ impl Store {
             }
         };
         let probe = async {
+            let mut damage_found = 0;
             loop {
                 sleep(PROBE_GAP).await;
+                let now_found = self.index.lock().damage_found();
+                (std::mem::replace(&mut damage_found, now_found) < now_found).then(|| health.note_damage());
                 if health.wants_probe() {
-                    self.blocking(|store| store.files.probe()).await;
+                    self.blocking(Self::probe).await;
                 }
             }
         };
         tokio::join!(tick, probe);
     }
 
+    fn probe(&self) {
+        let has_failed = self.files.health.failure().is_some();
+        // Nothing that a failing disk holds counts again before it has been read back.
+        for copy in has_failed.then(|| self.copies()).iter().flatten().filter(|copy| copy.is_on_disk()) {
+            copy.checked.store(false, Relaxed);
+            *copy.scrub.lock() = Schedule::new(false);
+        }
+        self.files.probe();
+        match (has_failed, self.files.health.failure()) {
+            (false, Some(why)) => tracing::error!(why, "the disk of {:?} fails", self.files.dir()),
+            (true, None) => tracing::info!("the disk of {:?} works again", self.files.dir()),
+            _ => {}
+        }
+    }
+
     /// [`Store::blocking`] for work that reads files. It fails once a read is stuck, so that the asker goes to another
     /// store and gives back what it holds here.
     pub(super) async fn on_disk<T: Send + 'static>(
         self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, Fault> {
+        self.on_disk_unless(self.files.health.holds_up_next_read(), work).await
+    }
+
+    /// [`Self::on_disk`] for an extent that somebody has asked for. Who asks again for what has come too late has no
+    /// other copy to turn to, and is served however slowly, unless the disk hangs.
+    pub(super) async fn on_disk_for<T: Send + 'static>(
+        self: &Arc<Self>,
+        id: ExtentId,
+        work: impl FnOnce(&Self) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, Fault> {
+        let (is_patient, is_held_up) = (self.late_reads.has(id), self.files.health.holds_up_next_read());
+        let timed = move |store: &Self| {
+            let began = Instant::now();
+            work(store)
+                .inspect(|_| _ = (began.elapsed() > DISK_CALL_STUCK_AFTER).then(|| store.late_reads.note(id)))
+        };
+        self.on_disk_unless(|disk| if is_patient { disk.hangs } else { is_held_up(disk) }, timed).await
+    }
+
+    async fn on_disk_unless<T: Send + 'static>(
+        self: &Arc<Self>,
+        is_too_bad: impl FnMut(&Verdict) -> bool,
         work: impl FnOnce(&Self) -> Result<T, Fault> + Send + 'static,
     ) -> Result<T, Fault> {
         let read = async {
@@ -70,7 +154,7 @@ impl Store {
             };
             Ok(self.blocking(work).await)
         };
-        self.unless_disk(self.files.health.holds_up_next_read(), read).await?
+        self.unless_disk(is_too_bad, read).await?
     }
 
     /// Runs `work`, but fails at once if the disk is or becomes as bad as `is_too_bad` says.

@@ -130,6 +130,7 @@ async fn two_damaged_copies_on_full_disks_are_read_and_then_mended_once_there_is
         assert!(File::create(filler(host)).unwrap().write_all(&vec![1; 32 << 20]).is_err());
     }
     [1, 2].into_iter().for_each(|host| rig.start(host).unwrap());
+    rig.check(1, &model).await;
     let was_pieced = |log| fs::read_to_string(rig.log(log)).unwrap().contains("pieced together");
     until("repair has tried", async || ["host1", "host2"].into_iter().any(was_pieced)).await;
     // Each store finds its damage in its own time, and tells the leader in its next heartbeat.

@@ -24,7 +24,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A path that the node needs.
 struct Watched {
     path: PathBuf,
-    /// The device and inode that it must keep, for a file that the node has open.
+    /// The device and inode that it must keep, since the node has it open.
     inode: Option<(u64, u64)>,
 }
 
@@ -66,7 +66,7 @@ impl Folder {
         watched.extend(
             reshard_raft::log_files(&self.catalog()).into_iter().filter(|_| voter).map(Watched::open_file),
         );
-        watched.extend(store.then(|| Watched { path: self.extents(), inode: None }));
+        watched.extend(store.then(|| Watched::open_file(self.extents())));
         self.clone().watch(watched.into())
     }
 

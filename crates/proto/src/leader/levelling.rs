@@ -270,7 +270,7 @@ impl Levelling {
                     let chain = Candidate { catalog: step.catalog, model, version, index, home, tolerance };
                     let Some(shift) = chain.best_shift(scales, pass) else { continue };
                     scales.entry(shift.from).and_modify(|from| from.load_bytes -= weight(version));
-                    let cost_bytes = chain.cost_bytes(shift.to);
+                    let cost_bytes = chain.cost_bytes(shift);
                     scales.entry(shift.to).and_modify(|to| to.add(weight(version), cost_bytes));
                     series.plans.insert(
                         index,
@@ -323,17 +323,38 @@ impl Candidate<'_> {
             };
             let takers = scales.iter().filter(|(to, scale)| {
                 load_bytes > scale.load_bytes + weight.max(self.tolerance)
-                    && scale.room_bytes >= Some(self.cost_bytes(**to))
                     && is_wanted(**to)
                     && can_shift(self.catalog, holders, Shift { from, to: **to })
+                    && scale.room_bytes.is_some_and(|room| self.fits(Shift { from, to: **to }, room))
             });
             takers.min_by_key(|(_, scale)| scale.load_bytes).map(|(to, _)| Shift { from, to: *to })
         })
     }
 
-    /// A store that has an older version of the chain has its base already.
-    fn cost_bytes(&self, store: NodeId) -> u64 {
-        if self.was_on(store) { 0 } else { weight(self.version) }
+    fn cost_bytes(&self, shift: Shift) -> u64 {
+        self.costs(shift).sum()
+    }
+
+    /// It stops at the first version that doesn't fit, so a store that is full costs no walk over thousands of pins.
+    fn fits(&self, shift: Shift, room_bytes: u64) -> bool {
+        self.costs(shift).try_fold(room_bytes, u64::checked_sub).is_some()
+    }
+
+    /// What each of the versions that the shift moves takes on the new store. The oldest brings a base, unless the store
+    /// has an older version of the chain.
+    fn costs(&self, Shift { from, to }: Shift) -> impl Iterator<Item = u64> {
+        let (index, was_there) = (self.index as usize, self.was_on(to));
+        let related = self.model.versions.values().filter(|it| it.info.layout == self.version.info.layout);
+        let moved = related.filter(move |it| {
+            it.extents[index].holders.contains(&from) && !it.extents[index].holders.contains(&to)
+        });
+        moved.enumerate().map(move |(place, version)| match version.extents[index].is_delta {
+            true if was_there => 0,
+            true if place > 0 => {
+                version.info.footprint.map_or(0, |it| it.stored_bytes) / version.extents.len() as u64
+            }
+            _ => weight(version),
+        })
     }
 
     fn was_on(&self, store: NodeId) -> bool {

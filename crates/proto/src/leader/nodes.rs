@@ -9,7 +9,7 @@ use reshard_base::{
 
 use super::{Pending, Step, rosters::Rosters};
 use crate::{
-    DiskTrouble, ExtentId, Inventory, Peer, PublishId, Standing, Time, Usage, WholeRead,
+    DiskTrouble, Durability, ExtentId, Inventory, Peer, PublishId, Standing, Time, Usage, WholeRead,
     catalog::{Change, Command},
     message::{Guidance, Heartbeat, Reading, Roster, RosterKey},
     placement::{StoreEntry, Stores},
@@ -74,9 +74,13 @@ impl Node {
         }
     }
 
-    /// A store whose disk hangs counts as silent, so that its copies are made again elsewhere.
+    /// A store whose disk hangs or fails counts as silent, so that its copies are made again elsewhere.
     fn is_a_working_store(&self) -> bool {
-        self.store && !self.disk_trouble.as_ref().is_some_and(|trouble| trouble.hangs)
+        self.store && !self.disk_trouble.as_ref().is_some_and(|trouble| trouble.hangs) && !self.disk_fails()
+    }
+
+    fn disk_fails(&self) -> bool {
+        self.disk_trouble.as_ref().is_some_and(|trouble| trouble.failure.is_some())
     }
 
     /// Whether this node, whose id is `id`, may have the holder's disk. A store that loses its record gets a new id.
@@ -121,7 +125,7 @@ impl Nodes {
         Self { heard, started: now, earlier_silences, committed, copied, rosters }
     }
 
-    pub fn heartbeat(&mut self, step: &mut Step, beat: Heartbeat) -> Result<Guidance> {
+    pub fn heartbeat(&mut self, step: &mut Step, mut beat: Heartbeat) -> Result<Guidance> {
         let catalog = step.catalog;
         self.note_earlier_silences(step, &beat);
         let silences = if beat.store { self.silences(step) } else { BTreeMap::new() };
@@ -136,7 +140,7 @@ impl Nodes {
         node.version = beat.condition.version;
         node.scrub_overdue = beat.condition.scrub_overdue;
         node.whole_reads.clone_from(&beat.condition.whole_reads);
-        node.disk_trouble = beat.condition.disk_trouble;
+        node.disk_trouble = beat.condition.disk_trouble.map(|trouble| *trouble);
         if node.is_a_working_store() {
             node.heard_as_store = Some(step.now);
         }
@@ -145,6 +149,9 @@ impl Nodes {
             (node.inventory, node.process_since) = (None, step.now);
         }
         node.standing = *beat.standing;
+        let is_due_on_disk =
+            |publish| catalog.version_of(publish).is_some_and(|it| it.info.durability == Durability::Disk);
+        beat.inventory.iter_mut().for_each(|inventory| inventory.demote(is_due_on_disk));
         node.note_inventory(step, beat.inventory);
         let outdated = node.inventory.is_none() || step.now > node.inventory_heard + INVENTORY_LASTS;
 
@@ -354,7 +361,10 @@ impl Nodes {
         let source = |store| {
             let has_a_holders_disk =
                 || holders.iter().any(|it| self.heard[&store].has_disk_of(step, store, *it));
-            let has = match self.inventory(step, store) {
+            // A disk that has turned read-only may still give every byte.
+            let failing =
+                self.heard.get(&store).filter(|node| node.disk_fails() && self.is_alive(step, store));
+            let has = match self.inventory(step, store).or_else(|| failing?.inventory.as_ref()) {
                 _ if holders.contains(&store) && self.serves(step, store, extent) => Has::Sound,
                 Some(inventory) if inventory.sound.contains(extent) => Has::Sound,
                 Some(inventory) if inventory.unlisted.contains(extent) => Has::Sound,

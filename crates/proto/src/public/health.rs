@@ -118,8 +118,9 @@ impl NodeStatus {
     }
 
     fn disk_problem(&self) -> Option<String> {
-        let DiskTrouble { folder, hangs } = self.disk_trouble.as_ref()?;
-        let what = if *hangs { "hangs" } else { "is slow" };
+        let DiskTrouble { folder, hangs, failure } = self.disk_trouble.as_ref()?;
+        let lateness = || if *hangs { "hangs" } else { "is slow" }.into();
+        let what = failure.as_ref().map_or_else(lateness, |why| format!("fails: {why}"));
         Some(format!("the disk of {folder:?} on store {} at {} {what}", self.id, self.address))
     }
 
@@ -141,6 +142,7 @@ impl NodeStatus {
             _ if self.awaited => "not reported",
             _ if !self.alive => "DOWN",
             _ if !self.ready => "not ready",
+            Self { disk_trouble: Some(DiskTrouble { failure: Some(_), .. }), .. } => "DISK FAILS",
             Self { disk_trouble: Some(DiskTrouble { hangs: true, .. }), .. } => "DISK HANGS",
             Self { disk_trouble: Some(_), .. } => "slow disk",
             _ if self.refusal.is_some() => "FULL",

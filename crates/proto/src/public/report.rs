@@ -122,13 +122,15 @@ pub struct NodeStatus {
     pub usage: Usage,
 }
 
-/// A store's disk that doesn't answer in time. Writers go to other stores meanwhile.
+/// A store's disk that doesn't answer in time, or fails. Writers go to other stores meanwhile.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskTrouble {
     /// The store's folder on that disk.
     pub folder: String,
     /// Whether it doesn't answer at all, so that the store's copies don't count.
     pub hangs: bool,
+    /// The error, if it can't write a small file and read it back. The store's copies don't count then either.
+    pub failure: Option<String>,
 }
 
 /// What a node has in use.

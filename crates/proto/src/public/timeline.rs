@@ -117,7 +117,7 @@ pub struct Condition {
     /// Its store's scrub has fallen far behind.
     pub scrub_overdue: bool,
     /// Its store's disk is slow or hangs.
-    pub disk_trouble: Option<crate::DiskTrouble>,
+    pub disk_trouble: Option<Box<crate::DiskTrouble>>,
     /// The models that its readers last took whole.
     pub whole_reads: Vec<WholeRead>,
     /// The stagings that the leader doesn't know the end of, each with the milliseconds since readers asked.

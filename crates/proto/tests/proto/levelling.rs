@@ -154,6 +154,18 @@ fn a_store_with_little_room_gets_nothing() {
 }
 
 #[test]
+fn a_chain_goes_only_to_a_store_that_has_room_for_all_its_versions() {
+    // Each version of a chain has 8 bytes, and a quarter of the disk stays free.
+    for (room_bytes, copies) in [(15, 0), (16, 2)] {
+        let mut job = Job::piled(false);
+        job.pass(60);
+        job.stores.insert(3, ((1 << 18) + room_bytes, 1));
+        job.pass(2);
+        assert_eq!(job.copies_made, copies);
+    }
+}
+
+#[test]
 fn whole_extents_move_only_once_their_model_is_at_rest() {
     let mut job = Job::piled(false);
     job.pass(60);

@@ -2,7 +2,7 @@
 
 use reshard_base::{Error, NodeId};
 use reshard_proto::{
-    Durability, ExtentId, Inventory, Placed, Standing,
+    DiskTrouble, Durability, ExtentId, Inventory, Placed, Standing,
     message::{CatalogRequest, Closing, Receipt},
 };
 
@@ -36,6 +36,32 @@ fn repair_tries_each_full_store_once_before_it_tries_any_again() {
 fn repair_turns_away_from_stores_that_cannot_reach_the_source_or_keep_failing() {
     assert!(seconds_until_the_last_is_asked(5, Error::conflict("a source didn't answer")).is_some());
     assert!(seconds_until_the_last_is_asked(9, Error::unavailable("its disk is read-only")).is_some());
+}
+
+#[test]
+fn a_copy_on_a_disk_that_fails_is_made_again_and_is_a_source_for_that() {
+    let mut rig = Rig::with_version();
+    let CatalogRequest::Heartbeat(mut failing) = report(1, true) else { unreachable!() };
+    let failure = Some("Read-only file system".into());
+    failing.condition.disk_trouble =
+        Some(DiskTrouble { folder: "extents".into(), hangs: false, failure }.into());
+    let beats = [CatalogRequest::Heartbeat(failing), report(3, false)];
+    rig.pass(22, &beats);
+    let (problems, asked) = (rig.status().problems(), rig.asked_stores());
+    assert!(
+        problems.iter().any(|it| it.ends_with("store1:7400 fails: Read-only file system")),
+        "{problems:?}"
+    );
+    assert_eq!(asked, [3]);
+}
+
+#[test]
+fn a_copy_in_memory_of_a_version_that_asks_for_a_disk_is_repaired() {
+    let mut rig = Rig::with_version();
+    let [sound, in_memory] = [(); 2].map(|()| [EXTENT].into_iter().collect());
+    let unsaved = heartbeat(1, 1, Some(Inventory { sound, in_memory, ..Default::default() }));
+    rig.pass(3, &[unsaved, report(2, true), report(3, false)]);
+    assert_eq!((rig.status().extents_with_one_copy, rig.asked_stores()), (1, vec![1]));
 }
 
 /// Stores 2 and 3 report for some seconds, and each repeats what it was last told of silent stores.

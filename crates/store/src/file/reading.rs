@@ -85,6 +85,11 @@ impl ExtentFile {
         Ok(Some(self.stamp_now()?) != *self.stamp.lock())
     }
 
+    /// Reads a little from the disk itself, since the kernel describes files from its cache even if the disk is dead.
+    pub fn touch(&self) -> Result<(), Fault> {
+        self.with_reader(|file| file.forget_cache().and_then(|()| read_header(file)).map(drop))
+    }
+
     /// Checks a whole extent's file on the disk.
     pub fn verify(&self, seal: &Seal) -> Result<(), Fault> {
         self.read_back(Header::of_extent(seal), |chunk, bytes| check_chunks(seal, chunk, bytes))

@@ -135,6 +135,8 @@ fn mend(bytes: &mut [u8], body_end: u64) -> Option<()> {
     let place = parity_of(body_end);
     let (body, tail) = bytes.split_at_mut_checked(place.start - HEADER_BYTES)?;
     let (parity, sums) = tail.split_at_mut_checked(place.len())?;
+    // The parity goes on round the columns where the body ends.
+    parity.rotate_right(body.len() % place.len());
     for (at, byte) in body.iter().enumerate() {
         parity[at % place.len()] ^= byte;
     }

@@ -103,7 +103,7 @@ fn a_chain_that_needs_its_parity_is_listed_apart() {
     let parity = parity_of(base.len() as u64);
     base.resize(parity.end, 0);
     for at in HEADER_BYTES..parity.start {
-        base[parity.start + (at - HEADER_BYTES) % parity.len()] ^= base[at];
+        base[parity.end - 1 - (parity.start - 1 - at) % parity.len()] ^= base[at];
     }
     let sums = Vec::from_iter(base[HEADER_BYTES..parity.start].chunks(BLOCK_BYTES).map(checksum));
     base.extend(sums.into_iter().flat_map(u64::to_le_bytes));
