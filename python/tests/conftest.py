@@ -19,6 +19,15 @@ import reshard
 COMMAND = [sys.executable, "-m", "reshard"]
 
 
+def is_stopped(pid: int) -> bool:
+    """Whether no thread of the process runs."""
+    for thread in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if thread.read_text().rpartition(")")[2].split()[0] not in "TtZX":
+                return False
+    return True
+
+
 class Cluster:
     """A running `reshard up`. `nodes` is the list that it printed."""
 
@@ -47,6 +56,9 @@ class Cluster:
         for node in self.nodes:
             os.kill(node["pid"], signal.SIGSTOP)
         try:
+            # On a busy machine, a node's threads may serve a whole read before the signal stops them.
+            while not all(is_stopped(node["pid"]) for node in self.nodes):
+                time.sleep(0.01)
             yield
         finally:
             for node in self.nodes:

@@ -2,6 +2,7 @@
 
 import itertools
 import sys
+import threading
 import tracemalloc
 
 import numpy as np
@@ -129,3 +130,24 @@ def test_get_allocates_its_result_once(store, model):
         assert tracemalloc.get_traced_memory()[1] < 1.2 * row.nbytes
     finally:
         tracemalloc.stop()
+
+
+def test_a_publish_beside_a_thread_that_writes_commits_what_readers_can_patch(store, model):
+    weights, out, is_over = np.zeros(1 << 20, np.float32), np.zeros(1 << 20, np.float32), threading.Event()
+
+    def perturb(some=weights[::37]):
+        while not is_over.is_set():
+            np.add(some, 1, out=some)
+            np.subtract(some, 1, out=some)
+
+    thread = threading.Thread(target=perturb)
+    thread.start()
+    try:
+        with store.writer(model, [Shard("w", weights)]) as writer:
+            reader = store.reader(model, [Shard("w", out)])
+            for _ in range(30):
+                version = reader.fetch(writer.publish().wait())
+                assert np.array_equal(out, store.get(model, "w", version))
+    finally:
+        is_over.set()
+        thread.join()

@@ -53,10 +53,14 @@ fn restart_in_turn(cluster: &mut Cluster) -> Vec<Process> {
 
 /// Whether the load brought an error on itself. It fences and kills its own trainers, gives bad meta, asks for
 /// deleted versions, and waits for versions that those trainers are not publishing or for a pin that isn't moved.
-fn is_self_inflicted(call: &str, fields: &Value, error: &Value) -> bool {
+fn is_self_inflicted(model: &Value, call: &str, fields: &Value, error: &Value) -> bool {
     let says = |words| error["message"].as_str().unwrap().contains(words);
     let has_fresh_run = || fields["run"] == format!("run-{:x}", fields["launch"].as_u64().unwrap());
     match (call, error["kind"].as_str().unwrap()) {
+        // The trainer that recovers ends its own groups. Each such end begins with an error of one rank, which counts.
+        ("open" | "published", "Conflict") if model == "adapter" => true,
+        ("open", "Timeout") if model == "adapter" => says("is waiting for"),
+        ("published", "InvalidArgument") if model == "adapter" && says("`step") => true,
         ("open", "Conflict" | "InvalidArgument" | "Timeout") => says("fenced") || !has_fresh_run(),
         ("published", _) => ["has fenced this one", "meta isn't JSON", "is taken"].into_iter().any(says),
         ("resolve", "NotFound") => !says("lost"),
@@ -73,7 +77,12 @@ fn failures(folder: &Path) -> Vec<String> {
     let failed = |line: &&str| {
         let entry: Value = serde_json::from_str(line).unwrap();
         let (call, fields) = entry["event"]["call"][1].as_object().unwrap().iter().next().unwrap();
-        !is_self_inflicted(call, fields, &fields.get("result").unwrap_or(fields)["Err"])
+        !is_self_inflicted(
+            &entry["event"]["call"][0],
+            call,
+            fields,
+            &fields.get("result").unwrap_or(fields)["Err"],
+        )
     };
     text.lines().filter(|line| line.contains("\"Err\"")).filter(failed).map(String::from).collect()
 }

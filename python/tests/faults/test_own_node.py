@@ -40,13 +40,15 @@ def test_a_reader_does_without_a_node_whose_spill_disk_hangs(make_cluster):
     host.flags = ["--stage-memory", "1MiB"]
     store, worker = cluster.up().connect(), open_reader(host, 1 << 20)
     publish(store, "m", 7, 1 << 20)
+    # Making this folder would sync, and the test is of writes.
+    (host.folder / "spill").mkdir()
     host.slow_file.write_text(str(20 * 1000 * 2 * PATIENCE))
     assert worker(f"reader.fetch(timeout={PATIENCE}), int(out.min())") == "(1, 7)"
 
 
 def test_a_reader_that_is_paused_while_it_gets_patches_keeps_its_hold(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "stager"]).up()
-    store, host, size = cluster.connect(), cluster.hosts[3], 4 << 20
+    store, host, size = cluster.connect(), cluster.hosts[3], 16 << 20
     store.configure("m", retain=1)
     array = np.zeros(size, np.int32)
     writer, worker = store.writer("m", [reshard.Shard("w", array)]), open_reader(host, size)

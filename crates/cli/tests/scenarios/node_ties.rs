@@ -1,8 +1,9 @@
-//! A client's ties to its node and to its runtime.
+//! A client's ties to its node, its sources and its runtime.
 
 use std::{fs, os::unix::fs::symlink, time::Duration};
 
 use reshard_client::{ErrorKind, Selector};
+use reshard_kit::{Cluster, ClusterSpec, DiskPace};
 
 use crate::{
     common::{
@@ -70,4 +71,20 @@ async fn a_link_at_spill_is_followed_and_only_spill_files_are_deleted() {
     })
     .await;
     assert_eq!([link.is_symlink(), foreign.exists(), left.exists()], [true, true, false]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_of_one_request_turns_from_a_disk_that_hangs() {
+    let spec = ClusterSpec { braked_hosts: vec![1], ..spec(&[BOTH, STORE], &[]) };
+    let rig = Rig::on(Cluster::launch(spec, WAIT).await.unwrap(), 2).await;
+    rig.publish(&weights(1)).await.unwrap();
+    // After a restart it has nothing in memory.
+    rig.stop(1, WAIT).await.unwrap();
+    rig.start(1).unwrap();
+    until("it is back", async || rig.status().await.problems().is_empty()).await;
+    rig.pace_disk(1, DiskPace::ReadsHang).unwrap();
+    // Each store is the first choice for one of the two extents.
+    for half in 0..2 {
+        check_fetch(&rig.store, MODEL, Selector::Latest, &cut(&weights(1), &[(half, 2)])).await;
+    }
 }

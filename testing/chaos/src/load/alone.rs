@@ -21,7 +21,7 @@ pub fn alone(args: &ChaosArgs, seed: u64, out: &Path, program: Vec<OsString>) ->
     let (url, runtime) = (args.url.clone().unwrap_or_default(), crate::runtime()?);
     let options = ConnectOptions { url: Some(url.clone()), no_node: true, ..Default::default() };
     let store = runtime.block_on(connect(options, RECOVER_WITHIN))?;
-    runtime.block_on(configure(store.clone(), Troupe::Orderly))?;
+    runtime.block_on(configure(store.clone()))?;
     let command_on = |_host| {
         let mut command = reshard_kit::command(&program)?;
         command.env("RESHARD_URL", &url);

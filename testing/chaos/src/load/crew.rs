@@ -35,16 +35,9 @@ type CommandOn<'a> = Box<dyn Fn(usize) -> Result<Command> + 'a>;
 pub enum Troupe {
     /// All of them.
     Whole,
-    /// No trainer recovers from its failures or starts without a rank. Such trainers cause many errors of their
-    /// own, among which those of a cluster that is meant to fail no call would be lost.
+    /// No keepers, which need to be told of cuts, and no trainer that starts without a rank, whose timeouts would look
+    /// like those of a cluster that is meant to fail no call.
     Orderly,
-}
-
-impl Troupe {
-    /// The models that it publishes.
-    pub fn models(self) -> impl Iterator<Item = Model> {
-        Model::ALL.into_iter().filter(move |model| self == Self::Whole || *model != Model::Adapter)
-    }
 }
 
 struct Member {
@@ -207,9 +200,9 @@ impl<'a> Crew<'a> {
             let name = format!("{}-{at}-on-host{host}", what.to_lowercase());
             Member { name, host, part, process: None, seed: 0, hit: false }
         };
-        let is_played = |model| troupe.models().any(|played| played == model);
         let is_ours = |member: &Member| {
-            member.host % share.count == share.index && member.part.model().is_none_or(is_played)
+            let is_played = troupe == Troupe::Whole || !matches!(member.part, Part::Keeper(..));
+            is_played && member.host % share.count == share.index
         };
         let trainer = |model| Trainer {
             model,
@@ -227,7 +220,7 @@ impl<'a> Crew<'a> {
         Ok(Self {
             launcher: Launcher { recorder, out: std::path::absolute(out)?, random, troupe, command_on },
             readers: cast().into_iter().enumerate().map(member).filter(is_ours).collect(),
-            trainers: troupe.models().skip(share.index).step_by(share.count).map(trainer).collect(),
+            trainers: Model::ALL.into_iter().skip(share.index).step_by(share.count).map(trainer).collect(),
             calm: false,
         })
     }

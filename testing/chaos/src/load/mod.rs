@@ -59,21 +59,6 @@ pub enum Part {
     Promoter(Model),
 }
 
-impl Part {
-    /// The one model that it uses.
-    fn model(&self) -> Option<Model> {
-        match self {
-            Self::Rank(rank) => Some(rank.model),
-            Self::Reader(model, ..)
-            | Self::Holder(model)
-            | Self::Keeper(model, _)
-            | Self::Curator(model)
-            | Self::Promoter(model) => Some(*model),
-            Self::Poller => None,
-        }
-    }
-}
-
 /// What one process is to do.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Job {
@@ -261,8 +246,8 @@ async fn connect(options: ConnectOptions, patience: Duration) -> Result<Store> {
 }
 
 /// Gives the models the settings that the checker assumes.
-pub async fn configure(store: Store, troupe: Troupe) -> Result<()> {
-    for spec in troupe.models().map(Model::spec) {
+pub async fn configure(store: Store) -> Result<()> {
+    for spec in Model::ALL.map(Model::spec) {
         store.configure(spec.name, Some(spec.retain), Some(spec.durability), RECOVER_WITHIN).await?;
     }
     Ok(())

@@ -103,7 +103,7 @@ impl Testbed {
         runtime.block_on(async {
             cluster.start_all(cluster.init().await?)?;
             cluster.wait_ready(READY_WITHIN).await?;
-            cluster.admin(|store| load::configure(store, load::Troupe::Whole)).await
+            cluster.admin(load::configure).await
         })?;
         Ok(Self { cluster, runtime, disks, braked_hosts, voters, skipped, tallies: RefCell::default() })
     }

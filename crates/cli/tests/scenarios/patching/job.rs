@@ -144,8 +144,6 @@ pub enum Cost {
     Between,
     /// The view, and little else.
     Whole,
-    /// Also whole pieces that were on their way when it turned out that no deltas lead to the version.
-    UpToTwice,
     Excessive,
 }
 
@@ -231,7 +229,6 @@ impl Worker {
             bytes if bytes < needed / 6 => Cost::Little,
             bytes if bytes < needed => Cost::Between,
             bytes if bytes < needed + needed / 4 => Cost::Whole,
-            bytes if bytes < 2 * needed + needed / 4 => Cost::UpToTwice,
             _ => Cost::Excessive,
         }
     }

@@ -82,8 +82,7 @@ async fn play(seed: u64) -> usize {
                 continue;
             }
         };
-        let most = if last_break == 1 { Whole } else { UpToTwice };
-        assert!(cost <= most, "seed {seed}: a read cost {cost:?}");
+        assert!(cost <= Whole, "seed {seed}: a read cost {cost:?}");
     }
     cheap_reads
 }
