@@ -18,12 +18,12 @@ We added a comparison of every weight, and sampled 200 tokens after each sync:
 
 | Job | Syncs | Weights that differ | Mean error | Largest error | Samples past 0.05 |
 |---|---|---|---|---|---|
-| Full | 6 | None | 0.006 to 0.012 | 0.046 | 0 of 1,200 |
+| Full, twice | 12 | None | 0.006 to 0.013 | 0.0499 | 0 of 2,400 |
 | LoRA | 6 | None | 0.006 to 0.012 | 0.051 | 2 of 1,200 |
 
-So the bound is passed with weights that are equal bit for bit. The trainer's own bf16 result was up to 0.057 from the
+So the bound is passed with weights that are equal bit for bit. The trainer's own bf16 result was up to 0.060 from the
 same model's in f32. The trained weights also differ from run to run, in spite of the seeds, so each run draws 30 new
-samples from that tail. That makes about one failure in 40 runs.
+samples from that tail. That makes about one failure in 60 runs.
 
 ## Fix
 
@@ -32,8 +32,15 @@ gathered and merged by code of its own: bit for bit, or within one rounding for 
 have passed a wrong element, and a whole wrong tensor that matters little. That the server computes with those weights
 is shown by the mean error of the distinct tokens in 20 samples, under a bound of 0.04.
 
-A reference in f32 was tried, to keep the old form. It lowered the largest error only to 0.035, which would still fail
+A reference in f32 was tried, to keep the old form. It lowered the largest error only to 0.0485, which would still fail
 now and then.
+
+### A second failure, not traced
+
+In one of those nine runs a worker of Ray died within seconds of its start, before it had run anything of the job's, and
+its output was lost. We guessed at the race between `getenv` and `setenv` that Ray's tracker describes. But none of 156
+workers that did nothing except change their environment died, nor any of 138 of verl's own. The job now prints the logs
+of its workers if one dies.
 
 ## Test
 

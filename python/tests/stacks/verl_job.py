@@ -13,6 +13,7 @@ import statistics
 import sys
 import tempfile
 from collections.abc import Iterator
+from pathlib import Path
 from unittest import mock
 
 import hydra
@@ -165,6 +166,11 @@ def ray_running() -> Iterator[None]:
         ray.init(**sizes, include_dashboard=False, _node_ip_address="127.0.0.1", _temp_dir=folder)
         try:
             yield
+        except ray.exceptions.ActorDiedError:
+            # Ray passes on a worker's output too late for one that crashes.
+            for log in Path(folder).glob("session_latest/logs/worker-*.err"):
+                print(f"--- The end of {log.name}", *log.read_text().splitlines()[-30:], sep="\n")
+            raise
         finally:
             ray.shutdown()
 
