@@ -1,8 +1,14 @@
 """Errors, sorted by what the caller should do next."""
 
+from . import _native
+
 
 class Error(Exception):
     """The base of everything that reshard raises."""
+
+    def __init__(self, *args: object) -> None:
+        # A message may quote any argument, and a URL is easily given in the wrong place.
+        super().__init__(*(_native.hide_credentials(it) if isinstance(it, str) else it for it in args))
 
 
 class InvalidArgument(Error, ValueError):

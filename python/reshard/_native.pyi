@@ -20,6 +20,7 @@ __all__ = [
     "Version",
     "Writer",
     "check_cancelled",
+    "hide_credentials",
     "main",
     "shut_down",
 ]
@@ -28,6 +29,7 @@ _T = TypeVar("_T")
 
 VERSION: str
 
+def hide_credentials(text: str) -> str: ...
 def main(args: Sequence[str], program: Sequence[str]) -> int: ...
 def check_cancelled() -> None: ...
 def shut_down() -> None: ...

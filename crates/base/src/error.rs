@@ -2,6 +2,8 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
+use crate::hide_credentials;
+
 /// The result of any call in reshard.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -37,7 +39,7 @@ macro_rules! constructors {
     ($($name:ident => $kind:ident),*) => {$(
         #[doc = concat!("An error of kind [`ErrorKind::", stringify!($kind), "`].")]
         pub fn $name(message: impl Into<String>) -> Self {
-            Self { kind: ErrorKind::$kind, message: message.into() }
+            Self { kind: ErrorKind::$kind, message: hide_credentials(message.into()) }
         }
     )*};
 }
@@ -53,7 +55,7 @@ impl Error {
 
     /// Puts what was being done in front of the message.
     pub fn context(self, what: impl fmt::Display) -> Self {
-        Self { kind: self.kind, message: format!("{what}: {}", self.message) }
+        Self { kind: self.kind, message: hide_credentials(format!("{what}: {}", self.message)) }
     }
 }
 

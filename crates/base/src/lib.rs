@@ -8,6 +8,7 @@ mod hash;
 mod id;
 mod owner;
 mod scope;
+mod secrets;
 mod stamp;
 pub mod timing;
 
@@ -16,6 +17,7 @@ pub use hash::{Checksum, Hash, checksum};
 pub use id::{NodeId, random_u64};
 pub use owner::Owner;
 pub use scope::{MAX_SCOPE_BYTES, Scope, fits_pattern};
+pub use secrets::hide_credentials;
 pub use stamp::{BareSighting, Era, Line, Reign, Sighting, Stamp};
 
 /// Encodes a message or a stored record.

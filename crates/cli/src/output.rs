@@ -8,7 +8,7 @@ use std::{
 
 use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use reshard_base::{Context, Result};
+use reshard_base::{Context, Result, hide_credentials};
 use serde::Serialize;
 use tabwriter::TabWriter;
 use tracing_subscriber::EnvFilter;
@@ -60,7 +60,7 @@ pub fn print(text: &str) -> Result<()> {
 
 /// Prints a message on standard error. It may quote a peer or an argument, so it is cleaned first.
 pub fn complain(text: impl Display) {
-    let lines: Vec<String> = hide_credentials(&text.to_string()).lines().map(escape).collect();
+    let lines: Vec<String> = hide_credentials(text.to_string()).lines().map(escape).collect();
     let _ = writeln!(io::stderr(), "{}", lines.join("\n"));
 }
 
@@ -74,25 +74,6 @@ pub fn escape(text: &str) -> String {
         }
     }
     escaped
-}
-
-/// A URL in the wrong place, such as a model's name, would otherwise come back in the error.
-fn hide_credentials(text: &str) -> String {
-    const SCHEME: &str = "reshard://";
-    let mut parts = text.split(SCHEME);
-    let mut hidden = parts.next().unwrap_or_default().to_owned();
-    for part in parts {
-        hidden.push_str(SCHEME);
-        match part.split_once('@') {
-            // A URL that printed itself has `<role>` there, which is worth keeping.
-            Some((credential, rest)) if !credential.contains([' ', '\n', '<']) => {
-                hidden.push_str("CREDENTIAL@");
-                hidden.push_str(rest);
-            }
-            _ => hidden.push_str(part),
-        }
-    }
-    hidden
 }
 
 /// Lines up rows of cells, which it escapes.
@@ -172,14 +153,6 @@ mod tests {
     fn a_tab_in_a_cell_makes_no_column() {
         let rows = [["a\tb".to_owned(), "1".to_owned()]];
         assert_eq!(headed(["NAME", "N"], rows), "NAME  N\na\\tb  1\n");
-    }
-
-    #[test]
-    fn credentials_are_hidden_wherever_they_stand() {
-        assert_eq!(
-            hide_credentials("no 'reshard://s3cret@a:1' nor reshard:// at me@b"),
-            "no 'reshard://CREDENTIAL@a:1' nor reshard:// at me@b"
-        );
     }
 
     #[test]

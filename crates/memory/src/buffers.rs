@@ -110,6 +110,8 @@ struct Allocation {
     /// One for each huge page, run when the kernel has backed it.
     touched: Box<[Once]>,
     budget: Arc<Budget>,
+    /// Its pool's when it was made.
+    generation: u64,
 }
 
 impl Allocation {
@@ -130,12 +132,14 @@ pub struct Pool {
     budget: Arc<Budget>,
     shared: bool,
     spares: Mutex<Vec<Arc<Allocation>>>,
+    /// Memory of an earlier generation is not lent again. It changes only while `spares` is locked.
+    generation: AtomicU64,
 }
 
 impl Pool {
     /// A pool of private memory, or of memory that other processes can map.
     pub fn new(budget: Arc<Budget>, shared: bool) -> Arc<Self> {
-        let pool = Arc::new(Self { budget, shared, spares: Mutex::default() });
+        let pool = Arc::new(Self { budget, shared, spares: Mutex::default(), generation: AtomicU64::new(0) });
         let mut pools = pool.budget.pools.lock();
         pools.retain(|pool| pool.strong_count() > 0);
         pools.push(Arc::downgrade(&pool));
@@ -178,6 +182,15 @@ impl Pool {
         drop(freed);
     }
 
+    /// If `generation` is a later one than the last, retires all the memory that the pool has now, also that on loan.
+    pub fn retire_before(&self, generation: u64) {
+        let mut spares = self.spares.lock();
+        let is_later = self.generation.fetch_max(generation, Relaxed) < generation;
+        let freed = is_later.then(|| std::mem::take(&mut *spares));
+        drop(spares);
+        drop(freed);
+    }
+
     /// Its budget.
     pub fn budget(&self) -> &Budget {
         &self.budget
@@ -198,7 +211,8 @@ impl Pool {
         let memory = if self.shared { Memory::shared(len) } else { Memory::private(len) };
         let memory = memory.inspect_err(|_| self.budget.give_back(len as u64))?;
         let touched = (0..len.div_ceil(HUGE_PAGE_BYTES)).map(|_| Once::new()).collect();
-        Ok(Arc::new(Allocation { memory, id: random_u64(), touched, budget: self.budget.clone() }))
+        let (budget, generation) = (self.budget.clone(), self.generation.load(Relaxed));
+        Ok(Arc::new(Allocation { memory, id: random_u64(), touched, budget, generation }))
     }
 }
 
@@ -254,7 +268,10 @@ impl DerefMut for Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         if let Some(pool) = self.pool.upgrade().filter(|_| !*self.retired.get_mut()) {
-            pool.spares.lock().push(self.allocation.clone());
+            let mut spares = pool.spares.lock();
+            if self.allocation.generation == pool.generation.load(Relaxed) {
+                spares.push(self.allocation.clone());
+            }
         }
     }
 }
@@ -276,6 +293,20 @@ mod tests {
         drop(again);
         assert_eq!(budget.used(), 0);
         assert_ne!(pool.take(60).unwrap().id(), first);
+    }
+
+    #[test]
+    fn a_new_generation_gets_neither_the_spares_nor_the_loans_of_the_last() {
+        let budget = Budget::new("the test's budget", 100);
+        let pool = Pool::new(budget.clone(), false);
+        let loan = pool.take(30).unwrap();
+        drop(pool.take(30));
+        pool.retire_before(1);
+        drop(loan);
+        assert_eq!(budget.used(), 0);
+        let fresh = pool.take(30).unwrap().id();
+        pool.retire_before(1);
+        assert_eq!(pool.take(30).unwrap().id(), fresh);
     }
 
     #[test]

@@ -336,7 +336,13 @@ impl Connection {
             return Err(self.failure("the connection broke off in an earlier operation"));
         }
         let refusal = self.trust.check_not_revoked(self.peer_access.credential_id);
-        refusal.map_err(|refusal| refusal.error(&format!("the credential of {}", self.peer)))
+        refusal.map_err(|refusal| {
+            let whose = format!("the credential of {}", self.peer);
+            match self.side {
+                Side::Client { .. } => refusal.of_server(&whose),
+                Side::Server { .. } => refusal.error(&whose),
+            }
+        })
     }
 
     /// Marks the connection torn until the operation says that it ended, which covers cancellation too.

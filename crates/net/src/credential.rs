@@ -94,6 +94,11 @@ impl Terms {
         self.holder.id("credential")
     }
 
+    /// The id of the credential whose key is the cluster's.
+    pub fn key_credential_id(&self) -> u64 {
+        Self { holder: self.cluster, ..*self }.credential_id()
+    }
+
     fn message(&self, scope: &Scope) -> Vec<u8> {
         with_scope(&("reshard grant", self), scope)
     }

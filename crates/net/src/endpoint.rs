@@ -1,6 +1,7 @@
 use std::{collections::BTreeSet, fmt, sync::Arc, time::Duration};
 
 use reshard_base::{Context, Result, Scope};
+use tokio::sync::watch;
 
 use crate::{
     Access, Address, Connection, Lane, Link, Listener, MAX_CONNECTIONS, Traffic, Transport, Url, Voucher,
@@ -106,10 +107,21 @@ impl Endpoint {
             .context(|| format!("cannot listen on {address}"))
     }
 
-    /// Replaces the list of revoked credentials. Their handshakes are refused, and their open connections
-    /// fail at the next operation.
-    pub fn set_revoked(&self, credential_ids: BTreeSet<u64>) {
-        self.0.trust.set_revoked(credential_ids);
+    /// Adds to the revoked credentials. Their handshakes are refused, and their open connections fail at the next
+    /// operation. None is ever taken back, since a voter's list may be out of date.
+    pub fn revoke(&self, credential_ids: &BTreeSet<u64>) {
+        self.0.trust.revoke(credential_ids);
+    }
+
+    /// Follows the revoked credentials.
+    pub fn revoked(&self) -> watch::Receiver<BTreeSet<u64>> {
+        self.0.trust.revoked.subscribe()
+    }
+
+    /// Fails if the caller's credential has been revoked since it was proved.
+    pub fn check_not_revoked(&self, caller: &Access) -> Result<()> {
+        let refusal = self.0.trust.check_not_revoked(caller.credential_id);
+        refusal.map_err(|refusal| refusal.error("the URL's credential"))
     }
 
     /// Checks what [`Url::status_token`] gave, and returns the scope of its credential.

@@ -113,7 +113,7 @@ pub(crate) async fn open(stream: &mut Stream, lane: Lane, shared: &Shared) -> Re
     let proof = verdict.map_err(|refusal| refusal.error("the URL's credential"))?;
     let access = transcript
         .check(Signer::Server, &proof, shared)
-        .map_err(|refusal| refusal.error("its credential"))?;
+        .map_err(|refusal| refusal.of_server("its credential"))?;
     let needed = lane.server_role();
     if !access.covers(needed) {
         return Err(Error::denied(format!(

@@ -17,6 +17,7 @@ mod handshake;
 mod host;
 mod link;
 mod listener;
+mod lobby;
 mod lock;
 mod losses;
 mod pool;
@@ -43,6 +44,7 @@ pub use host::{
 };
 pub use link::{Dialling, Link, Transport};
 pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS};
+pub use lobby::{Door, Lobby, Seat};
 pub use lock::FolderLock;
 pub use role::Role;
 pub use socket::Traffic;

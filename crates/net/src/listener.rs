@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use crate::{
-    Address, Connection, Lane,
+    Address, Connection, Door, Lane, Lobby, Seat,
     connection::Side,
     endpoint::Shared,
     fork::SocketFd,
@@ -33,6 +33,10 @@ use crate::{
 
 /// The connections that one listener has open at once. More are told so and closed.
 pub const MAX_CONNECTIONS: usize = 32_768;
+
+/// The connections that have proved nothing yet take at most this share of the process's files, and of the listener's
+/// connections.
+const LOBBY_SHARE: usize = 8;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
@@ -50,6 +54,7 @@ pub struct Listener {
     fd: AsyncFd<SocketFd>,
     address: Address,
     slots: Arc<Semaphore>,
+    lobby: Arc<Lobby>,
     shared: Arc<Shared>,
 }
 
@@ -71,7 +76,7 @@ impl Listener {
         let fd =
             unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }.map_err(io::Error::from)?;
         let slots = Arc::new(Semaphore::new(connections.min(Semaphore::MAX_PERMITS)));
-        Ok(Self { _file: file, fd, address, slots, shared })
+        Ok(Self { _file: file, fd, address, slots, lobby: Lobby::new(), shared })
     }
 
     /// Where it listens, with the port that the kernel chose if it was given 0.
@@ -82,7 +87,7 @@ impl Listener {
     /// The next connection. It outlasts aborted connections and a shortage of files. Cancel-safe.
     pub async fn accept(&self) -> Result<Incoming> {
         loop {
-            let mut from = None;
+            let (door, mut from) = (self.lobby.door().await, None);
             let accept = |listening: &SocketFd| {
                 SocketFd::open(|| {
                     net::acceptfrom_with(listening, SOCKET_FLAGS).map(|(fd, peer)| {
@@ -92,7 +97,7 @@ impl Listener {
                 })
             };
             match self.fd.async_io(Interest::READABLE, accept).await {
-                Ok(fd) => match self.take_in(fd, from) {
+                Ok(fd) => match self.take_in(fd, from, door) {
                     Ok(incoming) => return Ok(incoming),
                     Err(error) => tracing::warn!(address = %self.address, %error, "dropped a new connection"),
                 },
@@ -111,13 +116,13 @@ impl Listener {
         }
     }
 
-    fn take_in(&self, fd: SocketFd, from: Option<SocketAddrAny>) -> Result<Incoming> {
+    fn take_in(&self, fd: SocketFd, from: Option<SocketAddrAny>, door: Door) -> Result<Incoming> {
         let descriptor = fd.as_fd().as_raw_fd() as u64;
-        let (socket, peer) = match (&self.address, from) {
-            (Address::Unix(_), _) => (Socket::unix(fd)?, self.address.clone()),
+        let (socket, peer, source) = match (&self.address, from) {
+            (Address::Unix(_), _) => (Socket::unix(fd)?, self.address.clone(), None),
             (Address::Tcp(_), from) => {
                 let from = ip_address(from.ok_or_else(|| Error::unavailable("it has no address"))?)?;
-                (Socket::tcp(fd, from, &self.shared.meter)?, Address::Tcp(from.to_string()))
+                (Socket::tcp(fd, from, &self.shared.meter)?, Address::Tcp(from.to_string()), Some(from.ip()))
             }
         };
         let mut stream = Stream::new(Box::new(socket), SERVER_PATIENCE);
@@ -125,7 +130,9 @@ impl Listener {
             handshake::turn_away(&mut stream)?;
             return Err(Error::full(format!("{peer} is past the limit of connections")));
         };
-        Ok(Incoming { stream, peer, descriptor, slot, shared: self.shared.clone() })
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let seat = door.enter(source, files.min(MAX_CONNECTIONS) / LOBBY_SHARE);
+        Ok(Incoming { stream, peer, descriptor, slot, seat, shared: self.shared.clone() })
     }
 }
 
@@ -141,6 +148,7 @@ pub struct Incoming {
     peer: Address,
     descriptor: u64,
     slot: OwnedSemaphorePermit,
+    seat: Seat,
     shared: Arc<Shared>,
 }
 
@@ -153,7 +161,7 @@ impl Incoming {
 
     /// Reads the client's protocol version and lane.
     pub async fn greet(mut self) -> Result<Greeted> {
-        let hello = handshake_step(&self.peer, handshake::greet(&mut self.stream)).await?;
+        let hello = handshake_step(&self.peer, &mut self.seat, handshake::greet(&mut self.stream)).await?;
         self.stream.socket.detach();
         Ok(Greeted { incoming: self, hello })
     }
@@ -176,9 +184,10 @@ impl Greeted {
     /// The connection stays with the calling runtime, and starts with a patience of 30 s.
     pub async fn establish(self) -> Result<Connection> {
         let lane = self.lane();
-        let Incoming { mut stream, peer, slot, shared, .. } = self.incoming;
+        let Incoming { mut stream, peer, slot, mut seat, shared, .. } = self.incoming;
         let terms =
-            handshake_step(&peer, Box::pin(handshake::admit(&mut stream, self.hello, &shared))).await?;
+            handshake_step(&peer, &mut seat, Box::pin(handshake::admit(&mut stream, self.hello, &shared)))
+                .await?;
         Ok(Connection::new(
             stream,
             peer,
@@ -190,8 +199,12 @@ impl Greeted {
     }
 }
 
-async fn handshake_step<T>(peer: &Address, step: impl Future<Output = Result<T>>) -> Result<T> {
-    let outcome = tokio::time::timeout(HANDSHAKE_TIME, step).await;
+async fn handshake_step<T>(
+    peer: &Address,
+    seat: &mut Seat,
+    step: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let outcome = tokio::time::timeout(HANDSHAKE_TIME, seat.unless_evicted(step)).await;
     outcome
         .unwrap_or_else(|_| Err(Error::unavailable("its handshake took too long")))
         .context(|| format!("refused a client at {peer}"))

@@ -3,6 +3,7 @@ use std::collections::{BTreeSet, HashSet};
 use parking_lot::RwLock;
 use reshard_base::Error;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::credential::{Grant, PublicKey};
 
@@ -28,18 +29,25 @@ impl Refusal {
         };
         Error::denied(format!("{whose} {reason}"))
     }
+
+    /// The same for a server's credential. To its clients a revoked server is one that has gone, so that they turn to
+    /// another.
+    pub fn of_server(self, whose: &str) -> Error {
+        let error = self.error(whose);
+        if self == Refusal::Revoked { Error::unavailable(error.message) } else { error }
+    }
 }
 
 /// Decides which grants a process honours.
 pub(crate) struct Trust {
     cluster: PublicKey,
     known: RwLock<HashSet<Grant>>,
-    revoked: RwLock<BTreeSet<u64>>,
+    pub revoked: watch::Sender<BTreeSet<u64>>,
 }
 
 impl Trust {
     pub fn new(cluster: PublicKey) -> Self {
-        Self { cluster, known: RwLock::default(), revoked: RwLock::default() }
+        Self { cluster, known: RwLock::default(), revoked: watch::Sender::default() }
     }
 
     pub fn check(&self, grant: &Grant) -> Result<(), Refusal> {
@@ -60,10 +68,12 @@ impl Trust {
     }
 
     pub fn check_not_revoked(&self, credential_id: u64) -> Result<(), Refusal> {
-        if self.revoked.read().contains(&credential_id) { Err(Refusal::Revoked) } else { Ok(()) }
+        if self.revoked.borrow().contains(&credential_id) { Err(Refusal::Revoked) } else { Ok(()) }
     }
 
-    pub fn set_revoked(&self, credential_ids: BTreeSet<u64>) {
-        *self.revoked.write() = credential_ids;
+    pub fn revoke(&self, credential_ids: &BTreeSet<u64>) {
+        if !credential_ids.is_subset(&self.revoked.borrow()) {
+            self.revoked.send_modify(|revoked| revoked.extend(credential_ids));
+        }
     }
 }

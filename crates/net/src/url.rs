@@ -108,6 +108,11 @@ impl Url {
         self.credential.grant.terms.cluster_id()
     }
 
+    /// The id of `admin.url`'s credential, whichever of the cluster's URLs this is.
+    pub fn key_credential_id(&self) -> u64 {
+        self.credential().grant.terms.key_credential_id()
+    }
+
     /// Names the credential, for revoking it. It is not secret.
     pub fn credential_id(&self) -> u64 {
         self.credential.grant.terms.credential_id()

@@ -48,7 +48,7 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         Stats => reply(connection, DataResponse::Stats(node.stats()), &[]).await,
         Voters => {
             let voters = node.session.sighting().borrow().voters.clone();
-            reply(connection, DataResponse::Voters(voters), &[]).await
+            reply(connection, DataResponse::Voters(voters, node.session.revocations()), &[]).await
         }
         Layout(hash) => {
             let layout = working(connection, Box::pin(node.session.layout(hash, None))).await?;

@@ -3,7 +3,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -32,9 +32,6 @@ const QUICK_HEARTBEAT: Duration = Duration::from_millis(50);
 const QUICK_FOR: Duration = Duration::from_millis(400);
 /// A heartbeat that has found no leader for this long is out of date, and is made afresh.
 const STALE_AFTER: Duration = Duration::from_secs(10);
-/// How often a node asks for all revocations. Otherwise the leader only compares their number, and after a forced
-/// majority it may have as many as the node, but others.
-const REVOCATIONS_EVERY: Duration = Duration::from_secs(5);
 /// How long a stopping node tries to tell the leader.
 const GOODBYE_TIME: Duration = Duration::from_millis(300);
 
@@ -59,10 +56,6 @@ impl Pulse {
 struct Sent {
     /// The generation of the inventory that the leader has.
     inventory: Option<Generation>,
-    /// How many revocations the leader last listed, and when.
-    revoked: Option<(usize, Instant)>,
-    /// The last list that was saved. The same again doesn't touch the disk, which may hang.
-    saved_revocations: BTreeSet<u64>,
     changed: Option<Instant>,
     /// What the leader last said of silent stores.
     silences: BTreeMap<NodeId, Duration>,
@@ -122,10 +115,6 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         }
         .into(),
         readings,
-        revoked: sent
-            .revoked
-            .filter(|(_, listed)| listed.elapsed() < REVOCATIONS_EVERY)
-            .map_or(0, |(count, _)| count),
         usage: node.usage(),
         condition: Condition {
             version: env!("CARGO_PKG_VERSION").into(),
@@ -155,21 +144,5 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         guidance.lacking.into_iter().for_each(|lacking| store.note_lacking(lacking));
         store.follow(guidance.free, guidance.surplus, guidance.open_groups);
     }
-    if let Some(revoked) = guidance.revoked {
-        // Counted only once they are saved, so that the leader sends them again after a failed write.
-        if revoked != sent.saved_revocations {
-            revoke(node, &revoked)?;
-        }
-        sent.revoked = Some((revoked.len(), Instant::now()));
-        sent.saved_revocations = revoked;
-    }
     Ok(())
-}
-
-/// Adds to the node's revocations. It drops none, because a deposed leader's list may be out of date.
-fn revoke(node: &Node, credentials: &BTreeSet<u64>) -> Result<()> {
-    let Some(folder) = &node.folder else { return Ok(()) };
-    folder.revoke(credentials);
-    node.session.endpoint.set_revoked(folder.revoked());
-    folder.save()
 }

@@ -13,6 +13,7 @@ mod needs;
 pub mod parts;
 mod readers;
 mod reserve;
+mod revoked;
 mod seen;
 mod server;
 mod summed;
@@ -176,6 +177,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
         accepting.spawn(web.run(node.clone()));
     }
     accepting.spawn(heap::keep_trimming(node.clone()));
+    accepting.spawn(revoked::keep(folder.clone(), node.session.endpoint.revoked()));
     let mut beating = JoinSet::new();
     beating.spawn_on(heartbeat::run(node.clone()), &lanes.catalog);
     let voter_failed = async { Some(voter.as_ref()?.failed().await) };
@@ -248,8 +250,6 @@ fn host_id(config: &NodeConfig) -> Result<String> {
 struct Node {
     peer: Peer,
     host: String,
-    /// A simulated node has none.
-    folder: Option<Arc<Folder>>,
     session: Arc<Session>,
     stager: Stager,
     store: Option<Arc<Store>>,
@@ -271,7 +271,7 @@ impl Node {
         let mut folder = Folder::open(&config.dir)?;
         folder.join(config.url.cluster_id())?;
         let endpoint = Endpoint::new(&config.url)?;
-        endpoint.set_revoked(folder.revoked());
+        endpoint.revoke(&folder.revoked());
         let tcp = endpoint.listen(&Address::Tcp(config.listen.clone())).await?;
         let (socket, unix) = listen_locally(&endpoint, &config, &folder).await?;
         if let Some(mode) = config.socket_mode {

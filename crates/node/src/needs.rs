@@ -63,6 +63,8 @@ impl Needs {
             // The ids of reporters and readers are random, and only voters are ever told them.
             Report(report) => needs(Reader, report.changed.iter().map(|reader| named(&reader.model))),
             AwaitRoll { .. } => needs(Reader, []),
+            Revocations { known } if known.is_empty() => needs(Reader, []),
+            Revocations { .. } => needs(Node, [Subject::Cluster]),
             Census { .. } => needs(Node, [Subject::Cluster]),
             Vet { subject, .. } => needs(Stager, [subject.clone()]),
         }
@@ -83,17 +85,7 @@ impl Needs {
 
     /// Every field is named, so that a report can't be added without deciding its scope either.
     fn of_heartbeat(beat: &Heartbeat, from_store: bool) -> Self {
-        let Heartbeat {
-            peer,
-            host: _,
-            store,
-            inventory,
-            standing: _,
-            readings,
-            revoked: _,
-            usage: _,
-            condition,
-        } = beat;
+        let Heartbeat { peer, host: _, store, inventory, standing: _, readings, usage: _, condition } = beat;
         // The leader drops the stagings of other scopes. An honest one may be of a group that it has forgotten.
         let Condition { version: _, unready: _, scrub_overdue: _, disk_trouble: _, whole_reads, stagings: _ } =
             condition;

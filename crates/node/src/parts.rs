@@ -49,7 +49,6 @@ impl Parts {
         let node = Node {
             peer,
             host,
-            folder,
             session,
             stager,
             store,

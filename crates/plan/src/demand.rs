@@ -11,7 +11,7 @@ use serde_bytes::ByteBuf;
 use smallvec::SmallVec;
 
 use crate::{
-    MAX_DIMS, MAX_SHARDS, Shard,
+    Layout, MAX_DIMS, MAX_SHARDS, Shard,
     codec::{self, Interner, OrderedMap},
     names::{self, FrontCoded, Names},
     outline::{outline, outline_or_columns},
@@ -155,6 +155,22 @@ impl Demand {
                 builder.intern(arrange(boxes.cloned().collect()))
             });
             builder.push(same[0].0, number);
+        }
+        builder.finish()
+    }
+
+    /// This, and the rest of each of its tensors. That is the demand with the smallest plan that covers it.
+    pub fn widened(&self, layout: &Layout) -> Self {
+        let (mut builder, mut widened, mut find) =
+            (Builder::default(), OrderedMap::default(), layout.names.finder());
+        for (name, number) in self.entries() {
+            let class = find(name).map(|index| layout.slots[index].class);
+            let number = *widened.entry((class, number)).or_insert_with(|| {
+                let whole = class.map(|class| Region::whole(&layout.class(class).shape));
+                let whole = whole.into_iter().filter(|whole| !whole.is_empty());
+                builder.intern(outline(whole.chain(self.boxes(number).iter().cloned()).collect()))
+            });
+            builder.push(name, number);
         }
         builder.finish()
     }

@@ -9,13 +9,15 @@ use crate::{
     gather::Piece,
     layout::Slot,
     region::{self, Dims},
-    selection::Selection,
+    selection::{Selection, Take},
     stencil::WIDTHS,
 };
 
 /// Enough parcels to deal out evenly among twins, unless that would make them too small to move in bulk.
 const WANTED_PARCELS: u64 = 512;
 const MIN_PARCEL_BYTES: u64 = 64 << 10;
+/// The most memory for one take while a plan is made: twice its own in a growing list, and as much for its segments.
+const PEAK_BYTES_PER_TAKE: u64 = 3 * size_of::<Take>() as u64;
 
 /// What one demand needs of one layout, and where it sits in a staging buffer.
 ///
@@ -128,6 +130,13 @@ impl Plan {
             parcel_count,
             order: OnceLock::new(),
         }
+    }
+
+    /// About how much more memory it takes to plan this demand than all of the layout, unless that is over `limit`.
+    /// Finding out takes next to none.
+    pub fn extra_memory(layout: &Layout, demand: &Demand, limit: u64) -> Option<u64> {
+        let takes = Selection::extra_takes(layout, demand, (limit / PEAK_BYTES_PER_TAKE) as usize)?;
+        Some(takes as u64 * PEAK_BYTES_PER_TAKE)
     }
 
     /// Names the byte order: which bytes of which extents make each parcel. It hashes the gathers themselves, so

@@ -58,10 +58,25 @@ pub(crate) struct Footprint<'a> {
 
 impl Selection {
     pub fn new(layout: &Layout, demand: &Demand) -> Self {
-        let blocks: usize = layout.classes.iter().map(|class| class.owners.len()).sum();
-        let exact = Self::of_groups(layout, group(layout, demand, false), blocks + MAX_EXTRA_TAKES);
+        let exact = Self::of_groups(layout, group(layout, demand, false), blocks(layout) + MAX_EXTRA_TAKES);
         let whole = || Self::of_groups(layout, group(layout, demand, true), usize::MAX);
         exact.or_else(whole).expect("whole tensors have no limit")
+    }
+
+    /// How many more takes the demand's exact boxes need than the layout has blocks, unless that is over `limit`.
+    pub fn extra_takes(layout: &Layout, demand: &Demand, limit: usize) -> Option<usize> {
+        let (blocks, mut takes) = (blocks(layout), 0);
+        for group in group(layout, demand, false) {
+            let class = layout.class(group.class);
+            let parts = group.members.chunk_by(|&a, &b| class.part_of(a) == class.part_of(b)).count();
+            for wanted in group.boxes.boxes() {
+                takes += parts * class.tiling.overlapping(wanted).len();
+                if takes > blocks.saturating_add(limit) {
+                    return None;
+                }
+            }
+        }
+        Some(takes.saturating_sub(blocks))
     }
 
     fn of_groups(layout: &Layout, groups: Vec<Group>, limit: usize) -> Option<Self> {
@@ -155,6 +170,10 @@ impl Footprint<'_> {
         }
         bytes
     }
+}
+
+fn blocks(layout: &Layout) -> usize {
+    layout.classes.iter().map(|class| class.owners.len()).sum()
 }
 
 /// Sorts the wanted tensors into groups, clipping their boxes to their shapes.

@@ -18,7 +18,7 @@ mod writer;
 mod _native {
     use std::ffi::OsString;
 
-    use pyo3::prelude::*;
+    use pyo3::{prelude::*, types::PyString};
 
     #[pymodule_export]
     use crate::{
@@ -33,6 +33,12 @@ mod _native {
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+    /// For the errors that the Python half makes itself.
+    #[pyfunction]
+    fn hide_credentials(text: &Bound<'_, PyString>) -> String {
+        reshard_client::Error::invalid(text.to_string_lossy()).message
+    }
 
     /// Runs the `reshard` command, and returns its exit code.
     #[pyfunction]

@@ -130,6 +130,14 @@ impl Session {
     }
 
     async fn call_leader(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
+        let answer = self.search_and_ask(request).await;
+        if self.revocations.last_heard().is_some_and(|theirs| self.lacks_revocations(theirs)) {
+            Box::pin(self.exchange_revocations()).await;
+        }
+        answer
+    }
+
+    pub(super) async fn search_and_ask(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
         let search = &self.bearings.search;
         let (mut failures, mut refusals) = (0, 0);
         loop {
@@ -186,8 +194,14 @@ impl Session {
             None => Errand::Ask(Cow::Borrowed(request)),
         };
         let seen = self.bearings.seen.borrow().stamp;
-        let CatalogReply { sighting, passed_on, response } =
+        let CatalogReply { sighting, passed_on, revocations, response } =
             call_voter(connection, &CatalogCall { seen, errand }).await?;
+        // A voter that only points to another may be far behind.
+        if !matches!(response, Ok(CatalogResponse::Elsewhere(_)))
+            && !response.as_ref().is_err_and(Error::is_transient)
+        {
+            self.revocations.hear(revocations);
+        }
         let mut search = self.bearings.search.lock();
         search.heard(address);
         if sighting.stamp == Stamp::default() {
@@ -235,16 +249,18 @@ impl Session {
         self.bearings.seen.send_replace(sighting);
     }
 
-    /// Keeps the list of voters fresh while this client makes no calls, since all that it knows may be replaced
-    /// meanwhile. It asks its host's `node` if that answers, so that idle readers cost the leader nothing.
+    /// Keeps the voters and the revocations fresh while this client makes no calls, since all that it knows may be
+    /// replaced meanwhile. It asks its host's `node` if that answers, so that idle readers cost the leader nothing.
     pub fn follow_voters(self: &Arc<Self>, node: Option<Address>) {
         self.environment.spawn(follow_voters(Arc::downgrade(self), node));
     }
 
     async fn refresh_voters(&self, node: Option<&Address>) {
         if let Some(node) = node
-            && let Ok(DataResponse::Voters(voters)) = self.ask(node, &DataRequest::Voters, PATIENCE).await
+            && let Ok(DataResponse::Voters(voters, revocations)) =
+                self.ask(node, &DataRequest::Voters, PATIENCE).await
             && !voters.is_empty()
+            && !self.lacks_revocations(revocations)
         {
             // The node may know less than this client does, so only a leader's list replaces the voters.
             return self.bearings.search.lock().add_hints(&voters);

@@ -58,6 +58,8 @@ pub struct CatalogReply {
     pub sighting: Sighting,
     /// Whether it came through another voter.
     pub passed_on: bool,
+    /// The [fingerprint](crate::fingerprint) of the revocations in the catalog that answered.
+    pub revocations: u64,
     /// The answer.
     pub response: Result<CatalogResponse>,
 }
@@ -65,6 +67,11 @@ pub struct CatalogReply {
 impl CatalogReply {
     /// A reply that doesn't speak for the catalog.
     pub fn unstamped(response: Result<CatalogResponse>, voters: Vec<String>) -> Self {
-        Self { sighting: Sighting { stamp: Stamp::default(), voters }, passed_on: false, response }
+        Self {
+            sighting: Sighting { stamp: Stamp::default(), voters },
+            passed_on: false,
+            revocations: 0,
+            response,
+        }
     }
 }

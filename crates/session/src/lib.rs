@@ -13,6 +13,7 @@ mod lease;
 mod marks;
 mod recent;
 mod reporter;
+mod revocations;
 mod search;
 pub mod serve;
 
@@ -36,6 +37,7 @@ use reshard_base::{Error, Hash, Result, timing::PATIENCE};
 use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_plan::Layout;
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
+pub use revocations::fingerprint;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{task::JoinHandle, time::Instant};
 use tokio_util::task::TaskTracker;
@@ -86,6 +88,7 @@ pub struct Session {
     /// The newest versions that its caller has seen.
     pub marks: Mutex<marks::Marks>,
     leases: Mutex<lease::Leases>,
+    revocations: revocations::Fingerprints,
     reporter: reporter::Reporter,
     layouts: Recent<Arc<Layout>, LAYOUTS_KEPT>,
     answers: Recent<Bytes, ANSWERS_KEPT>,
@@ -136,6 +139,7 @@ impl Session {
             counters: PullCounters::default(),
             own,
             leases: Mutex::new(leases),
+            revocations: Default::default(),
             reporter: Default::default(),
             layouts: Recent::default(),
             answers: Recent::default(),

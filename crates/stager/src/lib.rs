@@ -12,6 +12,7 @@ mod host;
 mod notices;
 mod patches;
 mod peers;
+mod planning;
 mod pull;
 mod repairs;
 mod slots;

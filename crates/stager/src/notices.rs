@@ -82,7 +82,7 @@ impl Herald {
     }
 
     async fn tell_all(&mut self, Outlook { layout, manifest, views }: Outlook) {
-        let orders = self.orders.get(&self.session.environment, &layout, &views).await;
+        let Some(orders) = self.orders.get(&self.session.environment, &layout, &views).await else { return };
         let routes = match &self.peers {
             Some(peers) => {
                 let roster = peers.roster.borrow().clone();

@@ -15,6 +15,7 @@ use super::{
     notices::{Herald, Outlook},
     patches::Patchings,
     peers::Peers,
+    planning::PlanBudget,
     pull::{Pull, Reach, Transfer},
     slots::{Slots, Space},
     spill::SpillFolder,
@@ -43,7 +44,9 @@ pub struct Stagings {
     /// Without them, all pulls go to stores.
     pub(super) peers: Option<Arc<Peers>>,
     stagings: Mutex<Vec<Arc<Staging>>>,
-    plans: Recent<Arc<Plan>, PLANS_KEPT>,
+    /// Each with the demand that it is for.
+    plans: Recent<(Demand, Arc<Plan>), PLANS_KEPT>,
+    plan_budget: Arc<PlanBudget>,
     pub(super) patchings: Patchings,
     last_layout: Mutex<Option<Arc<Layout>>>,
     /// Is told when that changes.
@@ -62,7 +65,8 @@ impl Stagings {
             peers: None,
             stagings: Mutex::default(),
             plans: Recent::default(),
-            patchings: Patchings::default(),
+            plan_budget: Arc::default(),
+            patchings: Patchings::new(Arc::default()),
             last_layout: Mutex::default(),
             news: Arc::default(),
             outlook: OnceLock::new(),
@@ -75,8 +79,10 @@ impl Stagings {
         spill: Option<Arc<SpillFolder>>,
         peers: Option<Peers>,
         news: Arc<Notify>,
+        plan_budget: Arc<PlanBudget>,
     ) -> Self {
-        Self { spill, peers: peers.map(Arc::new), news, ..self }
+        let patchings = Patchings::new(plan_budget.clone());
+        Self { spill, peers: peers.map(Arc::new), news, plan_budget, patchings, ..self }
     }
 
     /// Fetches a layout that this process's own readers need.
@@ -176,7 +182,7 @@ impl Stagings {
         ids
     }
 
-    /// The staging of this demand of this publish, begun if need be.
+    /// The staging of this demand of this publish, begun if need be. On a node it may be of a wider demand.
     pub fn open(
         &self,
         publish: PublishId,
@@ -186,15 +192,23 @@ impl Stagings {
     ) -> Result<Loan> {
         let mut stagings = self.stagings.lock();
         stagings.retain(|staging| is_sound(staging));
-        let wanted = (publish, layout.hash(), demand.hash());
         let name = |staging: &Staging| (staging.publish(), staging.layout(), staging.slots.demand);
-        if let Some(staging) = stagings.iter().find(|staging| name(staging) == wanted) {
-            return Ok(Loan::of(staging));
+        let begun = |demand: &Demand| {
+            stagings
+                .iter()
+                .find(|staging| name(staging) == (publish, layout.hash(), demand.hash()))
+                .map(Loan::of)
+        };
+        if let Some(staging) = begun(demand) {
+            return Ok(staging);
         }
         if need == Need::Speculative && stagings.iter().any(|staging| staging.publish() > publish) {
             return Err(Error::unavailable("this host has moved on to a newer version"));
         }
-        let plan = self.plan(layout, demand);
+        let (demand, plan) = self.plan(layout, demand);
+        if let Some(staging) = begun(&demand) {
+            return Ok(staging);
+        }
         evict(&mut stagings, |staging| staging.publish() != publish);
         let slots = Arc::new(Slots {
             model: self.model.clone(),
@@ -207,11 +221,13 @@ impl Stagings {
             environment: self.session.environment.clone(),
             plan,
         });
-        Ok(Loan::of(stagings.push_mut(self.start(slots, layout.clone(), demand.clone(), need))))
+        Ok(Loan::of(stagings.push_mut(self.start(slots, layout.clone(), demand, need))))
     }
 
     /// Memory if there is some. Otherwise a file, unless memory may still come back in time.
     fn space(&self, len: u64, need: Need) -> Result<Space> {
+        // A reader keeps the buffers that it has mapped, also after its credential is revoked.
+        self.pool.retire_before(self.session.endpoint.revoked().borrow().len() as u64);
         // Other models' idle buffers needn't go for a demand that wouldn't fit anyway.
         let may_fit = self.pool.budget().could_hold(len) || self.pool.has_spare(len as usize);
         let spill = self.spill.as_ref().filter(|_| !may_fit || need == Need::ImpatientReader);
@@ -232,11 +248,25 @@ impl Stagings {
         Ok(Space::File(file))
     }
 
-    pub(super) fn plan(&self, layout: &Layout, demand: &Demand) -> Arc<Plan> {
+    /// A demand whose plan doesn't fit the budget is widened to whole tensors, which costs bytes in place of memory.
+    pub(super) fn plan(&self, layout: &Layout, demand: &Demand) -> (Demand, Arc<Plan>) {
         let key = Hash::of(&encode(&(layout.hash(), demand.hash())));
-        let plan = self.plans.get(key).unwrap_or_else(|| Arc::new(Plan::new(layout, demand)));
-        self.plans.insert(key, plan.clone());
-        plan
+        let exact = || {
+            let plan =
+                self.plan_budget.charge(layout, std::slice::from_ref(demand), || Plan::new(layout, demand));
+            Some((demand.clone(), plan?))
+        };
+        let planned = self.plans.get(key).or_else(exact).unwrap_or_else(|| {
+            tracing::warn!(
+                "readers of model {:?} have too many boxes to plan, so it pulls whole tensors",
+                self.model
+            );
+            let widened = demand.widened(layout);
+            let plan = Arc::new(Plan::new(layout, &widened));
+            (widened, plan)
+        });
+        self.plans.insert(key, planned.clone());
+        planned
     }
 
     fn start(&self, slots: Arc<Slots>, layout: Arc<Layout>, demand: Demand, need: Need) -> Arc<Staging> {
@@ -262,7 +292,7 @@ impl Stagings {
 
     /// Readies the buffer of the first version, so that it doesn't wait for fresh pages.
     pub(super) fn prepare_first(&self, layout: &Layout, demand: &Demand) {
-        let (len, stagings) = (self.plan(layout, demand).bytes() as usize, self.stagings.lock());
+        let (len, stagings) = (self.plan(layout, demand).1.bytes() as usize, self.stagings.lock());
         self.pool.keep_spares(|spare| spare == len);
         if stagings.is_empty()
             && !self.pool.has_spare(len)

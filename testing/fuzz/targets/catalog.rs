@@ -34,7 +34,6 @@ fn conversation(group: u64) -> Vec<u8> {
             inventory,
             standing: Default::default(),
             readings,
-            revoked: 0,
             usage,
             condition,
         }));

@@ -60,7 +60,6 @@ pub fn heartbeat(id: NodeId, store: bool) -> CatalogRequest {
         inventory: None,
         standing: Default::default(),
         readings,
-        revoked: 0,
         usage,
         condition,
     })

@@ -38,7 +38,7 @@ async fn a_call_that_is_passed_on_keeps_its_senders_role() {
     // A client that distrusts the leader's credential can't talk to it.
     let cut_off = async |role| {
         let endpoint = endpoint(&rig, role);
-        endpoint.set_revoked([connect(&rig, &endpoint, leader).await.peer_access().credential_id].into());
+        endpoint.revoke(&[connect(&rig, &endpoint, leader).await.peer_access().credential_id].into());
         Session::new(endpoint, true, None)
     };
     let call =

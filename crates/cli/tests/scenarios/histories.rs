@@ -87,7 +87,7 @@ async fn until_known(rig: &Rig, host: usize, voters: usize) {
     let session = reshard_session::Session::new(Endpoint::new(rig.url().unwrap()).unwrap(), true, None);
     until("the node has heard of the voters", async || {
         let answer = session.ask(&Address::Unix(rig.socket(host)), &DataRequest::Voters, WAIT).await;
-        matches!(answer, Ok(DataResponse::Voters(known)) if known.len() == voters)
+        matches!(answer, Ok(DataResponse::Voters(known, _)) if known.len() == voters)
     })
     .await;
 }

@@ -69,7 +69,6 @@ async fn with_late_heartbeats<T>(rig: &Rig, work: impl Future<Output = T>) -> T 
                 inventory: Some(Inventory::default()),
                 standing: Standing { process: stats.process, ..Default::default() }.into(),
                 readings: Default::default(),
-                revoked: 0,
                 usage: Default::default(),
                 condition: Default::default(),
             };

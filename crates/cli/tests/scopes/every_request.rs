@@ -62,6 +62,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
     match request {
         Ping | Lifeline(_) | Renew { .. } | Models | Status | SilentHolds | Timeline { .. } => Gets::Answer,
         Names | Fleets | ChangesMade | AwaitRoll { .. } => Gets::Answer,
+        Revocations { .. } => Gets::Refusal,
         Report(_) | Census { .. } | Readers { .. } | WaitApplied { .. } => Gets::Refusal,
         Layout(_) | Answer(_) => Gets::Absence,
         ByHash(request) => from_catalog(&decode(request, "a request").unwrap()),
@@ -138,6 +139,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         }),
         AwaitRoll { reporter: 1, heard: Default::default() },
         Census { known: (0, 0) },
+        Revocations { known: [1].into() },
         Readers { model: model() },
         Fleets,
         WaitApplied { model: model(), version: 1, among: Default::default(), within_ms: 0 },

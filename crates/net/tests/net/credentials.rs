@@ -108,7 +108,7 @@ fn a_status_token_and_a_credential_do_not_stand_in_for_each_other() {
         "not genuine",
     );
     assert_fails(endpoint.check_status_token(&admin_url().status_token()), Denied, "another cluster");
-    endpoint.set_revoked([reader.credential_id()].into());
+    endpoint.revoke(&[reader.credential_id()].into());
     assert_fails(endpoint.check_status_token(&reader.status_token()), Denied, "revoked");
 }
 

@@ -93,7 +93,7 @@ async fn revoking_a_client_ends_its_connections_and_spares_others() {
         let rig = Rig::new(transport).await;
         let (mut client, mut server) = rig.pair().await;
         let revoke_then_ask = async {
-            rig.server.set_revoked([rig.client.url().credential_id()].into());
+            rig.server.revoke(&[rig.client.url().credential_id()].into());
             client.send(&1u8).await.unwrap();
         };
         let (request, ()) = tokio::join!(biased; server.next_request::<u8>(), revoke_then_ask);
@@ -111,8 +111,12 @@ async fn a_revoked_server_is_not_believed_even_from_the_pool() {
     let rig = Rig::new(Transport::Tcp).await;
     let (client, _server) = rig.pair().await;
     client.recycle();
-    rig.client.set_revoked([rig.server.url().credential_id()].into());
-    assert_fails(rig.attempt(&rig.client, Lane::Data).await.0, Denied, "its credential has been revoked");
+    rig.client.revoke(&[rig.server.url().credential_id()].into());
+    assert_fails(
+        rig.attempt(&rig.client, Lane::Data).await.0,
+        Unavailable,
+        "its credential has been revoked",
+    );
 }
 
 #[tokio::test]

@@ -54,13 +54,12 @@ impl CatalogServer {
         let from_store = matches!(request, CatalogRequest::Heartbeat(beat) if is_store(&beat.peer.id));
         let needs = Needs::of_catalog(request, access, from_store);
         needs.check_role(access)?;
-        let in_use = [self.session.endpoint.url().credential_id(), access.credential_id];
-        match request {
-            CatalogRequest::Change { change: Revoke(id), .. } if in_use.contains(id) => Err(Error::invalid(
-                "revoking the caller's or the leader's own credential would lock the cluster",
-            )),
-            _ => check_size(request, *bytes).map(|()| needs.subjects),
+        self.take_in_revocations();
+        self.session.endpoint.check_not_revoked(access)?;
+        if let CatalogRequest::Change { change: Revoke(id), .. } = request {
+            self.check_revocable(*id, access.credential_id)?;
         }
+        check_size(request, *bytes).map(|()| needs.subjects)
     }
 
     /// Checks, on the leader, that every subject belongs to the scope.
@@ -95,6 +94,7 @@ fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
     use CatalogRequest::*;
     match request {
         Open(_) | Receipt(_) | Heartbeat(_) | Renew { .. } | Leave { .. } | Report(_) => Ok(()),
+        Revocations { .. } => Ok(()),
         _ if bytes <= MAX_SMALL_REQUEST_BYTES => Ok(()),
         _ => Err(Error::invalid(format!(
             "a name has at most {MAX_NAME_BYTES} bytes, and this request has {bytes}"

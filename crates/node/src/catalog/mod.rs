@@ -9,6 +9,7 @@ mod consensus;
 mod direct_reads;
 mod lead;
 mod passing;
+mod revocations;
 mod twins;
 
 use std::{
@@ -109,6 +110,7 @@ pub(crate) struct CatalogServer {
     traffic: Arc<Traffic>,
     direct: direct_reads::DirectReaders,
     answers: answers::Answers,
+    credentials: revocations::VoterCredentials,
     twins: twins::Twins,
 }
 
@@ -147,8 +149,23 @@ impl CatalogServer {
         let (census, environment) = (Arc::new(census::Copy::load(census_file)), session.environment.clone());
         let lead = lead::run(environment, voter.clone(), routes.clone(), census.clone(), receiver);
         let lead = futures::future::join(lead, census.follow(session.clone())).map(drop);
-        let (calls, direct, answers) = Default::default();
-        (Self { voter, address, session, routes, inputs, calls, traffic, direct, answers, twins }, lead)
+        let (calls, direct, answers, credentials) = Default::default();
+        (
+            Self {
+                voter,
+                address,
+                session,
+                routes,
+                inputs,
+                calls,
+                traffic,
+                direct,
+                answers,
+                credentials,
+                twins,
+            },
+            lead,
+        )
     }
 
     pub fn report(&self, stats: &mut NodeStats) {
@@ -197,7 +214,7 @@ impl CatalogServer {
                 Ok(asked) => self.reply(&mut connection, call, seen, asked).await?,
                 Err(error) => CatalogReply::unstamped(Err(error), Vec::new()),
             };
-            connection.send(&reply).await?;
+            connection.send(&CatalogReply { revocations: self.take_in_revocations(), ..reply }).await?;
             if is_lifeline {
                 return self.keep_lifeline(connection, call).await;
             }
@@ -246,6 +263,7 @@ impl CatalogServer {
                 return refused(error);
             }
             self.routes.note(&beat.peer.address, through.as_deref());
+            self.note_credential(beat.peer.id, access.credential_id);
         }
         let direct = self.begins_direct_read(&request);
         let response =
@@ -261,7 +279,7 @@ impl CatalogServer {
             Some(subject) => response.map(|response| self.answers.hashed(response, subject)),
             None => response,
         };
-        Ok(CatalogReply { sighting: self.voter.sighting(seen), passed_on: false, response })
+        Ok(CatalogReply { sighting: self.voter.sighting(seen), passed_on: false, revocations: 0, response })
     }
 
     /// The reply, unless this voter leads a catalog that descends from the one that the caller has `seen`.
@@ -327,6 +345,7 @@ impl CatalogServer {
             CatalogRequest::Answer(hash) => {
                 return Ok(CatalogResponse::Answer(self.answers.get(hash)?.bytes));
             }
+            CatalogRequest::Revocations { known } => return self.exchange_revocations(&known).await,
             CatalogRequest::Vet { scope, subject } => {
                 return self.check_scope(&scope, &[subject]).await.map(|()| CatalogResponse::Done);
             }

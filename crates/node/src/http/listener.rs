@@ -5,10 +5,10 @@ use std::{convert::Infallible, io, net::SocketAddr, path::Path, sync::Arc, time:
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use reshard_base::{Context, Error, Result};
+use reshard_net::Lobby;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
     time::{sleep, timeout},
 };
 use tokio_rustls::{
@@ -23,7 +23,7 @@ use tokio_rustls::{
 use super::{HttpConfig, route};
 use crate::{Node, server::ACCEPT_PAUSE};
 
-/// More connections than this are closed at once.
+/// With more connections than this, the address that has the most loses its oldest.
 const MAX_CONNECTIONS: usize = 256;
 /// A connection carries one request, and lasts no longer than this.
 const CONNECTION_TIME: Duration = Duration::from_secs(15);
@@ -48,21 +48,21 @@ impl Server {
     }
 
     pub async fn run(self, node: Arc<Node>) {
-        let slots = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+        let lobby = Lobby::new();
         loop {
+            let door = lobby.door().await;
             let Ok((stream, peer)) = self.listener.accept().await else {
                 sleep(ACCEPT_PAUSE).await;
                 continue;
             };
-            if let Ok(slot) = slots.clone().try_acquire_owned() {
-                let served = timeout(CONNECTION_TIME, admit(node.clone(), stream, peer, self.tls.clone()));
-                tokio::spawn(async move {
-                    if let Ok(Err(error)) = served.await {
-                        tracing::debug!(%peer, %error, "an HTTP connection failed");
-                    }
-                    drop(slot);
-                });
-            }
+            let mut seat = door.enter(Some(peer.ip()), MAX_CONNECTIONS);
+            let served = admit(node.clone(), stream, peer, self.tls.clone());
+            tokio::spawn(async move {
+                let served = seat.unless_evicted(async { Ok(served.await?) });
+                if let Ok(Err(error)) = timeout(CONNECTION_TIME, served).await {
+                    tracing::debug!(%peer, %error, "an HTTP connection failed");
+                }
+            });
         }
     }
 }

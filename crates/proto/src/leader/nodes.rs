@@ -174,7 +174,6 @@ impl Nodes {
             silences,
             open_groups: publishes.iter().map(|publish| publish.group).filter(is_open).collect(),
             rosters: self.changed_rosters(step, beat.peer.id, beat.readings),
-            revoked: (catalog.revoked.len() > beat.revoked).then(|| catalog.revoked.clone()),
         })
     }
 

@@ -84,6 +84,8 @@ pub enum CatalogRequest {
     /// Commits a version's contents under a new number, once for each `request`. Answered with `Numbers`: that one,
     /// or with `Unconfirmed`.
     Revert { request: RequestId, model: String, selector: Selector },
+    /// Answered with `Revocations`: all of them. The catalog first adds those `known` to a voter or a store.
+    Revocations { known: BTreeSet<u64> },
     /// A node's report. Answered with `Guidance`.
     Heartbeat(Heartbeat),
     /// Answered with `Timeline`: the last syncs, newest first. `detail`, or else the newest that any host has
@@ -160,6 +162,8 @@ pub enum CatalogResponse {
     Status(ClusterStatus),
     Settings(Settings),
     Guidance(Guidance),
+    /// The ids of the revoked credentials.
+    Revocations(BTreeSet<u64>),
     Timeline(Vec<SyncReport>),
     Hashed(Hash),
     Answer(Bytes),
@@ -304,8 +308,6 @@ pub struct Heartbeat {
     pub standing: Box<Standing>,
     /// What its host reads.
     pub readings: BTreeMap<RosterKey, Reading>,
-    /// How many revoked credentials it knows.
-    pub revoked: usize,
     /// What it has in use.
     pub usage: Usage,
     /// What else it tells operators.
@@ -329,6 +331,4 @@ pub struct Guidance {
     pub open_groups: BTreeSet<u64>,
     /// The rosters that have changed, by the keys of the node's readings.
     pub rosters: BTreeMap<RosterKey, Roster>,
-    /// All revoked credentials, if the node lacks any.
-    pub revoked: Option<BTreeSet<u64>>,
 }

@@ -24,7 +24,8 @@ pub enum DataRequest {
     Layout(Hash),
     /// Answered with `Answer`: the leader's encoded answer with this hash.
     Answer(Hash),
-    /// Answered with `Voters`: their addresses, as the leader last gave them to this node.
+    /// Answered with `Voters`: their addresses, as the leader last gave them to this node, and the fingerprint of the
+    /// revocations that it knows.
     Voters,
 
     /// Offers this store an extent. If it needs bytes that the request doesn't carry, it answers `Admitted` when it
@@ -103,7 +104,7 @@ pub enum DataResponse {
     Stats(NodeStats),
     Layout(Bytes),
     Answer(Bytes),
-    Voters(Vec<String>),
+    Voters(Vec<String>, u64),
     /// `delta` asks for the delta that was offered. Otherwise the store needs the whole extent.
     Admitted {
         delta: bool,

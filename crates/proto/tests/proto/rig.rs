@@ -63,7 +63,6 @@ pub fn heartbeat(store: u64, host: u64, inventory: Option<Inventory>) -> Catalog
         inventory,
         standing: Default::default(),
         readings: Default::default(),
-        revoked: 0,
         usage: Default::default(),
         condition: Default::default(),
     })

@@ -29,7 +29,7 @@ use reshard_session::Session;
 use reshard_source::{Outlet, Workshop};
 use tokio::sync::Notify;
 
-use crate::{SpillFolder, Stagings, depot::Depot, peers::Peers};
+use crate::{SpillFolder, Stagings, depot::Depot, peers::Peers, planning::PlanBudget};
 
 /// One model on this host. It lives, with its buffers, while a reader is open or a version is held.
 struct Model {
@@ -70,6 +70,7 @@ impl Model {
 pub struct Stager {
     session: Arc<Session>,
     budget: Arc<Budget>,
+    plan_budget: Arc<PlanBudget>,
     spill: Option<Arc<SpillFolder>>,
     relay_as: Option<String>,
     models: Mutex<BTreeMap<String, Weak<Model>>>,
@@ -94,6 +95,7 @@ impl Stager {
         Self {
             workshop: Workshop::new(&session.environment),
             session,
+            plan_budget: Arc::new(PlanBudget::of_node(budget.limit())),
             budget,
             spill: spill.map(Arc::new),
             relay_as,
@@ -166,7 +168,12 @@ impl Stager {
                 Peers::new(self.session.environment.clone(), me, depot)
             });
             let stages = Stagings::new(self.session.clone(), name, pool);
-            let stages = stages.of_node(self.spill.clone(), peers, self.views_changed.clone());
+            let stages = stages.of_node(
+                self.spill.clone(),
+                peers,
+                self.views_changed.clone(),
+                self.plan_budget.clone(),
+            );
             let model = Arc::new(Model {
                 stages,
                 views: Mutex::default(),

@@ -30,7 +30,7 @@ impl Model {
         {
             let (model, demand, news) = (self.clone(), demand.clone(), news.clone());
             let make = move || {
-                let encoded = Profile::of(&layout, &model.stages.plan(&layout, &demand)).encode();
+                let encoded = Profile::of(&layout, &model.stages.plan(&layout, &demand).1).encode();
                 let mut profile = model.profile.lock();
                 if profile.made_for == made_for {
                     profile.encoded = Some((layout.hash(), encoded.into()));

@@ -34,6 +34,7 @@ const MAX_EARLIER_BYTES: u64 = 128 << 20;
 const MAX_WHOLE_SHARE: f64 = 0.5;
 /// Why a version is staged whole if its writers sent it so.
 const DENSE: &str = "too much of the version has changed";
+const TOO_FINE: &str = "its boxes are too many for the node to plan";
 
 /// A publish that patches may lead to.
 #[derive(Clone, Copy)]
@@ -56,7 +57,6 @@ impl Target<'_> {
 }
 
 /// One model's patchings.
-#[derive(Default)]
 pub(crate) struct Patchings {
     pub orders: Arc<RecentOrders>,
     distances: Recent<Distance, PATCHINGS_KEPT>,
@@ -65,6 +65,14 @@ pub(crate) struct Patchings {
 }
 
 impl Patchings {
+    pub fn new(budget: Arc<crate::planning::PlanBudget>) -> Self {
+        Self {
+            orders: Arc::new(RecentOrders::new(budget)),
+            distances: Recent::default(),
+            recent: Mutex::default(),
+        }
+    }
+
     pub fn find(&self, wanted: impl Fn(&Patching) -> bool) -> Option<Arc<Patching>> {
         self.recent.lock().iter().find(|patching| wanted(patching)).cloned()
     }
@@ -123,7 +131,7 @@ impl Stagings {
             Some(patching) => patching.orders().clone(),
             None => {
                 views.retain(|other| other.hash() == view || covering(other.hash()).is_none());
-                self.patchings.orders.get(&self.session.environment, layout, &views).await
+                self.patchings.orders.get(&self.session.environment, layout, &views).await.ok_or(TOO_FINE)?
             }
         };
         if needs_its_deltas && !self.may_come_whole(&orders, orders.whole_share(manifests)) {
@@ -165,6 +173,7 @@ impl Stagings {
         let basis = goal.base.map(|publish| Basis { publish, layout: goal.layout });
         let goal = self.goal_from(basis, goal.publish, &layout).map_err(Error::unavailable)?;
         let orders = self.patchings.orders.get(&self.session.environment, &layout, &views).await;
+        let orders = orders.ok_or_else(|| Error::unavailable(TOO_FINE))?;
         let distance = goal.base.and_then(|base| Distance::between(base, goal.publish));
         Ok(self.begin_patching(goal, &layout, orders, distance.unwrap_or(Distance::Other)))
     }

@@ -2,13 +2,15 @@
 
 use std::{ops::Range, sync::Arc};
 
-use reshard_base::{Hash, encode};
+use reshard_base::{Error, Hash, encode};
 use reshard_plan::{Demand, Layout, Plan, Stencil};
 use reshard_proto::{
     Manifest,
     message::{MAX_STENCIL_BYTES, ParcelName},
 };
 use reshard_session::{Environment, Recent};
+
+use crate::planning::PlanBudget;
 
 /// How many sets of views a model keeps the stencils of. It has several while readers come and go, or lag.
 const ORDERS_KEPT: usize = 6;
@@ -134,21 +136,29 @@ fn parcels_of_extent(pieces: &[(u32, usize, Stencil)]) -> Vec<Wanted> {
 }
 
 /// The orders that a model has lately needed.
-#[derive(Default)]
-pub(crate) struct RecentOrders(Recent<Arc<Orders>, ORDERS_KEPT>);
+pub(crate) struct RecentOrders {
+    recent: Recent<Arc<Orders>, ORDERS_KEPT>,
+    budget: Arc<PlanBudget>,
+}
 
 impl RecentOrders {
+    pub fn new(budget: Arc<PlanBudget>) -> Self {
+        Self { recent: Recent::default(), budget }
+    }
+
+    /// It gives `None` if they don't fit the budget.
     pub async fn get(
         &self,
         environment: &Environment,
         layout: &Arc<Layout>,
         views: &[Demand],
-    ) -> Arc<Orders> {
+    ) -> Option<Arc<Orders>> {
         let plan = async {
-            let (layout, views) = (layout.clone(), views.to_vec());
-            Ok(Arc::new(environment.blocking(move || Orders::of_views(&layout, &views)).await))
+            let (budget, layout, views) = (self.budget.clone(), layout.clone(), views.to_vec());
+            let plan = move || budget.charge(&layout, &views, || Orders::of_views(&layout, &views));
+            environment.blocking(plan).await.ok_or_else(|| Error::full("the budget for plans is used up"))
         };
         let key = Hash::of(&encode(&(layout.hash(), key_of(views))));
-        self.0.get_or_fetch(key, plan).await.expect("planning doesn't fail")
+        self.recent.get_or_fetch(key, plan).await.ok()
     }
 }

@@ -1,0 +1,75 @@
+//! A voter's part in revoking credentials.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use reshard_base::{Error, NodeId, Result};
+use reshard_proto::{
+    catalog::{Change, Command},
+    message::CatalogResponse,
+};
+use reshard_session::fingerprint;
+
+use super::CatalogServer;
+
+/// The credential that each voter's last heartbeat came with.
+#[derive(Default)]
+pub(super) struct VoterCredentials(Mutex<BTreeMap<NodeId, u64>>);
+
+impl CatalogServer {
+    /// Puts this voter's own catalog in force, so that a call finds every revocation that was acknowledged before it.
+    /// It returns the fingerprint.
+    pub(super) fn take_in_revocations(&self) -> u64 {
+        self.voter.read(|catalog| {
+            self.session.endpoint.revoke(&catalog.revoked);
+            fingerprint(&catalog.revoked)
+        })
+    }
+
+    pub(super) fn note_credential(&self, node: NodeId, credential: u64) {
+        if self.voter.voters().iter().any(|voter| voter.id == node) {
+            self.credentials.0.lock().insert(node, credential);
+        }
+    }
+
+    /// Fails if revoking the credential would leave nobody to run the cluster, or to undo the harm.
+    pub(super) fn check_revocable(&self, id: u64, caller: u64) -> Result<()> {
+        let url = self.session.endpoint.url();
+        if id == caller || id == url.credential_id() {
+            return Err(Error::invalid(
+                "revoking the caller's or the leader's own credential would lock the cluster",
+            ));
+        }
+        if id == url.key_credential_id() {
+            return Err(Error::invalid(
+                "that is admin.url, which alone can issue credentials; if it has leaked, create a new cluster",
+            ));
+        }
+        let (voters, credentials) = (self.voter.voters(), self.credentials.0.lock());
+        let (using, others): (Vec<_>, Vec<_>) = voters
+            .iter()
+            .filter(|voter| voter.voting)
+            .partition(|voter| credentials.get(&voter.id) == Some(&id));
+        if others.len() <= using.len() {
+            let addresses: Vec<_> = using.iter().map(|voter| &voter.address).collect();
+            return Err(Error::invalid(format!(
+                "the voters at {addresses:?} use that credential, and the rest are no majority; restart them with \
+                 another first"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Adds the revocations that a node knows and the catalog has lost, and lists all.
+    pub(super) async fn exchange_revocations(&self, known: &BTreeSet<u64>) -> Result<CatalogResponse> {
+        let listed = || self.voter.read(|catalog| catalog.revoked.clone());
+        let own = self.session.endpoint.url().credential_id();
+        for &id in known.difference(&listed()).filter(|&&id| id != own) {
+            tracing::warn!("credential {id:016x} is revoked again, since a node knows that it was before");
+            // Revoking twice does no harm, so it needs no place among the changes.
+            let request = self.session.environment.random_u64().into();
+            self.voter.propose(Command::Change { request, change: Change::Revoke(id) }).await??;
+        }
+        Ok(CatalogResponse::Revocations(listed()))
+    }
+}

@@ -1,0 +1,173 @@
+"""A revoked credential gets and changes nothing more, wherever it is presented."""
+
+import ctypes
+import json
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import reshard
+
+from .rig import COMMAND, PATIENCE, Remote, publish, until
+
+
+def issue(cluster, role, name):
+    path = cluster.folder / f"{name}.url"
+    until(lambda: cluster.cli("credential", "issue", role, "--out", path).returncode == 0, "a credential")
+    return path
+
+
+def revoke(cluster, path):
+    ran = cluster.cli("credential", "revoke", path, timeout=PATIENCE)
+    assert ran.returncode == 0, ran
+
+
+def saved(host):
+    return json.loads((host.folder / "node.json").read_text())["revoked"]
+
+
+def test_a_store_that_has_become_a_stager_learns_of_revocations(make_cluster):
+    cluster = make_cluster(["voter", "store", "store"]).up()
+    node, admin = cluster.hosts[2], cluster.connect()
+    assert cluster.cli("drain", node.name, timeout=PATIENCE).returncode == 0
+    node.stop(signal.SIGTERM)
+    publish(admin, "m", 1)
+    node.role, node.url_file = "stager", cluster.folder / "stager.url"
+    node.start()
+    until(node.socket.exists, "its socket")
+    array, url = np.zeros(1024, np.int32), cluster.folder / "reader.url"
+    reader = reshard.connect(url.read_text(), socket=node.socket).reader("m", [reshard.Shard("w", array)])
+    assert reader.fetch(timeout=PATIENCE) == 1
+
+    revoke(cluster, url)
+    until(lambda: saved(node), "the node to hear")
+    publish(admin, "m", 2)
+    with pytest.raises(reshard.Denied):
+        reader.fetch(timeout=PATIENCE)
+    assert array[0] == 1
+
+
+def test_the_leader_refuses_a_credential_as_soon_as_it_has_revoked_it(make_cluster):
+    cluster = make_cluster(["voter", "store"]).up()
+    for name in "abcde":
+        url = issue(cluster, "writer", name)
+        client = cluster.connect(url.read_text())
+        assert client.models(timeout=PATIENCE) == []
+        revoke(cluster, url)
+        with pytest.raises(reshard.Denied):
+            client.models(timeout=PATIENCE)
+
+
+def test_a_node_whose_disk_hangs_takes_in_every_revocation(make_cluster):
+    cluster = make_cluster(["voter", "store", "stager"], ["--http", "7480"], slow_disks=True).up()
+    node = cluster.hosts[2]
+    ask = Remote(node)
+    ask("import http.client\n0")
+    node.slow_file.write_text("2000000")
+    for name in ("first", "second"):
+        url = issue(cluster, "reader", name)
+        token = cluster.cli("credential", "token", url=url.read_text()).stdout.strip()
+        page = f"""page = http.client.HTTPConnection('127.0.0.1', 7480, timeout={PATIENCE})
+page.request('GET', '/', headers={{'Authorization': 'Bearer {token}'}})
+page.getresponse().status"""
+        assert ask(page) == "200"
+        revoke(cluster, url)
+        until(lambda page=page: ask(page) == "401", f"the {name} token to be refused")
+
+
+def test_clients_give_a_revoked_store_nothing_and_take_nothing_from_it(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"])
+    catalog, revoked, *others = cluster.hosts
+    catalog.start()
+    revoked.url_file = issue(cluster, "node", "own")
+    cluster.up([revoked, others[0]])
+    mark = b"weights from after the revocation"
+    weights = np.zeros(len(mark) << 16, np.uint8)
+    running = cluster.connect()
+    writer = running.writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE)
+    writer.publish().wait(PATIENCE)
+    cluster.up(others[1:])
+
+    revoke(cluster, revoked.url_file)
+    # Any answer of the catalog tells a running client.
+    running.latest("m", timeout=PATIENCE)
+    weights[:] = np.frombuffer(mark * (1 << 16), np.uint8)
+    writer.publish().wait(PATIENCE)
+    assert not [it for it in (revoked.folder / "extents").iterdir() if mark in it.read_bytes()]
+
+    for host in others:
+        host.stop()
+    with pytest.raises((reshard.Timeout, reshard.Unavailable)):
+        cluster.connect().get("m", "w", 1, timeout=5)
+
+
+def is_mapped(value):
+    maps = Path("/proc/self/maps").read_text().splitlines()
+    spans = [[int(it, 16) for it in line.split()[0].split("-")] for line in maps if "memfd:reshard" in line]
+    return any(value in np.frombuffer(ctypes.string_at(start, end - start), np.int32) for start, end in spans)
+
+
+def test_a_revoked_reader_finds_no_later_version_in_the_memory_that_it_has_mapped(make_cluster):
+    cluster = make_cluster(["voter", "store", "stager"]).up()
+    node, weights, url = cluster.hosts[2], np.zeros(1 << 20, np.int32), cluster.folder / "reader.url"
+    writer, other = cluster.connect().writer("m", [reshard.Shard("w", weights)]), Remote(node)
+    other("r = reshard.connect().reader('m', [reshard.Shard('w', np.zeros(1 << 20, np.int32))])\n0")
+    shards = [reshard.Shard("w", weights.copy())]
+    reader = reshard.connect(url.read_text(), socket=node.socket).reader("m", shards)
+
+    def sync(value):
+        weights[:] = value
+        assert str(writer.publish().wait(PATIENCE)) == other(f"r.fetch(timeout={PATIENCE})")
+
+    for value in (1111111, 2222222):
+        sync(value)
+        reader.fetch(timeout=PATIENCE)
+    assert is_mapped(2222222)
+    revoke(cluster, url)
+    until(lambda: saved(node), "the node to hear")
+    for value in (3333333, 4444444, 5555555):
+        sync(value)
+        assert not is_mapped(value)
+
+
+def test_a_forced_majority_takes_the_revocations_that_any_store_knows(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
+    survivor, *lost = cluster.of("catalog")
+    url = issue(cluster, "writer", "team")
+    assert publish(cluster.connect(url.read_text()), "m", 1) == 1
+    survivor.stop(signal.SIGTERM)
+    revoke(cluster, url)
+    until(lambda: all(map(saved, cluster.of("store"))), "the stores to hear")
+    for voter in lost:
+        voter.stop()
+    assert not saved(survivor)
+
+    subprocess.run([*COMMAND, "force-majority", "--dir", survivor.folder], check=True)
+    survivor.start()
+    until(lambda: cluster.status().get("revoked"), "the catalog to list it")
+    with pytest.raises(reshard.Denied):
+        cluster.connect(url.read_text()).pin("m", 1, "kept", timeout=PATIENCE)
+
+
+def test_no_revocation_leaves_the_cluster_without_its_voters_or_its_key(make_cluster):
+    cluster = make_cluster(["voter"] * 3).up()
+    admin, own = issue(cluster, "admin", "daily").read_text(), issue(cluster, "node", "own")
+
+    def refusal(path):
+        ran = cluster.cli("credential", "revoke", path, url=admin, timeout=PATIENCE)
+        assert ran.returncode == 2, ran
+        return ran.stderr
+
+    assert "alone can issue" in refusal(cluster.folder / "admin.url")
+    leader = cluster.leader()
+    for voter in [it for it in cluster.hosts if it is not leader]:
+        voter.stop(signal.SIGTERM)
+        voter.url_file = own
+        cluster.up([voter])
+    # If the leader has changed meanwhile, the credential is its own.
+    message = refusal(own)
+    assert "no majority" in message or "own credential" in message
+    assert publish(cluster.connect(), "m", 1) == 1
