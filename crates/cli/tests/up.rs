@@ -197,3 +197,23 @@ fn what_cannot_work_is_refused() {
     let _squatter = TcpListener::bind(&cluster.nodes[1].address).unwrap();
     home.run(&["up"]).fails(Unavailable, &["did not start", &cluster.nodes[1].address, "listening"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_voter_comes_back_as_a_store() {
+    for removed in [0, 2] {
+        let mut cluster = Cluster::start();
+        publish(&cluster.store().await, "m", &small_model(1)).await.unwrap();
+        let node = cluster.nodes[removed].clone();
+        cluster.json(&["drain", &node.address]);
+        node.kill();
+        eventually("it is removed", || cluster.run(&["remove-node", &node.address]).code == Some(0));
+        cluster.stop(Signal::TERM);
+
+        let again = Cluster::start_in(&cluster.home, &[]);
+        let status = again.json(&["status"]);
+        assert_eq!(status["voters"].as_array().unwrap().len(), 2);
+        assert_eq!(common::member(&status, &node.address)["store"], true);
+        assert_eq!(publish(&again.store().await, "m", &small_model(2)).await.unwrap(), 2);
+        eventually("the check passes", || again.run(&["status", "--check"]).code == Some(0));
+    }
+}

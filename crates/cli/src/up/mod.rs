@@ -118,9 +118,15 @@ async fn wait_until_ready(folder: &Folder, nodes: &mut [Node]) -> Result<()> {
         if let Some(exit) = nodes.iter_mut().find_map(Node::exit) {
             return Err(exit.context("the cluster did not start"));
         }
-        let obstacle = match status.map(|status| nodes.iter().find(|node| !has_joined(&status, node))) {
-            Ok(None) => return Ok(()),
-            Ok(Some(node)) => format!("the node at {} has not joined", node.address),
+        let obstacle = match status {
+            Ok(status) => match nodes.iter().find(|node| !has_joined(&status, node)) {
+                Some(node) => format!("the node at {} has not joined", node.address),
+                None => {
+                    let votes = |address: &str| status.voters.iter().any(|voter| voter.address == address);
+                    nodes.iter_mut().for_each(|node| node.voter &= votes(&node.address));
+                    return Ok(());
+                }
+            },
             Err(error) => error.message,
         };
         if Instant::now() >= deadline {
@@ -133,10 +139,12 @@ async fn wait_until_ready(folder: &Folder, nodes: &mut [Node]) -> Result<()> {
     }
 }
 
+/// A voter is ready only once it has caught up, for which it must be a member, or once the leader has told it that it
+/// was removed. So one that is ready and no member will never vote.
 fn has_joined(status: &ClusterStatus, node: &Node) -> bool {
     let mut here = status.nodes.iter().filter(|member| member.address == node.address && member.alive);
-    let votes = |id| status.voters.iter().any(|voter| voter.id == id && voter.voting);
-    here.any(|member| member.store && member.ready && (!node.voter || votes(member.id)))
+    let is_learner = |id| status.voters.iter().any(|voter| voter.id == id && !voter.voting);
+    here.any(|member| member.store && member.ready && !is_learner(member.id))
 }
 
 fn shell(node: &Node) -> String {
