@@ -4,7 +4,7 @@ mod common;
 
 use std::{fs, path::Path, process::Command};
 
-use common::{Cluster, Process, eventually, free_addresses};
+use common::{Cluster, Home, Process, Ran, eventually, free_addresses};
 use reshard_client::ErrorKind::Conflict;
 use serde_json::Value;
 
@@ -29,6 +29,43 @@ fn a_folder_in_use_is_refused_on_another_nfs_client() {
 
     second_view(&cluster.dir, &home.path("up"));
     home.run(&["up", "--dir", "up"]).fails(Conflict, &["in use by another `reshard up`"]);
+}
+
+#[test]
+fn a_folder_whose_locks_stay_on_this_machine_is_refused() {
+    if !common::can_unshare() {
+        return;
+    }
+    let home = Home::new();
+    // The command sees a table of mounts in which the home folder's device has this type and these options.
+    let run = |mount: &str, args: &[&str]| {
+        let script = format!(
+            "echo \"9 1 $(stat -c %Hd:%Ld .) / / rw shared:1 - {mount}\" >mounts && \
+             mount --bind mounts /proc/$$/mountinfo && exec \"$@\""
+        );
+        let mut command = Command::new("unshare");
+        command.args([
+            "--map-root-user",
+            "--mount",
+            "sh",
+            "-c",
+            &script,
+            "sh",
+            env!("CARGO_BIN_EXE_reshard"),
+        ]);
+        Ran::of(command.args(args).current_dir(home.path("")).env("RESHARD_RUNTIME_DIR", home.path("")))
+    };
+    let [address] = free_addresses();
+    let init = ["init", "--dir", "a", "--voters", &address];
+    run("nfs nolock rw,vers=3,local_lock=posix", &init).ok();
+    for (mount, word) in [
+        ("nfs host:/ rw,vers=3,nolock,local_lock=all", "nolock"),
+        ("nfs4 host:/ rw,local_lock=flock", "local_lock=flock"),
+        ("fuse.sshfs host:/ rw", "sshfs"),
+    ] {
+        let ran = run(mount, &["force-majority", "--dir", "a"]);
+        assert!(ran.code != Some(0) && ran.stderr.contains(word), "{ran:?}");
+    }
 }
 
 #[test]

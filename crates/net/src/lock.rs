@@ -1,16 +1,22 @@
 //! Keeping a folder to one process, also among the clients of a network file system.
 
 use std::{
-    fs::{File, TryLockError},
+    fs::{self, File, TryLockError},
     io,
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::Path,
 };
 
+use rustix::fs::{major, minor};
+
 use crate::is_damaged_metadata;
 
 /// Locked instead of a file with a bad inode, which can be neither opened nor removed.
 const SPARE_FILE: &str = "lock.spare";
+const MOUNTS: &str = "/proc/self/mountinfo";
+/// The options of NFS, Lustre and SMB, and the file system, with which a lock doesn't leave its machine.
+const LOCAL_LOCKS: [&str; 6] =
+    ["nolock", "local_lock=all", "local_lock=flock", "localflock", "nobrl", "fuse.sshfs"];
 
 /// A folder's lock, which lasts until it is dropped or the process ends.
 ///
@@ -26,8 +32,9 @@ impl FolderLock {
     /// The name of the locked file. It is never removed, or two processes could each lock a file of that name.
     pub const FILE: &str = "lock";
 
-    /// Locks `dir`, or gives `None` if another has it.
+    /// Locks `dir`, or gives `None` if another has it. It fails if other machines could take the lock as well.
     pub fn try_take(dir: &Path) -> io::Result<Option<Self>> {
+        check_locks_are_shared(dir)?;
         let (folder, file) = open(dir)?;
         match folder.try_lock().and_then(|()| file.try_lock()) {
             Ok(()) => Ok(Some(Self { folder, _file: file })),
@@ -59,4 +66,22 @@ fn open(dir: &Path) -> io::Result<(File, File)> {
         opened => opened,
     };
     Ok((File::open(dir)?, file?))
+}
+
+fn check_locks_are_shared(dir: &Path) -> io::Result<()> {
+    let device = fs::metadata(dir)?.dev();
+    let device = format!("{}:{}", major(device), minor(device));
+    // Without the table nothing is known against the folder.
+    let mounts = fs::read(MOUNTS).unwrap_or_default();
+    let mounts = String::from_utf8_lossy(&mounts);
+    // A line's third field is the device. After a dash come the file system's type, its source and its options.
+    let mount = mounts.lines().find(|line| line.split(' ').nth(2) == Some(&device));
+    let fields = mount.and_then(|line| line.split_once(" - ")).map_or("", |(_, fields)| fields);
+    let mut words = fields.split(' ').step_by(2).flat_map(|field| field.split(','));
+    words.find(|word| LOCAL_LOCKS.contains(word)).map_or(Ok(()), |word| {
+        Err(io::Error::other(format!(
+            "it is mounted with {word}, so a second node on another machine could use it too and delete its files; \
+             choose a local folder, or mount it with locks that reach the server"
+        )))
+    })
 }
