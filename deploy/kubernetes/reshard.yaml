@@ -80,6 +80,7 @@ spec:
     - metadata: { name: data }
       spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 500Gi } } }
 ---
+# A store that has started is ready only once every extent has two copies, so this also waits for repair.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: { name: reshard }

@@ -24,7 +24,8 @@ pub(super) async fn render(node: &Node) -> String {
     let mut registry = Registry::with_prefix("reshard");
     let build = Info::new([("version", env!("CARGO_PKG_VERSION"))]);
     registry.register("build", "The release of reshard that this node runs", build);
-    register_node(&mut registry, &node.stats(), node.is_ready());
+    let is_ready = super::readiness::is_ready(node).await;
+    register_node(&mut registry, &node.stats(), is_ready);
     let waits = node.stager.waits.seconds.clone();
     registry.register(
         "stage_wait_seconds",

@@ -6,6 +6,7 @@ mod fleets;
 mod listener;
 mod metrics;
 mod page;
+mod readiness;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -66,7 +67,9 @@ async fn route<B>(node: &Node, request: Request<B>, private: bool) -> Response {
     let path = request.uri().path();
     match (request.method(), path) {
         (&Method::GET | &Method::HEAD, "/healthz") => return text(StatusCode::OK, "ok"),
-        (&Method::GET | &Method::HEAD, "/readyz") if node.is_ready() => return text(StatusCode::OK, "ready"),
+        (&Method::GET | &Method::HEAD, "/readyz") if readiness::is_ready(node).await => {
+            return text(StatusCode::OK, "ready");
+        }
         (&Method::GET | &Method::HEAD, "/readyz") => {
             return text(StatusCode::SERVICE_UNAVAILABLE, "not ready");
         }
