@@ -87,3 +87,32 @@ async fn an_import_without_two_stores_fences_nobody() {
     let commit = writer.publish(&sources(&pieces), PublishOptions::default(), WAIT).await.unwrap();
     assert_eq!(commit.wait(WAIT).await.unwrap(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_import_that_the_stores_have_no_room_for_fences_nobody() {
+    let mut cluster = Cluster::start();
+    let mut restarted = Vec::new();
+    for index in 1..3 {
+        cluster.nodes[index].kill();
+        cluster.nodes[index].command.extend(["--disk".into(), "4MB".into()]);
+        restarted.push(cluster.restart_node(index));
+        cluster.wait_until_healthy();
+        common::eventually("its room is known", || {
+            let status = cluster.json(&["status"]);
+            member(&status, &cluster.nodes[index].address)["room_bytes"]
+                .as_u64()
+                .is_some_and(|it| it < 5 << 20)
+        });
+    }
+    let pieces = cut(&small_model(1), &[]);
+    let store = cluster.store().await;
+    let mut writer = store.writer("m", shards(&pieces), WriterOptions::default(), WAIT).await.unwrap();
+    // One store has room for any model, but not both copies may go there.
+    save(&random_model(1, &[("a", U8, &[12 << 20])]), &cluster.home.path("in.safetensors"), None);
+    cluster.run(&["import", "m", "in.safetensors"]).fails(Full, &[]);
+    let commit = writer.publish(&sources(&pieces), PublishOptions::default(), WAIT).await.unwrap();
+    assert_eq!(commit.wait(WAIT).await.unwrap(), 1);
+
+    cluster.json(&["configure", "m", "--durability", "memory"]);
+    assert_eq!(cluster.json(&["import", "m", "in.safetensors"])["version"], 2);
+}

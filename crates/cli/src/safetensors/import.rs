@@ -45,7 +45,7 @@ pub async fn import(args: ImportArgs) -> Result<()> {
     let largest_share = places.iter().map(|places| sizes[places.clone()].iter().sum()).max().unwrap_or(0);
 
     let (store, timeout) = (args.client.connect_to_publish().await?, args.client.timeout());
-    let check_cluster = || preflight::check_cluster(&store, &args.model, &options, timeout);
+    let check_cluster = || preflight::check_cluster(&store, &args.model, bytes, &options, timeout);
     let bar = output::progress("reading", bytes, output::IN_BYTES);
     let version = async {
         preflight::check_memory(bytes, largest_share)?;

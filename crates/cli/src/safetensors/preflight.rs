@@ -4,7 +4,7 @@
 //! Names, shapes and the credential need no check here: a group is refused for those before it fences.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -12,7 +12,7 @@ use reshard_base::{Error, Result, timing::STORES_UNREACHABLE_FOR};
 use reshard_client::{PublishOptions, Store};
 use reshard_memory::{Memory, memory_limit};
 use reshard_net::Role;
-use reshard_proto::limits::MAX_VERSION;
+use reshard_proto::{ClusterStatus, Durability, NodeStatus, limits::MAX_VERSION};
 
 use crate::output;
 
@@ -35,10 +35,11 @@ pub fn check_memory(bytes: u64, largest_share: u64) -> Result<()> {
     Memory::private(needed as usize).map(drop)
 }
 
-/// Fails if a version with these options can't be committed now.
+/// Fails if a version of so many bytes, with these options, can't be committed now.
 pub async fn check_cluster(
     store: &Store,
     model: &str,
+    bytes: u64,
     options: &PublishOptions,
     timeout: Duration,
 ) -> Result<()> {
@@ -47,19 +48,48 @@ pub async fn check_cluster(
     if !store.url().role().covers(Role::Writer) {
         return Ok(());
     }
-    wait_for_stores(store, timeout).await?;
+    let status = wait_for_stores(store, timeout).await?;
+    // With nobody to fence, the stores may as well decide for themselves.
+    if status.groups.iter().any(|group| group.model == model) {
+        let found = store.models(timeout).await?.into_iter().find(|found| found.name == model);
+        if found.is_none_or(|found| found.settings.durability == Durability::Disk) {
+            check_room(&status, bytes)?;
+        }
+    }
     // This comes last, since a running trainer goes on taking numbers.
     check_number_and_pin(store, model, options, timeout).await
 }
 
-async fn wait_for_stores(store: &Store, timeout: Duration) -> Result<()> {
+fn usable_stores(status: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
+    status.nodes.iter().filter(|node| node.store && node.alive && !node.draining)
+}
+
+/// A host takes at most one copy. A store whose room is unknown is taken to have enough.
+fn check_room(status: &ClusterStatus, bytes: u64) -> Result<()> {
+    let mut by_host = BTreeMap::<_, u64>::new();
+    for store in usable_stores(status) {
+        let room = by_host.entry(&store.host).or_default();
+        *room = room.saturating_add(store.room_bytes.unwrap_or(bytes)).min(bytes);
+    }
+    let (room, needed) = (by_host.values().sum::<u64>(), bytes * COPIES as u64);
+    if room < needed {
+        return Err(Error::full(format!(
+            "{COPIES} copies on different hosts take {}, and the stores have room for {} of that; make room first, \
+             since the import would end the model's open writers",
+            output::size(needed),
+            output::size(room)
+        )));
+    }
+    Ok(())
+}
+
+async fn wait_for_stores(store: &Store, timeout: Duration) -> Result<ClusterStatus> {
     let start = Instant::now();
     loop {
-        let nodes = store.status(timeout).await?.nodes;
-        let usable = nodes.iter().filter(|node| node.store && node.alive && !node.draining);
-        let hosts = usable.map(|node| &node.host).collect::<BTreeSet<_>>().len();
+        let status = store.status(timeout).await?;
+        let hosts = usable_stores(&status).map(|node| &node.host).collect::<BTreeSet<_>>().len();
         if hosts >= COPIES {
-            return Ok(());
+            return Ok(status);
         }
         if start.elapsed() > timeout.min(STORES_UNREACHABLE_FOR) {
             return Err(Error::unavailable(format!(

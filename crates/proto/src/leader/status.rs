@@ -94,6 +94,8 @@ impl State {
                 process: heard.map_or(0, |node| node.standing.process),
                 unchecked_files: heard.map_or(0, |node| node.standing.unchecked_files),
                 refusal: self.nodes.refusal(step, *id, scope),
+                room_bytes: (self.nodes.standing(step, *id))
+                    .and_then(|standing| (standing.capacity_bytes > 0).then_some(standing.room_bytes)),
                 draining: store.is_some_and(|store| store.draining),
                 whole_reads: heard.map(|node| node.whole_reads.clone()).unwrap_or_default(),
                 scrub_overdue: heard.is_some_and(|node| node.scrub_overdue),

@@ -57,6 +57,7 @@ impl NodeStatus {
             process: _,
             unchecked_files,
             refusal: _,
+            room_bytes,
             draining: _,
             scrub_overdue: _,
             disk_trouble: _,
@@ -65,7 +66,7 @@ impl NodeStatus {
             usage,
         } = self;
         whole_reads.retain(|read| scope.has(&read.model));
-        *unchecked_files = 0;
+        (*unchecked_files, *room_bytes) = (0, None);
         if scope.brand(*id) != *id {
             *usage = Usage::default();
         }

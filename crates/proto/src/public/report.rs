@@ -108,6 +108,8 @@ pub struct NodeStatus {
     pub unchecked_files: u64,
     /// Set while its store has no room for a model's next version. It completes "the store ...".
     pub refusal: Option<String>,
+    /// How much more its store could keep on its disk, if that is known.
+    pub room_bytes: Option<u64>,
     /// Whether its extents are being moved away.
     pub draining: bool,
     /// Whether its scrub has fallen far behind, so that damage may go unnoticed.
