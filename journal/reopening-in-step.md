@@ -1,5 +1,8 @@
 # Reopening in step
 
+Since this was written, [a publish of several ranks must name its step](bug-left-out-publish-mixes-steps.md), so the counting
+below is gone. Launches are also [told apart by their master](bug-two-launches-commit-a-mix.md).
+
 ## The problem
 
 The k-th publish of every rank forms a version, and after a failure every rank opens a new writer. Rank 0's `meta` has a
