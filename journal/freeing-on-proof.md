@@ -41,3 +41,15 @@ a few bases, that read 20 times what it mended.
 A cache of recent checks with a fixed lifetime fails both ways. Repair takes all extents of the newest version first, so it comes back to a chain
 minutes later. And the check before a surplus copy is freed must be newer than the move. The leader knows when each need arose, so the order
 carries that age, and a file that was written or read back since isn't read again. Delay on the way only makes the test stricter.
+
+## Checks that had been loosened
+
+| Check | Now |
+|---|---|
+| A copy on a damaged chain counted as a copy. | Chaos and the simulation accept it only if parity mends it. The simulation still excuses damage that is both silent and beyond parity, which no store can know of without reading its chains in each commit. |
+| Two damaged copies were read only once the leader knew of both. | They are read right after the start again. |
+| A moved copy may stay while a later version on that store rests on it. | It stays so: the later version can't be read without it. |
+| The mutant `chain-search-passes-a-later-base` survived. | It hid twice. A failed step of the climb tries the next state whole, and the other store mended the chain by itself. The mutant now takes out that retry too, and its test drains the other store. |
+
+One more seed said that an extent had no good copy left. A double fault had hit one holder and the store that a copy was moving to, and the move then
+committed. The bytes were still on the former holder, whose copy goes only after a reading back. The judge now accepts that one case, and still demands the bytes.

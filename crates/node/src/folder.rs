@@ -1,5 +1,6 @@
 //! A node's folder: its identity, and a lock so that only one process uses it.
 
+mod mounts;
 mod record;
 mod watch;
 
@@ -55,6 +56,7 @@ impl Folder {
             _ => None,
         };
         let is_record_new = !matches!(found, Found::Sound(_));
+        matches!(found, Found::Missing).then(|| mounts::check_mounted(dir)).transpose()?;
         let mut record = match (found, &log) {
             (Found::Sound(record), _) => record,
             (_, Err(error)) => return Err(error.clone()),

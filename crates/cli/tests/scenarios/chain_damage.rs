@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::{chain_files::*, damage::damage_found, rig::*};
+use crate::{chain_files::*, damage::damage_found, rig::*, surplus::set_draining};
 
 const LAST: u64 = 8;
 const RETAINED: [u64; 4] = [5, 6, 7, 8];
@@ -111,6 +111,22 @@ async fn the_only_good_base_is_found_on_a_store_that_compacted_later_and_lost_it
         })
     };
     tokio::join!(with(true), with(false));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_has_every_delta_finds_a_later_base_by_itself() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &[]).await;
+    Trainer::launch(&rig, 0).await.run_to(LAST).await;
+    // A store that is being drained isn't repaired, so it can't mend the chain for the other.
+    set_draining(&rig, 1, true).await;
+    STORES.into_iter().for_each(|host| rig.kill(host));
+    let [with_base, with_deltas] = STORES.map(|host| files(&rig, host));
+    with_base[2].compacted();
+    with_base[..=2].iter().for_each(|file| fs::remove_file(&file.path).unwrap());
+    with_base[4..].iter().for_each(|file| file.cut_to(0));
+    with_deltas[0].harm_chunk(0);
+    STORES.into_iter().for_each(|host| rig.start(host).unwrap());
+    check(&rig, RETAINED).await;
 }
 
 /// Harms the files of a running store. The version that is acknowledged next must survive the loss of the other store.

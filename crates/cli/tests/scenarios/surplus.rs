@@ -29,7 +29,7 @@ async fn until_only_on(rig: &Rig, holders: [usize; 2]) {
     until("only the holders have a file", async || STORES.into_iter().all(is_right)).await;
 }
 
-async fn set_draining(rig: &Rig, host: usize, draining: bool) {
+pub async fn set_draining(rig: &Rig, host: usize, draining: bool) {
     let status = rig.status().await;
     let node = status.nodes.iter().find(|node| node.address == rig.address(host)).unwrap();
     match draining {

@@ -1,0 +1,72 @@
+//! Telling a new disk from a mount point whose disk hasn't come yet.
+//!
+//! Both are empty. A store on the second would take commits whose files the real disk then hides.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use reshard_base::{Context, Error, Result};
+
+const PLANNED: &str = "/etc/fstab";
+const MOUNTED: &str = "/proc/self/mounts";
+
+/// Refuses a folder that lies at or below a mount point of `/etc/fstab` on which nothing is mounted.
+pub(super) fn check_mounted(dir: &Path) -> Result<()> {
+    // A container has no such table, and gets its volumes before it starts.
+    let Ok(planned) = fs::read_to_string(PLANNED) else { return Ok(()) };
+    let mounted = fs::read(MOUNTED).context(|| format!("reading {MOUNTED}"))?;
+    let real_dir = dir.canonicalize().context(|| format!("the folder {dir:?}"))?;
+    missing_mount(&real_dir, &planned, &String::from_utf8_lossy(&mounted)).map_or(Ok(()), |point| {
+        Err(Error::unavailable(format!(
+            "the folder {dir:?} is new, and {PLANNED} has a disk for {point:?} that isn't mounted. Mount it, or if \
+             it is gone for good, remove its line"
+        )))
+    })
+}
+
+fn missing_mount(dir: &Path, planned: &str, mounted: &str) -> Option<PathBuf> {
+    // A mount at or below the planned point gives the folder its disk, whatever becomes of that plan.
+    let deepest = |table| mount_points(table).filter(|point| dir.starts_with(point)).max();
+    let point = deepest(planned).filter(|point| point.parent().is_some())?;
+    deepest(mounted).is_none_or(|mounted| !mounted.starts_with(&point)).then_some(point)
+}
+
+/// Both tables have the mount point as a line's second field, and its options as the fourth.
+fn mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
+    table.lines().filter_map(|line| match Vec::from_iter(line.split_whitespace())[..] {
+        [device, point, _, options, ..]
+            if !device.starts_with('#') && !options.split(',').any(|it| it == "noauto") =>
+        {
+            Some(point.replace("\\040", " ").into())
+        }
+        _ => None,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_disk_that_is_planned_above_the_folder_and_is_absent_is_missed() {
+        let root = "/dev/a / ext4 rw 0 0\n";
+        for (planned, mounted, missing) in [
+            ("UUID=1 /mnt/my\\040disk/ xfs defaults,nofail 0 2", "", Some("/mnt/my disk")),
+            ("UUID=1 /mnt/my\\040disk xfs defaults", "/dev/b /mnt xfs rw 0 0", Some("/mnt/my disk")),
+            ("UUID=1 /mnt/my\\040disk xfs defaults", "/dev/b /mnt/my\\040disk xfs rw 0 0", None),
+            ("UUID=1 /mnt xfs defaults", "/dev/b /mnt/my\\040disk xfs rw 0 0", None),
+            ("UUID=1 /mnt/my xfs defaults", "", None),
+            ("UUID=1 /mnt xfs user,noauto", "", None),
+            ("#UUID=1 /mnt xfs defaults", "", None),
+        ] {
+            let found = missing_mount(
+                "/mnt/my disk/node".as_ref(),
+                &[root, planned].concat(),
+                &[root, mounted].concat(),
+            );
+            assert_eq!(found, missing.map(PathBuf::from), "{planned}");
+        }
+    }
+}

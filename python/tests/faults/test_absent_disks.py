@@ -1,0 +1,58 @@
+"""Nodes whose disks come late, or have no room left."""
+
+import signal
+
+from known import known_bug
+
+from .rig import PATIENCE, publish, shell, until, within
+
+
+def test_a_new_node_refuses_a_mount_point_whose_disk_is_planned_and_absent(make_cluster):
+    cluster = make_cluster(["voter", "store"])
+    store, table = cluster.hosts[1], cluster.folder / "fstab"
+    table.write_text(f"none {store.folder.resolve()} tmpfs nofail 0 0\n")
+    shell(f"mount --bind {table} /etc/fstab")
+    store.start()
+    assert store.node.wait(PATIENCE) != 0
+    assert "isn't mounted" in store.log.read_text()
+
+    shell(f"mount -t tmpfs -o mode=700 none {store.folder}")
+    assert publish(cluster.up().connect(), "m", 1) == 1
+
+
+@known_bug("stores-on-empty-mount-points")
+def test_a_version_outlasts_disks_that_are_mounted_after_its_commit(make_cluster):
+    cluster = make_cluster(["voter", "store", "store"])
+    stores = cluster.of("store")
+
+    def restart_after(command: str) -> None:
+        for store in stores:
+            store.stop(signal.SIGTERM)
+            shell(command.format(store.folder))
+            store.start()
+
+    for store in stores:
+        shell(f"mkdir -m 700 {store.folder} {store.folder}.disk")
+        shell(f"mount --bind {store.folder}.disk {store.folder}")
+    cluster.up()
+    assert cluster.cli("drain", cluster.hosts[0].address).returncode == 0
+    restart_after("umount {0}")
+    client = cluster.connect()
+    publish(client, "m", 1)
+    restart_after("mount --bind {0}.disk {0}")
+    assert client.get("m", "w", timeout=20)[0] == 1
+
+
+@known_bug("full-disk-stops-voter-and-store")
+def test_a_store_runs_on_when_its_voter_cannot_write(make_cluster):
+    cluster = make_cluster(["voter"] * 3, founders=[1, 2])
+    victim = cluster.hosts[0]
+    shell(f"mkdir -p {victim.folder}; mount -t tmpfs -o size=64m,mode=700 none {victim.folder}")
+    client = cluster.up().connect()
+    until(lambda: len(cluster.status().get("voters", [])) == 3, "three voters")
+    shell(f"! cat /dev/zero >{victim.folder}/filler")
+    for number in range(200):
+        publish(client, f"m{number}", number, meta={"padding": "x" * 30_000})
+        if victim.node.poll() is not None:
+            break
+    assert not within(2, lambda: victim.node.poll() is not None)
