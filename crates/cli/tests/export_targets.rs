@@ -133,3 +133,22 @@ fn small_files_that_only_an_earlier_export_had_go_with_their_kind() {
         assert!(out.join("vocabulary-notes.txt").exists());
     }
 }
+
+#[test]
+fn a_version_without_a_tokenizer_keeps_every_file_that_the_folders_may_need() {
+    let cluster = Cluster::start();
+    let needed =
+        ["tokenizer_config.json", "spm.model", "tekken.json", "preprocessor_config.json", "modeling_x.py"];
+    let export = |seed, names: &[&str]| {
+        let folder = cluster.home.path(&format!("in-{seed}"));
+        fs::create_dir(&folder).unwrap();
+        save(&small_model(seed), &folder.join("model.safetensors"), None);
+        names.iter().for_each(|name| fs::write(folder.join(name), "{}").unwrap());
+        cluster.json(&["import", "m", folder.to_str().unwrap()]);
+        cluster.json(&["export", "m", "out"]);
+        needed.map(|name| cluster.home.path("out").join(name).exists())
+    };
+    export(1, &needed);
+    assert_eq!(export(2, &["config.json", "chat_template.jinja", "README.md"]), [true; 5]);
+    assert_eq!(export(3, &["config.json", "tokenizer.json", "processor_config.json"]), [false; 5]);
+}

@@ -7,12 +7,13 @@ use std::{collections::BTreeSet, path::Path};
 
 use reshard_base::{Error, Result};
 
-use super::extras::{Extras, is_plain};
+use super::{
+    extras::{Extras, is_plain},
+    source::{ADAPTER_CONFIG_FILE, CONFIG_FILE},
+};
 use crate::files::{self, Draft, ORDINARY};
 
 const LIST_FILE: &str = ".exported-files.json";
-/// The name of each of a tokenizer's files has one of these.
-const TOKENIZER_WORDS: [&str; 5] = ["token", "vocab", "merges", "chat_template", "piece"];
 
 pub struct Leftovers {
     /// The files that must go.
@@ -22,15 +23,14 @@ pub struct Leftovers {
 }
 
 impl Leftovers {
-    /// A version that brings no tokenizer keeps the folder's, and one that brings no other files keeps those.
+    /// A version that brings no tokenizer keeps the folder's, and likewise for the config and the processor.
     pub fn find(folder: &Path, extras: &Extras) -> Result<Self> {
         let path = folder.join(LIST_FILE);
         let text = if path.exists() { files::read_text(&path)? } else { "[]".into() };
         let listed: BTreeSet<String> = serde_json::from_str(&text)
             .map_err(|error| Error::invalid(format!("{path:?} is damaged ({error}); remove it")))?;
-        let is_superseded = |old: &String| {
-            !extras.has(old) && extras.names().any(|new| is_of_a_tokenizer(new) == is_of_a_tokenizer(old))
-        };
+        let is_superseded =
+            |old: &String| !extras.has(old) && extras.names().any(|new| Kind::of(old).comes_with(new));
         let (stale, mut kept): (BTreeSet<_>, BTreeSet<_>) =
             listed.iter().filter(|name| is_plain(name)).cloned().partition(is_superseded);
         kept.extend(extras.names().map(String::from));
@@ -41,6 +41,31 @@ impl Leftovers {
     }
 }
 
-fn is_of_a_tokenizer(name: &str) -> bool {
-    TOKENIZER_WORDS.iter().any(|word| name.contains(word))
+/// The files that a version replaces together, or not at all.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Config,
+    Processor,
+    /// A tokenizer's files may have any names, so this is every other file.
+    Tokenizer,
+}
+
+impl Kind {
+    fn of(name: &str) -> Self {
+        match name {
+            CONFIG_FILE | ADAPTER_CONFIG_FILE | "generation_config.json" => Self::Config,
+            _ if name.contains("quant") && name.ends_with(".json") => Self::Config,
+            _ if name.contains("processor") => Self::Processor,
+            _ => Self::Tokenizer,
+        }
+    }
+
+    /// Whether a version that has this file brings the whole kind.
+    fn comes_with(self, name: &str) -> bool {
+        match self {
+            Self::Config => [CONFIG_FILE, ADAPTER_CONFIG_FILE].contains(&name),
+            Self::Processor => Self::of(name) == self,
+            Self::Tokenizer => ["tokenizer", "vocab", "tekken"].iter().any(|start| name.starts_with(start)),
+        }
+    }
 }
