@@ -32,11 +32,12 @@ use crate::{
 };
 
 /// The connections that one listener has open at once. More are told so and closed.
-pub const MAX_CONNECTIONS: usize = 32_768;
+pub const MAX_CONNECTIONS: usize = 1 << 19;
 
-/// The connections that have proved nothing yet take at most this share of the process's files, and of the listener's
-/// connections.
+/// The connections that have proved nothing yet take at most this share of the process's files.
 const LOBBY_SHARE: usize = 8;
+/// They are never more than this, since anybody can make them take memory.
+const MAX_IN_LOBBY: usize = 4096;
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
@@ -131,7 +132,7 @@ impl Listener {
             return Err(Error::full(format!("{peer} is past the limit of connections")));
         };
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        let seat = door.enter(source, files.min(MAX_CONNECTIONS) / LOBBY_SHARE);
+        let seat = door.enter(source, MAX_IN_LOBBY.min(files / LOBBY_SHARE));
         Ok(Incoming { stream, peer, descriptor, slot, seat, shared: self.shared.clone() })
     }
 }

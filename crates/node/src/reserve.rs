@@ -2,8 +2,11 @@
 //! and the other nodes need. A leader with none would go on leading, and answer nobody.
 
 use reshard_base::{Error, Result, timing::PATIENCE};
-use reshard_net::{Connection, Lane, Role};
-use reshard_proto::message::{DataRequest, DataResponse};
+use reshard_net::{Connection, Lane, MAX_CONNECTIONS, Role};
+use reshard_proto::{
+    limits::MAX_WORLD_SIZE,
+    message::{DataRequest, DataResponse},
+};
 use reshard_session::{CatalogCall, CatalogReply};
 
 /// The share of the descriptors up to which the host's own clients are served. They can do without their node.
@@ -12,6 +15,9 @@ const FOR_LOCAL_CLIENTS: f64 = 5.0 / 8.0;
 const FOR_DATA: f64 = 6.0 / 8.0;
 /// The same for calls to the catalog. The rest is for voters, stores and files.
 const FOR_THE_CATALOG: f64 = 7.0 / 8.0;
+
+// The leader must take the largest writer group, with a few connections for each rank, and other clients besides.
+const _: () = assert!(4 * MAX_WORLD_SIZE as usize <= MAX_CONNECTIONS);
 
 /// Whether a connection that came while this share of the descriptors was in use may stay.
 pub(crate) fn admits(connection: &Connection, share_in_use: f64) -> bool {
