@@ -21,6 +21,8 @@ take the others past 2^53.
 
 ## Models that the survivor doesn't know
 
+They all leap again since release 0.4.0 ([why](bug-force-gives-a-number-twice.md)). This section is about the rule in between.
+
 At first they all leapt too, which is the only rule that can never reuse a number. But then every new model starts at
 1000000000001 for ever and refuses `version=5`, even after a force that lost nothing. So they leap only on a sign of loss: a
 doubtful last entry, a caller whose stamp is past the survivor's log, or a store with extents of a group that it lacks. The

@@ -40,6 +40,8 @@ Only a `node` credential can stop a voter. A reader's stamp gets only that reade
 
 ## How many witnesses
 
+Since release 0.4.0 [one known node is enough to wait for](bug-restored-voter-acknowledges-and-drops.md), and [groups name their history too](named-reigns.md).
+
 | A sole voter leads after hearing from | Fails when |
 |---|---|
 | Nobody, after a wait | It is cut off from all, with a new client. So does any start in which it comes up first. |

@@ -381,6 +381,24 @@ def the_only_voters_log_is_restored_then_a_disk(site, load):
     site.start("trainer-5")
 
 
+@trial()
+def a_backup_is_tried_then_a_disk(site, load):
+    site.shell(guide("Taking a backup")[0])
+    load.advance()
+    site.shell(guide("Trying a backup")[0].replace("MODEL", MODEL))
+    assert (site.root / "trial/model.safetensors").exists()
+    replace_disk(site, "trainer-1")
+
+
+@trial(may_fail=True, may_lose=True)
+def every_node_is_restored_then_the_leader(site, load):
+    site.shell(guide("Taking a backup")[0])
+    load.advance()
+    site.shell(guide("Restoring every node")[0])
+    assert len(site.voters()) == 5
+    crash_leader(site, load)
+
+
 @trial(voters=1)
 def a_backup_from_when_it_voted_alone_then_a_disk(site, load):
     site.back_up("trainer-0")

@@ -101,7 +101,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
         DataRequest::Confirm { store: holder, publish, extents: vec![], durability },
         DataRequest::ReadExtent { id, digest: extent.digest },
         DataRequest::Survey { id, digest: extent.digest },
-        DataRequest::Testify { store: holder },
+        DataRequest::Witness,
         DataRequest::ReadChunk { seal: Seal::of(id, b"x"), chunk: 0 },
         DataRequest::Repair {
             store: holder,

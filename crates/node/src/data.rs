@@ -47,7 +47,9 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         }
         Stats => reply(connection, DataResponse::Stats(node.stats()), &[]).await,
         Voters => {
-            let voters = node.session.sighting().borrow().voters.clone();
+            // A node that is stranded may know former voters only. Without a list, its clients ask for themselves.
+            let mut voters = node.session.sighting().borrow().voters.clone();
+            voters.retain(|_| node.pulse.reaches_leader());
             reply(connection, DataResponse::Voters(voters, node.session.revocations()), &[]).await
         }
         Layout(hash) => {
@@ -68,10 +70,9 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
                 .await?;
             reply(connection, DataResponse::Done, &[]).await
         }
-        Testify { store: id } => {
-            let has = store(node, Some(id))?.inventory_since(None).unwrap_or_default();
-            let seen = node.session.sighting().borrow().stamp;
-            reply(connection, DataResponse::Testimony { seen, groups: has.groups() }, &[]).await
+        Witness => {
+            working(connection, Box::pin(node.session.call(&CatalogRequest::Ping))).await?;
+            reply(connection, DataResponse::Done, &[]).await
         }
         Repair { store: id, order } => {
             working(connection, Box::pin(store(node, Some(id))?.repair(&node.session, &order))).await?;

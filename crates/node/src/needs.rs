@@ -121,7 +121,7 @@ impl Needs {
                 let base = base.as_ref().map(|descent| descent.base.publish);
                 needs(Writer, base.into_iter().chain([seal.id.publish]).map(|it| Subject::Group(it.group)))
             }
-            Confirm { .. } | Testify { .. } | Repair { .. } | Survey { .. } | Lineage(_) => {
+            Confirm { .. } | Witness | Repair { .. } | Survey { .. } | Lineage(_) => {
                 needs(Node, [Subject::Cluster])
             }
             ReadExtent { .. } | ReadChunk { .. } | ReadChunkScraps { .. } | ReadDelta(_) | ReadScraps(_) => {

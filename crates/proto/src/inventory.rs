@@ -93,11 +93,6 @@ impl Inventory {
     pub fn publishes(&self) -> BTreeSet<PublishId> {
         self.sound.0.keys().chain(self.damaged.0.keys()).copied().collect()
     }
-
-    /// The writer groups of which it has any file.
-    pub fn groups(&self) -> BTreeSet<u64> {
-        self.publishes().iter().chain(self.unlisted.0.keys()).map(|publish| publish.group).collect()
-    }
 }
 
 /// How a store is doing. Unlike its inventory, this is in every heartbeat.

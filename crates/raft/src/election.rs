@@ -4,7 +4,11 @@
 //! that a campaign may take, and the slowest round trip at which a leader still takes writes. A value
 //! that fails over in a second can never elect a leader on a disk that takes a second to sync.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use openraft::raft::{VoteRequest, VoteResponse};
 use reshard_base::{Error, Result};
@@ -20,7 +24,7 @@ use crate::{
     peers::Statuses,
     quorum::{Witnesses, suffices},
     silence::TICK,
-    types::{Id, Membership, Raft, Types, Vote, sole_voter, unavailable},
+    types::{Id, Raft, Types, Vote, sole_voter, unavailable},
 };
 
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -32,33 +36,33 @@ const UNLED_WAIT: Duration = Duration::from_secs(5);
 /// was given, and a voter that forgets it will find it again when it recovers.
 pub(crate) struct Campaign {
     vote: Vote,
-    membership: Membership,
     rounds: [watch::Sender<Tally>; 2],
 }
 
-/// The voters that agree.
-#[derive(Default)]
+/// The voters that agree with a candidate.
 struct Tally {
+    candidate: Status,
     grants: Witnesses,
-    /// The ids that one of them knows to have moved. Each may run twice, and so counts as a suspect.
-    moved: BTreeSet<Id>,
+    /// The ids that one of them counts elsewhere than the candidate does. Each may run twice, and so is a suspect.
+    doubted: BTreeSet<Id>,
 }
 
 impl Tally {
-    fn add(&mut self, id: Id, suspect: bool, moved: impl IntoIterator<Item = Id>) {
+    fn new(candidate: &Status) -> Self {
+        let grants = [(candidate.id, candidate.suspect)].into();
+        Self { candidate: candidate.clone(), grants, doubted: BTreeSet::new() }
+    }
+
+    fn add(&mut self, id: Id, suspect: bool, claims: &BTreeMap<Id, String>) {
+        let own = &self.candidate;
+        let seat = |id: Id| if id == own.id { Some(&own.address) } else { own.locate(id) };
+        self.doubted.extend(claims.iter().filter(|(id, at)| seat(**id) != Some(at)).map(|(id, _)| *id));
         self.grants.insert(id, suspect);
-        self.moved.extend(moved);
     }
 
-    fn of<'a>(voters: impl IntoIterator<Item = &'a Status>) -> Self {
-        let mut tally = Self::default();
-        voters.into_iter().for_each(|voter| tally.add(voter.id, voter.suspect, voter.moves.keys().copied()));
-        tally
-    }
-
-    fn wins(&self, membership: &Membership) -> bool {
-        let witnesses = self.grants.iter().map(|(id, suspect)| (*id, *suspect || self.moved.contains(id)));
-        suffices(membership, &witnesses.collect())
+    fn wins(&self) -> bool {
+        let witnesses = self.grants.iter().map(|(id, suspect)| (*id, *suspect || self.doubted.contains(id)));
+        suffices(self.candidate.membership.membership(), &witnesses.collect())
     }
 }
 
@@ -82,11 +86,11 @@ impl Campaign {
         voter: &Link,
         request: VoteRequest<Types>,
     ) -> Result<VoteResponse<Types>> {
-        let Ballot { response, suspect, moved } = voter.call(Request::Vote(request)).await?;
+        let Ballot { response, suspect, claims } = voter.call(Request::Vote(request)).await?;
         if response.is_granted_to(&self.vote) {
-            round.send_modify(|grants| grants.add(voter.target, suspect, moved));
+            round.send_modify(|grants| grants.add(voter.target, suspect, &claims));
             let mut grants = round.subscribe();
-            let enough = grants.wait_for(|grants| grants.wins(&self.membership));
+            let enough = grants.wait_for(Tally::wins);
             if timeout(CAMPAIGN_TIMEOUT, enough).await.is_err() {
                 return Err(Error::unavailable("too few voters agreed"));
             }
@@ -102,8 +106,8 @@ impl Member {
         current.take_if(|campaign| campaign.vote != vote);
         let begin = || {
             let own = self.status();
-            let rounds = [(); 2].map(|()| watch::Sender::new(Tally::of([&own])));
-            Arc::new(Campaign { vote, membership: own.membership.membership().clone(), rounds })
+            let rounds = [(); 2].map(|()| watch::Sender::new(Tally::new(&own)));
+            Arc::new(Campaign { vote, rounds })
         };
         current.get_or_insert_with(begin).clone()
     }
@@ -115,7 +119,7 @@ impl Member {
         // it is for a handover. No read depends on that lease.
         request.leadership_transfer_from = own.vote;
         let response = self.silence.during(raft.vote(request)).await.map_err(unavailable)?;
-        Ok(Ballot { response, suspect: own.suspect, moved: own.moves.into_keys().collect() })
+        Ok(Ballot { response, suspect: own.suspect, claims: own.claims })
     }
 
     /// Campaigns whenever there is no working leader and a pre-vote says that it would win.
@@ -157,9 +161,12 @@ impl Member {
             return false;
         }
         let would_win = |answers: &Statuses| {
-            let all = answers.values().filter(|other| own.counts(other)).chain([&own]);
-            let willing = all.filter(|voter| voter.wants_election && voter.last_log_id <= own.last_log_id);
-            Tally::of(willing).wins(own.membership.membership())
+            let is_willing = |voter: &&Status| voter.wants_election && voter.last_log_id <= own.last_log_id;
+            let mut tally = Tally::new(&own);
+            for voter in answers.values().filter(|other| own.counts(other)).filter(is_willing) {
+                tally.add(voter.id, voter.suspect, &voter.claims);
+            }
+            tally.wins()
         };
         self.peers.survey(&own.membership, &mut Statuses::new(), would_win).await
             && !self.silence.leader_works()

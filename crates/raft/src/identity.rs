@@ -5,9 +5,10 @@
 //!
 //! In a partition the old process may be silent and yet alive. Three rules keep the two from making two quorums:
 //!
-//! 1. A voter claims its address only before it runs Raft, and needs enough others to meet every quorum without it.
-//! 2. Until their logs list the new address, those voters have the id counted as a suspect in every election. So any
-//!    later leader's electors share a voter besides this one with any quorum.
+//! 1. A voter claims its address only before it runs Raft. Enough others to meet every quorum without it must hold the
+//!    claim at one moment, so it asks them twice.
+//! 2. Those voters have the id counted as a suspect by any candidate that has it elsewhere. So any later leader's
+//!    electors share a voter besides this one with any quorum.
 //! 3. A voter that has been displaced leaves Raft. To return it must claim again, and is then a suspect.
 
 use std::{collections::BTreeSet, time::Duration};
@@ -38,6 +39,11 @@ impl Status {
     pub fn counts(&self, other: &Self) -> bool {
         self.locate(other.id).is_none_or(|address| *address == other.address)
     }
+
+    /// Whether this voter holds a claim to the address at which the one with `other` status runs.
+    pub fn has_claim_of(&self, other: &Self) -> bool {
+        self.claims.get(&other.id) == Some(&other.address)
+    }
 }
 
 impl Member {
@@ -63,23 +69,21 @@ impl Member {
             Some(holder) if holder.process != self.peers.process => Err(runs_twice(holder.id, seat)),
             _ => Ok(()),
         };
-        join_all(seats.iter().filter(|seat| **seat != self.peers.address).map(check))
-            .await
-            .into_iter()
-            .collect()
+        join_all(seats.iter().map(check)).await.into_iter().collect()
     }
 
     /// Counts `id` at `address` from now on, unless its present address is taken.
     pub async fn hear_claim(&self, id: Id, address: &str) {
-        let listed = self.storage.contents().membership().get_node(&id).cloned();
-        let Some(listed) = listed.filter(|_| id != self.peers.id) else { return };
-        let seat = self.peers.locate(id, &listed);
-        // Another claim may have been taken during the wait.
-        if seat != address
-            && self.check_vacant(id, &seat, address).await.is_ok()
-            && self.peers.locate(id, &listed) == seat
+        let seat = || self.status().locate(id).cloned();
+        let old = seat();
+        if let Some(old) = old.as_ref().filter(|old| *old != address)
+            && self.check_vacant(id, old, address).await.is_err()
         {
-            self.peers.note_move(id, &listed, address);
+            return;
+        }
+        // Another claim may have been taken during the wait.
+        if id != self.peers.id && seat() == old {
+            self.peers.note_claim(id, address);
         }
     }
 
@@ -95,7 +99,7 @@ impl Member {
         let refusal =
             || Error::unavailable(format!("voter {} is at {seat:?}, not at {address:?}", NodeId(id)));
         // Two processes that were both elected under one id could have the same term.
-        if id == own.id || is_candidate && own.moves.contains_key(&id) {
+        if id == own.id || is_candidate && own.claims.contains_key(&id) {
             return Err(refusal());
         }
         let stranger = Some((id, address.to_owned()));
@@ -117,11 +121,15 @@ impl Member {
             if self.silence.leader_works() {
                 continue;
             }
+            // A copy that advertises its original's address never hears a leader, and has nothing to claim.
+            if let Err(error) = self.check_unique([self.peers.address.clone()].into()).await {
+                self.storage.fail(error);
+            }
             let own = self.status();
             // A voter whose log is behind this one's may only have missed a move, which this one can send it.
             let has_lost_its_seat = |other: &Status| {
                 let is_current =
-                    own.suspect || other.moves.contains_key(&own.id) || other.last_log_id >= own.last_log_id;
+                    own.suspect || other.claims.contains_key(&own.id) || other.last_log_id >= own.last_log_id;
                 other.id != own.id
                     && own.counts(other)
                     && !other.counts(&own)

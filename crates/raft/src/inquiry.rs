@@ -221,7 +221,9 @@ impl Member {
         let own = self.status();
         // A force on a copy opens an era too. If this voter has been replaced, the stores say so.
         let is_forced_copy = |other: &Status| {
-            other.lineage.era > own.lineage.era && !own.counts(other) && other.locate(own.id).is_none()
+            other.lineage.era > own.lineage.era
+                && !own.counts(other)
+                && other.membership.get_node(&own.id).is_none()
         };
         if era_to_outbid(&own, sighting.stamp).is_some() || status.as_ref().is_some_and(is_forced_copy) {
             return None;

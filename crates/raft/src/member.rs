@@ -251,7 +251,7 @@ impl Member {
             id: self.peers.id,
             address: self.peers.address.clone(),
             process: self.peers.process,
-            moves: self.peers.moves(&membership),
+            claims: self.peers.claims(),
             vote,
             last_log_id,
             committed: Stamp {

@@ -42,8 +42,9 @@ impl Member {
         }
         let _turn = self.changing_members.lock().await;
         let roster = self.roster().await?;
-        let replaced =
-            |&(&other, listed): &(&Id, &String)| other != id && self.peers.locate(other, listed) == address;
+        let replaced = |&(&other, listed): &(&Id, &String)| {
+            other != id && *listed == address && self.peers.locate(other, listed) == address
+        };
         let leaving: BTreeSet<_> = roster.nodes.iter().filter(replaced).map(|(&other, _)| other).collect();
         // A disk restored from before a wipe may take back the seat of the member that it has overwritten.
         let has_seat = roster.nodes.contains_key(&id)

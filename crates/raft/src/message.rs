@@ -82,8 +82,8 @@ pub(crate) type Appended = Result<Option<LogId>, Rejection>;
 pub(crate) struct Ballot {
     pub response: VoteResponse<Types>,
     pub suspect: bool,
-    /// The keys of the voter's [`Status::moves`].
-    pub moved: Vec<Id>,
+    /// The voter's [`Status::claims`].
+    pub claims: BTreeMap<Id, String>,
 }
 
 /// What any store or voter tells a voter that asks.
@@ -102,8 +102,8 @@ pub(crate) struct Status {
     pub address: String,
     /// Drawn at each start. It tells two copies of a folder from one process with two names.
     pub process: u64,
-    /// The voters whose claims to other addresses it has taken, and that its log doesn't list there yet.
-    pub moves: BTreeMap<Id, String>,
+    /// The last address that each other voter has claimed from it, since it started.
+    pub claims: BTreeMap<Id, String>,
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
     pub membership: StoredMembership,
@@ -118,9 +118,9 @@ pub(crate) struct Status {
 }
 
 impl Status {
-    /// The address at which this voter counts `id`, if that is a member.
+    /// The address at which this voter counts `id`, if it knows one.
     pub fn locate(&self, id: Id) -> Option<&String> {
-        self.moves.get(&id).or(self.membership.get_node(&id))
+        self.claims.get(&id).or(self.membership.get_node(&id))
     }
 
     /// The end of its log, if it is a leader and has written an entry as one.

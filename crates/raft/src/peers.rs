@@ -39,9 +39,9 @@ pub(crate) struct Peers {
     /// The nodes that have called and may know more than this voter, each with whether it is still to be asked.
     callers: Mutex<BTreeMap<String, bool>>,
     transport: Arc<dyn Transport>,
-    /// Where voters were listed, and where they have claimed to be since. Changing the membership's addresses takes a
-    /// leader, and voters that have moved need these to elect one.
-    moves: Mutex<BTreeMap<Id, (String, String)>>,
+    /// The last address that each voter has claimed here. It outweighs the log, which may be behind. Changing the log
+    /// also takes a leader, and voters that have moved need these to elect one.
+    claims: Mutex<BTreeMap<Id, String>>,
     messages: AtomicU64,
     bytes: AtomicU64,
 }
@@ -65,25 +65,22 @@ impl Peers {
             hints: Mutex::default(),
             callers: Mutex::default(),
             transport,
-            moves: Mutex::default(),
+            claims: Mutex::default(),
             messages: 0.into(),
             bytes: 0.into(),
         }
     }
 
-    /// Counts `id` at `address`, for as long as the membership lists it at `listed`.
-    pub fn note_move(&self, id: Id, listed: &str, address: &str) {
-        match listed == address {
-            true => self.moves.lock().remove(&id),
-            false => self.moves.lock().insert(id, (listed.into(), address.into())),
-        };
+    /// Counts `id` at `address` from now on.
+    pub fn note_claim(&self, id: Id, address: &str) {
+        let mut claims = self.claims.lock();
+        // A wiped node claims its address under a new id, and so the list stays short.
+        claims.retain(|_, claimed| claimed != address);
+        claims.insert(id, address.into());
     }
 
-    /// The moves that `membership` hasn't overtaken. The others are forgotten.
-    pub fn moves(&self, membership: &StoredMembership) -> BTreeMap<Id, String> {
-        let mut moves = self.moves.lock();
-        moves.retain(|id, (from, _)| membership.get_node(id) == Some(from));
-        moves.iter().map(|(id, (_, to))| (*id, to.clone())).collect()
+    pub fn claims(&self) -> BTreeMap<Id, String> {
+        self.claims.lock().clone()
     }
 
     pub fn line(&self) -> Line {
@@ -133,8 +130,7 @@ impl Peers {
 
     /// Where to reach `id`, which the membership lists at `listed`.
     pub fn locate(&self, id: Id, listed: &str) -> String {
-        let moves = self.moves.lock();
-        moves.get(&id).filter(|(from, _)| from == listed).map_or(listed, |(_, to)| to).into()
+        self.claims.lock().get(&id).map_or(listed, String::as_str).into()
     }
 
     /// The messages that carried entries or snapshots, with their replies, and the bytes of both.

@@ -67,7 +67,7 @@ fn newest_membership<'a>(own: &'a Status, answers: &'a Statuses) -> &'a StoredMe
 /// Where the newest log has this voter, and where those that have refused its claim do.
 fn seats(own: &Status, answers: &Statuses) -> BTreeSet<String> {
     let voters = answers.values().chain([newest(own, answers)]);
-    voters.filter_map(|voter| voter.locate(own.id)).cloned().collect()
+    voters.filter_map(|voter| voter.locate(own.id)).filter(|seat| **seat != own.address).cloned().collect()
 }
 
 /// Two voters that have plainly forgotten everything can't vouch for each other. At the founding, when no log has
@@ -79,8 +79,9 @@ fn have_both_lost_their_logs(own: &Status, other: &Status, answers: &Statuses) -
 
 fn heard_enough(own: &Status, answers: &Statuses) -> bool {
     // Only this voter's disk is in question here: if another's is old, this one's is not.
-    let others =
-        answers.values().filter(|other| other.counts(own) && !have_both_lost_their_logs(own, other, answers));
+    let others = answers
+        .values()
+        .filter(|other| other.has_claim_of(own) && !have_both_lost_their_logs(own, other, answers));
     let witnesses = others.map(|other| (other.id, false)).chain([(own.id, true)]).collect();
     suffices(newest_membership(own, answers).membership(), &witnesses)
 }
@@ -130,7 +131,7 @@ impl Member {
         if let Some(rival) = bar.filter(|rival| alone || rival.stamp.line.era > own.lineage.era) {
             return Ok(Err(barred(&own, &rival)));
         }
-        if !heard_enough(&own, answers) {
+        if !heard_enough(&own, answers) || !alone && !self.confirm_claims(&own, answers).await {
             return Ok(Err(waiting_for(newest_membership(&own, answers), &own, answers)));
         }
         self.adopt_vote(&own, answers).await?;
@@ -143,6 +144,19 @@ impl Member {
             return Ok(Ok(Entrance::Overruled(verdict)));
         }
         Ok(Ok(Entrance::Recover))
+    }
+
+    /// Asks again. A copy of this voter may have claimed the id from some that have answered, and since been counted.
+    async fn confirm_claims(&self, own: &Status, answers: &mut Statuses) -> bool {
+        let first = std::mem::take(answers);
+        let holders = |again: &Statuses| {
+            let held = |id: &Id| first.get(id).is_some_and(|other| other.has_claim_of(own));
+            Statuses::from_iter(
+                again.iter().filter(|(id, _)| held(id)).map(|(id, other)| (*id, other.clone())),
+            )
+        };
+        let is_confirmed = |again: &Statuses| !again.is_empty() && heard_enough(own, &holders(again));
+        self.peers.survey(newest_membership(own, &first), answers, is_confirmed).await
     }
 
     async fn enter_alone(&self, own: &Status, branch: u64, entrance: Entrance) -> Result<Result<Entrance>> {
@@ -262,7 +276,7 @@ fn waiting_for(membership: &StoredMembership, own: &Status, answers: &Statuses) 
     }
     let silent = membership
         .nodes()
-        .filter(|(id, _)| **id != own.id && !answers.get(id).is_some_and(|other| other.counts(own)));
+        .filter(|(id, _)| **id != own.id && !answers.get(id).is_some_and(|other| other.has_claim_of(own)));
     let silent: Vec<_> = silent.map(|(&id, address)| format!("{} at {address:?}", NodeId(id))).collect();
     Error::unavailable(format!(
         "after a start it must hear from most of the other voters, and has no answer from {}",

@@ -179,6 +179,21 @@ async fn the_only_voters_backup_is_refused_and_frees_nothing_until_it_is_forced(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_store_has_seen_each_commit_that_the_only_voter_acknowledges() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &[]).await;
+    let mut ranks = [Rank::open(&rig.store, &weights(0), 0, 1).await];
+    assert_eq!(commit(&mut ranks, &weights(1)).await, 1);
+    let backup = rig.folder().join("backup");
+    rig.pause(0);
+    assert!(Command::new("cp").arg("-a").args([&rig.data_dir(0), &backup]).status().unwrap().success());
+    rig.resume(0);
+    assert_eq!(commit(&mut ranks, &weights(2)).await, 2);
+    restore(&rig, 0, &backup);
+    rig.start(0).unwrap();
+    assert_error(newcomer(&rig, 0).await.latest(MODEL, 2 * REFUSAL_TIME).await, Timeout, &[]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_client_refuses_an_older_catalog_however_long_that_grows() {
     for roles in [&[BOTH, STORE][..], &[BOTH; 3]] {
         let rig = Rig::launch(roles, &[]).await;

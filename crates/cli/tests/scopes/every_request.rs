@@ -82,7 +82,7 @@ fn from_node(request: &DataRequest) -> Gets {
         Put { .. } | Confirm { .. } | Repair { .. } | Lineage(_) | ReadDelta(_) | ReadScraps(_) => {
             Gets::Refusal
         }
-        Testify { .. }
+        Witness
         | Survey { .. }
         | ReadChunk { .. }
         | ReadChunkScraps { .. }
@@ -207,7 +207,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         put(seal(), None),
         put(Seal::of(ExtentId { publish: own, index: 0 }, b"x"), Some(descent)),
         Confirm { store, publish, extents: vec![], durability },
-        Testify { store },
+        Witness,
         Repair { store, order },
         Lineage(state),
         ReadDelta(link()),

@@ -11,6 +11,7 @@ mod lead;
 mod passing;
 mod revocations;
 mod twins;
+mod witness;
 
 use std::{
     collections::BTreeMap,
@@ -112,6 +113,7 @@ pub(crate) struct CatalogServer {
     answers: answers::Answers,
     credentials: revocations::VoterCredentials,
     twins: twins::Twins,
+    witness: witness::Witness,
 }
 
 /// Messages to and from the catalog, heartbeats aside.
@@ -146,6 +148,7 @@ impl CatalogServer {
         let traffic = Arc::<Traffic>::default();
         let routes = Arc::new(passing::Routes::new(session.clone(), traffic.clone()));
         let twins = twins::Twins::new(voter.clone(), routes.clone());
+        let witness = witness::Witness::new(voter.clone(), routes.clone(), address.clone());
         let (census, environment) = (Arc::new(census::Copy::load(census_file)), session.environment.clone());
         let lead = lead::run(environment, voter.clone(), routes.clone(), census.clone(), receiver);
         let lead = futures::future::join(lead, census.follow(session.clone())).map(drop);
@@ -163,6 +166,7 @@ impl CatalogServer {
                 answers,
                 credentials,
                 twins,
+                witness,
             },
             lead,
         )
@@ -266,11 +270,15 @@ impl CatalogServer {
             self.note_credential(beat.peer.id, access.credential_id);
         }
         let direct = self.begins_direct_read(&request);
+        let is_revert = matches!(request, CatalogRequest::Revert { .. });
         let response =
             connection.working_at(keepalive(&request), self.answer(call, request, access.scope)).await;
         let response = response.inspect_err(|_| drop(self.inputs.send(Input::Hangup(call))))?;
         if let Ok(CatalogResponse::Elsewhere(_)) = response {
             return Ok(self.elsewhere());
+        }
+        if is_revert || matches!(response, Ok(CatalogResponse::Committed { .. })) {
+            connection.working(Box::pin(self.witness.show())).await?;
         }
         if let (Some(model), Ok(CatalogResponse::Resolved(_))) = (direct, &response) {
             self.direct.note(&from, &model);

@@ -120,7 +120,7 @@ impl CatalogServer {
         if !matches!(
             request,
             DataRequest::Stats
-                | DataRequest::Testify { .. }
+                | DataRequest::Witness
                 | DataRequest::Confirm { .. }
                 | DataRequest::Repair { .. }
         ) {

@@ -1,9 +1,7 @@
 //! Messages to and from a node's store and stager. Tensor bytes follow their message raw.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
-use reshard_base::{Hash, NodeId, Stamp};
+use reshard_base::{Hash, NodeId};
 use reshard_plan::Demand;
 use serde::{Deserialize, Serialize};
 
@@ -35,8 +33,8 @@ pub enum DataRequest {
     Put { store: NodeId, turn: u32, insists: bool, seal: Seal, durability: Durability, base: Option<Descent> },
     /// Answered with `Done` if the node is this store and has all these extents, checked since it started.
     Confirm { store: NodeId, publish: PublishId, extents: Vec<(u32, Hash)>, durability: Durability },
-    /// Answered with `Testimony` if the node is this store. It shows whether a forced majority has lost entries.
-    Testify { store: NodeId },
+    /// Answered with `Done` once the node has called the leader, and so has seen its present state.
+    Witness,
     /// Has this store read its copy back, or make one. Answered with `Done`. `NotFound` means that every source
     /// answered and part of the extent is in none, and `Conflict` that a source which may have it didn't answer.
     /// Any other error is this store's own.
@@ -114,11 +112,6 @@ pub enum DataResponse {
         is_delta: bool,
         /// What its file takes on the disk.
         file_bytes: u64,
-    },
-    /// The newest catalog that has answered a store, and the writer groups of which it has extents.
-    Testimony {
-        seen: Stamp,
-        groups: BTreeSet<u64>,
     },
     Extent(Seal),
     Lineage(Vec<Ancestor>),

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{cluster::Cluster, ms, setting, simulate};
-use crate::{disk::Records, types::Id};
+use crate::{disk::Records, storage::Contents, types::Id};
 
 const STEPS: usize = 100;
 const DEFAULT_SEEDS: u64 = 24;
@@ -28,7 +28,8 @@ struct Summary {
     reads: u64,
     rollbacks: u64,
     wipes: u64,
-    /// Runs that lost a majority for good, which are checked for safety alone.
+    seats_given_back: u64,
+    /// Runs that lost a majority for good, and ended with a force.
     stalled: u64,
     values: Vec<Option<u64>>,
 }
@@ -55,8 +56,8 @@ impl Faults {
         let side: Vec<_> = cluster.all().filter(|&other| other == host || self.random.u8(..4) == 0).collect();
         self.note_recoveries();
         cluster.all().for_each(|host| self.backups[host].push(cluster.backup(host)));
-        // Of three voters, one gone for good and another restarted stop the group. Most runs avoid
-        // that, so that they can be checked for progress too.
+        // Of three voters, one gone for good and another restarted stop the group until an operator acts. Each seed is
+        // also run with that avoided, since more commits then come under the other faults.
         let careful = cluster.hosts.len() == 3 && !self.reckless;
         let sound = |host| cluster.is_trusted(host) && !cluster.platter(host).failing.load(Relaxed);
         match self.random.u8(..28) {
@@ -140,7 +141,40 @@ impl Faults {
         }
     }
 
-    fn mend(&self) {
+    /// Follows the guide for three voters that wait for a wiped one: it gets its old id back, and is then one with an
+    /// old disk. That can't be done while another has an old disk, or once the new id has a vote of its own.
+    fn give_seat_back(&mut self) {
+        let Some((host, id)) = self.wiped.filter(|_| self.may_stall) else { return };
+        let has_voted = |other| {
+            let log = Contents::load(self.cluster.backup(other), self.cluster.id(other)).unwrap();
+            log.membership().voter_ids().any(|voter| voter == self.cluster.id(host))
+        };
+        let is_led = self.cluster.all().any(|other| self.cluster.leads(other));
+        if is_led || self.rolled_back.is_some_and(|old| old != host) || self.cluster.all().any(has_voted) {
+            return;
+        }
+        self.cluster.roll_back(host, Records::new());
+        self.cluster.hosts[host].lock().id = id;
+        self.backups[host].clear();
+        (self.wiped, self.rolled_back, self.may_stall) = (None, Some(host), false);
+        self.summary.seats_given_back += 1;
+    }
+
+    /// The guide's last resort.
+    fn force(&self) {
+        let cluster = &self.cluster;
+        cluster.all().for_each(|host| cluster.crash(host));
+        let log = |host: &usize| Contents::load(cluster.backup(*host), cluster.id(*host)).unwrap();
+        let listed =
+            cluster.all().filter(|host| log(host).membership().get_node(&cluster.id(*host)).is_some());
+        let survivor = listed.max_by_key(|host| log(host).last_log_id()).unwrap();
+        cluster.force(survivor, 0);
+        cluster.others(&[survivor]).into_iter().for_each(|host| cluster.wipe(host));
+        cluster.all().for_each(|host| cluster.start(host));
+    }
+
+    fn mend(&mut self) {
+        self.give_seat_back();
         self.cluster.heal();
         for host in self.cluster.all() {
             if self.cluster.platter(host).failing.load(Relaxed) {
@@ -162,7 +196,7 @@ pub async fn client(cluster: Arc<Cluster>, host: usize, mut random: Rng) {
     }
 }
 
-async fn run(seed: u64) -> Summary {
+async fn run(seed: u64, reckless: bool) -> Summary {
     let mut random = Rng::with_seed(!seed);
     let size = [3, 3, 3, 4, 5, 5][random.usize(..6)];
     let cluster = Cluster::new(seed, size);
@@ -179,7 +213,7 @@ async fn run(seed: u64) -> Summary {
         rolled_back: None,
         wiped: None,
         may_stall: false,
-        reckless: seed % 8 == 7,
+        reckless,
         summary,
     };
     for _ in 0..STEPS {
@@ -189,9 +223,11 @@ async fn run(seed: u64) -> Summary {
     cluster.net.lock().trouble = 0.0;
     sleep(ms(10_000)).await;
     faults.note_recoveries();
-    if !faults.may_stall {
-        cluster.converge().await;
+    faults.mend();
+    if faults.may_stall {
+        faults.force();
     }
+    cluster.converge().await;
     let (writes, reads) = cluster.history.answered();
     Summary {
         writes,
@@ -226,21 +262,23 @@ pub fn each_random_seed(default_count: u64, run: impl Fn(u64) + Sync, report: im
 #[test]
 fn random_faults_lose_nothing_and_show_nothing_stale() {
     let total = Mutex::new(Summary::default());
-    let add_run = |seed| {
-        let summary = simulate(run(seed));
+    let add_run = |seed, reckless| {
+        let summary = simulate(run(seed, reckless));
         let mut total = total.lock();
         total.writes += summary.writes;
         total.reads += summary.reads;
         total.rollbacks += summary.rollbacks;
         total.wipes += summary.wipes;
+        total.seats_given_back += summary.seats_given_back;
         total.stalled += summary.stalled;
     };
-    each_random_seed(DEFAULT_SEEDS, add_run, || format!("{:?}", total.lock()));
+    let add_runs = |seed| [false, true].into_iter().for_each(|reckless| add_run(seed, reckless));
+    each_random_seed(DEFAULT_SEEDS, add_runs, || format!("{:?}", total.lock()));
 }
 
 #[test]
 fn a_seed_replays() {
     for seed in 0..setting("RESHARD_SIM_REPLAYS", 3) {
-        assert!(simulate(run(seed)) == simulate(run(seed)), "seed {seed} ran in two ways");
+        assert!(simulate(run(seed, true)) == simulate(run(seed, true)), "seed {seed} ran in two ways");
     }
 }

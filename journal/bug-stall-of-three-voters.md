@@ -1,0 +1,40 @@
+# The fault tests steered around a stall of three voters
+
+## Found by
+
+An independent reader of the history (a model), among checks that had been loosened after they failed.
+
+## How it showed
+
+With three voters, one that has lost its disk and another that restarts stop the catalog. The voter simulation let that happen in one seed of
+eight, and then checked no progress. Chaos never lets it happen.
+
+## Cause
+
+The stall is needed. The restarted voter may have an old disk, and it and the wiped one may have been the only holders of a commit.
+
+## Fix
+
+The simulation now runs each seed twice, once with no steering. Its operator follows the guide: it gives the wiped voter its old id where
+that is allowed, and forces a majority where it isn't. Every run must then end with all voters agreed. This found no new fault.
+
+## What was tried
+
+A wiped voter could take its old id by itself, now that a second process with that id is refused. This was not built. If the restarted
+voter's disk is old too, it would lose a commit where the group now waits, and only an operator knows whether it is.
+
+Chaos still keeps those two faults apart. It has no operator for this case, and the recipes run it on real processes.
+
+## Test
+
+`random_faults_lose_nothing_and_show_nothing_stale`.
+
+## Cost
+
+That test takes twice as long.
+
+## The other loosened checks
+
+- The `commits` rule let a commit near a force have any second number, and compared steps by their first. A second number must now lie in a
+  later band, and steps must be in order within each band.
+- The test of a drained store let a removed node stay in the status. It passes with its first assertion again.
