@@ -16,8 +16,8 @@ A dict has no reference to its module.
 ## Fix
 
 The subscriber finds the module: the one that has the submodules in the dict's `_metadata`, and some of its memory. If
-that has load code of its own, it is given its new state through `load_state_dict` after the write. That also works if
-keys were taken out of the dict.
+that has load code of its own, it is given its new state through `load_state_dict` after the write. At first that was its whole state,
+which was [a mistake](bug-fetch-changes-weights-outside-its-target.md).
 
 Refusing such dicts would have ended the many programs whose modules have no hooks. Running the hooks of any module that
 shares the memory would reach into engines that build their dicts by hand so as to keep control.

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import itertools
 from collections import OrderedDict
 from collections.abc import Hashable, Iterable
 from typing import Any
@@ -104,9 +106,13 @@ class Loader:
 
 
 def load_into(module: Module, state: Any, *, strict: bool) -> object:
+    own = itertools.chain(module.parameters(), module.buffers())
+    # Tensors that were made in inference mode can be written only in it.
+    needs_inference = any(not is_lazy(it) and it.is_inference() for it in own)
     try:
-        # A replaced `load_state_dict` may take no other arguments.
-        return module.load_state_dict(state, **({} if strict else {"strict": False}))
+        with torch.inference_mode() if needs_inference else contextlib.nullcontext():
+            # A replaced `load_state_dict` may take no other arguments.
+            return module.load_state_dict(state, **({} if strict else {"strict": False}))
     except Exception as error:
         raise Error(
             f"the target's load_state_dict failed, and may have loaded some tensors; mend the cause and "

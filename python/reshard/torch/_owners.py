@@ -5,7 +5,8 @@ from __future__ import annotations
 import gc
 import itertools
 import weakref
-from collections.abc import Callable, Iterable, Mapping
+from collections import OrderedDict
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
 
 import torch
@@ -14,7 +15,9 @@ from torch.nn import Module
 from ._fsdp import at_rest
 from ._loading import load_into
 from ._modules import has_load_code, state_dict_of
-from ._values import storages
+from ._offloading import named
+from ._state import Scan
+from ._values import backing, storages
 
 
 class Owner:
@@ -50,16 +53,28 @@ class Owner:
         return module if module is not None and has_load_code(module) else None
 
 
-def reload(module: Module) -> None:
-    """Give a module the values that it now has through `load_state_dict`, so that its own code sees them."""
+def reload(module: Module, written: Scan, filled: Collection[str]) -> None:
+    """Give a module its new values through `load_state_dict`, so that its own code sees them.
+
+    It gets only what was filled, since that code may convert each value that it is given. The dict's keys may
+    have been renamed, so a tensor also counts as filled by its memory.
+    """
+    memory = set().union(*(_starts(it) for name, it in named(written) if name in filled))
     shown = state_dict_of(module)
-    state: Any = type(shown)()
+    state: Any = OrderedDict()
     with torch.no_grad():
         # A hook may change what it is given, or keep it.
-        state.update({key: _copy(it) for key, it in shown.items()})
+        for key, value in shown.items():
+            if key in filled or (isinstance(value, torch.Tensor) and not memory.isdisjoint(_starts(value))):
+                state[key] = _copy(value)
     if hasattr(shown, "_metadata"):
         state._metadata = shown._metadata
-    load_into(module, state, strict=True)
+    load_into(module, state, strict=len(state) == len(shown))
+
+
+def _starts(tensor: torch.Tensor) -> set[tuple[object, object]]:
+    """Where its memory begins. Parameters may be views of one flat buffer, of which only some were filled."""
+    return {(storage, it.storage_offset()) for it in backing(tensor) for storage in storages(it)}
 
 
 def _nothing() -> None:

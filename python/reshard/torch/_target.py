@@ -213,7 +213,7 @@ class Target:
                 torch.autograd.graph.increment_version(look.scan.given)
                 _fsdp.notice_writes(look.scan.tensors)
                 if look.owner is not None:
-                    reload(look.owner)
+                    reload(look.owner, look.scan, set(self.keys.filled))
             else:
                 look.loader.load(self.keys)
             self.version = staged.version

@@ -155,3 +155,31 @@ def test_a_state_dict_as_the_target_runs_its_modules_load_hooks(store, model, la
             control.load_state_dict(trainer.state_dict())
             subscriber.fetch(publish(store, model, trainer))
             assert same_bits(worker(X), control(X)) and same_bits(bystander(X), before)
+
+
+def halve_if_given(_module, state, prefix, *_) -> None:
+    if prefix + "weight" in state:
+        state[prefix + "weight"] = state[prefix + "weight"] / 2
+
+
+@pytest.mark.parametrize("target", [without_the_first_layer, nn.Module.state_dict])
+def test_load_hooks_get_no_tensor_that_was_not_filled(store, model, target):
+    worker, trainer = layers(0), layers(1)
+    for layer in worker:
+        layer.register_load_state_dict_pre_hook(halve_if_given)
+    publish(store, model, without_the_first_layer(trainer))
+    with Subscriber(store, model, target(worker), strict=False) as subscriber:
+        for _ in range(2):
+            subscriber.fetch()
+            assert same_bits(worker[0].weight, layers(0)[0].weight)
+            assert same_bits(worker[1].weight, trainer[1].weight / 2)
+
+
+@pytest.mark.parametrize("target", [nn.Module.state_dict, lambda it: it])
+def test_a_module_that_was_made_in_inference_mode_runs_its_load_hooks(store, model, target):
+    with torch.inference_mode():
+        worker = layers(0, traits.Derived)
+    trainer = layers(1, traits.Derived)
+    Subscriber(store, model, target(worker)).fetch(publish(store, model, trainer))
+    with torch.inference_mode():
+        assert same_bits(worker(X), trainer(X))
