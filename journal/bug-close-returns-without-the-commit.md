@@ -24,6 +24,8 @@ One case needed a rule. A trainer whose wait times out opens a new writer, as do
 because it is fenced. Raising that hours later, at the end of a sound job, would be false. So opening a model again
 forgets those of its commits whose caller has had an error.
 
+That rule [was too narrow](bug-recovered-job-fails-at-close.md).
+
 ## Tried and rejected
 
 Keeping the writers alive until the store closes. A dropped writer would then never end its group, nor free its

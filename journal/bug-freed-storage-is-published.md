@@ -22,6 +22,8 @@ call ends. Calls that overlap share one loan, or the first to end would take the
 
 The address is the same before, during and after the swap, so a forward pass in another thread notices nothing.
 
+Shared storages [are not lent](bug-publish-unshares-shared-tensor.md).
+
 ## Tried and rejected
 
 | Option | Why not |

@@ -22,6 +22,8 @@ a rank sends hashes of the name and of all its addresses, with its own host's in
 ranks only if it shares one with *each* of them. Sharing one with any would not do, since two masters often have the
 same address on a container bridge.
 
+[A later fix](bug-master-with-two-addresses-never-opens.md) widened the master's names, and exempted drawn run names.
+
 ## Tried and rejected
 
 | Option | Why not |

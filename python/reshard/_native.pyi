@@ -90,7 +90,7 @@ class Store:
         self,
         model: str,
         arrays: Arrays,
-        launch: tuple[int, int, str | None],
+        launch: tuple[int, int, str | None, bool],
         aliases: Sequence[tuple[str, str]],
         timeout: float,
     ) -> Writer: ...

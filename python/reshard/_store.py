@@ -25,7 +25,7 @@ from ._fleet import ReaderStatus
 from ._info import Info, describe
 from ._reader import Held, Reader
 from ._shard import Shard, examine
-from ._writer import LastCommits, Writer
+from ._writer import DrawnRun, LastCommits, Writer
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -108,7 +108,7 @@ class Store(ClosingAfterCommits):
             aliases: More names for tensors, as {alias: tensor}. Tied weights are stored once this way.
             timeout: Seconds to wait for the other ranks.
         """
-        launch = _launch(rank, world_size, run)
+        launch = (*_launch(rank, world_size, run), isinstance(run, DrawnRun))
         if not isinstance(aliases, Mapping | None):
             raise refuse("aliases", "a mapping from an alias to a tensor's name", aliases)
         pairs = [
@@ -117,7 +117,7 @@ class Store(ClosingAfterCommits):
         arrays = examine(shards, writable=False)
         native = self._native.writer(_model(model), arrays, launch, pairs, seconds(timeout, TRANSFER_TIMEOUT))
         self._last_commits.note_opening(model)
-        writer = Writer(self, model, native, arrays)
+        writer = Writer(self, (model, launch[0]), native, arrays)
         self._writers[writer] = None
         return writer
 

@@ -31,37 +31,50 @@ class Commit:
         return self._native.wait(seconds(timeout, TRANSFER_TIMEOUT))
 
 
+class DrawnRun(str):
+    """A run's name that its ranks drew together. No other launch has it, so their launcher needn't agree."""
+
+    __slots__ = ()
+
+
+#: A model and a rank.
+Seat = tuple[str, int]
+
+
 class LastCommits:
-    """The last commit of each of a store's writers, for `close`. It outlives a writer that is collected."""
+    """The last commit that a store's writers made as each rank of each model, for `close`.
+
+    It outlives a writer that is collected. A later one takes its place, since the job has then gone on.
+    """
 
     def __init__(self) -> None:
         # Any thread, and a signal's handler, may use it, so it is only ever copied or changed by one key.
-        self._commits: dict[object, tuple[str, _native.Commit]] = {}
+        self._commits: dict[Seat, _native.Commit] = {}
 
-    def note(self, writer: object, model: str, commit: _native.Commit) -> None:
-        self._commits[writer] = model, commit
+    def note(self, seat: Seat, commit: _native.Commit) -> None:
+        self._commits[seat] = commit
 
-    def note_opening(self, opened: str) -> None:
+    def note_opening(self, model: str) -> None:
         """Whoever opens again after an error has moved on from the commit that was under way."""
-        for writer, (model, commit) in self._commits.copy().items():
-            if commit.is_accounted_for() or (model == opened and commit.has_troubled_caller()):
-                # The writer may have published again meanwhile.
-                found = self._commits.pop(writer, None)
-                if found is not None and found[1] is not commit:
-                    self._commits.setdefault(writer, found)
+        for seat, commit in self._commits.copy().items():
+            if commit.is_accounted_for() or (seat[0] == model and commit.has_troubled_caller()):
+                # Its writer may have published again meanwhile.
+                found = self._commits.pop(seat, None)
+                if found is not None and found is not commit:
+                    self._commits.setdefault(seat, found)
 
     def all(self) -> list[_native.Commit]:
-        return [commit for _, commit in self._commits.copy().values()]
+        return list(self._commits.copy().values())
 
 
 class Writer(ClosingAfterCommits):
     """One rank of a writer group. The k-th publish of every rank forms one version."""
 
-    def __init__(self, store: "Store", model: str, native: _native.Writer, arrays: _native.Arrays) -> None:
+    def __init__(self, store: "Store", seat: Seat, native: _native.Writer, arrays: _native.Arrays) -> None:
         self._store = store  # Dropping the store would close this writer.
         self._native = native
         self._arrays = arrays
-        self._model, self._key = model, object()
+        self._seat = seat
         self._last: _native.Commit | None = None
 
     def publish(
@@ -105,7 +118,7 @@ class Writer(ClosingAfterCommits):
             # Waiting here lets the arrays be checked just before they are copied.
             self._native.ready(deadline.left())
             self._last = commit = self._native.publish(arrays, options, deadline.left())
-            self._store._last_commits.note(self._key, self._model, commit)
+            self._store._last_commits.note(self._seat, commit)
             return Commit(commit)
         except BaseException as error:
             self._fail_publish(error)

@@ -97,3 +97,13 @@ def test_apply_keeps_its_timeout_beside_another_threads_apply(own_cluster, model
                 message = str(raised.value)
         assert first.result() == 2
     assert np.array_equal(out, source)
+
+
+def test_a_failure_that_a_later_commit_has_overtaken_is_not_raised_at_the_end(cluster, store, model):
+    with reshard.connect(cluster.url) as own:
+        unaware, failing = open_two([own, store], model)
+        unaware.publish(step=1)
+        failing.abandon("the loss is NaN")
+        unaware, failing = open_two([own, store], model)
+        commits = [writer.publish(step=2) for writer in (unaware, failing)]
+        assert [commit.wait(PATIENCE) for commit in commits] == [1, 1]

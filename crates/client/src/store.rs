@@ -21,7 +21,7 @@ use reshard_session::expect;
 use reshard_session::{Environment, Session};
 use reshard_stager::Stagings;
 
-use crate::{Held, ListingOptions, Reader, Tensor, Writer, WriterOptions, local::LocalNode};
+use crate::{Held, ListingOptions, Reader, Tensor, Writer, WriterOptions, local::LocalNode, writer::RunName};
 
 /// How to find the cluster. The default follows the environment.
 #[derive(Clone, Default)]
@@ -151,7 +151,19 @@ impl Store {
         options: WriterOptions,
         timeout: Duration,
     ) -> Result<Writer> {
-        Writer::open(self, model, shards, options, timeout).await
+        Writer::open(self, model, shards, options, RunName::Given, timeout).await
+    }
+
+    /// [`Self::writer`] for ranks that have drawn their run's name together, so that no other launch can have it.
+    #[doc(hidden)]
+    pub async fn writer_of_drawn_run(
+        &self,
+        model: &str,
+        shards: Vec<Shard>,
+        options: WriterOptions,
+        timeout: Duration,
+    ) -> Result<Writer> {
+        Writer::open(self, model, shards, options, RunName::Drawn, timeout).await
     }
 
     /// Opens a reader. The model needn't exist yet: the shards are checked against each version's layout.

@@ -19,21 +19,23 @@ use crate::Url;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// What else the host that is called `name` may be called: that name, and its addresses. Loopback says nothing of which
-/// host that is, so this one's name and addresses stand for it. It may wait for a name server.
+/// What else the host that is called `name` may be called: that name, and its addresses. If it is this host, those are
+/// all its names and addresses but loopback, which says nothing of which host is meant. It may wait for a name server.
 pub fn names_of_host(name: &str) -> Vec<String> {
-    let is_own = |address: &IpAddr| address.is_loopback() || address.is_unspecified();
+    let is_anywhere = |address: &IpAddr| address.is_loopback() || address.is_unspecified();
     let found = (name.trim_matches(['[', ']']), 0).to_socket_addrs().into_iter().flatten();
-    let (own, mut addresses): (Vec<_>, Vec<_>) = found.map(|found| found.ip()).partition(is_own);
+    let mut addresses: Vec<_> = found.map(|found| found.ip()).collect();
+    let own: Vec<_> =
+        if_addrs::get_if_addrs().into_iter().flatten().map(|interface| interface.ip()).collect();
     let mut names = Vec::new();
-    if !own.is_empty() {
+    if addresses.iter().any(|address| is_anywhere(address) || own.contains(address)) {
         names.push(host_name());
-        let interfaces = if_addrs::get_if_addrs().into_iter().flatten();
-        addresses.extend(interfaces.map(|interface| interface.ip()).filter(|address| !is_own(address)));
+        addresses.extend(own);
     }
     if name != "localhost" && name.parse::<IpAddr>().is_err() {
         names.push(name.to_owned());
     }
+    addresses.retain(|address| !is_anywhere(address));
     names.into_iter().chain(addresses.iter().map(IpAddr::to_string)).collect()
 }
 

@@ -26,7 +26,8 @@ pub struct Loan {
 }
 
 impl Loan {
-    /// Gives the addresses of `storage`, and borrows them unless it has none, or this release of torch can't lend them.
+    /// Gives the addresses of `storage`, and borrows them unless it has none, they are shared with other processes, or
+    /// this release of torch can't lend them.
     pub fn take(storage: &Bound<'_, PyAny>) -> PyResult<(Range<usize>, Option<Arc<Self>>)> {
         let py = storage.py();
         // This may let other threads run, so it comes before the address is read.
@@ -39,6 +40,10 @@ impl Loan {
         let earlier = LOANS.lock().get(&key).and_then(Weak::upgrade);
         if let Some(loan) = earlier.filter(|loan| loan.address == address) {
             return Ok((addresses, Some(loan)));
+        }
+        // A lender doesn't look shared, so sending it to another process would move it away from those that have it.
+        if storage.call_method0(intern!(py, "is_shared"))?.is_truthy()? {
+            return Ok((addresses, None));
         }
         let keeper = make_alias.call1(py, (address, cpu, bytes))?;
         storage.call_method1(intern!(py, "_swap_data_ptr_"), (&keeper,))?;

@@ -97,15 +97,16 @@ impl Store {
         py: Python<'_>,
         model: &str,
         arrays: &Arrays,
-        launch: (u32, u32, Option<String>),
+        launch: (u32, u32, Option<String>, bool),
         aliases: Vec<(String, String)>,
         timeout: f64,
     ) -> PyResult<Writer> {
-        let (rank, world_size, run) = launch;
+        let (rank, world_size, run, is_drawn) = launch;
         let run = run.unwrap_or_else(|| WriterOptions::default().run);
         let (shards, options) = (arrays.shards.clone(), WriterOptions { rank, world_size, run, aliases });
-        let writer = self.handle.call_moving(py, arrays.bytes, async |store| {
-            store.writer(model, shards, options, seconds(timeout)).await
+        let writer = self.handle.call_moving(py, arrays.bytes, async |store| match is_drawn {
+            true => store.writer_of_drawn_run(model, shards, options, seconds(timeout)).await,
+            false => store.writer(model, shards, options, seconds(timeout)).await,
         })?;
         Ok(Writer(self.handle.child("writer", Some(writer).into())))
     }

@@ -20,7 +20,7 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::launcher::Agent;
+use crate::launcher::{Agent, RANKS_VARIABLE};
 
 /// The values of which a process has one, each of its own type.
 pub type Globals = Mutex<Vec<Arc<dyn Any + Send + Sync>>>;
@@ -186,7 +186,8 @@ async fn supervised<T: Send>(process: Arc<dyn Process>, task: impl Future<Output
     output.expect("supervision returns only once the task has")
 }
 
-static AGENT: LazyLock<Option<Agent>> = LazyLock::new(Agent::find);
+static AGENT: LazyLock<Option<Agent>> =
+    LazyLock::new(|| std::env::var_os(RANKS_VARIABLE).and_then(|_| Agent::find()));
 
 struct RealProcess;
 

@@ -3,7 +3,7 @@
 use std::fs;
 
 /// An agent gives its ranks this variable, and doesn't have it itself.
-const RANKS_VARIABLE: &[u8] = b"TORCHELASTIC_RESTART_COUNT=";
+pub(crate) const RANKS_VARIABLE: &str = "TORCHELASTIC_MAX_RESTARTS";
 
 /// A process that was the agent when it was found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,19 +14,24 @@ pub(crate) struct Agent {
 }
 
 impl Agent {
-    /// The nearest ancestor that isn't a rank or a rank's child, if this process is one.
+    /// The nearest ancestor that isn't a rank or a rank's child. This process must be one of those.
     pub fn find() -> Option<Self> {
-        let is_of_rank = |id: &str| {
-            let variables = fs::read(format!("/proc/{id}/environ")).unwrap_or_default();
-            variables.split(|byte| *byte == 0).any(|variable| variable.starts_with(RANKS_VARIABLE))
-        };
-        let (mut id, mut agent) = ("self".to_owned(), None);
-        while is_of_rank(&id) {
-            let parent = Stat::of(&id)?.parent;
-            id = parent.to_string();
-            agent = Some(Self { id: parent, started: Stat::of(&id)?.started });
+        let mut id = Stat::of("self")?.parent;
+        loop {
+            let stat = Stat::of(&id.to_string())?;
+            let variables = fs::read(format!("/proc/{id}/environ")).ok();
+            let is_of_rank = variables.is_some_and(|variables| {
+                let mut names =
+                    variables.split(|byte| *byte == 0).filter_map(|it| it.split(|byte| *byte == b'=').next());
+                // A process that sets its title overwrites these bytes. Each rank leads a session of its own.
+                let is_titled_rank = !variables.contains(&b'=') && stat.session == id && stat.parent > 1;
+                is_titled_rank || names.any(|name| name == RANKS_VARIABLE.as_bytes())
+            });
+            if !is_of_rank {
+                return Some(Self { id, started: stat.started });
+            }
+            id = stat.parent;
         }
-        agent
     }
 
     /// Whether it is known to have ended.
@@ -41,6 +46,7 @@ impl Agent {
 struct Stat {
     is_zombie: bool,
     parent: u32,
+    session: u32,
     started: u64,
 }
 
@@ -53,6 +59,7 @@ impl Stat {
         Some(Self {
             is_zombie: *fields.first()? == "Z",
             parent: fields.get(1)?.parse().ok()?,
+            session: fields.get(3)?.parse().ok()?,
             started: fields.get(19)?.parse().ok()?,
         })
     }

@@ -17,6 +17,7 @@ from reshard._arguments import refuse, text
 from reshard._closing import ClosingAfterCommits
 from reshard._files import file_shards
 from reshard._shard import examine
+from reshard._writer import DrawnRun
 
 from . import _names
 from ._binding import Binding
@@ -122,7 +123,7 @@ class Publisher(ClosingAfterCommits):
             binding.shards,
             rank=team.rank,
             world_size=team.size,
-            run=run,
+            run=DrawnRun(run),
             aliases=self._aliases,
             timeout=timeout,
         )

@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from known import known_bug
 import reshard
 from reshard.torch import Subscriber
 
+from .test_storages import wait_until_lent
 from .traits import publish
 
 
@@ -24,6 +26,20 @@ def test_a_dlpack_view_of_a_tensor_that_has_moved_is_refused(store, model):
     tensor.untyped_storage()._swap_data_ptr_(keeper)
     with pytest.raises(reshard.InvalidArgument):
         writer.publish().wait()
+
+
+@known_bug("shared-storage-freed-during-a-call")
+def test_a_shared_storage_cannot_be_freed_during_a_call(own_cluster, model):
+    shared, private = torch.zeros(8).share_memory_(), torch.zeros(8)
+    with reshard.connect(own_cluster.url, node=False) as store, ThreadPoolExecutor(1) as pool:
+        store.writer(model, [reshard.Shard("w", torch.ones(16))]).publish().wait()
+        held, shards = (
+            store.hold(model),
+            [reshard.Shard("w", shared, (0,)), reshard.Shard("w", private, (8,))],
+        )
+        with own_cluster.paused():
+            wait_until_lent(private, pool.submit(held.read, shards))
+            assert not shared.untyped_storage().resizable()
 
 
 def fetch_beside_a_late_rank(store, model):

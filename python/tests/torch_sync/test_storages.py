@@ -82,3 +82,17 @@ def test_a_storage_cannot_be_freed_while_a_publish_copies_it(store, model):
                 was_lent = not storage.resizable()
             assert publish.result() < 50
     storage.resize_(0)
+
+
+def test_a_shared_tensor_stays_shared_during_a_call(own_cluster, model):
+    shared, private = torch.zeros(8).share_memory_(), torch.zeros(8)
+    with reshard.connect(own_cluster.url, node=False) as store, ThreadPoolExecutor(1) as pool:
+        store.writer(model, [Shard("w", torch.ones(16))]).publish().wait(PATIENCE)
+        held, shards = store.hold(model), [Shard("w", shared, (0,)), Shard("w", private, (8,))]
+        with own_cluster.paused():
+            read = pool.submit(held.read, shards, timeout=PATIENCE)
+            wait_until_lent(private, read)
+            # Otherwise a queue of torch.multiprocessing would move it, away from the processes that have it.
+            assert shared.is_shared()
+        read.result()
+    assert shared.eq(1).all()

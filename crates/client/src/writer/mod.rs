@@ -23,7 +23,7 @@ use rank::Rank;
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Declaration, Shard, SnapshotPlan, Sources};
 use reshard_proto::{
-    PublishOptions,
+    PublishOptions, Rendezvous,
     limits::{check_name, check_rank},
 };
 use session::Job;
@@ -61,6 +61,14 @@ impl Default for WriterOptions {
     }
 }
 
+/// Where a run's name comes from.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum RunName {
+    /// From the user, so another launch may have it too.
+    Given,
+    Drawn,
+}
+
 /// One rank of a writer group. The k-th publish of every rank forms one version.
 ///
 /// In a group of several ranks every publish gives [`PublishOptions::step`] or [`PublishOptions::version`].
@@ -90,6 +98,7 @@ impl Writer {
         model: &str,
         shards: Vec<Shard>,
         options: WriterOptions,
+        run_name: RunName,
         timeout: Duration,
     ) -> Result<Self> {
         store.session().environment.check_running()?;
@@ -103,10 +112,16 @@ impl Writer {
         let (rank, jobs, session) = match seat.take_over(declared) {
             Some((rank, jobs)) => (rank, jobs, None),
             None => {
-                let what = format!("opening a writer of model {model:?}");
+                let variable = |name: &str| store.session().environment.variable(name);
+                let master = Rendezvous::wanted(variable, options.rank, options.world_size);
+                let master = master.filter(|_| run_name == RunName::Given);
+                let among = master
+                    .as_ref()
+                    .map_or("", |_| ", with ranks whose MASTER_ADDR and MASTER_PORT name one place");
+                let what = format!("opening a writer of model {model:?}{among}");
                 let launch =
                     Launch { store: store.clone(), model: model.to_owned(), run: options.run.clone() };
-                let join = Rank::join(store, model, &options, seat, (declaration, declared));
+                let join = Rank::join(store, model, &options, seat, master, (declaration, declared));
                 let rank = Arc::new(launch.within(timeout, &what, join).await?);
                 // From here on the session tells the other ranks if this one fails.
                 let (jobs, receiver) = mpsc::channel(1);

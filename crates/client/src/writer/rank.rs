@@ -53,12 +53,13 @@ pub(super) struct Rank {
 }
 
 impl Rank {
-    /// Returns once all ranks have joined.
+    /// Returns once all ranks have joined. `master` is from [`Rendezvous::wanted`].
     pub async fn join(
         store: &Store,
         model: &str,
         options: &WriterOptions,
         seat: Seat,
+        master: Option<(Option<String>, u32)>,
         (declaration, declared): (Declaration, Hash),
     ) -> Result<Self> {
         let environment = &store.session().environment;
@@ -70,7 +71,7 @@ impl Rank {
         let host = node.as_ref().map(|(stats, _)| stats.host.clone()).or_else(|| variable("RESHARD_HOST_ID"));
         let host = host.map_or_else(|| environment.host_id(), Ok)?;
         let mut attempt = Attempt::of(variable, &host, options.world_size);
-        if let Some((master, port)) = Rendezvous::wanted(variable, options.rank, options.world_size) {
+        if let Some((master, port)) = master {
             attempt.rendezvous = Rendezvous::at(&environment.names_of_host(master).await, port);
         }
         let is_launched = attempt.launched && options.world_size > 1;

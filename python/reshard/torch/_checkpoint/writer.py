@@ -15,6 +15,7 @@ from torch.distributed.checkpoint.storage import StorageWriter, WriteResult
 from torch.futures import Future
 
 from reshard import Error, InvalidArgument, Shard, Store, Writer
+from reshard._writer import DrawnRun
 
 from .._team import Team, describe
 from . import pairing
@@ -184,7 +185,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     def _open(self, shards: list[Shard], seat: _Seat) -> Writer:
         rank, world_size, run, _ = seat
         writer = self._link.store().writer(
-            self._name, shards, rank=rank, world_size=world_size, run=run, timeout=self._timeout
+            self._name, shards, rank=rank, world_size=world_size, run=DrawnRun(run), timeout=self._timeout
         )
         # The ranks have planned this save together, and a checkpoint knows no step.
         writer._native.vouch()
