@@ -19,8 +19,8 @@ A forced voter now answers as a mere store until it has led. Before that it asks
 stores name. If enough of them answer to go on without it, the force is void: the voter saves that, and waits for an operator. It must
 be saved, or a service manager would restart the copy until it met a moment with the real voters down.
 
-A copy on another host exits even sooner, since its original answers. One that has led out of reach is ignored when it comes into
-reach, because it speaks from an address that isn't its id's.
+A copy on another host exits even sooner, since its original answers. One that has led out of reach is
+[weighed as a rumour](bug-forced-drill-with-new-voters-stops-the-real-cluster.md) when it comes into reach.
 
 ## What was tried
 

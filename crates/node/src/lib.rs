@@ -129,7 +129,8 @@ pub enum Ending {
 pub fn force_majority(dir: &Path) -> Result<()> {
     let folder = Folder::open(dir)?;
     folder.save()?;
-    reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id, seen::load(dir).stamp.line.era)
+    reshard_raft::force_majority::<Replicated>(&folder.catalog(), folder.id, seen::load(dir).stamp.line.era)?;
+    seen::forget_voters(dir).context(|| format!("cannot write in {dir:?}"))
 }
 
 /// Runs a node until SIGTERM or SIGINT.

@@ -40,6 +40,11 @@ fn save(dir: &Path, sighting: &Sighting) -> io::Result<()> {
     summed::save(&dir.join(FILE), &<(BareSighting, Reign)>::from(sighting.clone()))
 }
 
+/// Makes the node forget where the voters were, so that it sends no caller to those that a force has given up on.
+pub(crate) fn forget_voters(dir: &Path) -> io::Result<()> {
+    save(dir, &Sighting { voters: Vec::new(), ..load(dir) })
+}
+
 fn has_only_grown(before: &Sighting, now: &Sighting) -> bool {
     let is_same_reign = Stamp { entries: before.stamp.entries, ..now.stamp } == before.stamp;
     is_same_reign && before.stamp.entries < now.stamp.entries && before.voters == now.voters

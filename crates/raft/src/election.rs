@@ -157,7 +157,7 @@ impl Member {
     async fn wins_pre_vote(&self) -> bool {
         let own = self.status();
         // openraft knows who may campaign: that includes a voter whose removal isn't committed.
-        if !own.wants_election || own.is_barred {
+        if self.check_rumour().is_err() || !own.wants_election || own.is_barred {
             return false;
         }
         let would_win = |answers: &Statuses| {

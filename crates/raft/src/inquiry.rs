@@ -91,9 +91,12 @@ impl Member {
         }
     }
 
-    /// A node's account, unless it is a copy of a voter that runs elsewhere.
+    /// A node's account, unless it is a rumour, or from a copy of a voter that runs elsewhere.
     async fn consult(&self, address: &str) -> Result<Account> {
         let account = self.peers.account_at(address).await?;
+        if self.hear_rumour(address, &account).await? {
+            return Err(Error::unavailable(format!("the node at {address:?} is a stranger")));
+        }
         if let Some(other) = account.status.as_ref().filter(|other| other.process != self.peers.process) {
             self.recognize(other.id, &other.address, false).await?;
         }
@@ -197,7 +200,7 @@ impl Member {
     }
 
     /// The witnesses that the whole log names. Before Raft runs, only the snapshot has been applied.
-    fn logged_witnesses(&self) -> Result<BTreeMap<NodeId, String>> {
+    pub fn logged_witnesses(&self) -> Result<BTreeMap<NodeId, String>> {
         let state = self.applier.state.blank();
         self.storage.contents().replay(&*state)?;
         Ok(state.witnesses())
@@ -219,13 +222,7 @@ impl Member {
     /// Learns what it can from one node's account.
     fn judge(&self, Account { sighting, status, .. }: &Account) -> Option<Verdict> {
         let own = self.status();
-        // A force on a copy opens an era too. If this voter has been replaced, the stores say so.
-        let is_forced_copy = |other: &Status| {
-            other.lineage.era > own.lineage.era
-                && !own.counts(other)
-                && other.membership.get_node(&own.id).is_none()
-        };
-        if era_to_outbid(&own, sighting.stamp).is_some() || status.as_ref().is_some_and(is_forced_copy) {
+        if era_to_outbid(&own, sighting.stamp).is_some() {
             return None;
         }
         if !self.covers(sighting.stamp) {

@@ -37,6 +37,7 @@ mod proposals;
 mod quorum;
 mod recovery;
 mod reigns;
+mod rumours;
 mod salvage;
 mod silence;
 #[cfg(test)]

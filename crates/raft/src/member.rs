@@ -129,6 +129,7 @@ impl Member {
         tokio::select! {
             biased;
             () = self.stop.cancelled() => {}
+            () = self.follow_rumours() => {}
             error = self.storage.failed() => tracing::error!("this voter has failed: {error}"),
             Err(error) = self.serve(&mut tenure, &mut queue).boxed() => self.storage.fail(error.context("Raft has stopped")),
         }
@@ -353,6 +354,7 @@ impl Member {
             return Err(Error::unavailable(format!("the node at {address:?} is now {id}, another voter")));
         }
         if !asks_status && !matches!(request, Request::Join) {
+            self.check_rumour()?;
             self.recognize(from, &from_address, matches!(request, Request::Vote(_))).await?;
         }
         Ok(match request {

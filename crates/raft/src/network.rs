@@ -44,7 +44,9 @@ impl Link {
     }
 
     pub async fn call<A: DeserializeOwned>(&self, request: Request) -> Result<A> {
-        let peers = &self.member()?.peers;
+        let member = self.member()?;
+        member.check_rumour()?;
+        let peers = &member.peers;
         peers.call(Some(self.target), &peers.locate(self.target, &self.listed), request).await
     }
 }

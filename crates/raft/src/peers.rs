@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use crate::{
     inquiry::OwnSighting,
     message::{Account, Envelope, Request, Status, Transport},
+    rumours::Rumour,
     types::{Id, StoredMembership},
 };
 
@@ -32,6 +33,7 @@ pub(crate) struct Peers {
     pub process: u64,
     pub seeds: Vec<String>,
     pub own_sighting: OwnSighting,
+    pub rumour: Mutex<Option<Rumour>>,
     /// The tip of this voter's lineage.
     line: Mutex<Line>,
     /// Where other nodes say that the voters are, while this voter is behind.
@@ -61,6 +63,7 @@ impl Peers {
             process,
             seeds,
             own_sighting,
+            rumour: Mutex::default(),
             line: Mutex::default(),
             hints: Mutex::default(),
             callers: Mutex::default(),

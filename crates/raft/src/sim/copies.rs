@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use fastrand::Rng;
 use futures::FutureExt;
-use reshard_base::ErrorKind;
+use reshard_base::{ErrorKind, NodeId};
 use tokio::time::sleep;
 
 use super::{
@@ -175,6 +175,64 @@ fn a_forced_copy_that_has_led_apart_stops_nobody_when_it_comes_within_reach() {
         site.leader_among(&[3]).await;
         site.heal();
         assert_undisturbed(site).await;
+    });
+}
+
+#[test]
+fn a_forced_copy_that_has_other_voters_by_now_stops_nobody_for_good() {
+    each_seed(3, async |site| {
+        for host in 0..3 {
+            site.register_store(host).await;
+        }
+        site.isolate(&[3, 4, 5]);
+        copy_to(site, 0, 3);
+        site.force_unjudged(3);
+        for spare in 3..6 {
+            site.history.disown(format!("drill{spare}"));
+            site.crash(spare);
+            let mut host = site.hosts[spare].lock();
+            (host.address, host.seeds) = (format!("drill{spare}"), Some(vec![3]));
+            host.seen.lock().voters.clear();
+        }
+        site.start(3);
+        [4, 5].into_iter().for_each(|spare| site.enroll(spare));
+        site.until("the drill has three voters", || (3..6).all(|host| site.follows_others(host))).await;
+        sleep(ms(2000)).await;
+        _ = site.voter(3).unwrap().remove_voter(NodeId(site.id(3))).await;
+        sleep(ms(2000)).await;
+        site.crash(3);
+        site.heal();
+        assert_undisturbed(site).await;
+
+        // With a voter down it can't be told from a real force.
+        site.crash(0);
+        sleep(ms(20_000)).await;
+        assert_none_leads(site, &[1, 2]).await;
+        site.start(0);
+        sleep(ms(20_000)).await;
+        assert_undisturbed(site).await;
+    });
+}
+
+#[test]
+fn voters_that_were_given_up_answer_nothing_once_a_survivor_that_has_moved_reaches_them() {
+    each_seed(3, async |site| {
+        for host in 0..3 {
+            site.register_store(host).await;
+        }
+        site.isolate(&[1, 2]);
+        site.crash(0);
+        site.hosts[0].lock().address = "elsewhere".into();
+        site.history.disown("elsewhere".into());
+        site.force_unjudged(0);
+        site.start(0);
+        site.leader_among(&[0]).await;
+        site.leader_among(&[1, 2]).await;
+        site.heal();
+        sleep(ms(10_000)).await;
+        for _ in 0..10 {
+            assert_none_leads(site, &[1, 2]).await;
+        }
     });
 }
 
