@@ -57,8 +57,13 @@ fn is_self_inflicted(model: &Value, call: &str, fields: &Value, error: &Value) -
     let says = |words| error["message"].as_str().unwrap().contains(words);
     let has_fresh_run = || fields["run"] == format!("run-{:x}", fields["launch"].as_u64().unwrap());
     match (call, error["kind"].as_str().unwrap()) {
-        // The trainer that recovers ends its own groups. Each such end begins with an error of one rank, which counts.
-        ("open" | "published", "Conflict") if model == "adapter" => true,
+        // The trainer that recovers ends its own groups, and skips steps. Each such end begins with an error of one rank,
+        // which counts. No end that the leader makes by itself is excused.
+        ("open" | "published", "Conflict") if model == "adapter" => {
+            let own_doing =
+                ["failed to publish", "has closed its writer", "has opened a new writer", "was skipped"];
+            own_doing.into_iter().chain(["fenced", "another writer has opened"]).any(says)
+        }
         ("open", "Timeout") if model == "adapter" => says("is waiting for"),
         ("published", "InvalidArgument") if model == "adapter" && says("`step") => true,
         ("open", "Conflict" | "InvalidArgument" | "Timeout") => says("fenced") || !has_fresh_run(),

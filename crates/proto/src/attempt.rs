@@ -22,7 +22,11 @@ pub struct Attempt {
 /// The place that `MASTER_ADDR` and `MASTER_PORT` name, under all its names, since each node may spell it in its own way.
 /// Two launches that run at once can't share one. It is empty if it is unknown.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Rendezvous(BTreeSet<Hash>);
+pub struct Rendezvous {
+    names: BTreeSet<Hash>,
+    /// The name of the rank's own host, if the place is there.
+    own_host: Option<Hash>,
+}
 
 impl Rendezvous {
     /// The host and the port, if the whole group comes from this rank's launch. The host is `None` if that is all on
@@ -42,14 +46,19 @@ impl Rendezvous {
             .then(|| ((!is_on_one_host).then_some(host), port))
     }
 
-    /// That port of the host with these names.
-    pub fn at(names: &[String], port: u32) -> Self {
-        Self(names.iter().map(|name| Hash::of(&encode(&(name, port)))).collect())
+    /// That port of the host with these names, for a rank on `host`.
+    pub fn at(names: &[String], port: u32, host: &str) -> Self {
+        Self {
+            names: names.iter().map(|name| Hash::of(&encode(&(name, port)))).collect(),
+            own_host: names.iter().any(|name| name == host).then(|| Hash::of(host.as_bytes())),
+        }
     }
 
-    /// Whether nothing shows that they are two places.
+    /// Whether nothing shows that they are two places. Two hosts may share an address, such as a container bridge's.
     pub fn may_be(&self, other: &Self) -> bool {
-        self.0.is_empty() || other.0.is_empty() || !self.0.is_disjoint(&other.0)
+        let are_two_hosts = self.own_host.zip(other.own_host).is_some_and(|(own, others)| own != others);
+        let are_two_places = are_two_hosts || self.names.is_disjoint(&other.names);
+        self.names.is_empty() || other.names.is_empty() || !are_two_places
     }
 }
 

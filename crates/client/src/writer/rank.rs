@@ -72,7 +72,8 @@ impl Rank {
         let host = host.map_or_else(|| environment.host_id(), Ok)?;
         let mut attempt = Attempt::of(variable, &host, options.world_size);
         if let Some((master, port)) = master {
-            attempt.rendezvous = Rendezvous::at(&environment.names_of_host(master).await, port);
+            let own = environment.names_of_host(None).await.concat();
+            attempt.rendezvous = Rendezvous::at(&environment.names_of_host(master).await, port, &own);
         }
         let is_launched = attempt.launched && options.world_size > 1;
         let request = CatalogRequest::Open(Opening {

@@ -105,20 +105,32 @@ fn a_step_that_an_earlier_launch_saved_under_the_same_run_name_is_not_this_ones(
     assert_eq!(answer, Ok(CatalogResponse::Behind { ahead: 12, saved_as: None }));
 }
 
+/// The opening of a rank on `host`, whose master has these names.
+fn opening_at(host: &str, names: &[&str], port: u32, rank: u32, token: u64) -> CatalogRequest {
+    let CatalogRequest::Open(opening) = opening("a", rank, 2, token) else { unreachable!() };
+    let rendezvous = Rendezvous::at(&Vec::from_iter(names.iter().map(|name| name.to_string())), port, host);
+    CatalogRequest::Open(Opening { attempt: Attempt { rendezvous, ..Attempt::default() }, ..opening })
+}
+
 #[test]
 fn two_launches_with_one_run_name_gather_apart_however_each_node_spells_their_masters() {
-    let at = |names: &[&str], port, rank, token| {
-        let CatalogRequest::Open(opening) = opening("a", rank, 2, token) else { unreachable!() };
-        let rendezvous = Rendezvous::at(&Vec::from_iter(names.iter().map(|name| name.to_string())), port);
-        CatalogRequest::Open(Opening { attempt: Attempt { rendezvous, ..Attempt::default() }, ..opening })
-    };
     let mut rig = Rig::new();
-    rig.send(at(&["a", "10.0.0.1"], 1, 0, 10));
-    rig.send(at(&["10.0.0.1"], 2, 1, 21));
-    rig.send(at(&["b", "10.0.0.2"], 1, 1, 31));
+    rig.send(opening_at("a", &["a", "10.0.0.1"], 1, 0, 10));
+    rig.send(opening_at("c", &["10.0.0.1"], 2, 1, 21));
+    rig.send(opening_at("c", &["b", "10.0.0.2"], 1, 1, 31));
     assert!(rig.catalog.groups.is_empty());
-    rig.send(at(&["10.0.0.2"], 1, 0, 30));
+    rig.send(opening_at("b", &["b", "10.0.0.2"], 1, 0, 30));
     assert_eq!(rig.catalog.groups[&1].sealed.tokens, [30, 31]);
-    rig.send(at(&["10.0.0.1"], 1, 1, 11));
+    rig.send(opening_at("c", &["10.0.0.1"], 1, 1, 11));
     assert_eq!(rig.catalog.groups[&2].sealed.tokens, [10, 11]);
+}
+
+#[test]
+fn two_launches_gather_apart_though_their_masters_have_one_bridge_address() {
+    let mut rig = Rig::new();
+    rig.send(opening_at("a", &["a", "172.17.0.1"], 1, 0, 10));
+    rig.send(opening_at("b", &["b", "172.17.0.1"], 1, 1, 21));
+    assert!(rig.catalog.groups.is_empty());
+    rig.send(opening_at("a", &["a", "172.17.0.1"], 1, 1, 11));
+    assert_eq!(rig.catalog.groups[&1].sealed.tokens, [10, 11]);
 }
