@@ -12,6 +12,7 @@ use super::{Run, testbed::host_name};
 use crate::{
     extents::{self, Extent, Holdings},
     load::{BARE_HOST, RECOVER_WITHIN},
+    models::Model,
     record::Event,
 };
 
@@ -32,6 +33,7 @@ impl Run<'_> {
         self.crew.calm = true;
         let recovered = self.wait_for(Event::Stall, |run| {
             run.crew.idle_since(since).map_or(Ok(()), |idle| Err(Error::timeout(idle)))?;
+            run.bed.admin(release_lost_memory)?;
             run.check_members()?;
             run.check_copies()
         })?;
@@ -235,6 +237,21 @@ pub(super) async fn release_silent_holds(store: Store, chosen: fn(&HoldStatus) -
         store.status(ASK_WITHIN).await?.holds.iter().filter(|holds| holds.silent > 0 && chosen(holds))
     {
         store.release_silent(&holds.model, ASK_WITHIN).await?;
+    }
+    Ok(())
+}
+
+/// A version in memory may be lost with both its holders, and a client that died with them holds it for an hour. The
+/// status is right to name it meanwhile, so this does what the guide asks of an operator. No other model is touched.
+async fn release_lost_memory(store: Store) -> Result<()> {
+    let (status, name) = (store.status(ASK_WITHIN).await?, Model::Scratch.name());
+    let is_lost = |holds: &HoldStatus| status.unreadable.contains(&(holds.model.clone(), holds.version));
+    if status
+        .holds
+        .iter()
+        .any(|holds| holds.model == name && holds.silent > 0 && holds.without_node > 0 && is_lost(holds))
+    {
+        store.release_silent(name, ASK_WITHIN).await?;
     }
     Ok(())
 }

@@ -35,7 +35,7 @@ pub(super) struct Record {
     /// The extents that a fault has left whole on no store, but of which their holders together have every file.
     split: BTreeSet<ExtentId>,
     /// The extents that one fault has taken from two stores, and left on a holder that a move may be about to replace.
-    outlived_by_a_holder: BTreeSet<ExtentId>,
+    outlived_by_a_holder: BTreeMap<ExtentId, Time>,
     /// The copies of undecided publishes whose loss was excused when their disk was replaced, with their hosts.
     excused_on_old_disks: BTreeMap<(ExtentId, NodeId), String>,
     /// The holders that had a good copy of an extent when it last moved.
@@ -147,7 +147,7 @@ pub fn note_split() {
         match placed(&log.catalog, *id) {
             Some(placed) if !good_hosts(*id, placed).is_empty() => {
                 let is_hit_twice = hit.iter().filter(|other| *other == id).count() > 1;
-                record.outlived_by_a_holder.extend(is_hit_twice.then_some(*id));
+                record.outlived_by_a_holder.extend(is_hit_twice.then(|| (*id, now())));
             }
             Some(placed) if is_with_both_holders(*id, placed) => {
                 note("chain whole on no store", id);
@@ -330,11 +330,15 @@ pub(super) fn check_survival() {
     let (log, record) = (world.log.borrow(), world.judge.saving.borrow());
     for (id, placed) in log.catalog.extents() {
         let excused = record.all_excused || record.excused.contains(&id.publish);
+        let has_moved_since_a_double_fault = || {
+            let hit = record.outlived_by_a_holder.get(&id);
+            hit.is_some_and(|hit| record.moved.iter().any(|((moved, _), when)| *moved == id && when >= hit))
+        };
         let survives = || {
             !good_hosts(id, placed).is_empty()
                 || survives_without_header(id, placed)
                 || survives_split(id, placed)
-                || record.outlived_by_a_holder.contains(&id) && is_recoverable(id, placed)
+                || has_moved_since_a_double_fault() && is_recoverable(id, placed)
         };
         require!(Saving, excused || survives(), "{id} has no good copy left");
     }
