@@ -27,7 +27,8 @@ Chaos still keeps those two faults apart. It has no operator for this case, and 
 
 ## Test
 
-`random_faults_lose_nothing_and_show_nothing_stale`.
+`random_faults_lose_nothing_and_show_nothing_stale`. The stall itself is still open, and
+`test_three_voters_outlive_a_lost_disk_and_a_restart` shows it.
 
 ## Cost
 

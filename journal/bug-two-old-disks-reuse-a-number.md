@@ -27,3 +27,8 @@ leap.
 
 The commit is still lost, since every copy of its entry is gone. If no store that heard of it can be reached, or the voters are
 restored within half a second of it, only clients that saw it notice.
+
+## Still open
+
+While every store is down, such voters give a new client their old `latest`. Waiting for a store would stop a cluster whose stores come
+and go with its jobs. `test_restored_voters_give_no_old_latest_while_every_store_is_down` shows it.

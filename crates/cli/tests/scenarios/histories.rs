@@ -103,6 +103,13 @@ async fn stop_as_witness(rig: &Rig, host: usize) {
     rig.kill(host);
 }
 
+/// Waits until a voter has said that a store's word stops it.
+async fn until_barred(rig: &Rig, host: usize) {
+    let log = rig.log(&format!("host{host}"));
+    let has_said = async || fs::read_to_string(&log).unwrap().contains("its log is older than a catalog");
+    until("the voter has been told that its log is old", has_said).await;
+}
+
 /// A client that has seen nothing.
 pub async fn newcomer(rig: &Rig, host: usize) -> Store {
     rig.counters(host).await;
@@ -168,7 +175,7 @@ async fn the_only_voters_backup_is_refused_and_frees_nothing_until_it_is_forced(
     assert_error(newcomer(&rig, 0).await.latest(MODEL, REFUSAL_TIME).await, Timeout, &[]);
 
     rig.start(1).unwrap();
-    rig.counters(1).await;
+    until_barred(&rig, 0).await;
     assert_error(newcomer(&rig, 0).await.latest(MODEL, REFUSAL_TIME).await, Timeout, &[]);
     assert_eq!(rig.disks_with(&weights(2), 0), [1]);
 
@@ -190,7 +197,8 @@ async fn a_store_has_seen_each_commit_that_the_only_voter_acknowledges() {
     assert_eq!(commit(&mut ranks, &weights(2)).await, 2);
     restore(&rig, 0, &backup);
     rig.start(0).unwrap();
-    assert_error(newcomer(&rig, 0).await.latest(MODEL, 2 * REFUSAL_TIME).await, Timeout, &[]);
+    until_barred(&rig, 0).await;
+    assert_error(newcomer(&rig, 0).await.latest(MODEL, REFUSAL_TIME).await, Timeout, &[]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -212,8 +220,12 @@ async fn a_client_refuses_an_older_catalog_however_long_that_grows() {
         for retain in 1..50 {
             client.configure("other", Some(retain), None, WAIT).await.unwrap();
         }
-        let refusal = rig.store.latest(MODEL, 2 * REFUSAL_TIME).await;
-        assert_error(refusal, Timeout, &[]);
+        until("the client says why it refuses the catalog", async || {
+            let error = rig.store.latest(MODEL, REFUSAL_TIME).await.expect_err("the old catalog is refused");
+            assert_eq!(error.kind, Timeout, "{error}");
+            error.message.contains("older than one that this process has seen")
+        })
+        .await;
     }
 }
 

@@ -1,0 +1,53 @@
+"""Faults of several voters at once, which no rule among them can undo."""
+
+import contextlib
+import shutil
+import signal
+
+from known import known_bug
+
+import reshard
+
+from .rig import publish, within
+
+
+def latest(cluster):
+    """What a new client is told, or None if the catalog doesn't answer."""
+
+    def ask():
+        with contextlib.suppress(reshard.Timeout, reshard.Unavailable):
+            return reshard.connect(cluster.url, node=False, timeout=5).latest("m", timeout=5)
+
+    return within(20, ask)
+
+
+@known_bug("stall-of-three-voters", certain=True)
+def test_three_voters_outlive_a_lost_disk_and_a_restart(make_cluster):
+    cluster = make_cluster(["voter"] * 3).up()
+    assert publish(cluster.connect(), "m", 7) == 1
+    wiped, restarted = cluster.hosts[:2]
+    for host in wiped, restarted:
+        host.stop()
+    shutil.rmtree(wiped.folder)
+    for host in wiped, restarted:
+        host.start()
+    assert latest(cluster) == 1
+
+
+@known_bug("two-old-disks-reuse-a-number")
+def test_restored_voters_give_no_old_latest_while_every_store_is_down(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
+    store, voters = cluster.connect(), cluster.of("catalog")
+    assert publish(store, "m", 7) == 1
+    for host in voters:
+        host.stop(signal.SIGTERM)
+        shutil.copytree(host.folder, host.folder.with_suffix(".backup"))
+    cluster.up(voters)
+    assert publish(store, "m", 8) == 2
+    for host in cluster.hosts:
+        host.stop(signal.SIGTERM)
+    for host in voters:
+        shutil.rmtree(host.folder)
+        host.folder.with_suffix(".backup").rename(host.folder)
+        host.start()
+    assert latest(cluster) in (None, 2)
