@@ -17,7 +17,7 @@ use futures::future::join_all;
 use reshard_base::{Error, NodeId, Result, timing::RAFT_STATUS_TIMEOUT};
 use tokio::time::{sleep, timeout};
 
-use crate::{member::Member, message::Status, peers::Statuses, types::Id};
+use crate::{member::Member, message::Status, peers::Statuses, quorum::suffices, types::Id};
 
 /// How long an id's old address has to answer. The claim that waits for it must still be answered in time.
 const OLD_ADDRESS_WAIT: Duration = Duration::from_secs(2);
@@ -114,11 +114,37 @@ impl Member {
         Ok(())
     }
 
+    /// Replaces the claims that this voter alone still holds, as after a move that it missed. They would cost a vote in
+    /// the next election.
+    async fn correct_claims(&self) {
+        let own = self.status();
+        for (&id, claimed) in &own.claims {
+            let Some(listed) = own.membership.get_node(&id).filter(|listed| *listed != claimed) else {
+                continue;
+            };
+            // With so many for the listed process, no other can have enough claims held to run.
+            let is_settled = |answers: &Statuses| {
+                let is_seated = |voter: &&Status| voter.address == *listed && !voter.suspect;
+                let Some(seated) = answers.get(&id).filter(is_seated) else { return false };
+                let agreeing = answers.values().filter(|other| !other.suspect && other.counts(seated));
+                let witnesses = agreeing.map(|other| (other.id, false)).chain([(own.id, false), (id, true)]);
+                suffices(own.membership.membership(), &witnesses.collect())
+            };
+            if self.peers.survey(&own.membership, &mut Statuses::new(), is_settled).await
+                && self.check_vacant(id, claimed, listed).await.is_ok()
+                && self.peers.locate(id, listed) == *claimed
+            {
+                self.peers.note_claim(id, listed);
+            }
+        }
+    }
+
     /// Resolves when this voter has no leader, and must claim its address to get one.
     pub async fn displaced(&self) {
         loop {
             sleep(LOOK_EVERY).await;
             if self.silence.leader_works() {
+                self.correct_claims().await;
                 continue;
             }
             // A copy that advertises its original's address never hears a leader, and has nothing to claim.

@@ -126,6 +126,27 @@ fn any_number_of_voters_move_to_new_addresses_at_once() {
 }
 
 #[test]
+fn a_voter_that_has_missed_a_move_costs_no_vote_later() {
+    each_seed(5, async |site| {
+        let leader = site.leader().await;
+        let [mover, absent, other] = [1, 2, 3].map(|place| (leader + place) % 5);
+        site.crash(mover);
+        site.start(mover);
+        site.converge().await;
+        site.crash(mover);
+        site.isolate(&[absent]);
+        site.hosts[mover].lock().address = "elsewhere".into();
+        site.start(mover);
+        site.until("the move", || site.is_trusted(mover)).await;
+        sleep(ms(5000)).await;
+        site.heal();
+        sleep(ms(10_000)).await;
+        [leader, other].into_iter().for_each(|host| site.crash(host));
+        site.converge().await;
+    });
+}
+
+#[test]
 fn founders_with_one_id_found_nothing() {
     simulate(async {
         let site = Site::new(0, 3, 3);
