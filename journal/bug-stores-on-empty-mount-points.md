@@ -27,6 +27,9 @@ A node could refuse every empty folder unless it is told that the disk is new. A
 by itself, which the guide promises. The leader can't tell either: it sees the same new id at the same address in both
 cases.
 
+The first check missed a line without options, a path through a symbolic link, and a disk for `extents/` alone. A tester
+found those, and they are covered now.
+
 ## Test
 
 `test_a_new_node_refuses_a_mount_point_whose_disk_is_planned_and_absent`, and the expected failure

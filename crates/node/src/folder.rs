@@ -19,6 +19,7 @@ use reshard_net::create_dir;
 use reshard_raft::{LogState, LogSummary};
 
 const CATALOG: &str = "catalog";
+const EXTENTS: &str = "extents";
 /// A node that has just been killed keeps its lock until its last thread has exited.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 const LOCK_POLL: Duration = Duration::from_millis(20);
@@ -57,6 +58,9 @@ impl Folder {
         };
         let is_record_new = !matches!(found, Found::Sound(_));
         matches!(found, Found::Missing).then(|| mounts::check_mounted(dir)).transpose()?;
+        let extents = dir.join(EXTENTS);
+        let is_empty = extents.read_dir().is_ok_and(|mut files| files.next().is_none());
+        is_empty.then(|| mounts::check_mounted(&extents)).transpose()?;
         let mut record = match (found, &log) {
             (Found::Sound(record), _) => record,
             (_, Err(error)) => return Err(error.clone()),
@@ -85,7 +89,7 @@ impl Folder {
     }
 
     pub fn extents(&self) -> PathBuf {
-        self.dir.join("extents")
+        self.dir.join(EXTENTS)
     }
 
     /// The log as it was found, if it was sound.

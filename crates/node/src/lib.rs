@@ -324,7 +324,10 @@ impl Node {
 
     /// Whether it does its whole job, so that a rolling restart may go on to the next node.
     fn is_ready(&self) -> bool {
-        self.pulse.reaches_leader() && !self.is_in_transit()
+        let trouble = self.store.as_ref().and_then(|store| store.disk_trouble());
+        self.pulse.reaches_leader()
+            && !self.is_in_transit()
+            && !trouble.is_some_and(|it| it.stops_the_store())
     }
 
     fn usage(&self) -> Usage {

@@ -58,6 +58,8 @@ pub(super) struct Files {
     spares: Mutex<Vec<Slot>>,
     /// Freed files that mustn't be reused. They go with the next unwanted spares, on a thread that may wait for a disk.
     condemned: Mutex<Vec<Slot>>,
+    /// Freed files that the disk has refused to delete. They still count against the budget.
+    undeleted: Mutex<Vec<Slot>>,
     /// Buffers to read through. The allocator would keep one for every thread that has ever read.
     chunks: Arc<Pool>,
     tails: Arc<Pool>,
@@ -109,6 +111,7 @@ impl Files {
             budget,
             spares: Mutex::default(),
             condemned: Mutex::default(),
+            undeleted: Mutex::default(),
             chunks,
             tails,
             overdraft: Mutex::default(),
@@ -293,8 +296,16 @@ impl Files {
     }
 
     fn delete(&self, slot: Slot) {
-        self.remove(&slot.path);
-        self.give_back(slot.bytes());
+        match self.remove(&slot.path) {
+            true => self.give_back(slot.bytes()),
+            false => self.undeleted.lock().push(slot),
+        }
+    }
+
+    /// Tries again to delete what the disk has refused to.
+    pub fn retry_deletions(&self) {
+        let undeleted = std::mem::take(&mut *self.undeleted.lock());
+        undeleted.into_iter().for_each(|slot| self.delete(slot));
     }
 
     fn give_back(&self, bytes: u64) {
@@ -304,12 +315,14 @@ impl Files {
         self.budget.give_back(bytes - repaid);
     }
 
-    fn remove(&self, path: &Path) {
+    /// Tells whether the file is gone.
+    fn remove(&self, path: &Path) -> bool {
         match self.disk.remove(path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 tracing::warn!(%error, ?path, "can't delete an extent file; the file system may need a check");
+                false
             }
-            _ => {}
+            _ => true,
         }
     }
 

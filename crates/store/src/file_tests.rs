@@ -80,7 +80,7 @@ impl Disk for FaultyDisk {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        self.0.remove(path)
+        self.1.write_error.lock().map_or_else(|| self.0.remove(path), |errno| Err(errno.into()))
     }
 }
 
@@ -179,6 +179,19 @@ async fn a_disk_that_refuses_writes_fails_unless_it_is_full_and_counts_again_onc
         *rig.faults.write_error.lock() = None;
         assert_eq!(soon(&store, state).await, (None, true));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_could_not_be_deleted_counts_until_it_is() {
+    let rig = Rig::new();
+    let (store, state) = watched(&rig).await;
+    *rig.faults.write_error.lock() = Some(Errno::ROFS);
+    store.follow(vec![state.id.publish], Discard::default(), BTreeSet::new());
+    store.files.keep_spares(|_, _| false);
+    assert_eq!([store.usage().1, taken_bytes(rig.dir.path())], [file_bytes(64); 2]);
+    *rig.faults.write_error.lock() = None;
+    sleep(Duration::from_millis(70_100)).await;
+    assert_eq!([store.usage().1, taken_bytes(rig.dir.path())], [0; 2]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,6 +17,8 @@ use super::{ExtentCopy, Store, chain::Chain, fault::Fault};
 
 /// How often every file is looked at, so that repair and the status hear of a loss even if nothing is published.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// A file that the disk has refused to delete is tried again once in this many looks.
+const LOOKS_PER_DELETION: usize = 12;
 
 impl Store {
     /// Checks that it has these extents and all that they rest on, as durably as asked.
@@ -65,6 +67,9 @@ impl Store {
             _ = self.look_at(self.copies()).await;
             _ = self.touch_a_file(round).await;
             self.retry_unread().await;
+            if round % LOOKS_PER_DELETION == 0 && self.files.health.failure().is_none() {
+                self.blocking(|store| store.files.retry_deletions()).await;
+            }
         }
     }
 

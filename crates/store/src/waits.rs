@@ -111,7 +111,10 @@ impl Store {
         self.files.probe();
         match (has_failed, self.files.health.failure()) {
             (false, Some(why)) => tracing::error!(why, "the disk of {:?} fails", self.files.dir()),
-            (true, None) => tracing::info!("the disk of {:?} works again", self.files.dir()),
+            (true, None) => {
+                tracing::info!("the disk of {:?} works again", self.files.dir());
+                self.files.retry_deletions();
+            }
             _ => {}
         }
     }

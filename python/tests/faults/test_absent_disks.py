@@ -1,23 +1,54 @@
 """Nodes whose disks come late, or have no room left."""
 
+import contextlib
 import signal
+from http.client import HTTPConnection
 
+import numpy as np
+import pytest
 from known import known_bug
+
+import reshard
 
 from .rig import PATIENCE, publish, shell, until, within
 
 
-def test_a_new_node_refuses_a_mount_point_whose_disk_is_planned_and_absent(make_cluster):
+@pytest.mark.parametrize("line", ["h1 tmpfs nofail 0 0", "link/h1/extents tmpfs"], ids=["folder", "extents"])
+def test_a_new_node_refuses_a_mount_point_whose_disk_is_planned_and_absent(make_cluster, line):
     cluster = make_cluster(["voter", "store"])
     store, table = cluster.hosts[1], cluster.folder / "fstab"
-    table.write_text(f"none {store.folder.resolve()} tmpfs nofail 0 0\n")
+    shell(f"mkdir -m 700 {store.folder} {store.folder}/extents; ln -s . {cluster.folder}/link")
+    table.write_text(f"none {cluster.folder}/{line}\n")
     shell(f"mount --bind {table} /etc/fstab")
     store.start()
     assert store.node.wait(PATIENCE) != 0
     assert "isn't mounted" in store.log.read_text()
 
-    shell(f"mount -t tmpfs -o mode=700 none {store.folder}")
+    shell(f"mount -t tmpfs -o mode=700 none {cluster.folder}/{line.split()[0]}")
     assert publish(cluster.up().connect(), "m", 1) == 1
+
+
+def test_a_store_whose_disk_has_turned_read_only_is_named_and_is_not_ready(make_cluster):
+    cluster = make_cluster(["voter", "store"])
+    store, extents = cluster.hosts[1], cluster.hosts[1].folder / "extents"
+    shell(f"mkdir -m 700 {store.folder} {extents}; mount -t tmpfs -o mode=700 none {extents}")
+    store.flags = ["--http", f"{store.ip}:7480"]
+    client = cluster.up().connect()
+
+    def readiness() -> int:
+        with contextlib.closing(HTTPConnection(store.ip, 7480, timeout=PATIENCE)) as connection:
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status
+
+    until(lambda: readiness() == 200, "the store to be ready")
+    shell(f"mount -o remount,bind,ro {extents}")
+    commit = client.writer("m", [reshard.Shard("w", np.zeros(8))], timeout=PATIENCE).publish()
+    until(lambda: "Read-only file system" in str(cluster.status().get("problems")), "the disk to be named")
+    assert readiness() == 503
+
+    shell(f"mount -o remount,bind,rw {extents}")
+    assert commit.wait(timeout=PATIENCE) == 1
+    until(lambda: readiness() == 200, "the store to be ready again")
 
 
 @known_bug("stores-on-empty-mount-points")

@@ -27,21 +27,22 @@ pub(super) fn check_mounted(dir: &Path) -> Result<()> {
 }
 
 fn missing_mount(dir: &Path, planned: &str, mounted: &str) -> Option<PathBuf> {
+    let mounted = Vec::from_iter(mount_points(mounted));
+    // Only points that aren't mounted are resolved, since one whose server is gone would hang.
+    let absent = mount_points(planned).filter(|point| point.is_absolute() && !mounted.contains(point));
+    let resolved = absent.map(|point| point.canonicalize().unwrap_or(point));
+    let point = resolved.filter(|point| point.parent().is_some() && dir.starts_with(point)).max()?;
     // A mount at or below the planned point gives the folder its disk, whatever becomes of that plan.
-    let deepest = |table| mount_points(table).filter(|point| dir.starts_with(point)).max();
-    let point = deepest(planned).filter(|point| point.parent().is_some())?;
-    deepest(mounted).is_none_or(|mounted| !mounted.starts_with(&point)).then_some(point)
+    (!mounted.iter().any(|it| it.starts_with(&point) && dir.starts_with(it))).then_some(point)
 }
 
-/// Both tables have the mount point as a line's second field, and its options as the fourth.
+/// Both tables have the mount point as a line's second field, and any options as the fourth.
 fn mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
-    table.lines().filter_map(|line| match Vec::from_iter(line.split_whitespace())[..] {
-        [device, point, _, options, ..]
-            if !device.starts_with('#') && !options.split(',').any(|it| it == "noauto") =>
-        {
-            Some(point.replace("\\040", " ").into())
-        }
-        _ => None,
+    table.lines().filter_map(|line| {
+        let mut fields = line.split_whitespace();
+        let (device, point, options) = (fields.next()?, fields.next()?, fields.nth(1).unwrap_or_default());
+        let is_meant = !device.starts_with('#') && !options.split(',').any(|option| option == "noauto");
+        is_meant.then(|| point.replace("\\040", " ").into())
     })
 }
 
@@ -53,16 +54,20 @@ mod tests {
     fn only_a_disk_that_is_planned_above_the_folder_and_is_absent_is_missed() {
         let root = "/dev/a / ext4 rw 0 0\n";
         for (planned, mounted, missing) in [
-            ("UUID=1 /mnt/my\\040disk/ xfs defaults,nofail 0 2", "", Some("/mnt/my disk")),
-            ("UUID=1 /mnt/my\\040disk xfs defaults", "/dev/b /mnt xfs rw 0 0", Some("/mnt/my disk")),
-            ("UUID=1 /mnt/my\\040disk xfs defaults", "/dev/b /mnt/my\\040disk xfs rw 0 0", None),
-            ("UUID=1 /mnt xfs defaults", "/dev/b /mnt/my\\040disk xfs rw 0 0", None),
-            ("UUID=1 /mnt/my xfs defaults", "", None),
-            ("UUID=1 /mnt xfs user,noauto", "", None),
-            ("#UUID=1 /mnt xfs defaults", "", None),
+            ("UUID=1 /no-such/my\\040disk/ xfs defaults,nofail 0 2", "", Some("/no-such/my disk")),
+            (
+                "UUID=1 /no-such/my\\040disk xfs defaults",
+                "/dev/b /no-such xfs rw 0 0",
+                Some("/no-such/my disk"),
+            ),
+            ("UUID=1 /no-such/my\\040disk xfs defaults", "/dev/b /no-such/my\\040disk xfs rw 0 0", None),
+            ("UUID=1 /no-such xfs defaults", "/dev/b /no-such/my\\040disk xfs rw 0 0", None),
+            ("UUID=1 /no-such/my xfs defaults", "", None),
+            ("UUID=1 /no-such xfs user,noauto", "", None),
+            ("#UUID=1 /no-such xfs defaults", "", None),
         ] {
             let found = missing_mount(
-                "/mnt/my disk/node".as_ref(),
+                "/no-such/my disk/node".as_ref(),
                 &[root, planned].concat(),
                 &[root, mounted].concat(),
             );

@@ -76,7 +76,7 @@ impl Node {
 
     /// A store whose disk hangs or fails counts as silent, so that its copies are made again elsewhere.
     fn is_a_working_store(&self) -> bool {
-        self.store && !self.disk_trouble.as_ref().is_some_and(|trouble| trouble.hangs) && !self.disk_fails()
+        self.store && !self.disk_trouble.as_ref().is_some_and(DiskTrouble::stops_the_store)
     }
 
     fn disk_fails(&self) -> bool {

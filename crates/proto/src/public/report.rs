@@ -135,6 +135,13 @@ pub struct DiskTrouble {
     pub failure: Option<String>,
 }
 
+impl DiskTrouble {
+    /// Whether the store's copies don't count.
+    pub fn stops_the_store(&self) -> bool {
+        self.hangs || self.failure.is_some()
+    }
+}
+
 /// What a node has in use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
