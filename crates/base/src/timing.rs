@@ -47,6 +47,8 @@ pub const RAFT_PATIENCE: Duration = Duration::from_secs(4);
 pub const RAFT_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a peer's message waits for a voter to start Raft.
 pub const RAFT_START_WAIT: Duration = Duration::from_secs(1);
+/// How often a leader tries whether large messages reach its followers and come back.
+pub const RAFT_ECHO_EVERY: Duration = Duration::from_secs(5);
 /// How long a sole voter with no witness listens for a leader before it leads.
 pub const RAFT_LISTEN_ALONE: Duration = Duration::from_millis(600);
 

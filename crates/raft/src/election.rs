@@ -157,7 +157,7 @@ impl Member {
     async fn wins_pre_vote(&self) -> bool {
         let own = self.status();
         // openraft knows who may campaign: that includes a voter whose removal isn't committed.
-        if self.check_rumour().is_err() || !own.wants_election || own.is_barred {
+        if self.check_rumour().is_err() || !own.wants_election || own.is_barred || self.must_give_way() {
             return false;
         }
         let would_win = |answers: &Statuses| {

@@ -25,6 +25,7 @@ mod force;
 mod identity;
 mod inquiry;
 mod lineage;
+mod links;
 mod machine;
 mod member;
 mod membership;

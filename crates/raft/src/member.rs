@@ -30,6 +30,7 @@ use crate::{
     Leadership,
     election::Campaign,
     inquiry::Verdict,
+    links::Links,
     machine::Applier,
     message::{Account, Appended, Envelope, Rejection, Request, Status},
     network::Network,
@@ -59,6 +60,7 @@ pub(crate) struct Member {
     /// The last voter that it has agreed to follow at an address that its log doesn't list.
     pub tolerated: Mutex<Option<(Id, String)>>,
     pub silence: Silence,
+    pub links: Links,
     pub campaign: Mutex<Option<Arc<Campaign>>>,
     pub changing_members: tokio::sync::Mutex<()>,
     pub proposals: mpsc::Sender<Proposal>,
@@ -105,6 +107,7 @@ impl Member {
             opened: Mutex::default(),
             tolerated: Mutex::default(),
             silence: Silence::default(),
+            links: Links::default(),
             campaign: Mutex::default(),
             changing_members: tokio::sync::Mutex::default(),
             proposals,
@@ -181,11 +184,17 @@ impl Member {
         }
         self.raft.send_replace(Some(raft.clone()));
         let chores = async {
-            futures::join!(self.run_proposals(raft, queue), self.settle(), self.finish_changes());
+            futures::join!(
+                self.run_proposals(raft, queue),
+                self.settle(),
+                self.finish_changes(),
+                self.run_ticks(raft),
+                self.try_links(raft)
+            );
             Ok(())
         };
         let upkeep = async {
-            futures::try_join!(self.watch_raft(raft), self.run_ticks(raft, tenure.compaction), chores)
+            futures::try_join!(self.watch_raft(raft), self.run_compaction(raft, tenure.compaction), chores)
         };
         let names = tenure.random.fork();
         tokio::select! {
@@ -287,8 +296,8 @@ impl Member {
 
     pub fn set_leadership(&self, next: Leadership) {
         if *self.leadership.borrow() != next {
+            self.leadership.send_replace(next.clone());
             tracing::info!(leadership = ?next, "the leadership has changed");
-            self.leadership.send_replace(next);
         }
     }
 
@@ -365,6 +374,7 @@ impl Member {
                 }
                 reply(self.account())
             }
+            Request::Echo(bytes) => reply(bytes),
             Request::Join => reply(self.admit(from, from_address).await?),
             Request::Vote(request) => reply(self.answer_vote(request).await?),
             Request::Append { request, heard } => reply(self.answer_append(request, heard).await?),

@@ -47,6 +47,8 @@ pub(crate) enum Request {
     Transfer(TransferLeaderRequest<Types>),
     /// `()`, once the leader has moved the sender a step towards being a voter at its address.
     Join,
+    /// The same `Bytes`.
+    Echo(Bytes),
     /// [`Account`], once the receiver has decided whether the sender's id counts at the sender's address from now on.
     /// Only a voter that runs no Raft sends it.
     Claim,
@@ -148,6 +150,7 @@ mod tests {
             .message::<Result<Ballot>>("Ballot")
             .message::<Result<TransferLeaderResponse<Types>>>("TransferLeaderResponse")
             .message::<Result<()>>("Joined")
+            .message::<Result<Bytes>>("Echo")
             .check_wire(reshard_net::PROTOCOL_VERSION);
     }
 }

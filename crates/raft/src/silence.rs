@@ -56,9 +56,10 @@ impl Silence {
         (count.left, count.gap) = (0, None);
     }
 
-    pub fn tick(&self) {
+    /// A leader's count never stops. What it handles is from its successor, and never ends if its disk hangs.
+    pub fn tick(&self, is_leader: bool) {
         let mut count = self.0.lock();
-        if count.handling == 0 {
+        if count.handling == 0 || is_leader {
             count.left = count.left.saturating_sub(1);
             count.gap = count.gap.map(|gap| gap.saturating_add(1));
         }
@@ -94,7 +95,7 @@ impl Silence {
         (count.left, count.gap) = (count.patience, None);
     }
 
-    /// Stops the count while `work` runs.
+    /// Stops a follower's count while `work` runs.
     pub async fn during<T>(&self, work: impl Future<Output = T>) -> T {
         struct Resume<'a>(&'a Silence);
         impl Drop for Resume<'_> {
@@ -113,7 +114,7 @@ mod tests {
     use super::*;
 
     fn hear_after(silence: &Silence, ticks: u32) {
-        (0..ticks).for_each(|_| silence.tick());
+        (0..ticks).for_each(|_| silence.tick(false));
         silence.heard_leader();
     }
 

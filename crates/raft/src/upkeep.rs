@@ -55,7 +55,9 @@ impl Member {
             if now.state == ServerState::Leader {
                 // It was elected with a voter to spare, so it has all that was ever committed.
                 self.suspect.store(false, SeqCst);
-                if before.state != now.state || before.last_quorum_acked != now.last_quorum_acked {
+                let is_answered =
+                    before.state != now.state || before.last_quorum_acked != now.last_quorum_acked;
+                if is_answered && !self.must_give_way() {
                     self.silence.heard_quorum();
                 }
             }
@@ -65,16 +67,25 @@ impl Member {
         }
     }
 
-    pub async fn run_ticks(&self, raft: &Raft, compaction: Compaction) -> Result<()> {
+    /// This is what ends a leadership, so it waits for nothing that a disk could hold up.
+    pub async fn run_ticks(&self, raft: &Raft) {
         loop {
             sleep(TICK).await;
             let metrics = raft.metrics().borrow_watched().clone();
-            self.silence.tick();
+            self.silence.tick(metrics.state == ServerState::Leader);
+            self.links.note_progress(&metrics);
             if metrics.state == ServerState::Leader && metrics.membership_config.voter_ids().eq([metrics.id])
             {
                 self.silence.heard_quorum();
             }
             self.report(&metrics);
+        }
+    }
+
+    pub async fn run_compaction(&self, raft: &Raft, compaction: Compaction) -> Result<()> {
+        loop {
+            sleep(TICK).await;
+            let metrics = raft.metrics().borrow_watched().clone();
             self.compact(raft, &metrics, compaction).await?;
         }
     }

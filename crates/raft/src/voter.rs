@@ -70,6 +70,8 @@ pub struct VoterInfo {
     pub leader: bool,
     /// How many entries it lacks. Only the leader knows.
     pub behind: Option<u64>,
+    /// Why the leader can't count on it for the next commit. It completes "the voter is ...".
+    pub trouble: Option<&'static str>,
 }
 
 /// Makes `dir` the folder of the voter that founds the cluster, from the addresses in its URL.
@@ -235,6 +237,7 @@ impl<M: Machine> Voter<M> {
             voting: membership.voter_ids().any(|voter| voter == id),
             leader: leader == Some(id),
             behind: behind(id),
+            trouble: metrics.and_then(|metrics| self.member.links.trouble(id, metrics)),
         };
         membership.nodes().map(describe).collect()
     }

@@ -15,6 +15,7 @@ mod operator;
 mod random;
 mod restores;
 mod scenarios;
+mod seats;
 mod witness;
 
 use std::{cell::Cell, env, panic, sync::Once, time::Duration};

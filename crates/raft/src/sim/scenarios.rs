@@ -12,7 +12,7 @@ use crate::{message::Request, storage::founder_mark};
 const DEFAULT_SEEDS: u64 = 8;
 
 /// Gives `scenario` a running cluster, and its hosts with the leader first.
-fn each_seed<const SIZE: usize>(scenario: impl AsyncFn(Arc<Cluster>, [usize; SIZE])) {
+pub fn each_seed<const SIZE: usize>(scenario: impl AsyncFn(Arc<Cluster>, [usize; SIZE])) {
     for seed in 0..setting("RESHARD_SIM_SCENARIO_SEEDS", DEFAULT_SEEDS) {
         println!("seed {seed}");
         simulate(async {
