@@ -5,6 +5,7 @@ mod credential;
 mod files;
 mod init;
 mod inspect;
+mod logs;
 mod manage;
 mod members;
 mod node;
@@ -101,7 +102,7 @@ pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
 fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result<u8> {
     // A node's own settings choose the form of its logs.
     if !matches!(command, Command::Node(_)) {
-        output::start_logs("warn,openraft=off", false);
+        logs::start("warn,openraft=off", false);
     }
     match command {
         Command::Up(args) => up::up(args, &program).map(|()| 0),

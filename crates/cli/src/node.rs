@@ -14,7 +14,7 @@ use reshard_net::{Role, Url};
 use reshard_node::{Ending, HttpConfig, NodeConfig};
 use serde::Deserialize;
 
-use crate::{files, init::url_file, output};
+use crate::{files, init::url_file, logs};
 
 const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
 
@@ -136,7 +136,7 @@ impl Settings {
 pub fn node(args: NodeArgs, command: &[OsString]) -> Result<()> {
     let given = args.settings;
     let file = args.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
-    output::start_logs("info,openraft=off", given.log_json.or(file.log_json).unwrap_or(false));
+    logs::start("info,openraft=off", given.log_json.or(file.log_json).unwrap_or(false));
     match reshard_node::run(merge(given, file)?)? {
         Ending::Stopped => Ok(()),
         // The process keeps its id, so whatever started it can still stop it.

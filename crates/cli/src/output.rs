@@ -2,7 +2,7 @@
 
 use std::{
     fmt::Display,
-    io::{self, IsTerminal, Write},
+    io::{self, Write},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -11,7 +11,6 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use reshard_base::{Context, Result, hide_credentials};
 use serde::Serialize;
 use tabwriter::TabWriter;
-use tracing_subscriber::EnvFilter;
 
 /// The last second that RFC 3339 can write.
 const MAX_UNIX_SECONDS: u64 = 253_402_300_799;
@@ -125,19 +124,6 @@ pub fn progress(step: &'static str, total: u64, count_template: &str) -> Progres
         bar.enable_steady_tick(Duration::from_millis(100));
     }
     bar.with_finish(ProgressFinish::AndClear)
-}
-
-/// Sends logs to standard error, filtered by `$RESHARD_LOG` or else by `default_filter`.
-pub fn start_logs(default_filter: &str, json: bool) {
-    let filter = EnvFilter::try_from_env("RESHARD_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
-    let logs = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        // Its own complaint about a closed standard error would panic.
-        .log_internal_errors(false);
-    // A process that embeds the command may have a subscriber already, and keeps it.
-    let _ = if json { logs.json().try_init() } else { logs.try_init() };
 }
 
 #[cfg(test)]
