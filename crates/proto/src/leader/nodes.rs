@@ -319,9 +319,13 @@ impl Nodes {
     pub fn refusal(&self, step: &Step, id: NodeId, scope: &Scope) -> Option<String> {
         self.standing(step, id)?.refusals.iter().find_map(|(publish, reason)| {
             let name = &step.catalog.groups.get(&publish.group)?.sealed.model;
-            let model = step.catalog.models.get(name).filter(|model| !model.removed && scope.has(name))?;
-            let newest = model.versions.values().next_back().map(|version| version.info.publish);
-            (newest < Some(*publish)).then(|| format!("has refused a version of model {name:?}: {reason}"))
+            step.catalog.models.get(name).filter(|model| !model.removed && scope.has(name))?;
+            // The newest version won't tell, since a revert or a removal makes that an older publish.
+            let mut groups =
+                step.catalog.groups.range(publish.group..).filter(|(_, it)| it.sealed.model == *name);
+            let is_overtaken =
+                groups.any(|(id, it)| it.committed > if *id == publish.group { publish.sequence } else { 0 });
+            (!is_overtaken).then(|| format!("has refused a version of model {name:?}: {reason}"))
         })
     }
 

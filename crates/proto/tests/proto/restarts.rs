@@ -79,6 +79,9 @@ fn a_refusal_is_a_problem_until_the_model_has_another_version_or_is_gone() {
         } else {
             rig.send(closing(SECOND, 0, [2, 3], Default::default()));
             rig.confirm_all();
+            assert_eq!(rig.status().problems(), [""; 0]);
+            let change = Change::Remove { model: MODEL.into(), version: Some(2) };
+            rig.send(CatalogRequest::Change { request: 1.into(), change });
         }
         assert_eq!(rig.status().problems(), [""; 0]);
     }
