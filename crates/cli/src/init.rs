@@ -78,6 +78,10 @@ pub fn create_cluster(dir: &Path, founder: &Path, voters: Vec<String>, plain: bo
 }
 
 fn check_voters(voters: &[String]) -> Result<()> {
+    let (count, most) = (voters.len(), reshard_node::MAX_VOTERS);
+    if count > most {
+        return Err(Error::invalid(format!("a cluster has at most {most} voters, not {count}")));
+    }
     for (index, voter) in voters.iter().enumerate() {
         Url::check_address(voter).context(|| format!("voter {voter:?}"))?;
         if voter.starts_with("0.0.0.0:") || voter.starts_with("[::]:") || voter.ends_with(":0") {

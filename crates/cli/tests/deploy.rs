@@ -71,6 +71,8 @@ fn bad_settings_are_named_and_secrets_are_not() {
     home.run(&["init", "--dir", "a", "--voters", "nohost"]).fails(InvalidArgument, &["nohost"]);
     home.run(&["init", "--dir", "a", "--voters", "127.0.0.1:1,127.0.0.1:1"])
         .fails(InvalidArgument, &["twice"]);
+    let many = Vec::from_iter((1..=17).map(|port| format!("127.0.0.1:{port}"))).join(",");
+    home.run(&["init", "--dir", "a", "--voters", &many]).fails(InvalidArgument, &["at most 16"]);
     assert!(!home.path("a").exists());
     home.run(&["node"]).fails(InvalidArgument, &["--dir"]);
     home.run(&["node", "--dir", "a"]).fails(InvalidArgument, &["node.url"]);

@@ -35,6 +35,7 @@ use reshard_base::{Context, Error, NodeId, Result};
 use reshard_memory::Budget;
 use reshard_net::{Address, Endpoint, Listener, Role, Url};
 use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
+pub use reshard_raft::MAX_MEMBERS as MAX_VOTERS;
 use reshard_raft::{LogState, LogSummary, Voter, VoterConfig};
 use reshard_session::Session;
 use reshard_stager::{SpillFolder, Stager};

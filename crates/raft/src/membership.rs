@@ -17,7 +17,8 @@ use crate::{
     types::{Id, Membership, StoredMembership, unavailable},
 };
 
-const MAX_MEMBERS: usize = 16;
+/// The most voters that a group takes.
+pub const MAX_MEMBERS: usize = 16;
 
 /// A committed membership that isn't joint, to be edited.
 struct Roster {
