@@ -62,8 +62,8 @@ can't tell the dead from the silent.
 | **A lifeline: an idle connection that the holder never closes** | Only its kernel does, at its death. It counts once a renewal has named it, because the holder may give up on it before that. |
 | **The holder renews, and leaves the hold out** | Covers a lost release, and a node that restarts under a new leader. A hold's id starts with its holder's, and a node's follows from its address. |
 
-With neither sign, a silent hold lasts an hour. It ends after 30 s if only holds keep its version and one of its stores is short of room, since
-a stopped trainer costs more than one reader's `NotFound`. A removed version is treated alike: `rm` is no proof that its reader is dead.
+With neither sign, a silent hold lasts an hour. At first it ended after 30 s if one of its stores was short of room, which
+[was a mistake](bug-held-version-deleted-in-partition.md). A removed version is treated alike: `rm` is no proof that its reader is dead.
 
 A dead holder's hold could end at once. It keeps its 30 s, because the reader of a dead node needs time to take over, and a proxy that
 closes idle connections would otherwise end live holds. A client's first hold waits up to 250 ms for its lifeline, or a reader that is killed right after it

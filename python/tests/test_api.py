@@ -1,5 +1,6 @@
 """The calls of the core API, used as intended."""
 
+import json
 import logging
 import pickle
 import time
@@ -9,6 +10,7 @@ import numpy as np
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis.extra.numpy import basic_indices
+from known import known_bug
 
 import reshard
 from reshard import Shard
@@ -100,6 +102,13 @@ def eventually(condition):
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.02)
+
+
+@known_bug("edges-of-limits", certain=True)
+@pytest.mark.parametrize("text", ["[" * 130 + "]" * 130, "1" + "0" * 310], ids=["deep", "huge"])
+def test_meta_may_be_any_json(store, model, text):
+    store.writer(model, [Shard("w", WHOLE)]).publish(meta=json.loads(text)).wait()
+    assert store.info(model).meta == json.loads(text)
 
 
 def test_info_describes_a_version_and_its_aliases(store, model):

@@ -285,6 +285,17 @@ impl Connection {
         self.stream.socket.closed().await;
     }
 
+    /// Waits for the end of a connection that carries nothing more, and tells whether the peer closed it. Its kernel
+    /// does that when it dies. A reset doesn't count, since a firewall sends one too, and so does a kernel that is cut off.
+    pub async fn is_closed_by_peer(&mut self) -> bool {
+        loop {
+            match self.stream.readable().await {
+                Err(error) if is_our_timeout(&error) => {}
+                end => return end.is_err_and(|error| error.kind() == io::ErrorKind::UnexpectedEof),
+            }
+        }
+    }
+
     /// Resolves when the peer has begun to send or has hung up, however long that takes. Cancel-safe.
     pub async fn has_news(&mut self) {
         while self.stream.readable().await.is_err_and(|error| is_our_timeout(&error)) {}

@@ -141,6 +141,10 @@ impl Session {
         let search = &self.bearings.search;
         let (mut failures, mut refusals) = (0, 0);
         loop {
+            // Only the leader deserves a long wait. A rank that spent one on a silent follower would lose its group.
+            if failures > 0 && patience_for(request) > PATIENCE {
+                Box::pin(self.call_leader(&CatalogRequest::Ping)).await?;
+            }
             let (address, around) = search.lock().route();
             let patience = patience_for(request).max(PATIENCE * (1 + failures / FAILURES_PER_PATIENCE));
             let connected =
@@ -165,6 +169,7 @@ impl Session {
             }
             let mut hint = None;
             match answer.flatten() {
+                Ok(CatalogResponse::Again) => continue,
                 Ok(CatalogResponse::Elsewhere(Some(leader))) => hint = Some(leader),
                 Ok(CatalogResponse::Elsewhere(None)) => self
                     .note(&Error::unavailable(format!("{address} knows no leader; most voters must be up"))),

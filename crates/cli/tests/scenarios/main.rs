@@ -17,6 +17,7 @@ mod ext4;
 mod fleets;
 mod histories;
 mod lapses;
+mod late_openings;
 mod node_ties;
 mod order;
 mod owners;

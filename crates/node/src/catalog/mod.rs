@@ -3,10 +3,13 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod access;
+mod agenda;
 mod answers;
 mod census;
 mod consensus;
 mod direct_reads;
+mod fencing;
+mod health;
 mod lead;
 mod passing;
 mod revocations;
@@ -24,21 +27,21 @@ use std::{
 };
 
 use access::Asked;
+use agenda::Input;
 pub use consensus::Consensus;
-use futures::{FutureExt, future::join_all};
-use lead::Input;
+use futures::FutureExt;
 use reshard_base::{
     Error, ErrorKind, NodeId, Result, Scope, Stamp, decode,
     timing::{ATTEND_KEEPALIVE, KEEPALIVE, PATIENCE},
 };
 use reshard_net::{Connection, Role};
 use reshard_proto::{
-    ClusterStatus, NodeStats, VoterStatus,
+    NodeStats,
     catalog::{Catalog, Change, Command, Outcome},
-    leader::Call,
-    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
+    leader::{Call, Event},
+    message::{CatalogRequest, CatalogResponse},
 };
-use reshard_raft::{Frozen, Leadership, Machine, Saved, VoterInfo};
+use reshard_raft::{Frozen, Leadership, Machine, Saved};
 use reshard_session::{CatalogCall, CatalogReply, Errand, Session, patience_for};
 use tokio::sync::{mpsc, oneshot};
 
@@ -111,6 +114,7 @@ pub(crate) struct CatalogServer {
     traffic: Arc<Traffic>,
     direct: direct_reads::DirectReaders,
     answers: answers::Answers,
+    fences: fencing::Fences,
     credentials: revocations::VoterCredentials,
     twins: twins::Twins,
     witness: witness::Witness,
@@ -152,7 +156,7 @@ impl CatalogServer {
         let (census, environment) = (Arc::new(census::Copy::load(census_file)), session.environment.clone());
         let lead = lead::run(environment, voter.clone(), routes.clone(), census.clone(), receiver);
         let lead = futures::future::join(lead, census.follow(session.clone())).map(drop);
-        let (calls, direct, answers, credentials) = Default::default();
+        let (calls, direct, answers, fences, credentials) = Default::default();
         (
             Self {
                 voter,
@@ -164,6 +168,7 @@ impl CatalogServer {
                 traffic,
                 direct,
                 answers,
+                fences,
                 credentials,
                 twins,
                 witness,
@@ -174,7 +179,7 @@ impl CatalogServer {
 
     pub fn report(&self, stats: &mut NodeStats) {
         let (messages, bytes) = self.voter.traffic();
-        stats.leader = self.leads();
+        (stats.voter, stats.leader) = (true, self.leads());
         stats.catalog_messages = messages + self.traffic.messages.load(Relaxed);
         stats.catalog_bytes = bytes + self.traffic.bytes.load(Relaxed);
         stats.log_entries = self.voter.log_entries();
@@ -228,10 +233,11 @@ impl CatalogServer {
         }
     }
 
-    /// Only the peer's own hang-up tells the leader that it has died. A connection that times out proves nothing.
+    /// Only the peer's own hang-up tells the leader that it has died.
     async fn keep_lifeline(&self, mut connection: Connection, call: Call) -> Result<()> {
-        while connection.next_request::<CatalogCall>().await?.is_some() {}
-        _ = self.inputs.send(Input::Hangup(call));
+        let event =
+            if connection.is_closed_by_peer().await { Event::Hangup(call) } else { Event::Severed(call) };
+        _ = self.inputs.send(Input::new(call, event, None));
         Ok(())
     }
 
@@ -269,11 +275,20 @@ impl CatalogServer {
             self.routes.note(&beat.peer.address, through.as_deref());
             self.note_credential(beat.peer.id, access.credential_id);
         }
+        if let CatalogRequest::Open(opening) = &request
+            && self.fences.is_stale(&*self.voter, opening, seen)
+        {
+            let response = Ok(CatalogResponse::Again);
+            return Ok(CatalogReply {
+                sighting: self.voter.sighting(seen),
+                ..CatalogReply::unstamped(response, Vec::new())
+            });
+        }
         let direct = self.begins_direct_read(&request);
         let is_revert = matches!(request, CatalogRequest::Revert { .. });
         let response =
             connection.working_at(keepalive(&request), self.answer(call, request, access.scope)).await;
-        let response = response.inspect_err(|_| drop(self.inputs.send(Input::Hangup(call))))?;
+        let response = response.inspect_err(|_| self.hang_up(call))?;
         if let Ok(CatalogResponse::Elsewhere(_)) = response {
             return Ok(self.elsewhere());
         }
@@ -333,19 +348,15 @@ impl CatalogServer {
         (!self.voter.read(|catalog| catalog.holds.contains_key(hold))).then(|| model.clone())
     }
 
-    /// A heartbeat may be from a process that has since been killed, or started again on another disk. Whoever waits
-    /// for a healthy status to take the next node away would then stop the catalog or destroy a last copy. So
-    /// the voters and stores are asked now.
-    async fn ask_members(&self, status: &mut ClusterStatus) {
-        let votes = |id| status.voters.iter().any(|voter| voter.id == id);
-        let members = status.nodes.iter_mut().filter(|node| node.store || votes(node.id));
-        join_all(members.filter(|node| node.alive && node.ready).map(|node| async move {
-            let stats = self.routes.ask(&node.address, DataRequest::Stats).await;
-            let is_the_same = |stats: &NodeStats| (stats.id, stats.process) == (node.id, node.process);
-            node.ready =
-                matches!(stats, Ok(DataResponse::Stats(stats)) if is_the_same(&stats) && !stats.unready);
-        }))
-        .await;
+    /// Has the leader's task answer a call.
+    async fn tell_leader(&self, call: Call, event: Event) -> Result<CatalogResponse> {
+        let (sender, reply) = oneshot::channel();
+        _ = self.inputs.send(Input::new(call, event, Some(sender)));
+        reply.await.unwrap_or(Ok(CatalogResponse::Elsewhere(None)))
+    }
+
+    fn hang_up(&self, call: Call) {
+        _ = self.inputs.send(Input::new(call, Event::Hangup(call), None));
     }
 
     async fn answer(&self, call: Call, request: CatalogRequest, scope: Scope) -> Result<CatalogResponse> {
@@ -360,28 +371,21 @@ impl CatalogServer {
             CatalogRequest::Change { change: Change::RemoveNode(id), .. } => Some(id),
             _ => None,
         };
-        let (sender, reply) = oneshot::channel();
-        _ = self.inputs.send(Input::Request(call, Box::new(request), scope.clone(), sender));
-        let Ok(response) = reply.await else { return Ok(CatalogResponse::Elsewhere(None)) };
+        let response = self.tell_leader(call, Event::Request(call, request, scope.clone())).await;
+        if let Ok(CatalogResponse::Elsewhere(_)) = response {
+            return response;
+        }
         // The leader's state machine knows stores, and only Raft knows voters.
         let voter = removed.filter(|id| self.voter.voters().iter().any(|voter| voter.id == *id));
         match (response, voter) {
             (Err(error), _) if error.kind != ErrorKind::NotFound => Err(error),
             (_, Some(id)) => self.voter.remove_voter(id).await.map(|()| CatalogResponse::Done),
-            (Ok(CatalogResponse::Status(mut status)), None) => {
-                status.voters = self.voter.voters().into_iter().map(voter_status).collect();
-                status.direct_reads = self.direct.list();
-                status.narrow(&scope);
-                self.ask_members(&mut status).await;
-                Ok(CatalogResponse::Status(status))
+            (Ok(CatalogResponse::Status(status)), None) => {
+                Box::pin(self.complete_status(call, scope, status)).await
             }
             (response, None) => response,
         }
     }
-}
-
-fn voter_status(VoterInfo { id, address, voting, leader, behind }: VoterInfo) -> VoterStatus {
-    VoterStatus { id, address, voting, leader, behind }
 }
 
 /// How often a caller that waits is shown that this voter lives.

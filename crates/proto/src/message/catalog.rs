@@ -118,6 +118,8 @@ pub enum CatalogRequest {
 pub enum CatalogResponse {
     /// This node doesn't lead. It may know who does.
     Elsewhere(Option<String>),
+    /// The request must be sent again, with the stamp of this reply.
+    Again,
     Done,
     Opened(Opened),
     Attended {

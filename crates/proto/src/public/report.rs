@@ -81,6 +81,8 @@ pub struct VoterStatus {
     pub leader: bool,
     /// How many log entries it lacks, if known.
     pub behind: Option<u64>,
+    /// Why the leader can't count on it for the next commit. It completes "the voter is ...".
+    pub trouble: Option<String>,
 }
 
 /// A node.

@@ -1,0 +1,61 @@
+//! Checking the leader's status against the voters and stores, as they are now.
+//!
+//! A heartbeat may be from a process that has since been killed, or started again on another disk. Whoever waits for a
+//! healthy status to take the next node away would then stop the catalog or destroy a last copy.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use reshard_base::{NodeId, Result, Scope};
+use reshard_proto::{
+    ClusterStatus, NodeStats, NodeStatus, VoterStatus,
+    leader::{Call, Event},
+    message::{CatalogResponse, DataRequest, DataResponse},
+};
+use reshard_raft::VoterInfo;
+
+use super::CatalogServer;
+
+impl CatalogServer {
+    /// Adds what only a voter knows to the leader's status, and takes back what the members don't confirm.
+    pub(super) async fn complete_status(
+        &self,
+        call: Call,
+        scope: Scope,
+        mut status: ClusterStatus,
+    ) -> Result<CatalogResponse> {
+        let voters = self.voter.voters();
+        let is_member =
+            |node: &NodeStatus| node.alive && (node.store || voters.iter().any(|it| it.id == node.id));
+        let answers = self.ask_all(status.nodes.iter().filter(|node| is_member(node))).await;
+        let answer = |node: &NodeStatus| answers.get(&node.id).filter(|stats| stats.process == node.process);
+        if status.nodes.iter().any(|node| node.store && node.alive && answer(node).is_none()) {
+            let processes = answers.iter().map(|(id, stats)| (*id, stats.process)).collect();
+            status = match self.tell_leader(call, Event::Recount(call, scope.clone(), processes)).await? {
+                CatalogResponse::Status(status) => status,
+                elsewhere => return Ok(elsewhere),
+            };
+        }
+        for node in status.nodes.iter_mut().filter(|node| is_member(node)) {
+            node.ready &= answer(node).is_some_and(|stats| !stats.unready);
+        }
+        let describe = |VoterInfo { id, address, voting, leader, behind, trouble }| {
+            let runs_none = answers.get(&id).is_some_and(|stats| !stats.voter);
+            let trouble = runs_none.then_some("running without `--voter`").or(trouble).map(String::from);
+            VoterStatus { id, address, voting, leader, behind, trouble }
+        };
+        status.voters = voters.into_iter().map(describe).collect();
+        status.direct_reads = self.direct.list();
+        status.narrow(&scope);
+        Ok(CatalogResponse::Status(status))
+    }
+
+    /// The answers of those nodes that still run at their addresses.
+    async fn ask_all(&self, nodes: impl Iterator<Item = &NodeStatus>) -> BTreeMap<NodeId, NodeStats> {
+        let ask = async |node: &NodeStatus| match self.routes.ask(&node.address, DataRequest::Stats).await {
+            Ok(DataResponse::Stats(stats)) if stats.id == node.id => Some((node.id, stats)),
+            _ => None,
+        };
+        join_all(nodes.map(ask).collect::<Vec<_>>()).await.into_iter().flatten().collect()
+    }
+}

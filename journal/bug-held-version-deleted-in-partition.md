@@ -1,0 +1,24 @@
+# A partition deleted a live reader's version
+
+**Found by** an independent tester of release 0.3.0 (a model). The documents admitted it too.
+
+**How it showed.** A host was cut off for 36 s while a trainer published. Its reader's held version was gone afterwards.
+
+**Cause.** A hold was a lease of 30 s, so silence was taken for death.
+
+**Fix.** A silent hold lasts an hour, and only a sign of death ends it sooner: [the lifeline](lapsed-holds.md#silence-is-not-death). A
+publish that doesn't fit beside it fails with `Full`, which names the version, its holders and `reshard release`. `status` names the holders
+too. A leader that was elected during the silence has never heard their names, and says so.
+
+**What didn't work.** The first fix gave a silent hold up as soon as a store was short of room, since a stopped trainer seemed worse than
+one reader's `NotFound`. But the brief allows a commit to be refused in a partition, and doesn't allow a held version to go. On small disks
+that rule was the old bug.
+
+**Test.** `a_silent_hold_lasts_an_hour_from_its_last_renewal_or_a_new_leader` and
+`a_silent_hold_stays_on_a_store_that_is_short_of_room_and_its_holder_is_named` in `crates/proto/tests/proto/holds.rs`, the scenario
+`a_silent_hold_outlasts_a_publish_that_needs_its_room`, and the simulation, whose judge no longer excuses a full store.
+
+**Cost.** A host that vanishes keeps its versions for an hour, where 30 s was promised, and on small disks that can stop publishes until an
+operator releases them. The hour is still a limit: a reader that is cut off for longer loses its version. No rule can avoid both. A host
+that is cut off and one that is destroyed send the leader exactly the same, which is nothing, so any rule that ever frees the second's
+version also frees the first's.

@@ -1,0 +1,28 @@
+"""What the leader takes for a holder's death."""
+
+import time
+
+from .rig import Remote, publish, until
+
+
+def test_a_holder_whose_connections_are_reset_keeps_its_version_and_a_dead_one_does_not(make_cluster):
+    cluster = make_cluster(["voter", "store", "bare", "bare"]).up()
+    store, holders = cluster.connect(), [Remote(it) for it in cluster.of("bare")]
+    for version, holder in enumerate(holders, 1):
+        publish(store, "m", version)
+        assert holder("held = reshard.connect(node=False).hold('m')\nheld.version") == str(version)
+    # A busy machine may need a second round of renewals for the lifelines.
+    time.sleep(7)
+    rule = "table ip wall { chain i { type filter hook input priority 0; meta l4proto tcp reject with tcp reset; }; }"
+    cluster.hosts[2].run("nft -f -", rule)
+
+    def held():
+        return {
+            it["version"]: it["silent"] for it in cluster.status().get("holds", [{"version": 0, "silent": 0}])
+        }
+
+    # The leader has probed the idle lifeline by then, and the second hold ends later than the first would.
+    until(lambda: held().get(1, 1), "the first hold to fall silent")
+    holders[1].process.kill()
+    until(lambda: held().keys() <= {1}, "the dead holder's hold to end")
+    assert held() == {1: 1}
