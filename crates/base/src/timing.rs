@@ -158,9 +158,9 @@ const _: () = {
 /// How long the leader keeps a rank's sign of life open before it answers, and the rank sends the next.
 pub const ATTEND_FOR: Duration = Duration::from_secs(5);
 /// The period of keepalives for those signs of life. At the usual one, they would be most of the leader's packets.
-pub const ATTEND_KEEPALIVE: Duration = Duration::from_secs(2);
+pub const ATTEND_KEEPALIVE: Duration = Duration::from_secs(1);
 /// How long the leader may be silent towards a rank that shows that it lives.
-pub const ATTEND_PATIENCE: Duration = Duration::from_secs(10);
+pub const ATTEND_PATIENCE: Duration = Duration::from_secs(4);
 /// How long a rank that has hung up has to come back before its group is ended.
 pub const RANK_HANGUP_GRACE: Duration = Duration::from_secs(8);
 /// How long a rank that the others are waiting for may be silent before its group is ended.
@@ -169,7 +169,8 @@ pub const RANK_SILENT_WHILE_AWAITED: Duration = Duration::from_secs(40);
 const _: () = {
     // A rank stays with a leader that works, and keeps its group if it has to find another.
     assert!(4 * ms(ATTEND_KEEPALIVE) <= ms(ATTEND_PATIENCE));
-    assert!(2 * ms(PATIENCE) < ms(RANK_HANGUP_GRACE));
+    // Only the leader may see a connection break. The rank then waits its patience out, and may try two silent voters.
+    assert!(ms(ATTEND_PATIENCE) + 2 * ms(PATIENCE) < ms(RANK_HANGUP_GRACE));
     assert!(ms(ATTEND_FOR) + ms(ATTEND_PATIENCE) + ms(RANK_HANGUP_GRACE) < ms(RANK_SILENT_WHILE_AWAITED));
 };
 
