@@ -40,7 +40,9 @@ def test_copies_of_running_voters_are_refused(make_cluster):
     for host, original in zip(spare, real, strict=True):
         assert_refused(host, original)
     assert publish(store, "m", 7) == 1
-    assert {it["address"] for it in cluster.status()["voters"]} == {it.address for it in real}
+    assert {it["address"] for it in until(cluster.status, "a status")["voters"]} == {
+        it.address for it in real
+    }
 
 
 @pytest.mark.parametrize("role", ["store", "voter"])
@@ -80,7 +82,7 @@ def test_a_removed_voter_that_starts_again_only_stores(make_cluster):
     host.stop(signal.SIGTERM)
     until(lambda: cluster.cli("remove-node", host.name).returncode == 0, "the removal")
     cluster.up([host])
-    assert len(cluster.status()["voters"]) == 3
+    assert len(until(cluster.status, "a status")["voters"]) == 3
 
 
 def test_the_only_voter_leaves_its_damaged_log_although_its_url_lists_others(make_cluster):

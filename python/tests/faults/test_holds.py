@@ -13,13 +13,12 @@ def test_a_holder_whose_connections_are_reset_keeps_its_version_and_a_dead_one_d
         assert holder("held = reshard.connect(node=False).hold('m')\nheld.version") == str(version)
     # A busy machine may need a second round of renewals for the lifelines.
     time.sleep(7)
-    rule = "table ip wall { chain i { type filter hook input priority 0; meta l4proto tcp reject with tcp reset; }; }"
+    reset = "meta l4proto tcp reject with tcp reset;"
+    rule = f"table ip wall {{ chain i {{ type filter hook input priority 0; {reset} }}; }}"
     cluster.hosts[2].run("nft -f -", rule)
 
     def held():
-        return {
-            it["version"]: it["silent"] for it in cluster.status().get("holds", [{"version": 0, "silent": 0}])
-        }
+        return {it["version"]: it["silent"] for it in until(cluster.status, "a status")["holds"]}
 
     # The leader has probed the idle lifeline by then, and the second hold ends later than the first would.
     until(lambda: held().get(1, 1), "the first hold to fall silent")

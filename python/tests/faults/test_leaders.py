@@ -44,7 +44,9 @@ def test_a_leader_that_large_packets_do_not_reach_is_replaced(make_cluster):
 
     until(is_replaced, "another leader to name the link")
     assert publish(store, "m", 2, meta="x" * 2000) == 2
-    assert [(it["holds"], it["silent"]) for it in cluster.status()["holds"]] == [(len(holds), 0)]
+    assert [(it["holds"], it["silent"]) for it in until(cluster.status, "a status")["holds"]] == [
+        (len(holds), 0)
+    ]
 
 
 def test_a_reset_connection_ends_no_group_while_a_follower_is_silent(make_cluster):

@@ -7,7 +7,7 @@ import numpy as np
 
 import reshard
 
-from .rig import PATIENCE
+from .rig import PATIENCE, until
 
 SIDE = 1536
 
@@ -32,6 +32,6 @@ def test_readers_of_single_columns_get_exact_bytes_from_a_small_node(make_cluste
         for reader, columns in readers:
             assert reader.fetch(timeout=PATIENCE) == version
             assert np.array_equal(np.hstack(list(columns.values())), weights[:, list(columns)])
-    assert not cluster.status()["direct_reads"]
+    assert not until(cluster.status, "a status")["direct_reads"]
     status = Path(f"/proc/{node.node.pid}/status").read_text()
     assert int(status.partition("VmHWM:")[2].split()[0]) < 400 << 10
