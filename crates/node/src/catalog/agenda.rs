@@ -61,7 +61,9 @@ impl<'a> Agenda<'a> {
     }
 
     pub fn reply(&mut self, call: Call, response: Result<CatalogResponse>) {
-        _ = self.replies.remove(&call).map(|reply| reply.send(response));
+        if let Some(reply) = self.replies.remove(&call) {
+            _ = reply.send(response);
+        }
     }
 
     /// Fails when a proposal or a barrier does.
