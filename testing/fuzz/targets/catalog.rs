@@ -75,7 +75,9 @@ fn conversation(group: u64) -> Vec<u8> {
         hold: HoldId(1),
         by_node: true,
     });
-    requests.extend((0u64..).zip(changes).map(|(request, change)| Request::Change { request: request.into(), change }));
+    requests.extend(
+        (0u64..).zip(changes).map(|(request, change)| Request::Change { request: request.into(), change }),
+    );
     requests.extend([
         requests[0].clone(),
         Request::Timeline { detail: None },
