@@ -11,7 +11,7 @@ publish that doesn't fit beside it fails with `Full`, which names the version, i
 too. A leader that was elected during the silence has never heard their names, and says so.
 
 **What didn't work.** The first fix gave a silent hold up as soon as a store was short of room, since a stopped trainer seemed worse than
-one reader's `NotFound`. But the brief allows a commit to be refused in a partition, and doesn't allow a held version to go. On small disks
+one reader's `NotFound`. But the guarantees allow a commit to be refused in a partition, and don't allow a held version to go. On small disks
 that rule was the old bug.
 
 **Test.** `a_silent_hold_lasts_an_hour_from_its_last_renewal_or_a_new_leader` and
