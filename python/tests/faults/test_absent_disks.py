@@ -1,6 +1,7 @@
 """Nodes whose disks come late, or have no room left."""
 
 import contextlib
+import shutil
 import signal
 from http.client import HTTPConnection
 
@@ -10,7 +11,27 @@ from known import known_bug
 
 import reshard
 
-from .rig import PATIENCE, publish, shell, until, within
+from .rig import PATIENCE, Host, publish, shell, until, within
+
+
+def readiness(host: Host) -> int | None:
+    with contextlib.closing(HTTPConnection(host.ip, 7480, timeout=PATIENCE)) as connection:
+        with contextlib.suppress(ConnectionError):
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status
+        return None
+
+
+def test_a_store_that_returns_empty_at_once_is_ready_only_when_it_has_its_copies(make_cluster):
+    cluster = make_cluster(["voter", "store"])
+    store = cluster.hosts[1]
+    store.flags = ["--http", f"{store.ip}:7480"]
+    publish(cluster.up().connect(), "m", 1)
+    store.stop(signal.SIGTERM)
+    shutil.rmtree(store.folder)
+    store.start()
+    until(lambda: readiness(store) == 200, "the store to be ready")
+    assert list(store.folder.glob("extents/*"))
 
 
 @pytest.mark.parametrize("line", ["h1 tmpfs nofail 0 0", "link/h1/extents tmpfs"], ids=["folder", "extents"])
@@ -34,21 +55,15 @@ def test_a_store_whose_disk_has_turned_read_only_is_named_and_is_not_ready(make_
     shell(f"mkdir -m 700 {store.folder} {extents}; mount -t tmpfs -o mode=700 none {extents}")
     store.flags = ["--http", f"{store.ip}:7480"]
     client = cluster.up().connect()
-
-    def readiness() -> int:
-        with contextlib.closing(HTTPConnection(store.ip, 7480, timeout=PATIENCE)) as connection:
-            connection.request("GET", "/readyz")
-            return connection.getresponse().status
-
-    until(lambda: readiness() == 200, "the store to be ready")
+    until(lambda: readiness(store) == 200, "the store to be ready")
     shell(f"mount -o remount,bind,ro {extents}")
     commit = client.writer("m", [reshard.Shard("w", np.zeros(8))], timeout=PATIENCE).publish()
     until(lambda: "Read-only file system" in str(cluster.status().get("problems")), "the disk to be named")
-    assert readiness() == 503
+    assert readiness(store) == 503
 
     shell(f"mount -o remount,bind,rw {extents}")
     assert commit.wait(timeout=PATIENCE) == 1
-    until(lambda: readiness() == 200, "the store to be ready again")
+    until(lambda: readiness(store) == 200, "the store to be ready again")
 
 
 @known_bug("stores-on-empty-mount-points")

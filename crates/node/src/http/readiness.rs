@@ -41,5 +41,7 @@ fn is_complete(status: &ClusterStatus, id: NodeId) -> bool {
     let own = status.nodes.iter().find(|node| node.id == id);
     own.is_some_and(|own| own.alive && own.ready && own.unchecked_files == 0)
         && status.voters.iter().all(|voter| voter.id != id || voter.voting)
+        // A holder that has just stopped, such as this store's old self, still counts for a few seconds.
+        && status.nodes.iter().all(|node| node.extents == 0 || node.alive && node.ready)
         && status.extents_with_two_copies() == status.extents
 }
