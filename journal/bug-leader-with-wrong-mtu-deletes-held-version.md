@@ -13,7 +13,6 @@ longer ends a hold, either.
 **What didn't work.** Splitting renewals into small messages would have mended one request. Openings, receipts and inventories are large
 too.
 
-**Test.** `test_a_leader_that_large_packets_do_not_reach_is_replaced` in `python/tests/faults/test_leaders.py`, which also asks the status
-whether the holds are renewed.
+**Test.** `test_a_leader_that_large_packets_do_not_reach_is_replaced` in `python/tests/faults/test_leaders.py`.
 
 **Cost.** That of the echo.
