@@ -24,5 +24,5 @@ design](revocations.md).
 
 ## Cost
 
-A `node` credential can now have another revoked. It could already vote, and so write the log. The revoked credential
+After a force, a `node` credential [can have another revoked](bug-a-stores-record-revokes-any-credential.md). It could already vote, and so write the log. The revoked credential
 works from the forced voter's start until the first store reaches it.

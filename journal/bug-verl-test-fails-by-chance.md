@@ -30,7 +30,7 @@ samples from that tail. That makes about one failure in 60 runs.
 The product was right, and the test was replaced. It now compares every parameter of the server with the trainer's,
 gathered and merged by code of its own: bit for bit, or within one rounding for a merged adapter. The old test would
 have passed a wrong element, and a whole wrong tensor that matters little. That the server computes with those weights
-is shown by the mean error of the distinct tokens in 20 samples, under a bound of 0.04.
+is shown by the mean error of the distinct tokens in 20 samples, under a bound of 0.03, which the mean before the sync must exceed.
 
 A reference in f32 was tried, to keep the old form. It lowered the largest error only to 0.0485, which would still fail
 now and then.

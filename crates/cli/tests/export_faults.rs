@@ -264,6 +264,7 @@ fn a_loader_of_any_speed_finds_only_its_own_version_under_the_names_in_its_index
     for (version, size) in [(1, FOUR), (2, FOUR), (1, FOUR), (2, TWO), (1, ONE), (2, FOUR), (1, TWO)] {
         site.export(version, size);
         let shards: BTreeSet<_> = site.names().into_iter().filter(|name| name.contains("-of-")).collect();
+        assert_eq!(shards.is_empty(), size == ONE);
         assert!(shards.is_disjoint(&seen), "{shards:?} has a name of an earlier export");
         seen.extend(shards);
     }
@@ -293,4 +294,21 @@ fn ctrl_c_while_one_file_is_synced_leaves_the_old_one() {
     export.args(["export", "m", "--url", &site.cluster.url]).arg(&site.folder);
     let ran = Ran::of(export.env("RESHARD_RUNTIME_DIR", site.cluster.home.path("")));
     assert_eq!((ran.code, load(&site.folder).0), (Some(130), model(1)), "{ran:?}");
+}
+
+#[test]
+fn a_new_config_is_without_weights_for_long_enough_that_a_running_loader_misses_them() {
+    let site = Site::new();
+    let home = &site.cluster.home;
+    save(&model(2), &home.path("in/model.safetensors"), None);
+    fs::write(home.path("in/config.json"), "{\"rope_theta\": 2}").unwrap();
+    site.cluster.json(&["import", "m", "in"]);
+    site.export(1, FOUR);
+    Ran::of(&mut site.traced(&["-ttt", "-s", "4096", "--trace=/^rename"], 3, FOUR)).ok();
+    let trace = fs::read_to_string(home.path("trace")).unwrap();
+    let first = |name: &str| -> f64 {
+        trace.lines().find(|line| line.contains(name)).unwrap().split_once(' ').unwrap().0.parse().unwrap()
+    };
+    // Load can only make the gap longer.
+    assert!(first("-of-00004") - first("config.json") >= 0.2, "{trace}");
 }

@@ -1,10 +1,12 @@
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 from known import known_bug
 from safetensors.numpy import save_file
 
 import reshard
 
-from .rig import PATIENCE
+from .rig import PATIENCE, until
 
 
 @known_bug("import-fences-and-then-fails")
@@ -16,3 +18,29 @@ def test_an_import_that_the_stores_have_no_memory_for_fences_nobody(make_cluster
     trainer = store.writer("m", [reshard.Shard("w", np.zeros(4, np.uint8))], timeout=PATIENCE)
     assert cluster.cli("import", "m", path).returncode != 0
     assert trainer.publish().wait(timeout=PATIENCE) == 1
+
+
+def test_an_import_may_take_the_room_of_the_open_publish_that_it_ends(make_cluster):
+    cluster = make_cluster(["voter"] * 2, ["--disk", "30MiB"]).up()
+    store, path = cluster.connect(), cluster.folder / "next.safetensors"
+    weights = np.random.default_rng(0).integers(0, 256, 20 << 20, dtype=np.uint8)
+    save_file({"w": weights}, path)
+
+    def open_rank(rank):
+        shards = [reshard.Shard("late", np.zeros(1)) if rank else reshard.Shard("w", weights)]
+        return store.writer("m", shards, rank=rank, world_size=2, run="stuck", timeout=PATIENCE)
+
+    with ThreadPoolExecutor(2) as pool:
+        ranks = list(pool.map(open_rank, range(2)))
+    ranks[0].publish(step=1)
+
+    def is_taken():
+        status = cluster.status()
+        is_open = [it["phase"] for it in status.get("groups", ())] == ["publishing"]
+        return is_open and all((it["room_bytes"] or weights.size) < weights.size for it in status["nodes"])
+
+    until(is_taken, "the open publish to take its room")
+    ran = cluster.cli("import", "m", path, timeout=PATIENCE)
+    assert "make room first" not in ran.stderr, ran
+    until(lambda: store.latest("m") or cluster.cli("import", "m", path).returncode == 0, "the import")
+    assert np.array_equal(store.get("m", "w", timeout=PATIENCE), weights)

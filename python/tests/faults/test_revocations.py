@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from known import known_bug
 
 import reshard
 
@@ -171,3 +172,39 @@ def test_no_revocation_leaves_the_cluster_without_its_voters_or_its_key(make_clu
     message = refusal(own)
     assert "no majority" in message or "own credential" in message
     assert publish(cluster.connect(), "m", 1) == 1
+
+
+def test_a_voter_that_is_revoked_already_is_no_part_of_the_remaining_majority(make_cluster):
+    cluster = make_cluster(["voter"] * 3).up()
+    for voter in cluster.hosts:
+        voter.url_file = issue(cluster, "node", voter.name)
+        voter.stop(signal.SIGTERM)
+        cluster.up([voter])
+    leader = cluster.leader()
+    codes = [
+        cluster.cli("credential", "revoke", it.url_file, timeout=PATIENCE).returncode
+        for it in cluster.hosts
+        if it is not leader
+    ]
+    assert 2 in codes
+    assert publish(cluster.connect(), "m", 1) == 1
+
+
+@pytest.mark.parametrize(
+    "was_forced", [False, pytest.param(True, marks=known_bug("a-stores-record-revokes-any-credential"))]
+)
+def test_a_store_cannot_have_a_credential_revoked(make_cluster, was_forced):
+    cluster = make_cluster(["voter", "store"]).up()
+    voter, store = cluster.hosts
+    if was_forced:
+        voter.stop(signal.SIGTERM)
+        subprocess.run([*COMMAND, "force-majority", "--dir", voter.folder], check=True)
+        cluster.up([voter])
+    store.stop(signal.SIGTERM)
+    record = store.folder / "node.json"
+    record.write_text(json.dumps(json.loads(record.read_text()) | {"revoked": [7]}))
+    cluster.up([store])
+    # It has given its list by the time that it has heard of another revocation.
+    revoke(cluster, issue(cluster, "reader", "other"))
+    until(lambda: len(saved(store)) == 2, "the store to hear")
+    assert len(until(cluster.status, "a status")["revoked"]) == 1

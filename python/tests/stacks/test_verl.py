@@ -50,8 +50,8 @@ def test_one_line_has_a_replica_follow_the_trainer(tmp_path, settings, name):
         # Every weight is the trainer's, bit for bit. A merged one may be rounded the other way.
         assert sync["roundings"] <= (1 if settings else 0)
         # The server also computes with them. One token's error can pass this bound by bf16's noise alone, so
-        # this is the mean error after the sync, and the largest before it.
-        assert sync["after"] < 0.04 and sync["before"] > 0.05
+        # these are mean errors.
+        assert sync["after"] < 0.03 < sync["before"]
 
 
 def test_vllms_client_for_ray_drives_an_actor(tmp_path):

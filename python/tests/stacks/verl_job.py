@@ -103,7 +103,7 @@ def roundings_apart(served: dict[str, torch.Tensor], trained: dict[str, torch.Te
         parts = [trained[name.replace(fused, it)] for it in FUSED.get(fused, [fused])]
         wanted = torch.cat(parts).bfloat16().float()
         step = 2 ** (wanted.abs().clamp(min=1e-4).log2().floor() - 7)
-        worst = max(worst, ((found.float() - wanted).abs() / step).max().item())
+        worst = max(worst, ((found.float() - wanted).abs() / step).nan_to_num(nan=torch.inf).max().item())
     return worst
 
 
@@ -139,7 +139,7 @@ async def main(config) -> list[dict]:
         if turn:
             on_all(workers, train, turn)
         expected = on_all(workers, predict)[0]
-        before = max(await errors(expected))
+        before = statistics.mean(await errors(expected))
         metrics = await manager.update_weights(step)
         with reshard.connect() as store:
             info = store.info(store.models()[0], metrics["checkpoint_engine/version"])

@@ -12,6 +12,7 @@ use reshard_base::{Error, Result, timing::STORES_UNREACHABLE_FOR};
 use reshard_client::{PublishOptions, Store};
 use reshard_memory::{Memory, memory_limit};
 use reshard_net::Role;
+use reshard_proto::GroupPhase;
 use reshard_proto::{ClusterStatus, Durability, NodeStatus, limits::MAX_VERSION};
 
 use crate::output;
@@ -49,8 +50,10 @@ pub async fn check_cluster(
         return Ok(());
     }
     let status = wait_for_stores(store, timeout).await?;
-    // With nobody to fence, the stores may as well decide for themselves.
-    if status.groups.iter().any(|group| group.model == model) {
+    // With nobody to fence, the stores may as well decide for themselves. So must they while a publish is open, since
+    // the fence frees what that has taken, and nobody can tell how much that is.
+    let mut groups = status.groups.iter().filter(|group| group.model == model).peekable();
+    if groups.peek().is_some() && groups.all(|group| group.phase != GroupPhase::Publishing) {
         let found = store.models(timeout).await?.into_iter().find(|found| found.name == model);
         if found.is_none_or(|found| found.settings.durability == Durability::Disk) {
             check_room(&status, bytes)?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use reshard_base::{Error, NodeId, Result};
+use reshard_base::{Error, NodeId, Result, Stamp};
 use reshard_proto::{
     catalog::{Change, Command},
     message::CatalogResponse,
@@ -45,26 +45,33 @@ impl CatalogServer {
                 "that is admin.url, which alone can issue credentials; if it has leaked, create a new cluster",
             ));
         }
-        let (voters, credentials) = (self.voter.voters(), self.credentials.0.lock());
-        let (using, others): (Vec<_>, Vec<_>) = voters
-            .iter()
-            .filter(|voter| voter.voting)
-            .partition(|voter| credentials.get(&voter.id) == Some(&id));
-        if others.len() <= using.len() {
+        let mut voters = self.voter.voters();
+        voters.retain(|voter| voter.voting);
+        let (credentials, revoked) = (self.credentials.0.lock().clone(), self.session.endpoint.revoked());
+        let (using, others): (Vec<_>, Vec<_>) =
+            voters.iter().partition(|voter| credentials.get(&voter.id) == Some(&id));
+        let is_revoked =
+            |voter: &NodeId| credentials.get(voter).is_some_and(|it| revoked.borrow().contains(it));
+        let working = others.iter().filter(|voter| voter.trouble.is_none() && !is_revoked(&voter.id)).count();
+        if !using.is_empty() && 2 * working <= voters.len() {
             let addresses: Vec<_> = using.iter().map(|voter| &voter.address).collect();
             return Err(Error::invalid(format!(
-                "the voters at {addresses:?} use that credential, and the rest are no majority; restart them with \
-                 another first"
+                "the voters at {addresses:?} use that credential, and the rest that work are no majority; restart \
+                 them with another first"
             )));
         }
         Ok(())
     }
 
-    /// Adds the revocations that a node knows and the catalog has lost, and lists all.
+    /// Adds the revocations that a node knows and a forced majority has lost, and lists all.
     pub(super) async fn exchange_revocations(&self, known: &BTreeSet<u64>) -> Result<CatalogResponse> {
         let listed = || self.voter.read(|catalog| catalog.revoked.clone());
         let own = self.session.endpoint.url().credential_id();
-        for &id in known.difference(&listed()).filter(|&&id| id != own) {
+        // Nothing else loses a revocation, and a node may not make one.
+        let was_forced = self.voter.sighting(Stamp::default()).stamp.line.era.number > 0;
+        for &id in
+            known.difference(&listed()).filter(|&&id| was_forced && self.check_revocable(id, own).is_ok())
+        {
             tracing::warn!("credential {id:016x} is revoked again, since a node knows that it was before");
             // Revoking twice does no harm, so it needs no place among the changes.
             let request = self.session.environment.random_u64().into();
