@@ -27,7 +27,7 @@ def test_an_import_may_take_the_room_of_the_open_publish_that_it_ends(make_clust
     save_file({"w": weights}, path)
 
     def open_rank(rank):
-        shards = [reshard.Shard("late", np.zeros(1)) if rank else reshard.Shard("w", weights)]
+        shards = [] if rank else [reshard.Shard("w", weights, (0,), weights.shape)]
         return store.writer("m", shards, rank=rank, world_size=2, run="stuck", timeout=PATIENCE)
 
     with ThreadPoolExecutor(2) as pool:
