@@ -340,6 +340,19 @@ impl Nodes {
         }
     }
 
+    /// Whether the store has sent an inventory, even if that doesn't count because of its disk.
+    pub fn has_reported(&self, id: NodeId) -> bool {
+        self.heard.get(&id).is_some_and(|node| node.inventory.is_some())
+    }
+
+    /// Whether the store lists this copy on a disk that fails. One that is only read-only still gives it.
+    pub fn may_serve(&self, step: &Step, id: NodeId, extent: ExtentId) -> bool {
+        self.is_alive(step, id)
+            && self.heard[&id].disk_fails()
+            && self.has_reported(id)
+            && !self.lacks(id, extent)
+    }
+
     /// Whether this copy is known to be readable now.
     pub fn serves(&self, step: &Step, id: NodeId, extent: ExtentId) -> bool {
         self.inventory(step, id).is_some() && !self.lacks(id, extent)

@@ -42,7 +42,9 @@ impl State {
             let copies = placed.holders.iter().filter(serves).filter(has_answered).count();
             // Two copies on one host survive no more than one does.
             let copies = if catalog.are_apart(placed.holders) { copies } else { copies.min(1) };
-            if copies == 0 && placed.holders.iter().any(|id| serves(&id) || nodes.is_awaited(step, *id)) {
+            let is_in_doubt =
+                |id| serves(&id) || nodes.is_awaited(step, *id) || nodes.may_serve(step, *id, extent);
+            if copies == 0 && placed.holders.iter().any(is_in_doubt) {
                 all.unreported += 1;
                 continue;
             }
@@ -81,7 +83,7 @@ impl State {
             let (store, heard) = (catalog.stores.get(id), self.nodes.heard.get(id));
             let place = heard.map(|node| (&node.address, &node.host));
             let (address, host) = place.or(store.map(|store| (&store.address, &store.host)))?;
-            let has_reported = self.nodes.inventory(step, *id).is_some();
+            let has_reported = self.nodes.is_alive(step, *id) && self.nodes.has_reported(*id);
             Some(NodeStatus {
                 id: *id,
                 address: address.clone(),

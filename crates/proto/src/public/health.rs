@@ -36,7 +36,9 @@ impl ClusterStatus {
         );
         if self.extents_unreported > 0 {
             let (count, all) = (self.extents_unreported, self.extents);
-            problems.push(format!("{count} of {all} extents are on stores that have yet to report"));
+            problems.push(format!(
+                "{count} of {all} extents are only on stores that have yet to report, or whose disks fail"
+            ));
         }
         if self.repairs_overdue > 0 {
             let (count, seconds) = (self.repairs_overdue, REPAIR_OVERDUE_AFTER.as_secs());

@@ -52,7 +52,8 @@ fn a_copy_on_a_disk_that_fails_is_made_again_and_is_a_source_for_that() {
         problems.iter().any(|it| it.ends_with("store1:7400 fails: Read-only file system")),
         "{problems:?}"
     );
-    assert_eq!((rig.status().extents_with_no_copy, asked), (1, vec![3]));
+    let status = rig.status();
+    assert_eq!((status.extents, status.extents_unreported, asked), (1, 1, vec![3]));
 }
 
 #[test]

@@ -180,3 +180,21 @@ fn a_store_is_not_drained_while_repair_copies_to_it() {
     });
     assert_eq!(rig.status().nodes[2].state(), "draining");
 }
+
+#[test]
+fn a_version_is_not_named_while_a_failing_disk_still_lists_it() {
+    let mut rig = healthy();
+    let CatalogRequest::Heartbeat(mut failing) = report(1, 1, &[FIRST]) else { unreachable!() };
+    let trouble = reshard_proto::DiskTrouble {
+        folder: "extents".into(),
+        hangs: false,
+        failure: Some("read-only".into()),
+    };
+    failing.condition.disk_trouble = Some(trouble.into());
+    rig.pass(5, &[CatalogRequest::Heartbeat(failing)]);
+    let status = rig.status();
+    assert_eq!(
+        (status.health(), status.nodes[0].state(), status.unreadable),
+        ("unknown", "DISK FAILS", vec![])
+    );
+}
