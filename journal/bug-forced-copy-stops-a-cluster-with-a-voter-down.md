@@ -1,0 +1,31 @@
+# A forced copy stops a cluster that has a voter down
+
+This bug is open.
+
+## Found by
+
+The developers, as the cost of the fix for [a force at another address](bug-forced-drill-with-new-voters-stops-the-real-cluster.md).
+
+## How it shows
+
+One voter's backup is forced on a spare host behind a firewall, and leads there. The real voter is killed, and the other two go on. When the
+firewall is lifted, they stop answering, although they are a majority.
+
+## Cause
+
+They hear of a later era from a stranger, and one of their voters is missing. That is just what they would see if that voter had been moved and
+forced in earnest. So they wait until it returns, or until the rumour has not been heard for a minute.
+
+## What was tried
+
+Ignoring a later era from a listed id at another address. Voters that had really been given up then went on as a second cluster, which is
+worse than a catalog that waits.
+
+## What a fix would take
+
+A force would have to say whether it is a rehearsal, and a rehearsal would take a new cluster identity, which the real nodes refuse. That
+has not been tried, and doesn't help an operator who leaves it out. Until then, try a backup in a network namespace, as the guide says.
+
+## Test
+
+`test_a_forced_copy_within_reach_does_not_stop_two_of_three_voters` in `python/tests/faults/test_backups_apart.py` is expected to fail.

@@ -1,0 +1,62 @@
+"""Backups that run on spare hosts, behind a firewall."""
+
+import contextlib
+import signal
+
+from known import known_bug
+
+import reshard
+
+from .rig import Remote, publish, until, within
+from .test_copied_folders import copy, give_own_url
+
+
+def start_apart(cluster, spare) -> Remote:
+    """Start the copies with a URL that lists only them. Returns a client behind their firewall."""
+    give_own_url(cluster, spare)
+    for host in spare:
+        host.start()
+    url = f"{cluster.url.split('@')[0]}@{','.join(it.address for it in spare)}"
+    client = Remote(spare[0])
+    client(f"connect = lambda: reshard.connect({url!r}, node=False, timeout=30)\nNone")
+    return client
+
+
+def answers(url: str, seconds: float) -> bool:
+    with contextlib.suppress(reshard.Timeout, reshard.Unavailable):
+        return reshard.connect(url, node=False, timeout=seconds).latest("m", timeout=seconds) is not None
+    return False
+
+
+@known_bug("copied-majority-passes-for-a-move")
+def test_copies_out_of_reach_give_no_number_that_the_originals_give(make_cluster):
+    cluster = make_cluster(["voter"] * 3 + ["bare"] * 3).up()
+    real, spare, store = cluster.hosts[:3], cluster.hosts[3:], cluster.connect()
+    assert publish(store, "m", 7) == 1
+    for host in real:
+        host.stop(signal.SIGTERM)
+    for host, to in zip(real, spare, strict=True):
+        copy(host, to)
+    cluster.up(real)
+    number = publish(store, "m", 8)
+    cluster.cut(spare, real)
+    client = start_apart(cluster, spare)
+    writer = "connect().writer('m', [reshard.Shard('w', np.full(1024, 9, np.int32))], timeout=30)"
+    assert client(f"{writer}.publish().wait(timeout=30)") != str(number)
+
+
+@known_bug("forced-copy-stops-a-cluster-with-a-voter-down")
+def test_a_forced_copy_within_reach_does_not_stop_two_of_three_voters(make_cluster):
+    cluster = make_cluster(["voter"] * 3 + ["bare"]).up()
+    real, spare = cluster.hosts[:3], cluster.hosts[3:]
+    assert publish(cluster.connect(), "m", 7) == 1
+    copy(real[0], spare[0])
+    cluster.up(real[:1])
+    heal = cluster.cut(spare, real)
+    assert cluster.offline("force-majority", "--dir", spare[0].folder).returncode == 0
+    client = start_apart(cluster, spare)
+    until(lambda: client("connect().latest('m', timeout=30)") == "1", "the copy to lead")
+    real[0].stop()
+    until(lambda: answers(cluster.url, 5), "the two real voters to go on")
+    heal()
+    assert not within(25, lambda: not answers(cluster.url, 10)), "the real catalog has stopped"
