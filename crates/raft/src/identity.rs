@@ -17,7 +17,10 @@ use futures::future::join_all;
 use reshard_base::{Error, NodeId, Result, timing::RAFT_STATUS_TIMEOUT};
 use tokio::time::{sleep, timeout};
 
-use crate::{member::Member, message::Status, peers::Statuses, quorum::suffices, types::Id};
+use crate::{
+    member::Member, message::Status, peers::Statuses, quorum::suffices, recovery::newest_membership,
+    types::Id,
+};
 
 /// How long an id's old address has to answer. The claim that waits for it must still be answered in time.
 const OLD_ADDRESS_WAIT: Duration = Duration::from_secs(2);
@@ -141,6 +144,7 @@ impl Member {
 
     /// Resolves when this voter has no leader, and must claim its address to get one.
     pub async fn displaced(&self) {
+        let mut answers = Statuses::new();
         loop {
             sleep(LOOK_EVERY).await;
             if self.silence.leader_works() {
@@ -156,13 +160,13 @@ impl Member {
             let has_lost_its_seat = |other: &Status| {
                 let is_current =
                     own.suspect || other.claims.contains_key(&own.id) || other.last_log_id >= own.last_log_id;
-                other.id != own.id
-                    && own.counts(other)
-                    && !other.counts(&own)
-                    && (is_current || !own.counts(&own))
+                // An old log may not know where the leader is.
+                let is_voter = own.counts(other) || own.suspect && other.last_log_id > own.last_log_id;
+                other.id != own.id && is_voter && !other.counts(&own) && (is_current || !own.counts(&own))
             };
             let is_displaced = |answers: &Statuses| answers.values().any(has_lost_its_seat);
-            if self.peers.survey(&own.membership, &mut Statuses::new(), is_displaced).await {
+            let membership = newest_membership(&own, &std::mem::take(&mut answers)).clone();
+            if self.peers.survey(&membership, &mut answers, is_displaced).await {
                 return;
             }
         }

@@ -60,7 +60,7 @@ fn newest<'a>(own: &'a Status, answers: &'a Statuses) -> &'a Status {
     answers.values().fold(own, |best, other| if other.last_log_id > best.last_log_id { other } else { best })
 }
 
-fn newest_membership<'a>(own: &'a Status, answers: &'a Statuses) -> &'a StoredMembership {
+pub(crate) fn newest_membership<'a>(own: &'a Status, answers: &'a Statuses) -> &'a StoredMembership {
     &newest(own, answers).membership
 }
 
@@ -68,6 +68,13 @@ fn newest_membership<'a>(own: &'a Status, answers: &'a Statuses) -> &'a StoredMe
 fn seats(own: &Status, answers: &Statuses) -> BTreeSet<String> {
     let voters = answers.values().chain([newest(own, answers)]);
     voters.filter_map(|voter| voter.locate(own.id)).filter(|seat| **seat != own.address).cloned().collect()
+}
+
+/// Whether no log lists this voter elsewhere. One that has moved waits for all voters, since the leader must have its claim.
+fn has_stayed(own: &Status, answers: &Statuses) -> bool {
+    let lists_it_here =
+        |voter: &Status| voter.membership.get_node(&own.id).is_none_or(|listed| *listed == own.address);
+    answers.values().chain([own]).all(lists_it_here)
 }
 
 /// Two voters that have plainly forgotten everything can't vouch for each other. At the founding, when no log has
@@ -118,14 +125,15 @@ impl Member {
         // A sole voter still hears the others out, in case its disk is from before they joined.
         let early = |answers: &Statuses| {
             let newest = newest_membership(&own, answers);
-            // One that has moved waits for all, since the leader must have its claim.
-            let is_listed_here = |voter: &Status| {
-                voter.membership.get_node(&own.id).is_none_or(|listed| *listed == own.address)
-            };
-            let has_stayed = answers.values().chain([&own]).all(is_listed_here);
-            bar.is_none() && has_stayed && sole_voter(newest) != Some(own.id) && heard_enough(&own, answers)
+            bar.is_none()
+                && has_stayed(&own, answers)
+                && sole_voter(newest) != Some(own.id)
+                && heard_enough(&own, answers)
         };
         self.peers.survey_with(|| Request::Claim, &membership, answers, early).await;
+        if !has_stayed(&own, answers) && newest_membership(&own, answers).log_id() != membership.log_id() {
+            return Ok(Err(Error::unavailable("it has moved, and has yet to ask the voters of a newer log")));
+        }
         let is_own = |membership| sole_voter(membership) == Some(own.id);
         let alone = is_own(&own.membership) && is_own(newest_membership(&own, answers));
         if let Some(rival) = bar.filter(|rival| alone || rival.stamp.line.era > own.lineage.era) {

@@ -147,6 +147,34 @@ fn a_voter_that_has_missed_a_move_costs_no_vote_later() {
 }
 
 #[test]
+fn a_voter_that_has_moved_joins_a_leader_that_has_moved_and_missed_its_claim() {
+    each_seed(5, async |site| {
+        let move_to = |host: usize| {
+            site.crash(host);
+            site.hosts[host].lock().address = format!("elsewhere{host}");
+            site.hosts[host].lock().seeds = Some(vec![0]);
+            site.start(host);
+        };
+        site.crash(4);
+        for host in 1..4 {
+            move_to(host);
+            site.converge().await;
+        }
+        while site.leader().await == 0 {
+            site.isolate(&[0]);
+            site.leader_among(&[1, 2, 3]).await;
+            site.heal();
+            sleep(ms(5000)).await;
+        }
+        site.cut_link(4, site.leader().await);
+        move_to(4);
+        sleep(ms(20_000)).await;
+        site.heal();
+        site.converge().await;
+    });
+}
+
+#[test]
 fn founders_with_one_id_found_nothing() {
     simulate(async {
         let site = Site::new(0, 3, 3);
