@@ -1,0 +1,35 @@
+# What the fixes of 0.4.0 cost
+
+Each `bug-*.md` gives its own fix's cost. This page has what they cost together.
+
+## Speed
+
+Release 0.3.0 and this code ran in turn, three times each, on one machine with 32 AMD EPYC cores that ran nothing else. The code had the
+fixes to stores, voters, clients and security, but not yet those to the leader's loop. Each figure is one run's median sync, from its
+second version on, in the order of the runs. No run had a wrong byte or a failed read.
+
+| `reshard bench` | 0.3.0, s | This code, s |
+|---|---|---|
+| `real-slice --link-mbit 2000 --versions 6` | 0.556, 0.552, 0.584 | 0.509, 0.455, 0.505 |
+| Its first version | 10.2, 10.2, 10.5 | 8.8, 8.9, 9.0 |
+| `halvard --link-mbit 375 --versions 3` | 6.65, 6.63, 6.78 | 6.67, 6.80, 6.60 |
+| `small-version --versions 201` | 0.0057, 0.0057, 0.0063 | 0.0060, 0.0056, 0.0063 |
+
+`halvard` and `small-version` are within each other's ranges. The gain in `real-slice` is that of the release's other changes, which this
+comparison doesn't separate from the fixes. The three commands together took 67 to 69 s, against 51 to 54 s. That time is outside the syncs. It lies in
+`small-version`, was there before the fixes, and fits the benchmark's new call of `wait_applied` after each of 201 versions.
+
+The benchmark's ranks are written in Rust. So these figures leave out what the Python and PyTorch fixes add to each call, which is not measured:
+each tensor's storage is swapped out and back around a copy, and a module's FSDP2 parameters are reset after a fetch.
+
+## Availability
+
+- A holder that falls silent keeps its version for an hour, even if publishes then get `Full`.
+- A cluster's only voter needs an answer from another node before it starts, and waits for a store to have seen each commit.
+- `status --check` fails until every store has reported to the present leader.
+- A leader whose disk hangs, or that can't commit, steps down, which costs an election.
+
+## Format and protocol
+
+The protocol's version went from 3 to 4, and the stored format from 2 to 3, once for the whole release. The upgrade stops all nodes, and earlier
+releases refuse the folders afterwards.
