@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
@@ -17,6 +18,7 @@ use reshard_base::timing::{RAFT_ECHO_EVERY, RAFT_PATIENCE};
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    Leadership,
     member::Member,
     message::Request,
     quorum::suffices,
@@ -29,9 +31,13 @@ const LARGE_BYTES: usize = 9500;
 const FAILURES_TO_BE_SURE: usize = 2;
 /// The pause between two rounds while a link is bad, so that a voter soon learns that it may lead again.
 const ECHO_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// How long a voter that has given way waits for a successor. The others' links may be no better than its own.
+const SUCCESSOR_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Links {
+    /// Whether it has given way in vain, and so may lead until another does.
+    is_last_resort: AtomicBool,
     /// The members that answer small messages, and no large ones.
     choked: Mutex<BTreeSet<Id>>,
     /// The members that lack entries, each with how many it has, and since when.
@@ -69,7 +75,7 @@ impl Member {
     /// Whether this voter's large messages reach no quorum, while the voters that they miss could form one without it.
     pub fn must_give_way(&self) -> bool {
         let choked = self.links.choked.lock().clone();
-        if choked.is_empty() {
+        if choked.is_empty() || self.links.is_last_resort.load(Relaxed) {
             return false;
         }
         let stored = self.storage.contents().membership();
@@ -82,8 +88,18 @@ impl Member {
 
     /// A leader tries all its links. Another voter tries only those that were bad when it led.
     pub async fn try_links(&self, raft: &Raft) {
+        let mut led = Instant::now();
         loop {
             let is_well = self.links.choked.lock().is_empty();
+            let leadership = self.leadership.borrow().clone();
+            if is_well || matches!(leadership, Leadership::Following { leader: Some(_) }) {
+                self.links.is_last_resort.store(false, Relaxed);
+            }
+            if !self.must_give_way() || leadership != (Leadership::Following { leader: None }) {
+                led = Instant::now();
+            } else if led.elapsed() > SUCCESSOR_WAIT {
+                self.links.is_last_resort.store(true, Relaxed);
+            }
             sleep(if is_well { RAFT_ECHO_EVERY } else { ECHO_AGAIN_AFTER }).await;
             let stored = self.storage.contents().membership();
             self.links.choked.lock().retain(|id| stored.get_node(id).is_some());

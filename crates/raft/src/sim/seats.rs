@@ -69,3 +69,17 @@ fn the_leader_names_a_voter_that_runs_no_raft_or_whose_disk_hangs() {
         assert_eq!(named, [false, true, true, false]);
     });
 }
+
+#[test]
+fn voters_whose_links_all_lose_large_packets_end_with_a_leader() {
+    each_seed(async |cluster, _: [usize; 3]| {
+        cluster.net.lock().stall =
+            Box::new(|_, _, request| matches!(request, Request::Echo(bytes) if !bytes.is_empty()));
+        sleep(ms(150_000)).await;
+        for _ in 0..30 {
+            let leader = cluster.all().find(|&host| cluster.leads(host)).expect("a voter leads");
+            assert!(cluster.read(leader).await);
+            sleep(ms(1000)).await;
+        }
+    });
+}
