@@ -1,6 +1,6 @@
 # A busy link is taken for a wrong MTU
 
-This bug is open, and has no test yet.
+This bug is open.
 
 ## Found by
 
@@ -19,3 +19,8 @@ after two tries of 4 s.
 ## Fix
 
 None was tried. A link could count as sound while other large messages, such as entries or extents, get through it.
+
+## Test
+
+`test_readers_that_fill_the_links_depose_no_leader` in `python/tests/faults/test_bad_moments.py` is expected to fail. It watches for 80 s,
+so it can miss the bug.
