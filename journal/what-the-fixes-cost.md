@@ -19,8 +19,16 @@ second version on, in the order of the runs. No run had a wrong byte or a failed
 comparison doesn't separate from the fixes. The three commands together took 67 to 69 s, against 51 to 54 s. That time is outside the syncs. It lies in
 `small-version`, was there before the fixes, and fits the benchmark's new call of `wait_applied` after each of 201 versions.
 
-The benchmark's ranks are written in Rust. So these figures leave out what the Python and PyTorch fixes add to each call, which is not measured:
-each tensor's storage is swapped out and back around a copy, and a module's FSDP2 parameters are reset after a fetch.
+A second comparison, made in the same way, had the fixes to the leader's loop too. It adds the Python and PyTorch layers, which the benchmark's own ranks don't use.
+
+| | 0.3.0, s | This code, s |
+|---|---|---|
+| `real-slice`, as above | 0.533, 0.519, 0.518 | 0.473, 0.441, 0.455 |
+| `bench/scripts/torch_sync.py`: sync | 0.243, 0.328, 0.293 | 0.339, 0.363, 0.361 |
+| The same: trainer blocked | 0.038, 0.036, 0.034 | 0.064, 0.066, 0.060 |
+
+So a sync through `reshard.torch` takes about 0.07 s, or a quarter, longer there, and the trainer is blocked for 0.03 s more. The likely cause is that each
+tensor's storage is swapped out and back around a copy, so that no other thread can free it. We did not time that change alone.
 
 ## Availability
 

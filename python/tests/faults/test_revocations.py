@@ -4,6 +4,7 @@ import ctypes
 import json
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -174,18 +175,25 @@ def test_no_revocation_leaves_the_cluster_without_its_voters_or_its_key(make_clu
     assert publish(cluster.connect(), "m", 1) == 1
 
 
-def test_a_voter_that_is_revoked_already_is_no_part_of_the_remaining_majority(make_cluster):
-    cluster = make_cluster(["voter"] * 3).up()
+@pytest.mark.parametrize("at_once", [1, 2])
+def test_a_voter_that_is_revoked_already_is_no_part_of_the_remaining_majority(make_cluster, at_once):
+    cluster = make_cluster(["voter"] * 3, slow_disks=True).up()
     for voter in cluster.hosts:
         voter.url_file = issue(cluster, "node", voter.name)
         voter.stop(signal.SIGTERM)
         cluster.up([voter])
     leader = cluster.leader()
-    codes = [
-        cluster.cli("credential", "revoke", it.url_file, timeout=PATIENCE).returncode
-        for it in cluster.hosts
-        if it is not leader
-    ]
+
+    def code_of_revoking(voter):
+        return cluster.cli("credential", "revoke", voter.url_file, timeout=PATIENCE).returncode
+
+    # With slow syncs, two that begin together overlap.
+    for voter in cluster.hosts:
+        voter.slow_file.write_text("300")
+    with ThreadPoolExecutor(at_once) as pool:
+        codes = list(pool.map(code_of_revoking, [it for it in cluster.hosts if it is not leader]))
+    for voter in cluster.hosts:
+        voter.slow_file.unlink()
     assert 2 in codes
     assert publish(cluster.connect(), "m", 1) == 1
 

@@ -360,6 +360,7 @@ impl CatalogServer {
     }
 
     async fn answer(&self, call: Call, request: CatalogRequest, scope: Scope) -> Result<CatalogResponse> {
+        let _turn = self.turn_to_revoke(&request).await?;
         let removed = match request {
             CatalogRequest::Answer(hash) => {
                 return Ok(CatalogResponse::Answer(self.answers.get(hash)?.bytes));

@@ -6,15 +6,20 @@ use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result, Stamp};
 use reshard_proto::{
     catalog::{Change, Command},
-    message::CatalogResponse,
+    message::{CatalogRequest, CatalogResponse},
 };
 use reshard_session::fingerprint;
+use tokio::sync::MutexGuard;
 
 use super::CatalogServer;
 
-/// The credential that each voter's last heartbeat came with.
+/// What keeps a revocation from stopping the catalog.
 #[derive(Default)]
-pub(super) struct VoterCredentials(Mutex<BTreeMap<NodeId, u64>>);
+pub(super) struct VoterCredentials {
+    /// The credential that each voter's last heartbeat came with.
+    by_voter: Mutex<BTreeMap<NodeId, u64>>,
+    revoking: tokio::sync::Mutex<()>,
+}
 
 impl CatalogServer {
     /// Puts this voter's own catalog in force, so that a call finds every revocation that was acknowledged before it.
@@ -28,7 +33,7 @@ impl CatalogServer {
 
     pub(super) fn note_credential(&self, node: NodeId, credential: u64) {
         if self.voter.voters().iter().any(|voter| voter.id == node) {
-            self.credentials.0.lock().insert(node, credential);
+            self.credentials.by_voter.lock().insert(node, credential);
         }
     }
 
@@ -47,7 +52,8 @@ impl CatalogServer {
         }
         let mut voters = self.voter.voters();
         voters.retain(|voter| voter.voting);
-        let (credentials, revoked) = (self.credentials.0.lock().clone(), self.session.endpoint.revoked());
+        let (credentials, revoked) =
+            (self.credentials.by_voter.lock().clone(), self.session.endpoint.revoked());
         let (using, others): (Vec<_>, Vec<_>) =
             voters.iter().partition(|voter| credentials.get(&voter.id) == Some(&id));
         let is_revoked =
@@ -61,6 +67,19 @@ impl CatalogServer {
             )));
         }
         Ok(())
+    }
+
+    /// Checks a revocation again once the one before it is in force, since two that are each harmless may not be so
+    /// together. The result keeps the next one waiting.
+    pub(super) async fn turn_to_revoke(
+        &self,
+        request: &CatalogRequest,
+    ) -> Result<Option<MutexGuard<'_, ()>>> {
+        let CatalogRequest::Change { change: Change::Revoke(id), .. } = request else { return Ok(None) };
+        let turn = self.credentials.revoking.lock().await;
+        self.take_in_revocations();
+        self.check_revocable(*id, self.session.endpoint.url().credential_id())?;
+        Ok(Some(turn))
     }
 
     /// Adds the revocations that a node knows and a forced majority has lost, and lists all.
