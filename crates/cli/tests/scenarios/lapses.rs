@@ -74,7 +74,6 @@ async fn a_silent_hold_outlasts_a_publish_that_needs_its_room() {
     let (runtime, _held) = rig.frozen_after(None, hold_latest).await;
     rig.publish(&sized(2, 2 * MIB)).await.unwrap();
     until("the hold falls silent", async || silent_versions(&rig).await == [1]).await;
-    // Of several ranks, all but the first to fail would get `Conflict`.
     let mut rank = Rank::open(&rig.store, &sized(3, 2 * MIB), 0, 1).await;
     let error = rank.publish(&sized(3, 2 * MIB), None).await.wait(WAIT).await.unwrap_err();
     let words = ["Version 1", &format!(":{})", std::process::id()), "`reshard release policy`"];

@@ -1,10 +1,13 @@
 //! Stores with little room, and stores that have more than their share.
 
-use reshard_client::{Durability, ErrorKind, Selector};
+use reshard_client::{Durability, ErrorKind, PublishOptions, Selector};
 use reshard_proto::sizing::Job;
 
 use crate::{
-    common::{WAIT, tensors::Model},
+    common::{
+        WAIT, assert_error,
+        tensors::{Model, cut, sources},
+    },
     rig::*,
 };
 
@@ -101,6 +104,21 @@ async fn a_full_store_says_why_and_is_a_problem_until_it_has_room() {
     rig.store.remove(MODEL, Some(1), WAIT).await.unwrap();
     until("the cluster is healthy", async || rig.status().await.problems().is_empty()).await;
     rig.publish(&sized(3, 2 * MIB)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_rank_gets_full_whichever_is_refused_first() {
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "5MiB"]).await;
+    for seed in 1..=2 {
+        rig.publish(&sized(seed, 2 * MIB)).await.unwrap();
+    }
+    let model = sized(3, 2 * MIB);
+    let [mut late, mut early] = Rank::open_two([&rig.store; 2], &model).await;
+    assert_error(early.publish(&model, None).await.wait(WAIT).await, ErrorKind::Full, &["--disk"]);
+    // A rank hears of the group's end as it publishes, or as it waits.
+    let (pieces, options) = (cut(&model, &[(0, 2)]), PublishOptions { step: Some(1), ..Default::default() });
+    let published = async { late.writer.publish(&sources(&pieces), options, WAIT).await?.wait(WAIT).await };
+    assert_error(published.await, ErrorKind::Full, &["--disk"]);
 }
 
 /// How many copies of the newest version's extents each of these hosts has.

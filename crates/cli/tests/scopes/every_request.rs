@@ -100,7 +100,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
     let mut requests = vec![
         opening(model(), 1),
         Attend { group, rank: 0, stores: Hash::default(), own_store: None },
-        Leave { group, rank: 0, reason: "left".into() },
+        Leave { group, rank: 0, reason: "left".into(), lacks_room: false },
         Align { publish: next, rank: 0, step: 0 },
         Receipt(self::Receipt { publish: next, rank: 0, extents: vec![], closing: None }),
         Awaited { model: model(), run: "run".into() },

@@ -243,7 +243,7 @@ impl Writer {
 
     /// Ends the group between two publishes, without waiting as [`Self::close`] does.
     pub fn stop(&mut self, reason: &str) {
-        self.rank.fail(reason);
+        self.rank.fail(&Error::conflict(reason));
         self.jobs = None;
     }
 

@@ -1,7 +1,6 @@
 //! A rank's place in its group, and what it says to the catalog.
 
 use std::{
-    fmt::Display,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -46,8 +45,8 @@ pub(super) struct Rank {
     pub outlook: Mutex<Outlook>,
     pub group: u64,
     pub record: Arc<Record>,
-    /// Why this rank gave up. It completes "rank N ...".
-    failure: OnceLock<String>,
+    /// Why this rank gave up. The message completes "rank N ...".
+    failure: OnceLock<Error>,
     /// Why the group ended, as the catalog tells it.
     ended: OnceLock<Error>,
 }
@@ -118,8 +117,8 @@ impl Rank {
     }
 
     /// Keeps the first reason why this rank can't publish, for the other ranks and for later calls.
-    pub fn fail(&self, reason: impl Display) {
-        _ = self.failure.set(format!("failed to publish ({reason})"));
+    pub fn fail(&self, error: &Error) {
+        _ = self.failure.set(Error { kind: error.kind, message: format!("failed to publish ({error})") });
     }
 
     /// Adds to `Full` who keeps old versions in silence. Only an operator can tell whether they are gone.
@@ -146,7 +145,7 @@ impl Rank {
     /// The error for a publish after the group's end.
     pub fn ended(&self) -> Error {
         self.ended.get().cloned().unwrap_or_else(|| {
-            let reason = self.failure.get().map_or("had a publish cancelled", String::as_str);
+            let reason = self.failure.get().map_or("had a publish cancelled", |failure| &failure.message);
             Error::conflict(format!(
                 "the writer group has ended: this rank {reason}; open a new writer on every rank"
             ))
@@ -176,9 +175,11 @@ impl Rank {
     }
 
     pub async fn leave(&self) -> Result<()> {
-        let reason = self.failure.get().map_or("has closed its writer", String::as_str).to_owned();
+        let failure = self.failure.get();
+        let reason = failure.map_or("has closed its writer", |failure| &failure.message).to_owned();
+        let lacks_room = failure.is_some_and(|failure| failure.kind == ErrorKind::Full);
         self.session
-            .call(&CatalogRequest::Leave { group: self.group, rank: self.rank, reason })
+            .call(&CatalogRequest::Leave { group: self.group, rank: self.rank, reason, lacks_room })
             .await
             .map(drop)
     }

@@ -29,7 +29,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 pub use opening::SealJob;
-use reshard_base::{Error, Hash, NodeId, Result, Scope};
+use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, Scope};
 pub use rosters::Rosters;
 pub use status::Answers;
 
@@ -259,8 +259,9 @@ impl State {
                 self.presence.attend(step, call, group, rank, stores)?;
                 self.repair.levelling.note_rank(&step.catalog.groups[&group].sealed, rank, own_store);
             }
-            Leave { group, rank, reason } => {
-                step.propose(Pending::Reply(call), presence::end(group, rank, &reason))
+            Leave { group, rank, reason, lacks_room } => {
+                let kind = if lacks_room { ErrorKind::Full } else { ErrorKind::Conflict };
+                step.propose(Pending::Reply(call), presence::end(group, rank, kind, &reason))
             }
             Align { publish, rank, step: training_step } => {
                 presence::end_if_commit_lost(step, publish);

@@ -9,7 +9,7 @@ use std::{
 };
 
 use reshard_base::{
-    Error, Hash, Result,
+    Error, ErrorKind, Hash, Result,
     timing::{ATTEND_FOR, RANK_HANGUP_GRACE, RANK_SILENT_WHILE_AWAITED},
 };
 
@@ -71,11 +71,11 @@ pub(super) struct Presence {
 }
 
 /// The entry that ends a group because of one rank.
-pub(super) fn end(group: u64, rank: u32, reason: &str) -> Command {
+pub(super) fn end(group: u64, rank: u32, kind: ErrorKind, reason: &str) -> Command {
     let reason = format!(
         "the writer group has ended: rank {rank} {reason:.MAX_REASON_CHARS$}; open a new writer on every rank"
     );
-    Command::EndGroup { group, reason: Error::conflict(reason) }
+    Command::EndGroup { group, reason: Error { kind, message: reason } }
 }
 
 impl Presence {
@@ -147,7 +147,7 @@ impl Presence {
             if let Some((rank, reason)) = lost {
                 // Forgetting the ranks keeps this from being proposed again on every tick.
                 self.groups.remove(&id);
-                step.propose(Pending::Nothing, end(id, rank, reason));
+                step.propose(Pending::Nothing, end(id, rank, ErrorKind::Conflict, reason));
             }
         }
     }

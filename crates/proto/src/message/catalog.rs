@@ -26,8 +26,8 @@ pub enum CatalogRequest {
     /// Shows that a rank lives. Answered with `Attended` after a while, or with the error that ended
     /// the group. `stores` is the epoch of the list that the rank has, and `own_store` the one on its host.
     Attend { group: u64, rank: u32, stores: Hash, own_store: Option<NodeId> },
-    /// Ends a group. `reason` completes "rank N ...".
-    Leave { group: u64, rank: u32, reason: String },
+    /// Ends a group. `reason` completes "rank N ...". The other ranks get `Full` if this one lacks room, or else `Conflict`.
+    Leave { group: u64, rank: u32, reason: String, lacks_room: bool },
     /// Gives a rank's training step, before the first publish of a group that has reopened. Answered with
     /// `Done` once all ranks are at that step, or with `Behind`.
     Align { publish: PublishId, rank: u32, step: i64 },

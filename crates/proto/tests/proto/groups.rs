@@ -104,7 +104,12 @@ fn a_lost_rank_is_named() {
     rig.send(opening("a", 1, 2, 77));
     assert_eq!(blame(&mut rig, &[attend(1, 1)]), ended(9, "has opened a new writer"));
 
-    let leave = CatalogRequest::Leave { group: 1, rank: 1, reason: "has closed its writer".into() };
+    let leave = CatalogRequest::Leave {
+        group: 1,
+        rank: 1,
+        reason: "has closed its writer".into(),
+        lacks_room: false,
+    };
     assert_eq!(blame(&mut Rig::with_group(2), &[leave]), ended(1, "has closed its writer"));
 }
 

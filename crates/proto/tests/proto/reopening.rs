@@ -58,7 +58,12 @@ fn a_new_leader_takes_a_receipt_for_the_question_that_the_old_one_answered() {
 fn a_rank_that_waits_to_be_level_hears_of_the_groups_end() {
     let mut rig = reopened();
     let asking = rig.send(align(0, 12));
-    rig.send(CatalogRequest::Leave { group: 2, rank: 1, reason: "has closed its writer".into() });
+    rig.send(CatalogRequest::Leave {
+        group: 2,
+        rank: 1,
+        reason: "has closed its writer".into(),
+        lacks_room: false,
+    });
     assert_refused(rig.reply(asking).unwrap(), Conflict, "rank 1 has closed");
 }
 
