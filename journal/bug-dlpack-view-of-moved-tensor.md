@@ -1,4 +1,4 @@
-# Open: a view that came through DLPack hides that its tensor has moved
+# A view that came through DLPack hid that its tensor had moved
 
 ## Found by
 
@@ -11,11 +11,17 @@ memory, as any other use of that array would.
 
 ## Cause
 
-The array's base is a capsule, which has the old address and a pointer that only torch's C++ can read.
+The array's base is a capsule, which the check before each copy took for foreign memory. We had thought that only torch's
+C++ could read it.
 
 ## Fix
 
-None. Pass the tensor, or `tensor.numpy()`.
+The capsule holds DLPack's record, whose deleter shows which library made it. NumPy's context is the array, and torch's
+begins with the tensor. Neither is promised, so each process first exports an array and a tensor of its own, and looks.
+The check then follows the view to its origin, as it does for `tensor.numpy()`. If a later release lays its context out
+otherwise, its views are refused.
+
+A tensor that torch itself made over another's memory is [still open](bug-tensor-over-a-moved-tensor.md).
 
 ## Tried and rejected
 
@@ -24,5 +30,9 @@ whether the address is still mapped finds only large blocks, and misses exactly 
 
 ## Test
 
-`test_a_dlpack_view_of_a_tensor_that_has_moved_is_refused` in `python/tests/torch_sync/test_open_edges.py`, which is
-expected to fail.
+The `dlpack` cases of `test_a_numpy_view_of_a_tensor_that_has_moved_is_refused`, and
+`test_a_view_through_the_older_dlpack_is_checked_too`, in `python/tests/torch_sync/test_storages.py`.
+
+## Cost
+
+A few calls into torch for each such view, in each copy.

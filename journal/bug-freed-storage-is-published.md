@@ -42,5 +42,5 @@ Shared storages [are not lent](bug-publish-unshares-shared-tensor.md).
 ## Cost
 
 A few calls into torch for each tensor in each copy. Examining 10,000 took 4.3 µs each, against 4.1 µs. The thread
-that frees gets a `RuntimeError`. It rests on two private names of torch, and a release without `_swap_data_ptr_` is as
-unprotected as before.
+that frees gets a `RuntimeError`. It rests on two private names of torch.
+A release without `_swap_data_ptr_` took [another fix](bug-shared-storage-freed-during-a-call.md).

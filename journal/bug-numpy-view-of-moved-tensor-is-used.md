@@ -20,7 +20,7 @@ The check follows the chain to the tensor, also through the memoryview of `fromb
 `as_strided`. It then compares the view with the storage as it is now, and [borrows](bug-freed-storage-is-published.md)
 that.
 
-A view that came through DLPack is [still open](bug-dlpack-view-of-moved-tensor.md).
+A view that came through DLPack took [another fix](bug-dlpack-view-of-moved-tensor.md).
 
 ## Test
 

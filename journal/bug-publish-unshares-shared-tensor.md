@@ -17,8 +17,7 @@ down to a user's own thread that touches the arrays. But `multiprocessing` start
 
 ## Fix
 
-A shared storage isn't lent. That [leaves it unprotected](bug-shared-storage-freed-during-a-call.md), which is the
-lesser harm: sending it is a correct program, and freeing it during a call is not.
+A shared storage isn't lent. It is [protected in another way](bug-shared-storage-freed-during-a-call.md).
 
 ## Test
 

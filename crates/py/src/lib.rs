@@ -2,6 +2,7 @@
 //! `python/reshard/_native.pyi` lists what is here.
 
 mod arrays;
+mod dlpack;
 mod error;
 mod handle;
 mod listing;
@@ -9,6 +10,7 @@ mod logs;
 mod memory;
 mod process;
 mod reader;
+mod storage_fields;
 mod storages;
 mod store;
 mod wait;

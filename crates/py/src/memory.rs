@@ -15,7 +15,7 @@ use pyo3::{
 };
 use smallvec::SmallVec;
 
-use crate::{error::invalid, storages::Loan};
+use crate::{dlpack, error::invalid, storages::Loan};
 
 type Dims<T> = SmallVec<[T; 4]>;
 
@@ -67,7 +67,8 @@ impl Owner<'_> {
     }
 }
 
-/// `array` is a NumPy array, or else a dense torch tensor in host memory. No Python code runs.
+/// `array` is a NumPy array, or else a dense torch tensor in host memory. No Python code runs, except to probe the
+/// libraries once.
 pub fn find<'py>(array: &Bound<'py, PyAny>, element_bytes: usize) -> PyResult<Found<'py>> {
     let (found, allocation) = match array.cast::<PyUntypedArray>() {
         Ok(array) => find_ndarray(array)?,
@@ -99,11 +100,13 @@ fn owner_of(mut array: Bound<'_, PyUntypedArray>) -> PyResult<(Owner<'_>, Option
             return Ok((Owner::Ndarray(PyWeakrefReference::new(&array)?), Some(address..address + bytes)));
         }
         let Some(base) = base else { return Ok((Owner::Object(array.into_any()), None)) };
+        let torch = torch(base.py())?;
+        let base = dlpack::exported(&base, torch.as_ref())?.unwrap_or(base);
         if let Some(base) = array_behind(&base) {
             array = base;
             continue;
         }
-        if is_tensor(&base)? {
+        if torch.is_some_and(|torch| is_tensor(&base, &torch)) {
             let (owner, allocation) = storage_of(&base)?;
             return Ok((owner, Some(allocation)));
         }
@@ -135,13 +138,15 @@ fn array_behind<'py>(base: &Bound<'py, PyAny>) -> Option<Bound<'py, PyUntypedArr
     behind.ok()?.cast_into().ok()
 }
 
-/// Whoever has a tensor has imported torch.
-fn is_tensor(object: &Bound<'_, PyAny>) -> PyResult<bool> {
+/// The module, if it has been imported, as it has by whoever has a tensor.
+fn torch(py: Python<'_>) -> PyResult<Option<Bound<'_, PyAny>>> {
     static MODULES: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
-    let py = object.py();
-    let torch = MODULES.import(py, "sys", "modules")?.get_item(intern!(py, "torch"))?;
-    let class = torch.and_then(|torch| torch.getattr(intern!(py, "Tensor")).ok());
-    Ok(class.is_some_and(|class| object.get_type().mro().iter().any(|base| base.is(&class))))
+    Ok(MODULES.import(py, "sys", "modules")?.get_item(intern!(py, "torch"))?.filter(|it| !it.is_none()))
+}
+
+fn is_tensor(object: &Bound<'_, PyAny>, torch: &Bound<'_, PyAny>) -> bool {
+    let class = torch.getattr(intern!(object.py(), "Tensor"));
+    class.is_ok_and(|class| object.get_type().mro().iter().any(|base| base.is(&class)))
 }
 
 fn storage_of<'py>(tensor: &Bound<'py, PyAny>) -> PyResult<(Owner<'py>, Range<usize>)> {

@@ -2,9 +2,7 @@
 
 import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
@@ -13,33 +11,18 @@ from known import known_bug
 import reshard
 from reshard.torch import Subscriber
 
-from .test_storages import wait_until_lent
 from .traits import publish
 
 
-@known_bug("dlpack-view-of-moved-tensor", certain=True)
-def test_a_dlpack_view_of_a_tensor_that_has_moved_is_refused(store, model):
+@known_bug("tensor-over-a-moved-tensor", certain=True)
+def test_a_tensor_that_torch_made_over_one_that_has_moved_is_refused(store, model):
     tensor = torch.ones(4)
-    writer = store.writer(model, [reshard.Shard("w", np.from_dlpack(tensor))])
+    writer = store.writer(model, [reshard.Shard("w", torch.from_dlpack(tensor))])
     # This keeps the old memory, so that the test itself reads none that is freed.
     keeper = torch.ones(4).untyped_storage()
     tensor.untyped_storage()._swap_data_ptr_(keeper)
     with pytest.raises(reshard.InvalidArgument):
         writer.publish().wait()
-
-
-@known_bug("shared-storage-freed-during-a-call")
-def test_a_shared_storage_cannot_be_freed_during_a_call(own_cluster, model):
-    shared, private = torch.zeros(8).share_memory_(), torch.zeros(8)
-    with reshard.connect(own_cluster.url, node=False) as store, ThreadPoolExecutor(1) as pool:
-        store.writer(model, [reshard.Shard("w", torch.ones(16))]).publish().wait()
-        held, shards = (
-            store.hold(model),
-            [reshard.Shard("w", shared, (0,)), reshard.Shard("w", private, (8,))],
-        )
-        with own_cluster.paused():
-            wait_until_lent(private, pool.submit(held.read, shards))
-            assert not shared.untyped_storage().resizable()
 
 
 def fetch_beside_a_late_rank(store, model):

@@ -1,6 +1,10 @@
 """Tensors whose memory is freed, moved or read-only."""
 
+import os
+import subprocess
+import sys
 import time
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -15,6 +19,8 @@ VIEWS = {
     "numpy": lambda tensor: tensor.numpy()[1:],
     "frombuffer": lambda tensor: np.frombuffer(memoryview(tensor.numpy()), np.float32),
     "as_strided": lambda tensor: np.lib.stride_tricks.as_strided(tensor.numpy()),
+    "dlpack": lambda tensor: np.from_dlpack(tensor[1:])[1:],
+    "dlpack of numpy": lambda tensor: np.from_dlpack(tensor.numpy()),
 }
 
 
@@ -29,6 +35,16 @@ def test_a_numpy_view_of_a_tensor_that_has_moved_is_refused(store, model, view):
         with pytest.raises(reshard.InvalidArgument, match="freed or resized"):
             call()
     assert store.versions(model) == [1]
+
+
+def test_a_view_through_the_older_dlpack_is_checked_too(store, model):
+    tensor = torch.ones(64)
+    older = types.SimpleNamespace(__dlpack__=lambda: tensor.__dlpack__())
+    writer = store.writer(model, [Shard("w", np.from_dlpack(older))])
+    writer.publish().wait(PATIENCE)
+    tensor.untyped_storage().resize_(0)
+    with pytest.raises(reshard.InvalidArgument, match="freed or resized"):
+        writer.publish()
 
 
 @pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
@@ -71,6 +87,20 @@ def test_memory_outlasts_a_thread_that_frees_or_moves_it_during_a_read(own_clust
     kept.untyped_storage().resize_(0)
 
 
+def test_the_same_holds_with_a_torch_that_cannot_swap_storages(tmp_path):
+    """A process looks for the method once, so this takes a new one."""
+    test = f"{__file__}::{test_memory_outlasts_a_thread_that_frees_or_moves_it_during_a_read.__name__}"
+    program = (
+        "import sys, pytest, torch\n"
+        "torch.UntypedStorage._swap_data_ptr_ = property(lambda it: it.no_such_method)\n"
+        "sys.exit(pytest.main(sys.argv[1:]))"
+    )
+    environment = {name: it for name, it in os.environ.items() if not name.startswith("PYTEST_")}
+    subprocess.run(
+        [sys.executable, "-c", program, test, f"--basetemp={tmp_path}"], check=True, env=environment
+    )
+
+
 def test_a_storage_cannot_be_freed_while_a_publish_copies_it(store, model):
     tensor = torch.zeros(4 << 20)
     writer, storage = store.writer(model, [Shard("w", tensor)]), tensor.untyped_storage()
@@ -96,3 +126,32 @@ def test_a_shared_tensor_stays_shared_during_a_call(own_cluster, model):
             assert shared.is_shared()
         read.result()
     assert shared.eq(1).all()
+
+
+def test_a_shared_storage_cannot_be_freed_during_a_call(own_cluster, model):
+    shared, private = torch.zeros(8).share_memory_(), torch.zeros(8)
+    with reshard.connect(own_cluster.url, node=False) as store, ThreadPoolExecutor(1) as pool:
+        store.writer(model, [Shard("w", torch.ones(16))]).publish().wait(PATIENCE)
+        held, shards = store.hold(model), [Shard("w", shared, (0,)), Shard("w", private, (8,))]
+        with own_cluster.paused():
+            read = pool.submit(held.read, shards, timeout=PATIENCE)
+            wait_until_lent(private, read)
+            with pytest.raises(RuntimeError, match="not resizable"):
+                shared.untyped_storage().resize_(0)
+        read.result()
+    assert shared.eq(1).all()
+    shared.untyped_storage().resize_(0)
+
+
+def test_shared_memory_outlasts_a_move_to_another_kind_of_sharing(own_cluster, model, monkeypatch):
+    shared = torch.zeros(1024).share_memory_()
+    monkeypatch.setattr(torch.multiprocessing, "_sharing_strategy", "file_system")
+    with reshard.connect(own_cluster.url, node=False) as store, ThreadPoolExecutor(1) as pool:
+        store.writer(model, [Shard("w", torch.ones(1024))]).publish().wait(PATIENCE)
+        held = store.hold(model)
+        with own_cluster.paused():
+            read = pool.submit(held.read, [Shard("w", shared)], timeout=PATIENCE)
+            wait_until_lent(shared, read)
+            shared.share_memory_()
+        with pytest.raises(reshard.InvalidArgument, match="replaced its storage"):
+            read.result()
