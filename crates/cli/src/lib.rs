@@ -85,7 +85,9 @@ enum Command {
 /// as `["/usr/bin/reshard"]` or `["python3", "-m", "reshard"]`: `up` and `bench` start processes with it.
 /// It takes over SIGINT and SIGTERM, so the process should exit when it returns.
 pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
-    let outcome = match Command::try_parse_from(["reshard".into()].into_iter().chain(args.clone())) {
+    let command = Command::try_parse_from(["reshard".into()].into_iter().chain(args.clone()));
+    let is_server = matches!(command, Ok(Command::Node(_) | Command::Up(_)));
+    let outcome = match command {
         Ok(command) => run(command, program, args),
         Err(help) if !help.use_stderr() => output::print(&help.to_string()).map(|()| 0),
         Err(error) => {
@@ -93,10 +95,14 @@ pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
             Ok(USAGE)
         }
     };
-    outcome.unwrap_or_else(|error| {
-        output::complain(format_args!("error: {error}"));
-        exit_code(error.kind)
-    })
+    match &outcome {
+        // A service manager starts a server again only once it has exited, so that doesn't wait for a reader.
+        Err(error) if is_server => logs::say_last(&output::clean(format_args!("error: {error}"))),
+        Err(error) => output::complain(format_args!("error: {error}")),
+        Ok(_) => {}
+    }
+    logs::flush();
+    outcome.unwrap_or_else(|error| exit_code(error.kind))
 }
 
 fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result<u8> {

@@ -6,7 +6,7 @@
 use std::{
     collections::VecDeque,
     io::{self, IsTerminal, Write},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::Duration,
 };
 
@@ -17,18 +17,33 @@ use tracing_subscriber::EnvFilter;
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// How long a thread waits for its line to be written, so that a crash or an exit right after it doesn't lose it.
 const WRITTEN_WITHIN: Duration = Duration::from_millis(100);
+/// How long a process that ends waits for its last lines. A log that nobody reads must not keep it from ending.
+const FLUSHED_WITHIN: Duration = Duration::from_secs(10);
+
+static QUEUE: LazyLock<Arc<Queue>> = LazyLock::new(|| Queue::to(io::stderr()));
 
 /// Sends logs to standard error, filtered by `$RESHARD_LOG` or else by `default_filter`.
 pub fn start(default_filter: &str, json: bool) {
     let filter = EnvFilter::try_from_env("RESHARD_LOG").unwrap_or_else(|_| EnvFilter::new(default_filter));
     let logs = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(Queue::to(io::stderr()))
+        .with_writer(QUEUE.clone())
         .with_ansi(io::stderr().is_terminal())
         // Its own complaint about a closed standard error would panic.
         .log_internal_errors(false);
     // A process that embeds the command may have a subscriber already, and keeps it.
     let _ = if json { logs.json().try_init() } else { logs.try_init() };
+}
+
+/// Queues a process's last line, even past the limit.
+pub fn say_last(line: &str) {
+    QUEUE.push(&mut QUEUE.backlog.lock(), format!("{line}\n").as_bytes());
+}
+
+/// Waits for the queued lines, before the process exits or is replaced.
+pub fn flush() {
+    let is_busy = |backlog: &mut Backlog| backlog.is_behind || !backlog.lines.is_empty();
+    QUEUE.changed.wait_while_for(&mut QUEUE.backlog.lock(), is_busy, FLUSHED_WITHIN);
 }
 
 #[derive(Default)]
@@ -67,9 +82,16 @@ impl Queue {
         queue
     }
 
+    fn push(&self, backlog: &mut Backlog, line: &[u8]) {
+        backlog.bytes += line.len();
+        backlog.lines.push_back(line.into());
+        self.changed.notify_all();
+    }
+
     fn first(&self) -> Arc<[u8]> {
         let mut backlog = self.backlog.lock();
         backlog.is_behind &= !backlog.lines.is_empty();
+        self.changed.notify_all();
         self.changed.wait_while(&mut backlog, |backlog| backlog.lines.is_empty());
         backlog.lines[0].clone()
     }
@@ -94,13 +116,11 @@ impl Write for &Queue {
             backlog.is_behind = true;
             return Ok(line.len());
         }
-        backlog.bytes += line.len();
-        backlog.lines.push_back(line.into());
-        self.changed.notify_all();
+        self.push(&mut backlog, line);
         let number = backlog.written_lines + backlog.lines.len() as u64;
         let waits = |backlog: &mut Backlog| !backlog.is_behind && backlog.written_lines < number;
         if self.changed.wait_while_for(&mut backlog, waits, WRITTEN_WITHIN).timed_out() {
-            backlog.is_behind = true;
+            backlog.is_behind |= backlog.written_lines < number;
         }
         Ok(line.len())
     }

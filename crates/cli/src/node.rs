@@ -14,7 +14,7 @@ use reshard_net::{Role, Url};
 use reshard_node::{Ending, HttpConfig, NodeConfig};
 use serde::Deserialize;
 
-use crate::{files, init::url_file, logs};
+use crate::{files, init::url_file, logs, runtime};
 
 const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
 
@@ -139,10 +139,18 @@ pub fn node(args: NodeArgs, command: &[OsString]) -> Result<()> {
     logs::start("info,openraft=off", given.log_json.or(file.log_json).unwrap_or(false));
     match reshard_node::run(merge(given, file)?)? {
         Ending::Stopped => Ok(()),
-        // The process keeps its id, so whatever started it can still stop it.
-        Ending::NeedsRestart => Err(Command::new(&command[0]).args(&command[1..]).exec())
-            .context(|| "cannot start the node again"),
+        Ending::NeedsRestart => restart(command),
     }
+}
+
+/// The process keeps its id, so whatever started it can still stop it.
+fn restart(command: &[OsString]) -> Result<()> {
+    runtime::note_stop_signals()?;
+    logs::flush();
+    if runtime::is_stopped() {
+        return Ok(());
+    }
+    Err(Command::new(&command[0]).args(&command[1..]).exec()).context(|| "cannot start the node again")
 }
 
 /// A port alone means loopback.

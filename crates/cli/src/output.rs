@@ -57,10 +57,15 @@ pub fn print(text: &str) -> Result<()> {
     }
 }
 
-/// Prints a message on standard error. It may quote a peer or an argument, so it is cleaned first.
+/// Prints a message on standard error.
 pub fn complain(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{}", clean(text));
+}
+
+/// Makes a message fit to print. It may quote a peer or an argument.
+pub fn clean(text: impl Display) -> String {
     let lines: Vec<String> = hide_credentials(text.to_string()).lines().map(escape).collect();
-    let _ = writeln!(io::stderr(), "{}", lines.join("\n"));
+    lines.join("\n")
 }
 
 /// Escapes whatever a terminal would obey or hide, and leaves the rest as it is.

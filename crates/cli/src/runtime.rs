@@ -34,9 +34,7 @@ pub fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
 pub fn run(command: impl Future<Output = Result<()>>) -> Result<u8> {
     block_on(async {
         let stop = stop_signal()?;
-        for signal in [SIGINT, SIGTERM] {
-            signal_hook::flag::register(signal, IS_STOPPED.clone()).context(|| "cannot catch signals")?;
-        }
+        note_stop_signals()?;
         tokio::pin!(command);
         tokio::select! {
             outcome = &mut command => return outcome.map(|()| 0),
@@ -46,9 +44,21 @@ pub fn run(command: impl Future<Output = Result<()>>) -> Result<u8> {
     })
 }
 
+/// Has [`is_stopped`] tell of SIGINT and SIGTERM from now on.
+pub fn note_stop_signals() -> Result<()> {
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, IS_STOPPED.clone()).context(|| "cannot catch signals")?;
+    }
+    Ok(())
+}
+
+pub fn is_stopped() -> bool {
+    IS_STOPPED.load(SeqCst)
+}
+
 /// Ends the command here if a signal has come. A later one lets it finish, and say what it has done.
 pub async fn last_chance_to_stop() {
-    if IS_STOPPED.load(SeqCst) {
+    if is_stopped() {
         future::pending().await
     }
     finish_despite_signals();
