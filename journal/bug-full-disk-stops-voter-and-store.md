@@ -1,4 +1,4 @@
-# A voter that exits on a full disk takes its store with it
+# A voter that exited on a full disk took its store with it
 
 ## Found by
 
@@ -11,23 +11,23 @@ started again.
 
 ## Cause
 
-A failed write of the log ends the Raft member, and a node doesn't run without its voter.
+A failed write of the log ends the Raft member, and a node didn't run without its voter.
 
 ## Fix
 
-Open. The store [no longer fills the disk itself](bug-publish-fills-disk-and-stops-voter.md), and the systemd unit
-starts the node again without limit. It is one node's failure, and loses nothing.
+When the write failed for lack of room, only the voter stops. The store and the stager serve on, the node is unready, and `status` names it.
+Once 4 MiB are free, the node restarts in place. The store [doesn't fill the disk itself](bug-publish-fills-disk-and-stops-voter.md).
 
 ## What else was tried or weighed
 
-Running on without the voter was weighed and not built. The node would answer at a voter's address with no Raft behind
-it, and a service manager would no longer see the failure. It would gain only the reading of copies that have a twin
-elsewhere.
+This was first rejected, since a service manager would no longer see the failure. But a restart frees no space, and a node that is down turns one
+full disk and one crash into an unreadable version. Opening the log again within the process would spare the restart, but every part of the node
+holds the voter, and a start is the path that is tested most.
 
 ## Test
 
-The expected failure `test_a_store_runs_on_when_its_voter_cannot_write`, in `python/tests/faults/test_absent_disks.py`.
+`test_a_store_runs_on_when_its_voter_cannot_write`, in `python/tests/faults/test_absent_disks.py`.
 
 ## Cost
 
-None.
+The failure shows in `status`, `/readyz` and the log, and no longer as an exit. A voter that is started on a full disk may still refuse to start.

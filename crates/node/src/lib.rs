@@ -17,6 +17,7 @@ mod revoked;
 mod seen;
 mod server;
 mod summed;
+mod voter_failure;
 
 use std::{
     fs::{self, Permissions},
@@ -36,7 +37,7 @@ use reshard_memory::Budget;
 use reshard_net::{Address, Endpoint, Listener, Role, Url};
 use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
 pub use reshard_raft::MAX_MEMBERS as MAX_VOTERS;
-use reshard_raft::{LogState, LogSummary, Voter, VoterConfig};
+use reshard_raft::{LogSummary, Voter, VoterConfig};
 use reshard_session::Session;
 use reshard_stager::{SpillFolder, Stager};
 use reshard_store::Store;
@@ -122,7 +123,7 @@ pub fn survey(dir: &Path) -> Result<Survey> {
 pub enum Ending {
     /// It got SIGTERM or SIGINT.
     Stopped,
-    /// Its folder was lost or its log damaged while it ran. A new process with the same settings mends that.
+    /// Its folder was lost, or its log was damaged or lacked room. A new process with the same settings mends that.
     NeedsRestart,
 }
 
@@ -182,11 +183,11 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     accepting.spawn(revoked::keep(folder.clone(), node.session.endpoint.revoked()));
     let mut beating = JoinSet::new();
     beating.spawn_on(heartbeat::run(node.clone()), &lanes.catalog);
-    let voter_failed = async { Some(voter.as_ref()?.failed().await) };
+    let voter_failed = async { Some(voter_failure::ending(voter.as_ref()?, &folder).await) };
     let result = tokio::select! {
         _ = terminate.recv() => Ok(Ending::Stopped),
         _ = interrupt.recv() => Ok(Ending::Stopped),
-        Some(error) = voter_failed => Err(error),
+        Some(ending) = voter_failed => ending,
         Some(Ok(error)) = beating.join_next() => Err(error),
         path = folder_lost => {
             tracing::error!("{path:?} was deleted or replaced, so the node starts again");
@@ -206,18 +207,9 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     // Waited for, since that is what removes the socket's file.
     accepting.shutdown().await;
     tracing::info!("the node has stopped");
-    let result = result.or_else(|error| after_voter_failed(&folder, error));
+    let result = result.or_else(|error| voter_failure::restart_if_damaged(&folder, error));
     let told_to_stop = terminate.recv().now_or_never().or_else(|| interrupt.recv().now_or_never()).is_some();
     result.map(|ending| if told_to_stop { Ending::Stopped } else { ending })
-}
-
-/// The next start sets a damaged log aside. Any other failure, such as a full disk, would only happen again.
-fn after_voter_failed(folder: &Folder, error: Error) -> Result<Ending> {
-    if !matches!(reshard_raft::inspect(&folder.catalog()), Ok(LogState::Damaged(_))) {
-        return Err(error);
-    }
-    tracing::error!("{error}, so the node starts again");
-    Ok(Ending::NeedsRestart)
 }
 
 /// The budget for whole versions in memory that the host's readers map. Where there is no such memory it is 0, so

@@ -1,6 +1,7 @@
 """Nodes whose disks come late, or have no room left."""
 
 import contextlib
+import itertools
 import shutil
 import signal
 from http.client import HTTPConnection
@@ -11,7 +12,7 @@ from known import known_bug
 
 import reshard
 
-from .rig import PATIENCE, Host, publish, shell, until, within
+from .rig import PATIENCE, Host, publish, shell, until
 
 
 def readiness(host: Host) -> int | None:
@@ -89,16 +90,28 @@ def test_a_version_outlasts_disks_that_are_mounted_after_its_commit(make_cluster
     assert client.get("m", "w", timeout=20)[0] == 1
 
 
-@known_bug("full-disk-stops-voter-and-store")
 def test_a_store_runs_on_when_its_voter_cannot_write(make_cluster):
-    cluster = make_cluster(["voter"] * 3, founders=[1, 2])
-    victim = cluster.hosts[0]
+    cluster = make_cluster(["voter", "catalog", "catalog", "store"], founders=[1, 2])
+    victim, twin = cluster.hosts[0], cluster.hosts[3]
     shell(f"mkdir -p {victim.folder}; mount -t tmpfs -o size=64m,mode=700 none {victim.folder}")
     client = cluster.up().connect()
-    until(lambda: len(cluster.status().get("voters", [])) == 3, "three voters")
-    shell(f"! cat /dev/zero >{victim.folder}/filler")
-    for number in range(200):
-        publish(client, f"m{number}", number, meta={"padding": "x" * 30_000})
-        if victim.node.poll() is not None:
-            break
-    assert not within(2, lambda: victim.node.poll() is not None)
+    until(lambda: [it["voting"] for it in cluster.status().get("voters", [])] == [True] * 3, "three voters")
+    until(cluster.is_healthy, "a healthy cluster")
+    publish(client, "m", 7)
+    pins = itertools.count()
+
+    def has_failed():
+        shell(f"! cat /dev/zero >>{victim.folder}/filler")
+        for number in itertools.islice(pins, 50):
+            client.pin("m", 1, f"p{number:0200}", timeout=PATIENCE)
+        return "cannot write the Raft log" in victim.log.read_text()
+
+    until(has_failed, "the voter to fail")
+    until(lambda: victim.address in str(cluster.status().get("problems")), "the status to name it")
+    twin.stop()
+    assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 7
+    assert victim.node.poll() is None
+
+    (victim.folder / "filler").unlink()
+    cluster.up([twin])
+    assert publish(client, "m", 8) == 2
