@@ -7,11 +7,11 @@ waited behind it, and the check passed.
 
 **Cause.** Leading was proved by heartbeats, which are small.
 
-**Fix.** Every 5 s a leader has each follower echo 9,500 bytes. If that fails twice while empty echoes pass, the link is bad, and the log
+**Fix.** Every 5 s a leader has each follower echo one full packet. If that fails [16 times](bug-busy-link-deposes-leaders.md) while small echoes pass, the link is bad, and the log
 and the status say so. A leader whose good links make no quorum steps down, if the others can make one, and doesn't campaign until its
 echoes pass again. [Proving that a leader works](leading-by-progress.md) has the options.
 
 **Test.** `a_leader_that_loses_large_messages_is_replaced_until_its_link_is_mended`, in `crates/raft/src/sim/seats.rs`.
 
-**Cost.** A new message between voters, and 2 kB/s each way on each link. The failover takes 10 to 25 s. If every link between the voters
+**Cost.** A new message between voters, and at most 2 kB/s each way on each link. The failover takes 10 to 25 s. If every link between the voters
 loses large packets, nobody leads, where small requests used to be answered.

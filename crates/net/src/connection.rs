@@ -122,6 +122,11 @@ impl Connection {
         self.stream.socket.is_loopback()
     }
 
+    /// The bytes that fill one packet, if this is TCP.
+    pub fn packet_bytes(&self) -> Option<usize> {
+        self.stream.socket.packet_bytes()
+    }
+
     /// Whether the connection uses TLS.
     pub fn is_encrypted(&self) -> bool {
         self.stream.is_encrypted()

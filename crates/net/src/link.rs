@@ -56,6 +56,11 @@ pub trait Link: Send + Sync {
     /// Frees the network at once when this end closes.
     fn discard_unsent_on_close(&self);
 
+    /// The bytes that fill one of its packets, if it has packets.
+    fn packet_bytes(&self) -> Option<usize> {
+        None
+    }
+
     /// Writes what fits of `head`, which leaves together with the next bytes.
     fn try_write_ahead(&self, head: &[u8]) -> io::Result<usize> {
         self.try_write(&[IoSlice::new(head)], None)

@@ -253,6 +253,15 @@ impl Link for Socket {
         Ok((rustix::io::ioctl_fionread(&self.fd)?, unsent as u64))
     }
 
+    fn packet_bytes(&self) -> Option<usize> {
+        let (mut bytes, mut len): (c_int, _) = (0, size_of::<c_int>() as libc::socklen_t);
+        let (fd, value) = (self.fd.as_raw_fd(), (&raw mut bytes).cast());
+        // SAFETY: the socket is open, and the kernel writes at most `len` bytes of the value.
+        let status =
+            unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_MAXSEG, value, &raw mut len) };
+        (status == 0).then_some(bytes as usize)
+    }
+
     fn poll_ready(
         &mut self,
         context: &mut Context<'_>,

@@ -11,7 +11,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{
+    StreamExt,
+    future::{join_all, ready},
+    stream::FuturesUnordered,
+};
 use openraft::{Instant as _, LogIdOptionExt};
 use parking_lot::Mutex;
 use reshard_base::timing::{RAFT_ECHO_EVERY, RAFT_PATIENCE};
@@ -27,8 +31,11 @@ use crate::{
 
 /// More than a jumbo frame holds.
 const LARGE_BYTES: usize = 9500;
-/// One failure may be a connection that was reset.
-const FAILURES_TO_BE_SURE: usize = 2;
+/// With its headers it fits in 1,280 bytes, the least MTU of IPv6. A full queue would still have room for an empty one.
+const SMALL_BYTES: usize = 900;
+/// A wrong MTU loses every large packet, and a full queue only most of them. So one success clears a link.
+const FAILURES_TO_BE_SURE: u32 = 16;
+const TRIES_APART: Duration = Duration::from_millis(400);
 /// The pause between two rounds while a link is bad, so that a voter soon learns that it may lead again.
 const ECHO_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// How long a voter that has given way waits for a successor. The others' links may be no better than its own.
@@ -115,14 +122,18 @@ impl Member {
             let request = Request::Echo(vec![0; bytes].into());
             self.peers.call::<Bytes>(Some(id), &address, request).await.is_ok()
         };
-        for _ in 0..FAILURES_TO_BE_SURE {
-            // A voter that answers nothing is down or cut off, which Raft sees by itself.
-            if echoes(LARGE_BYTES).await || !echoes(0).await {
-                self.links.choked.lock().remove(&id);
-                return;
-            }
-        }
-        if self.links.choked.lock().insert(id) {
+        // The tries overlap, each on its own connection, since TCP soon stops repeating a packet that is often lost.
+        let loses_only_large = async |number| {
+            sleep(TRIES_APART * number).await;
+            // One full packet and no more: the kernel queues a longer write as a whole, and a busy link never has room.
+            let Ok(full_bytes) = self.peers.transport.packet_bytes(&address).await else { return false };
+            let large_bytes = full_bytes.unwrap_or(LARGE_BYTES).min(LARGE_BYTES);
+            // A link that loses small messages too is busy or cut, and Raft sees the second by itself.
+            !echoes(large_bytes).await && echoes(SMALL_BYTES.min(large_bytes / 2)).await
+        };
+        if !(0..FAILURES_TO_BE_SURE).map(loses_only_large).collect::<FuturesUnordered<_>>().all(ready).await {
+            self.links.choked.lock().remove(&id);
+        } else if self.links.choked.lock().insert(id) {
             tracing::warn!(
                 "large packets to or from the voter at {address:?} are lost; check both hosts' MTU"
             );

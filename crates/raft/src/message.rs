@@ -18,6 +18,11 @@ use crate::{
 /// Carries one encoded [`Envelope`] to an address, and its encoded reply back.
 pub(crate) trait Transport: Send + Sync + 'static {
     fn call<'a>(&'a self, address: &'a str, request: Vec<u8>) -> BoxFuture<'a, Result<Vec<u8>>>;
+
+    /// The bytes that fill one packet on the way to an address, if that is known.
+    fn packet_bytes<'a>(&'a self, _address: &'a str) -> BoxFuture<'a, Result<Option<usize>>> {
+        Box::pin(async { Ok(None) })
+    }
 }
 
 #[derive(Serialize, Deserialize)]

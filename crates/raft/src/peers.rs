@@ -40,7 +40,7 @@ pub(crate) struct Peers {
     hints: Mutex<BTreeSet<String>>,
     /// The nodes that have called and may know more than this voter, each with whether it is still to be asked.
     callers: Mutex<BTreeMap<String, bool>>,
-    transport: Arc<dyn Transport>,
+    pub transport: Arc<dyn Transport>,
     /// The last address that each voter has claimed here. It outweighs the log, which may be behind. Changing the log
     /// also takes a leader, and voters that have moved need these to elect one.
     claims: Mutex<BTreeMap<Id, String>>,

@@ -17,16 +17,30 @@ const MAX_MESSAGE_BYTES: u64 = 2 << 30;
 
 pub(crate) struct Tcp(pub Endpoint);
 
+impl Tcp {
+    async fn connect(&self, address: &str) -> Result<Connection> {
+        self.0.connect(&Address::Tcp(address.into()), Lane::Raft, RAFT_PATIENCE).await
+    }
+}
+
 impl Transport for Tcp {
     fn call<'a>(&'a self, address: &'a str, request: Vec<u8>) -> BoxFuture<'a, Result<Vec<u8>>> {
         Box::pin(async move {
-            let mut connection =
-                self.0.connect(&Address::Tcp(address.into()), Lane::Raft, RAFT_PATIENCE).await?;
+            let mut connection = self.connect(address).await?;
             send(&mut connection, &request).await?;
             let length = connection.recv().await?;
             let reply = read(&mut connection, length).await?;
             connection.recycle();
             Ok(reply)
+        })
+    }
+
+    fn packet_bytes<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Option<usize>>> {
+        Box::pin(async move {
+            let connection = self.connect(address).await?;
+            let bytes = connection.packet_bytes();
+            connection.recycle();
+            Ok(bytes)
         })
     }
 }

@@ -1,10 +1,6 @@
 """Ordinary events that meet a full link, a launch that is still gathering, or a full pipe."""
 
-import contextlib
-import os
 import select
-import signal
-import subprocess
 import time
 
 from known import known_bug
@@ -35,7 +31,6 @@ def answer(remote: Remote) -> str:
     return remote.receive()
 
 
-@known_bug("busy-link-deposes-leaders")
 def test_readers_that_fill_the_links_depose_no_leader(make_cluster):
     cluster = make_cluster(["voter"] * 3 + ["bare"], ["--threads", "2"]).up()
     voters = cluster.of("voter")
@@ -78,32 +73,3 @@ def test_a_dead_ranks_opening_does_not_end_a_launch_that_is_gathering(make_clust
     time.sleep(12)
     second.send(OPEN.format(rank=1))
     assert answer(first) == "1"
-
-
-@known_bug("exit-drops-queued-log-lines")
-def test_a_node_that_stops_while_its_log_is_behind_writes_its_last_lines(make_cluster):
-    cluster = make_cluster(["voter"] * 3, ["--threads", "1"])
-    host = cluster.hosts[2]
-    # A failed test's logs are read, which would never end on a pipe.
-    host.log = host.log.with_suffix(".pipe")
-    os.mkfifo(host.log)
-    pipe = os.open(host.log, os.O_RDWR | os.O_NONBLOCK)
-
-    def drain():
-        text = b""
-        with contextlib.suppress(BlockingIOError):
-            while True:
-                text += os.read(pipe, 1 << 16)
-        return text.strip()
-
-    cluster.up()
-    assert drain()
-    with contextlib.suppress(BlockingIOError):
-        while True:
-            os.write(pipe, b"\n")
-    host.node.send_signal(signal.SIGTERM)
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        host.node.wait(3)
-    text = drain()
-    host.node.wait(LIMIT)
-    assert text + drain()

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{cluster::Cluster, ms, scenarios::each_seed};
 use crate::message::Request;
@@ -74,12 +74,26 @@ fn the_leader_names_a_voter_that_runs_no_raft_or_whose_disk_hangs() {
 fn voters_whose_links_all_lose_large_packets_end_with_a_leader() {
     each_seed(async |cluster, _: [usize; 3]| {
         cluster.net.lock().stall =
-            Box::new(|_, _, request| matches!(request, Request::Echo(bytes) if !bytes.is_empty()));
+            Box::new(|_, _, request| matches!(request, Request::Echo(bytes) if bytes.len() > 1400));
         sleep(ms(150_000)).await;
         for _ in 0..30 {
             let leader = cluster.all().find(|&host| cluster.leads(host)).expect("a voter leads");
             assert!(cluster.read(leader).await);
             sleep(ms(1000)).await;
         }
+    });
+}
+
+#[test]
+fn a_leader_keeps_its_seat_on_links_whose_queues_drop_most_large_messages() {
+    each_seed(async |cluster, [leader, b, c]| {
+        let voter = cluster.voter(leader).unwrap();
+        let (mut leadership, began) = (voter.leadership(), Instant::now());
+        // Nothing large passes for nine seconds, and then all does for one.
+        cluster.net.lock().stall = Box::new(move |_, _, request| {
+            reshard_base::encode(request).len() > 1400 && began.elapsed().as_secs() % 10 < 9
+        });
+        assert!(timeout(ms(120_000), leadership.changed()).await.is_err());
+        assert_eq!([b, c].map(|host| trouble(&cluster, leader, host)), [None; 2]);
     });
 }
