@@ -24,4 +24,4 @@ Chains were compacted only every 32 deltas, and no further delta fitted.
 
 ## Cost
 
-A store with little room writes more bases. It may overdraw `--disk` by one base while it does.
+A store with little room writes more bases. It [keeps room for one](bug-compaction-overdraws-the-disk-budget.md) free within `--disk`.

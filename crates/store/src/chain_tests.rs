@@ -91,13 +91,18 @@ struct Rig {
 
 impl Rig {
     fn open(dir: TempDir, is_idle: bool) -> Self {
+        Self::open_within(u64::MAX, dir, is_idle)
+    }
+
+    fn open_within(disk_bytes: u64, dir: TempDir, is_idle: bool) -> Self {
         let [lies, is_full] = <[Arc<AtomicBool>; 2]>::default();
         let disk = Box::new(LyingDisk {
             folder: Folder::open(dir.path()).unwrap(),
             lies: lies.clone(),
             is_full: is_full.clone(),
         });
-        let [memory, disk_budget] = ["its memory", "its disk"].map(|name| Budget::new(name, u64::MAX));
+        let (memory, disk_budget) =
+            (Budget::new("its memory", u64::MAX), Budget::new("its disk", disk_bytes));
         let open = if is_idle { Store::open_idle } else { Store::open_on };
         let store = open(Environment::real(), disk, NodeId(1), memory, disk_budget).unwrap();
         Self { dir, store, lies, is_full }
@@ -250,6 +255,20 @@ async fn a_chain_of_any_length_is_read_and_is_folded_after_a_repair() {
     rig.store.repair(&session(), &RepairOrder { id, digest, durability, sources, wanted_for }).await.unwrap();
     sleep(Duration::from_secs(10)).await;
     assert_eq!(rig.base_of(last).state(), state(last - fold::RECENT_DELTAS as u64));
+}
+
+#[tokio::test]
+async fn a_store_that_is_started_with_no_headroom_still_compacts() {
+    let rig = Rig::with_chain(40).await;
+    let budget_bytes = rig.store.usage().1;
+    let rig = Rig::open_within(budget_bytes, rig.dir, true);
+    rig.store.settle(state(40), Durability::Disk, Check::Unchecked).await.unwrap();
+    rig.store.note_lacking(Vec::new());
+    rig.free(0..37);
+    rig.store.compact(state(40)).await.unwrap();
+    rig.add(41, &bytes(41)).await;
+    assert_eq!(rig.read(41).await, Some(bytes(41)));
+    assert!(rig.store.usage().1 < budget_bytes);
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_base::Error;
+use reshard_base::{Error, Result};
 use reshard_proto::{ExtentId, chain::State};
 use tokio::sync::Notify;
 
@@ -15,6 +15,7 @@ use super::{
     fold::{CHAIN_LENGTH, Fold, has_mark},
     header::Header,
     index::Index,
+    parity::file_bytes,
     share::Share,
 };
 
@@ -141,20 +142,38 @@ impl Store {
         Ok(true)
     }
 
-    /// The caller has the disk's turn. The base may overdraw the budget by what it frees, whatever is overdrawn already.
+    /// The caller has the disk's turn.
     pub(super) fn fold_on_disk(&self, Fold { chain, freed_bytes }: Fold) -> Result<(), Fault> {
         let now = self.index.lock().chain(chain.head().state());
         if now.is_none_or(|now| now.deltas.is_empty()) {
             return Ok(());
         }
-        let credit_bytes = if freed_bytes > 0 { freed_bytes + self.files.overdraft_bytes() } else { 0 };
-        let base = self.write_base(&chain, credit_bytes)?;
+        let base = self.write_base(&chain, self.credit_for_base(&chain, freed_bytes)?)?;
         // A base that may overdraw must not be paid for with a file that another write takes over as a spare.
         if self.files.overdraft_bytes() > 0 {
             chain.base.file.get().inspect(|file| file.never_reuse());
         }
         drop(chain);
         self.keep_base(base)
+    }
+
+    /// A base that frees as much as it takes may use the headroom.
+    ///
+    /// A store has none if its `--disk` was lowered, or an earlier release filled it. It could never free anything again
+    /// then, so the base may overdraw the budget. Any other store waits for the readers of its freed files.
+    fn credit_for_base(&self, chain: &Chain, freed_bytes: u64) -> Result<u64> {
+        let base_bytes = file_bytes(chain.head().seal.len as usize);
+        if freed_bytes < base_bytes {
+            return Ok(0);
+        }
+        if let Err(full) = self.files.check_headroom_for(base_bytes) {
+            self.index.lock().set_tight(true);
+            let kept_bytes = self.index.lock().bytes_on_disk();
+            if self.files.has_budget_for(kept_bytes + base_bytes) {
+                self.files.check_headroom_for(base_bytes).map_err(|_| full)?;
+            }
+        }
+        Ok(freed_bytes + self.files.overdraft_bytes())
     }
 
     fn keep_base(&self, base: Arc<ExtentCopy>) -> Result<(), Fault> {

@@ -5,6 +5,7 @@
 //! tears fails its checksums, and was never acknowledged. A file goes only once it is freed, however damaged it is.
 
 mod found;
+mod headroom;
 mod reading;
 
 use std::{
@@ -18,6 +19,7 @@ use std::{
 };
 
 pub(super) use found::Found;
+use headroom::{Headroom, RoomForBase};
 use parking_lot::{Condvar, Mutex};
 pub(super) use reading::chunk_len;
 use reshard_base::{Context, Error, Result};
@@ -29,14 +31,19 @@ use tokio::time::Instant;
 use super::{
     disk::{Disk, Space, Stamp},
     fault::Fault,
-    header::{HEADER_BYTES, Header},
+    header::{HEADER_BYTES, Header, Label},
     health::{Health, Timed},
     parity::{BLOCK_BYTES, Shape, Tail},
 };
 
 const SUFFIX: &str = "extent";
+/// Starts the name of a file that only tests the disk.
+const PROBE: &str = "probe-";
 /// The most that is left free on the disk, so that the catalog's log can still be written.
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
+
+/// The least credit. It lets a write take the headroom, and no more.
+pub(super) const HEADROOM_ONLY: u64 = 1;
 
 /// A file on the disk, of a fixed size. Dropping it doesn't delete it.
 struct Slot {
@@ -47,6 +54,8 @@ struct Slot {
     has_tail: bool,
     /// When it was made, or last freed.
     since: Instant,
+    /// Present if it holds a delta.
+    _room_for_base: Option<RoomForBase>,
 }
 
 /// The store's files.
@@ -55,6 +64,7 @@ pub(super) struct Files {
     disk: Timed<dyn Disk>,
     pub health: Arc<Health>,
     budget: Arc<Budget>,
+    headroom: Headroom,
     spares: Mutex<Vec<Slot>>,
     /// Freed files that mustn't be reused. They go with the next unwanted spares, on a thread that may wait for a disk.
     condemned: Mutex<Vec<Slot>>,
@@ -109,6 +119,7 @@ impl Files {
             disk,
             health,
             budget,
+            headroom: Headroom::default(),
             spares: Mutex::default(),
             condemned: Mutex::default(),
             undeleted: Mutex::default(),
@@ -123,6 +134,11 @@ impl Files {
         let is_other = |path: &PathBuf| path.extension().is_none_or(|suffix| suffix != SUFFIX);
         for path in files.disk.list()?.into_iter().filter(|path| !path.as_ref().is_ok_and(is_other)) {
             match path.map_err(|error| Fault::of_file(format!("listing {dir:?}"), error)) {
+                Ok(path)
+                    if path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PROBE)) =>
+                {
+                    files.remove(&path);
+                }
                 Ok(path) => found.extend(files.adopt(path)?),
                 Err(Fault::Damaged(why)) => {
                     tracing::error!(why, "the folder is damaged, and hides some extents")
@@ -138,9 +154,9 @@ impl Files {
     }
 
     /// Writes a small file, reads it back and deletes it, to see whether that works and how long it takes. If a crash
-    /// leaves it behind, it is a spare.
+    /// leaves it behind, its name shows that it is no damaged extent.
     pub fn probe(&self) {
-        let (path, header) = (self.new_path(), Header::of_spare());
+        let (path, header) = (self.new_path(PROBE), Header::of_spare());
         self.health.probe(|| {
             self.disk.write(&path, true, [&header.0, &header.0, &[]])?;
             let (file, mut body) = (self.disk.read(&path)?, [0; HEADER_BYTES]);
@@ -152,8 +168,8 @@ impl Files {
         _ = self.disk.remove(&path);
     }
 
-    fn new_path(&self) -> PathBuf {
-        self.disk.dir().join(format!("{:016x}.{SUFFIX}", self.environment.random_u64()))
+    fn new_path(&self, prefix: &str) -> PathBuf {
+        self.disk.dir().join(format!("{prefix}{:016x}.{SUFFIX}", self.environment.random_u64()))
     }
 
     /// A buffer of one chunk.
@@ -175,13 +191,26 @@ impl Files {
         self.budget.used() + *self.overdraft.lock()
     }
 
-    /// How much more could be written, if the spares and the freed files made way.
+    /// How much more could be written beside the headroom, if the spares and the freed files made way.
     pub fn free_bytes(&self) -> Result<u64> {
         let space = self.disk.space()?;
         let bytes = |slots: &Mutex<Vec<Slot>>| slots.lock().iter().map(Slot::bytes).sum::<u64>();
         let idle = bytes(&self.spares) + bytes(&self.condemned);
         let in_budget = self.budget.limit().saturating_sub(self.used().saturating_sub(idle));
+        let in_budget = in_budget.saturating_sub(self.headroom.bytes());
         Ok(in_budget.min((space.free_bytes + idle).saturating_sub(reserve_bytes(&space))))
+    }
+
+    /// Whether so many bytes of files would be within the budget.
+    pub fn has_budget_for(&self, bytes: u64) -> bool {
+        bytes <= self.budget.limit()
+    }
+
+    /// Fails unless so many more bytes fit the budget with its headroom, once the spares and the freed files have made way.
+    pub fn check_headroom_for(&self, bytes: u64) -> Result<()> {
+        let fits = || self.has_budget_for(self.used() + bytes);
+        (!fits()).then(|| self.keep_spares(|_, _| false));
+        fits().then_some(()).ok_or_else(|| self.budget.refusal(bytes))
     }
 
     /// The bytes in use that don't fit the budget.
@@ -189,8 +218,8 @@ impl Files {
         *self.overdraft.lock()
     }
 
-    /// Writes a file, and returns once it would survive a loss of power. It may take `credit_bytes` more than
-    /// the store may keep, for a caller that frees as much once it has written.
+    /// Writes a file, and returns once it would survive a loss of power. It may take the headroom, and
+    /// `credit_bytes` more than the store may keep, for a caller that frees as much once it has written.
     pub fn write(self: &Arc<Self>, header: &Header, bytes: &[u8], credit_bytes: u64) -> Result<ExtentFile> {
         let mut tail = self.begin_tail(header, bytes.len())?;
         tail.add(0, bytes);
@@ -205,8 +234,12 @@ impl Files {
         tail: &Tail,
         credit_bytes: u64,
     ) -> Result<ExtentFile> {
-        // A spare that an overdrawn store used again would make the overdraft last.
-        if self.overdraft_bytes() > 0 {
+        let room_for_base = match header.label() {
+            Ok(Label::Delta(link)) => Some(self.headroom.keep_for(link.seal.len)),
+            _ => None,
+        };
+        // A spare that was used again would make an overdraft last, or keep the headroom.
+        if !self.has_budget_for(self.used() + self.headroom.bytes()) {
             self.keep_spares(|_, _| false);
         }
         let spare = {
@@ -222,7 +255,7 @@ impl Files {
                 self.fill(slot, true, parts)?
             }
         };
-        let file = self.hold(slot);
+        let file = self.hold(Slot { _room_for_base: room_for_base, ..slot });
         *file.stamp.lock() = Some(stamp);
         Ok(file)
     }
@@ -264,10 +297,17 @@ impl Files {
     }
 
     fn claim(&self, len: usize, credit_bytes: u64) -> Result<(Slot, Promise<'_>)> {
-        let slot = Slot { path: self.new_path(), len, has_tail: true, since: Instant::now() };
+        let slot = Slot::new(self.new_path(""), len, true);
         let promise = self.promise(slot.bytes(), credit_bytes)?;
+        let (mut overdraft, headroom_bytes) = (self.overdraft.lock(), self.headroom.bytes());
+        let needed_bytes = self.budget.used() + *overdraft + slot.bytes() + headroom_bytes;
+        if credit_bytes == 0 && headroom_bytes > 0 && !self.has_budget_for(needed_bytes) {
+            let refusal = self.budget.refusal(slot.bytes()).message;
+            return Err(Error::full(format!(
+                "{refusal}, and {headroom_bytes} must stay free for compaction"
+            )));
+        }
         if let Err(error) = self.budget.claim(slot.bytes()) {
-            let mut overdraft = self.overdraft.lock();
             if *overdraft + slot.bytes() > credit_bytes {
                 return Err(error);
             }
@@ -338,6 +378,10 @@ impl Files {
 }
 
 impl Slot {
+    fn new(path: PathBuf, len: usize, has_tail: bool) -> Self {
+        Self { path, len, has_tail, since: Instant::now(), _room_for_base: None }
+    }
+
     fn shape(&self) -> Option<Shape> {
         self.has_tail.then_some(Shape { body_len: self.len })
     }
@@ -387,7 +431,7 @@ impl Drop for ExtentFile {
     fn drop(&mut self) {
         let Some(slot) = self.slot.take().filter(|_| *self.freed.get_mut()) else { return };
         match *self.reusable.get_mut() && slot.has_tail {
-            true => self.files.spares.lock().push(Slot { since: Instant::now(), ..slot }),
+            true => self.files.spares.lock().push(Slot::new(slot.path, slot.len, true)),
             false => self.files.condemned.lock().push(slot),
         }
     }

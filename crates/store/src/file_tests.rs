@@ -142,6 +142,15 @@ async fn a_file_that_gave_an_error_at_the_start_counts_again_once_it_can_be_read
 }
 
 #[tokio::test]
+async fn a_probe_that_a_crash_has_cut_short_is_no_damage() {
+    let rig = Rig::new();
+    let probe = rig.dir.path().join("probe-0123456789abcdef.extent");
+    fs::write(&probe, []).unwrap();
+    assert_eq!(rig.open().unwrap().index.lock().damage_found(), 0);
+    assert!(!probe.exists());
+}
+
+#[tokio::test]
 async fn a_repeated_put_is_not_acknowledged_once_its_file_is_gone() {
     let rig = Rig::new();
     let store = rig.open().unwrap();

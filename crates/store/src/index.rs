@@ -192,6 +192,13 @@ impl Index {
         named.chain(self.nameless.iter().map(|nameless| &nameless.file)).map(ExtentFile::bytes).sum()
     }
 
+    /// The bytes of all the files that it keeps.
+    pub fn bytes_on_disk(&self) -> u64 {
+        let named =
+            self.all_sound().chain(self.damaged.values().flatten()).filter_map(|copy| copy.file.get());
+        named.chain(self.nameless.iter().map(|nameless| &nameless.file)).map(ExtentFile::bytes).sum()
+    }
+
     /// Lets go of one copy's memory, if any can be spared. What a damaged file lacks goes last.
     pub fn evict_one(&self) -> bool {
         self.evict_whole()

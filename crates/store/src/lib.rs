@@ -226,7 +226,7 @@ impl Store {
         self.stopping.store(true, Relaxed);
         self.blocking(|store| {
             for copy in store.copies() {
-                if let Err(error) = copy.save(&store.files, 0) {
+                if let Err(error) = copy.save(&store.files, file::HEADROOM_ONLY) {
                     tracing::warn!(%error, "can't save {}", copy.seal.id);
                 }
             }

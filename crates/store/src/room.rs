@@ -114,7 +114,7 @@ impl Store {
         self.compaction.share.run(&self.traffic, self.fold(|index| best_fold(index, on_disk))).await
     }
 
-    /// Comes before a delta that is to stay in memory. Folding there can't overdraw, so the delta must leave room for a
+    /// Comes before a delta that is to stay in memory. As on the disk, it must leave room for a
     /// base, or the store could never free anything again.
     pub(super) async fn make_room_in_memory(self: &Arc<Self>, link: &Link) -> Result<()> {
         let needed_bytes = u64::from(link.seal.len) + 2 * u64::from(link.len);
@@ -201,7 +201,7 @@ impl Store {
         let [mut disk, mut memory] = [true, false].map(|on_disk| account(&index, &open_groups, on_disk));
         disk.free_bytes = free_bytes;
         memory.free_bytes = self.memory.limit().saturating_sub(memory.kept_bytes);
-        // Folding in memory can't overdraw, so its new base needs room too.
+        // Folding in memory needs room for its new base too.
         let in_memory = index.all_sound().filter(|copy| copy.link.is_some() && !copy.is_on_disk());
         memory.wanted_bytes += in_memory.map(|copy| u64::from(copy.seal.len)).max().unwrap_or(0);
         // What a failed publish gives back is no news. It would take that again.

@@ -56,9 +56,9 @@ def bytes_in(folder) -> int:
     return 0
 
 
-@known_bug("compaction-overdraws-the-disk-budget")
 def test_a_store_that_compacts_stays_within_its_disk_budget(make_cluster):
-    budget = 12 * MIB
+    # Room for two bases, and for fewer deltas than lie between two folds for length.
+    budget = 19 * MIB
     cluster = make_cluster(["catalog", "store", "store"], ["--disk", str(budget)], slow_disks=True).up()
     store, host, values = cluster.connect(), cluster.hosts[1], weights(8 * MIB)
     store.configure("m", retain=1, timeout=30)

@@ -97,8 +97,8 @@ async fn a_chain_in_memory_survives_a_clean_stop() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_disk_without_room_for_two_bases_still_compacts() {
-    let (rig, mut trainer) = two_stores(Durability::Disk, &["--disk", "3MiB"]).await;
+async fn a_disk_with_little_room_beside_two_bases_compacts() {
+    let (rig, mut trainer) = two_stores(Durability::Disk, &["--disk", "5196KiB"]).await;
     // Versions come faster than heartbeats here, so the trainer waits for each base before the disk can fill.
     for last in [44, 76, 108] {
         trainer.run_to(last).await;
@@ -109,7 +109,7 @@ async fn a_disk_without_room_for_two_bases_still_compacts() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_disk_that_is_full_refuses_a_delta_and_loses_nothing() {
-    let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "2300KiB"]).await;
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "4424KiB"]).await;
     rig.configure(100, Durability::Disk).await;
     // With two ranks, the first error might be that of a rank which only hears that the other has failed.
     let (mut last, mut rank) = (0, Rank::open(&rig.store, &model(1), 0, 1).await);

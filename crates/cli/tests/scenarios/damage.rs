@@ -143,7 +143,10 @@ async fn until_files(rig: &Rig, count: u64) {
 }
 
 /// Harms the two copies of a version, and gives what the files were.
+///
+/// It kills the stores first. They would find the first file, and have it repaired, while the last is still sound.
 fn harm(rig: &Rig, version: u64, harms: [&[Harm]; 2]) -> [(PathBuf, Vec<u8>); 2] {
+    STORES.into_iter().for_each(|host| rig.kill(host));
     [0, 1].map(|copy| {
         let path = files_of(rig, STORES[copy], &model(version)).remove(0);
         let before = fs::read(&path).unwrap();
@@ -173,8 +176,6 @@ pub async fn damage_found(rig: &Rig, host: usize) -> u64 {
 async fn two_copies_that_are_damaged_in_different_places_mend_each_other() {
     let count = SURVIVABLE.len() as u64;
     let rig = with_versions(count, &[]).await;
-    // A running store would find the first files, and have them repaired, while the last are still being harmed.
-    STORES.into_iter().for_each(|host| rig.kill(host));
     let originals: Vec<_> =
         (1..).zip(SURVIVABLE).map(|(version, harms)| harm(&rig, version, *harms)).collect();
     STORES.into_iter().for_each(|host| rig.start(host).unwrap());
@@ -200,7 +201,6 @@ async fn quarantine_outlasts_crashes_while_the_other_copy_is_away() {
     let rig = with_versions(2, &[]).await;
     let [(_, first), _] = harm(&rig, 1, [&[Chunk(1)], &[Chunk(0)]]);
     let [(_, second), _] = harm(&rig, 2, [&[ZeroHeader, Chunk(0)], &[Chunk(1)]]);
-    rig.kill(2);
     for _ in 0..2 {
         rig.restart(1).unwrap();
         until("the damage is found", async || damage_found(&rig, 1).await == 2).await;

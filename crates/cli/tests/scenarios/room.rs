@@ -50,9 +50,9 @@ impl Run {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_deltas_of_deleted_versions_make_way() {
-    // Neither has room for the deltas between two marks. Compaction in memory needs room for a second base.
+    // Neither has room for the deltas between two marks. Compaction needs room for a second base.
     for (durability, limit) in
-        [(Durability::Disk, ["--disk", "2600KiB"]), (Durability::Memory, ["--store-memory", "5MiB"])]
+        [(Durability::Disk, ["--disk", "4724KiB"]), (Durability::Memory, ["--store-memory", "5MiB"])]
     {
         let rig = Rig::launch(&[VOTER, STORE, STORE], &limit).await;
         rig.configure(1, durability).await;
@@ -64,7 +64,7 @@ async fn the_deltas_of_deleted_versions_make_way() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_deltas_below_a_pin_and_above_it_make_way() {
-    let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "5400KiB"]).await;
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &["--disk", "7524KiB"]).await;
     rig.configure(1, Durability::Disk).await;
     let mut run = Run::begin(&rig, 2 * MIB, 1).await;
     run.steps(5, 20).await;

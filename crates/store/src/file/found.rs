@@ -8,7 +8,6 @@ use std::{
 
 use reshard_base::{Context, Error, Result};
 use reshard_proto::{Seal, chain::Link};
-use tokio::time::Instant;
 
 use super::{
     ExtentFile, Files, Slot,
@@ -68,7 +67,7 @@ impl Files {
             Label::Extent(seal) => (seal, None),
             Label::Delta(link) => (link.seal.clone(), Some(link)),
             Label::Damaged(claim) => {
-                let file = self.account_for(path, file_len.saturating_sub(HEADER_BYTES), false);
+                let file = self.account_for(Slot::new(path, file_len.saturating_sub(HEADER_BYTES), false));
                 return Ok(Some(Found::Nameless { claim, file, why: flaw.unwrap_or_default(), is_unread }));
             }
             Label::Spare => {
@@ -77,15 +76,15 @@ impl Files {
             }
         };
         let body_len = link.as_ref().map_or(seal.len as usize, |link| DeltaFrame::of(link).len());
-        let file = self.account_for(path, body_len, has_tail);
+        let _room_for_base = link.as_ref().map(|_| self.headroom.keep_for(seal.len));
+        let file = self.account_for(Slot { _room_for_base, ..Slot::new(path, body_len, has_tail) });
         link.as_ref().inspect(|_| file.never_reuse());
         let is_short = file_len < file.slot().file_len();
         let flaw = flaw.or(is_short.then(|| format!("{:?} is too short", file.path())));
         Ok(Some(Found::Named { seal, link, file, flaw }))
     }
 
-    fn account_for(self: &Arc<Self>, path: PathBuf, len: usize, has_tail: bool) -> ExtentFile {
-        let slot = Slot { path, len, has_tail, since: Instant::now() };
+    fn account_for(self: &Arc<Self>, slot: Slot) -> ExtentFile {
         if self.budget.claim(slot.bytes()).is_err() {
             *self.overdraft.lock() += slot.bytes();
         }
