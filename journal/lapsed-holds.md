@@ -80,4 +80,4 @@ An independent check lost such a reader's version with one clean restart of its 
   that is killed in mid-read keeps a version for an hour, and an existing test rightly objected. A reader that has a route and a firewall isn't recognised: it keeps its hold through a restart, and not through 30 s without its node.
 - A client that has never received a byte over TCP goes back to its node as soon as that answers. Others stay with the stores, since going back would throw away what they have pulled.
 
-What is left: a paused reader whose node dies loses its hold after 30 s. That is two faults.
+That left a paused reader whose node dies. [Its fix](bug-paused-reader-whose-node-dies.md) also has the node itself find out which readers are apart from its network.

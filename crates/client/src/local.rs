@@ -13,7 +13,7 @@ use reshard_base::{
     Error, Hash, Result, checksum,
     timing::{HOLD_RENEWAL, NODE_PATIENCE},
 };
-use reshard_net::{Address, Connection, Lane};
+use reshard_net::{Address, Connection, Lane, SocketFd};
 use reshard_proto::{
     HoldId, NodeStats, Selector, VersionInfo,
     message::{DataRequest, DataResponse, Patch, Shapes, Waiter},
@@ -51,8 +51,6 @@ pub(crate) struct LocalNode {
     is_silent: Arc<AtomicBool>,
     /// The last task that was started to find that out.
     probe: Mutex<Option<AbortOnDropHandle<()>>>,
-    /// Whether this client has no network, which the node must know before it holds for it.
-    is_stranded: bool,
 }
 
 /// A wait for the node. If it is dropped unfinished, the caller's timeout has come before the node's.
@@ -66,13 +64,7 @@ impl Drop for Wait<'_> {
 
 impl LocalNode {
     pub fn new(session: Arc<Session>, address: Address) -> Self {
-        Self {
-            is_stranded: session.environment.has_no_route(),
-            session,
-            address,
-            is_silent: Arc::default(),
-            probe: Mutex::default(),
-        }
+        Self { session, address, is_silent: Arc::default(), probe: Mutex::default() }
     }
 
     pub async fn connect(&self) -> Result<Connection> {
@@ -155,7 +147,7 @@ impl LocalNode {
     /// Has the node resolve and hold a version.
     pub async fn hold(&self, model: &str, selector: &Selector) -> Result<NodeHold> {
         let (asked, response) = self.ask_for_hold(model, selector, None, None).await?;
-        asked.into_hold(response)
+        asked.into_hold(response).await
     }
 
     /// Asks for that, and gives the first answer. A `waiter` may be sent patches before the hold. A version that is
@@ -169,9 +161,6 @@ impl LocalNode {
     ) -> Result<(AskedHold<'a>, DataResponse)> {
         let mark = (*selector == Selector::Latest).then(|| self.session.marks.lock().of(model));
         let mut connection = self.connect().await?.trusted_with(Some(model))?;
-        if self.is_stranded {
-            self.exchange(&mut connection, &DataRequest::Stranded).await?;
-        }
         if let (Some(hold), &Selector::Number(number)) = (under, selector) {
             self.exchange(&mut connection, &DataRequest::Adopt { model: model.to_owned(), number, hold })
                 .await?;
@@ -220,13 +209,19 @@ pub(crate) struct AskedHold<'a> {
 
 impl AskedHold<'_> {
     /// Takes the answer that grants it.
-    pub fn into_hold(self, response: DataResponse) -> Result<NodeHold> {
-        let Self { node: LocalNode { session, address, .. }, model, mark, connection } = self;
-        let (id, version) = expect!(response, DataResponse::Held { hold, version } => (hold, version))?;
+    pub async fn into_hold(self, response: DataResponse) -> Result<NodeHold> {
+        let Self { node: LocalNode { session, address, .. }, model, mark, mut connection } = self;
+        let (id, version, descriptors) =
+            expect!(response, DataResponse::Held { hold, version, claim } => (hold, version, claim))?;
+        let mut claim = Vec::new();
+        for _ in 0..descriptors {
+            let descriptor = connection.recv_fd().await?;
+            claim.push(SocketFd::open(|| std::io::Result::Ok(descriptor))?);
+        }
         mark.map_or(Ok(()), |mark| mark.check(model, version.number))?;
         session.marks.lock().note_version(model, &version)?;
         session.marks.lock().note_read(model, version.number);
-        Ok(NodeHold { connection, id, version, socket: address.clone() })
+        Ok(NodeHold { connection, id, version, socket: address.clone(), claim })
     }
 }
 
@@ -236,6 +231,8 @@ pub(crate) struct NodeHold {
     pub id: HoldId,
     pub version: VersionInfo,
     socket: Address,
+    /// While these are open the hold outlives the node, even if this process is paused. A forked child gets none of them.
+    claim: Vec<SocketFd>,
 }
 
 /// Releases a [`NodeHold`], and the buffer staged under it, when dropped.
@@ -250,6 +247,7 @@ impl NodeHold {
         let (mut connection, id, number) = (self.connection, self.id, self.version.number);
         let (spawner, session, model) = (session, session.clone(), model.to_owned());
         spawner.spawn_goodbye(async move {
+            let _claim = self.claim;
             loop {
                 let request = tokio::select! {
                     biased;
@@ -292,8 +290,6 @@ async fn keep_adopted(session: &Session, socket: &Address, model: &str, adopt: &
         tokio::time::sleep(LOOK_FOR_NODE_EVERY).await;
         if let Ok(connection) = session.endpoint.connect(socket, Lane::Data, NODE_PATIENCE).await
             && let Ok(mut connection) = connection.trusted_with(Some(model))
-            && (!session.environment.has_no_route()
-                || exchange(&mut connection, &DataRequest::Stranded).await.is_ok())
             && exchange(&mut connection, adopt).await.is_ok()
         {
             connection.closed().await;

@@ -127,6 +127,16 @@ impl Connection {
         self.stream.socket.packet_bytes()
     }
 
+    /// Whether the client of a Unix socket is known to be in this process's network namespace.
+    pub fn peer_shares_network(&self) -> bool {
+        self.stream.socket.peer_shares_network()
+    }
+
+    /// A descriptor that keeps the connection open after it is dropped. Whoever has it can use this process's network.
+    pub fn share(&mut self) -> Option<OwnedFd> {
+        self.stream.socket.share()
+    }
+
     /// Whether the connection uses TLS.
     pub fn is_encrypted(&self) -> bool {
         self.stream.is_encrypted()

@@ -32,8 +32,8 @@ fn sockets() -> Listed {
     SOCKETS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// A socket's descriptor, which in a forked child names a socket that is connected to nothing.
-pub(crate) struct SocketFd(OwnedFd);
+/// A descriptor, usually a socket's, which in a forked child names a socket that is connected to nothing.
+pub struct SocketFd(OwnedFd);
 
 impl SocketFd {
     /// No fork comes between `open`, which must not block, and the listing of its descriptor.

@@ -39,31 +39,24 @@ pub fn names_of_host(name: &str) -> Vec<String> {
     names.into_iter().chain(addresses.iter().map(IpAddr::to_string)).collect()
 }
 
-/// Whether this thread's network has no route to any other, as in a container that was given none.
-pub fn has_no_route() -> bool {
-    let table = |name| fs::read_to_string(Path::new("/proc/thread-self/net").join(name));
-    // The first table has a heading and leaves loopback out. The second is missing without IPv6.
-    table("route").is_ok_and(|routes| routes.lines().count() <= 1)
-        && table("ipv6_route").unwrap_or_default().lines().all(|route| route.ends_with(" lo"))
-}
-
 /// This user's private folder for sockets: `$RESHARD_RUNTIME_DIR`, else `/tmp/reshard-UID`. It is created.
 ///
 /// `$XDG_RUNTIME_DIR` and `$TMPDIR` are passed over, because a service and a batch job see different ones.
 pub fn runtime_dir() -> Result<PathBuf> {
     let chosen = env::var_os("RESHARD_RUNTIME_DIR").filter(|path| !path.is_empty());
     let path = chosen.map_or_else(|| format!("/tmp/reshard-{}", geteuid().as_raw()).into(), PathBuf::from);
-    make_private_dir(&path).context(|| format!("cannot use {path:?} as the runtime folder"))?;
+    make_private_dir(&path).context(|| {
+        format!("cannot use {path:?} as the runtime folder, which RESHARD_RUNTIME_DIR can move")
+    })?;
     Ok(path)
 }
 
-fn make_private_dir(path: &Path) -> Result<()> {
+/// Makes a folder that only this user can enter, or checks that it is one.
+pub fn make_private_dir(path: &Path) -> Result<()> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
     let folder = fs::symlink_metadata(path)?;
     if !folder.is_dir() || folder.uid() != geteuid().as_raw() || folder.mode() & 0o077 != 0 {
-        return Err(Error::denied(
-            "it must be this user's own folder, with mode 700; fix that, or set RESHARD_RUNTIME_DIR",
-        ));
+        return Err(Error::denied("it must be this user's own folder, with mode 700"));
     }
     Ok(())
 }

@@ -37,9 +37,10 @@ pub use address::{Address, Lane};
 pub use connection::{Connection, MAX_FRAME_BYTES};
 pub use create::create_dir;
 pub use endpoint::Endpoint;
+pub use fork::SocketFd;
 pub use handshake::PROTOCOL_VERSION;
 pub use host::{
-    default_host_id, default_socket, has_no_route, host_name, is_damaged_metadata, knows_its_machine,
+    default_host_id, default_socket, host_name, is_damaged_metadata, knows_its_machine, make_private_dir,
     names_of_host, raise_file_limit, runtime_dir,
 };
 pub use link::{Dialling, Link, Transport};

@@ -71,6 +71,16 @@ pub trait Link: Send + Sync {
         self.try_write(&[IoSlice::new(bytes)], None)
     }
 
+    /// A descriptor that keeps the link open after this end is dropped, if the link has one.
+    fn share(&mut self) -> Option<OwnedFd> {
+        None
+    }
+
+    /// Whether the peer of a Unix socket is known to be in this process's network namespace.
+    fn peer_shares_network(&self) -> bool {
+        false
+    }
+
     /// Leaves the runtime that last waited, so that any other can take this end on.
     fn detach(&mut self) {}
 }

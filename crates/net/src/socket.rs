@@ -90,6 +90,8 @@ pub(crate) struct Socket {
     kind: Kind,
     owner: Owner,
     low_water: usize,
+    /// Whether others have descriptors that are meant to keep it open.
+    is_shared: bool,
 }
 
 /// Sets an option that rustix doesn't know.
@@ -105,6 +107,16 @@ pub(crate) fn set_option(
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
+}
+
+/// Names the network namespace in which a socket was made. An accepted Unix socket has its client's.
+fn network_of(socket: BorrowedFd<'_>) -> Option<u64> {
+    let (mut cookie, mut len) = (0u64, size_of::<u64>() as libc::socklen_t);
+    let (fd, value) = (socket.as_raw_fd(), (&raw mut cookie).cast());
+    // SAFETY: the socket is open, and the kernel writes at most `len` bytes of the value.
+    let failure =
+        unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_NETNS_COOKIE, value, &raw mut len) };
+    (failure == 0).then_some(cookie)
 }
 
 /// A socket that is not yet bound or connected.
@@ -138,7 +150,7 @@ pub(crate) fn unix_address(path: &Path) -> Result<SocketAddrUnix> {
 
 impl Socket {
     fn new(fd: SocketFd, kind: Kind) -> Self {
-        Self { registration: None, fd, kind, owner: Owner::current(), low_water: 1 }
+        Self { registration: None, fd, kind, owner: Owner::current(), low_water: 1, is_shared: false }
     }
 
     pub fn tcp(fd: SocketFd, peer: SocketAddr, meter: &Arc<Meter>) -> io::Result<Self> {
@@ -353,6 +365,16 @@ impl Link for Socket {
         }
     }
 
+    fn share(&mut self) -> Option<OwnedFd> {
+        self.is_shared = true;
+        self.fd.as_fd().try_clone_to_owned().ok()
+    }
+
+    fn peer_shares_network(&self) -> bool {
+        let own = open_unix().ok().and_then(|own| network_of(own.as_fd()));
+        self.is_unix() && own.is_some() && own == network_of(self.fd.as_fd())
+    }
+
     fn detach(&mut self) {
         self.registration = None;
     }
@@ -360,12 +382,12 @@ impl Link for Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        if self.owner.is_current() {
-            // A child that is being forked still has a copy, which would hide the close from the peer.
-            let _ = net::shutdown(&self.fd, net::Shutdown::Write);
-        } else {
+        if !self.owner.is_current() {
             // The epoll instance is shared with the parent, which is still waiting on this socket.
             std::mem::forget(self.registration.take());
+        } else if !self.is_shared {
+            // A child that is being forked still has a copy, which would hide the close from the peer.
+            let _ = net::shutdown(&self.fd, net::Shutdown::Write);
         }
     }
 }

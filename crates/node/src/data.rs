@@ -35,9 +35,7 @@ pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()>
 async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest) -> Served {
     use DataRequest::*;
     admit(node, connection, &request).await?;
-    if matches!(request, Register { .. } | Hold { .. } | Adopt { .. } | Stranded | Report(_))
-        && !connection.is_local()
-    {
+    if matches!(request, Register { .. } | Hold { .. } | Adopt { .. } | Report(_)) && !connection.is_local() {
         return Err(Error::invalid("a node stages only for the clients on its Unix socket").into());
     }
     // Work that may call the catalog or other nodes is boxed. Every idle connection would otherwise have room for it.
@@ -100,11 +98,6 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         Register { model, view } => Box::pin(node.stager.register(connection, &model, view)).await,
         Hold { model, selector, waiter } => {
             Box::pin(node.stager.hold(connection, &model, selector, waiter)).await
-        }
-        Stranded => {
-            let told = working(connection, Box::pin(node.session.outlast_death())).await;
-            told.map_err(Failure::of_own_credential)?;
-            reply(connection, DataResponse::Done, &[]).await
         }
         Adopt { model, number, hold } => Box::pin(node.stager.adopt(connection, &model, number, hold)).await,
         Report(report) => Box::pin(readers::serve(node, connection, report)).await,

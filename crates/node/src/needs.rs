@@ -102,7 +102,7 @@ impl Needs {
         use Role::*;
         match request {
             // A caller with a limited scope is told no counters.
-            Stats | Voters | Stranded => needs(Reader, []),
+            Stats | Voters => needs(Reader, []),
             // These follow a `Hold` on its connection, and concern the version that it holds.
             Stage { .. } | Ping | Release => needs(Reader, []),
             Register { model, .. } | Hold { model, .. } => needs(Reader, [named(model)]),

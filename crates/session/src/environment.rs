@@ -43,10 +43,6 @@ pub trait Process: Send + Sync {
     fn host_id(&self) -> Result<String>;
     /// See [`Environment::name`].
     fn name(&self) -> String;
-    /// See [`Environment::has_no_route`].
-    fn has_no_route(&self) -> bool {
-        false
-    }
     /// See [`Environment::names_of_host`].
     fn names_of_host(&self, name: Option<&str>) -> Vec<String> {
         name.into_iter().map(Into::into).collect()
@@ -151,11 +147,6 @@ impl Environment {
         self.process.name()
     }
 
-    /// Whether the process has no network.
-    pub fn has_no_route(&self) -> bool {
-        self.process.has_no_route()
-    }
-
     /// The names and addresses by which others may know the host that this one calls `name`. With none it gives this
     /// host's name.
     pub async fn names_of_host(&self, name: Option<String>) -> Vec<String> {
@@ -222,10 +213,6 @@ impl Process for RealProcess {
 
     fn name(&self) -> String {
         format!("{}:{}", reshard_net::host_name(), std::process::id())
-    }
-
-    fn has_no_route(&self) -> bool {
-        reshard_net::has_no_route()
     }
 
     fn names_of_host(&self, name: Option<&str>) -> Vec<String> {

@@ -2,10 +2,13 @@
 //! too long, is taken again as soon as it can be.
 //!
 //! The leader keeps the holds of a holder that is merely silent. So that it needn't keep those of a dead one, each
-//! holder keeps a *lifeline* to it: an idle connection that only the end of the process closes.
+//! holder keeps a *lifeline* to it: an idle connection that only the end of the process closes. A node's holds must
+//! last as long as its readers do, which [`crate::claims`] sees to.
 
 use std::{
     collections::BTreeSet,
+    os::fd::OwnedFd,
+    path::PathBuf,
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
@@ -26,7 +29,11 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use crate::{Environment, Session, expect};
+use crate::{
+    Environment, Session,
+    claims::{Claims, SURVEY_WITHIN, Survey},
+    expect,
+};
 
 /// The longest that a process's first hold waits for the lifeline. Without one, the holder's death goes unnoticed.
 const FIRST_HOLD_WAITS: Duration = Duration::from_millis(250);
@@ -44,13 +51,18 @@ pub(super) struct Leases {
     held: Vec<Arc<Hold>>,
     /// Present once renewals have begun. It turns true when their first round has ended.
     has_renewed: Option<watch::Receiver<bool>>,
-    /// Whether it holds for a reader that has no network, and so couldn't take over.
-    has_stranded_reader: bool,
+    /// Present in a node.
+    claims: Option<Arc<Claims>>,
+    /// The holds that readers claimed when the node last looked.
+    claimed: BTreeSet<HoldId>,
+    /// Whether it has held for a reader that can't be given its lifeline.
+    has_reader_apart: bool,
 }
 
 impl Leases {
-    /// `address` is given for a node.
-    pub fn new(environment: &Environment, address: Option<&str>) -> Self {
+    /// `own` is a node's address and socket.
+    pub fn new(environment: &Environment, own: Option<&(String, PathBuf)>) -> Self {
+        let address = own.map(|(address, _)| address);
         let holder = address.map_or_else(|| environment.random_u64(), |address| checksum(address.as_bytes()));
         let secret = environment.random_u64();
         Self {
@@ -60,7 +72,9 @@ impl Leases {
             secret,
             held: Vec::new(),
             has_renewed: None,
-            has_stranded_reader: false,
+            claims: own.map(|(_, socket)| Arc::new(Claims::beside(socket))),
+            claimed: BTreeSet::new(),
+            has_reader_apart: false,
         }
     }
 
@@ -184,8 +198,8 @@ impl Lease {
 }
 
 impl Session {
-    /// Starts the renewals, unless they have begun. A node does so at its start, which tells the leader that the
-    /// holds of its last process are no longer kept. The result turns true once the first round has ended.
+    /// Starts the renewals, unless they have begun. A node does so at its start, which tells the leader which
+    /// holds of its last process are still claimed. The result turns true once the first round has ended.
     pub fn keep_renewing(self: &Arc<Self>) -> watch::Receiver<bool> {
         let start = || {
             let (sender, has_renewed) = watch::channel(false);
@@ -207,9 +221,7 @@ impl Session {
             ErrorKind::NotFound => Error::not_found(format!(
                 "version {number} of model {model:?} is gone: either it was deleted while its hold had \
                  lapsed, or a forced majority lost the version or its hold; hold another version. A hold \
-                 lapses if no renewal reaches the catalog for an hour, or for {} s after its node has died, \
-                 or when an operator releases it",
-                HOLD_LEASE.as_secs()
+                 lapses if no renewal reaches the catalog for an hour, or when an operator releases it"
             )),
             _ => error,
         })
@@ -223,37 +235,60 @@ impl Session {
         leases.held.iter().filter(is_of_it).find_map(|hold| hold.loss.get().cloned()).map_or(Ok(()), Err)
     }
 
-    /// Makes this node's holds outlast its death as they would a silence, for a reader that couldn't take them over.
-    /// From now on its renewals name no lifeline.
-    pub async fn outlast_death(&self) -> Result<()> {
-        let was_known = std::mem::replace(&mut self.leases.lock().has_stranded_reader, true);
-        if was_known { Ok(()) } else { self.renew(None).await.map(drop) }
+    /// The descriptors with which a node's reader keeps a hold, whatever becomes of the node.
+    ///
+    /// A reader in another network namespace gets no lifeline, since a socket would be its way into this one. The node then
+    /// names none from now on, so its death counts as a silence.
+    pub async fn claim(&self, hold: HoldId, shares_network: bool) -> Result<Vec<OwnedFd>> {
+        let claims = self.leases.lock().claims.clone().expect("only a node has readers");
+        if !shares_network && !std::mem::replace(&mut self.leases.lock().has_reader_apart, true) {
+            self.renew(None).await?;
+        }
+        let serial = self.environment.random_u64();
+        self.environment.blocking(move || claims.make(hold, serial, shares_network)).await
+    }
+
+    /// Notes the holds that a node's readers claim, and tells whether the end of its lifeline would show that none is left.
+    async fn survey_claims(&self) -> bool {
+        let Some(claims) = self.leases.lock().claims.clone() else { return true };
+        let survey = timeout(SURVEY_WITHIN, self.environment.blocking(move || claims.survey())).await;
+        let Ok(Ok(Survey { holds, all_have_lifeline })) = survey else { return false };
+        self.leases.lock().claimed = holds;
+        all_have_lifeline
     }
 
     /// Renews all holds, and replaces a lifeline that the leader doesn't have.
     async fn renew_on(&self, lifeline: &mut Option<Lifeline>) -> Result<()> {
-        if self.leases.lock().has_stranded_reader {
-            return self.renew(None).await.map(drop);
-        }
-        if self.renew(lifeline.as_ref().map(|lifeline| lifeline.name)).await? {
+        if self.renew_naming(lifeline.as_ref()).await? {
             return Ok(());
         }
         let name = self.environment.random_u64();
-        if let Some(connection) = self.open_lifeline(name).await {
-            *lifeline = Some(Lifeline { name, _connection: connection });
-            self.renew(Some(name)).await?;
+        let Some(mut connection) = self.open_lifeline(name).await else { return Ok(()) };
+        let claims = self.leases.lock().claims.clone();
+        if let Some(claims) = claims {
+            let shared = (name, connection.share());
+            self.environment.blocking(move || claims.set_lifeline(shared)).await;
         }
-        Ok(())
+        self.renew_naming(Some(lifeline.insert(Lifeline { name, _connection: connection }))).await.map(drop)
+    }
+
+    /// Renews all holds, and names the lifeline if its end would show that they are all given up. It gives false if
+    /// another lifeline is needed.
+    async fn renew_naming(&self, lifeline: Option<&Lifeline>) -> Result<bool> {
+        let is_proof = self.survey_claims().await && !self.leases.lock().has_reader_apart;
+        let has_lifeline = self.renew(lifeline.filter(|_| is_proof).map(|lifeline| lifeline.name)).await?;
+        Ok(has_lifeline || !is_proof && lifeline.is_some())
     }
 
     /// Renews all holds, and takes those that have lapsed again. Tells whether the leader has the lifeline.
     async fn renew(&self, lifeline: Option<u64>) -> Result<bool> {
-        let (holder, name, mut held) = {
+        let (holder, name, mut held, mut holds) = {
             let leases = self.leases.lock();
-            (leases.holder, leases.name.clone(), leases.held.clone())
+            (leases.holder, leases.name.clone(), leases.held.clone(), leases.claimed.clone())
         };
         held.retain(|hold| hold.loss.get().is_none());
-        let holds = held.iter().map(|hold| hold.id).collect();
+        holds.extend(held.iter().map(|hold| hold.id));
+        let holds = holds.into_iter().collect();
         let response = self.call(&CatalogRequest::Renew { holder, name, holds, lifeline }).await?;
         let (lapsed, has_lifeline) =
             expect!(response, CatalogResponse::Renewed { lapsed, has_lifeline } => (lapsed, has_lifeline))?;

@@ -6,6 +6,7 @@
 
 mod answers;
 mod catalog;
+mod claims;
 mod envelope;
 mod environment;
 mod launcher;
@@ -130,7 +131,7 @@ impl Session {
         own: Option<(String, PathBuf)>,
         bearings: catalog::Bearings,
     ) -> Arc<Self> {
-        let leases = lease::Leases::new(&environment, own.as_ref().map(|(address, _)| address.as_str()));
+        let leases = lease::Leases::new(&environment, own.as_ref());
         Arc::new(Self {
             bearings,
             marks: Mutex::default(),

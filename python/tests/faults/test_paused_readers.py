@@ -2,12 +2,9 @@
 
 import signal
 
-from known import known_bug
-
 from .rig import Remote, publish, until, within
 
 
-@known_bug("paused-reader-whose-node-dies")
 def test_a_paused_reader_keeps_its_version_when_its_node_dies(make_cluster):
     cluster = make_cluster(["voter", "store", "stager"]).up()
     store, host = cluster.connect(), cluster.hosts[2]

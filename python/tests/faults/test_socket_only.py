@@ -1,7 +1,10 @@
 """A worker in a container, with its node's socket and no network."""
 
+import contextlib
+import os
 import signal
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
@@ -47,6 +50,21 @@ def test_it_finishes_a_removed_version_though_its_arrays_have_changed(start):
     cluster.connect().remove("m", 2)
     assert worker(f"out[:] = 0\nstaged.apply({PATIENCE}), int(out.sum())") == str(second)
     assert worker("store.hold('m', 2)").startswith("NotFound")
+
+
+def test_its_node_gives_it_no_way_into_the_hosts_network(start):
+    cluster, worker, _ = start()
+    assert worker("held = store.hold('m', 1)\nheld.version") == "1"
+
+    def sockets(process):
+        found = set()
+        for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                found.add(os.readlink(descriptor))
+        return {it for it in found if it.startswith("socket:")}
+
+    assert sockets(worker.process)
+    assert not sockets(worker.process) & sockets(cluster.hosts[3].node)
 
 
 def test_its_wait_outlasts_a_pause_and_a_restart_of_its_node_which_then_renews_its_hold(start):

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::{
     disk::{Disk, Kind},
-    judge::{copies, deletion, saving},
+    judge::{copies, saving},
     log, node,
     process::Process,
     reader,
@@ -97,7 +97,6 @@ fn stop(index: usize, loses_power: bool, aftermath: impl FnOnce(&mut Disk)) {
     let world = world();
     let machine = &world.machines[index];
     note("crash", (index, loses_power));
-    deletion::node_dies(index);
     saving::count_losses(index, || {
         machine.node.take().inspect(|node| node.process.kill());
         aftermath(&mut machine.disk.borrow_mut());

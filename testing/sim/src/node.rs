@@ -10,7 +10,7 @@ use reshard_store::Store;
 
 use crate::{
     disk::Mounted,
-    network::{address, socket},
+    network::address,
     process::Process,
     reader,
     voter::Voter,
@@ -37,7 +37,7 @@ pub fn start(index: usize) {
         return;
     }
     let (process, id) = (Process::of_node(index), machine.disk.borrow().id);
-    let session = process.session(Some((address(index), socket())));
+    let session = process.session(Some((address(index), machine.socket_folder.path().join("node.sock"))));
     let store = matches!(machine.job, Job::Store).then(|| {
         let (memory, disk) = (
             Budget::new("its memory", MEMORY_BYTES),

@@ -176,7 +176,7 @@ impl Worker {
             (Ok(version), _) => {
                 let hold = hold.expect("a version comes with a hold");
                 question.resolved(selector, Ok(version.number));
-                judge::deletion::hold_taken(hold, version, self.process.machine);
+                judge::deletion::hold_taken(hold, version);
                 return Some(Holding(hold));
             }
             (Err(error), _) if error.kind == ErrorKind::Timeout => {}

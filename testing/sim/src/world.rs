@@ -56,6 +56,8 @@ pub struct Machine {
     pub disk_limit_bytes: Cell<u64>,
     /// `None` while it is down.
     pub node: RefCell<Option<Rc<Node>>>,
+    /// Where its node's socket would be. The claims on holds are real files there.
+    pub socket_folder: tempfile::TempDir,
     /// The processes of its readers.
     pub workers: RefCell<[Option<Rc<Process>>; 2]>,
 }
@@ -100,6 +102,7 @@ impl World {
             job,
             disk: Rc::new(RefCell::new(Disk::new(NodeId(random.u64(..))))),
             disk_limit_bytes: Cell::new(u64::MAX),
+            socket_folder: tempfile::tempdir().expect("a folder can be made"),
             workers: RefCell::default(),
             node: RefCell::default(),
         });

@@ -24,7 +24,9 @@ async fn stage_in_another_order(mut connection: Connection, version: VersionInfo
     let buffer = Memory::shared(version.bytes as usize)?;
     while let Some(request) = connection.next_request().await? {
         let response = match request {
-            DataRequest::Hold { .. } => DataResponse::Held { hold: HoldId(1), version: version.clone() },
+            DataRequest::Hold { .. } => {
+                DataResponse::Held { hold: HoldId(1), version: version.clone(), claim: 0 }
+            }
             DataRequest::Stage { .. } => {
                 let (demand, order) = (Some(demand.clone()), Hash::of(b"another order"));
                 DataResponse::Staged {

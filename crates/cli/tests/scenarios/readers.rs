@@ -1,7 +1,8 @@
 //! Readers that pause, or lose their node.
 
 use reshard_base::timing::{HOLD_LEASE, HOLD_RENEWAL};
-use reshard_client::{Durability, Selector, Staged};
+use reshard_client::{Durability, Held, Selector, Staged, Store};
+use tokio::runtime::Runtime;
 
 use crate::{
     common::{
@@ -99,4 +100,52 @@ async fn a_removed_version_stays_held_when_its_holders_node_dies_or_stops() {
     }
     let is_freed = |version| rig.disks_with(&weights(version), 0).is_empty();
     until("the released versions go", async || (1..=2).all(is_freed)).await;
+}
+
+/// Publishes a version for each of these hosts, which a paused reader there holds, and one more that nobody holds.
+async fn paused_holders(rig: &Rig, hosts: &[usize]) -> Vec<(Runtime, Held)> {
+    rig.configure(1, Durability::Disk).await;
+    let mut holders = Vec::new();
+    for (version, host) in (1..).zip(hosts) {
+        rig.publish(&weights(version)).await.unwrap();
+        let hold = async |store: Store| store.hold(MODEL, Selector::Latest, WAIT).await.unwrap();
+        holders.push(rig.frozen_after(Some(*host), hold).await);
+    }
+    rig.publish(&weights(hosts.len() as u64 + 1)).await.unwrap();
+    holders
+}
+
+/// Ends readers without a release.
+fn kill(holders: Vec<(Runtime, Held)>) {
+    // Dropping a runtime blocks, so that its descriptors are closed afterwards.
+    tokio::task::block_in_place(|| drop(holders));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_reader_keeps_its_version_when_its_node_dies_or_stops() {
+    let rig = Rig::launch(&[BOTH, STORE, STAGER, STAGER, STAGER], &[]).await;
+    let mut holders = paused_holders(&rig, &[2, 3, 4]).await;
+    rig.kill(2);
+    rig.stop(3, WAIT).await.unwrap();
+    // The third dies with its node. Its hold ends a renewal later than the others' would.
+    tokio::time::sleep(HOLD_RENEWAL).await;
+    rig.kill(4);
+    kill(holders.split_off(2));
+    until("the dead reader's version goes", async || !rig.versions().await.contains(&3)).await;
+    assert_eq!(rig.versions().await, [1, 2, 4]);
+    kill(holders);
+    until("the other versions go with their readers", async || rig.versions().await == [4]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_reader_keeps_its_version_when_its_node_restarts_under_a_new_leader() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let mut holders = paused_holders(&rig, &[0, 0]).await;
+    rig.kill(0);
+    kill(holders.split_off(1));
+    rig.start(0).unwrap();
+    until("the dead reader's version goes", async || !rig.versions().await.contains(&2)).await;
+    assert_eq!(rig.versions().await, [1, 3]);
+    until("the node renews the hold", async || rig.status().await.holds[0].silent == 0).await;
+    kill(holders);
 }

@@ -77,7 +77,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
 fn from_node(request: &DataRequest) -> Gets {
     use DataRequest::*;
     match request {
-        Stats | Voters | Stranded | Stage { .. } | Ping | Release => Gets::Answer,
+        Stats | Voters | Stage { .. } | Ping | Release => Gets::Answer,
         Layout(_) | Answer(_) => Gets::Absence,
         Put { .. } | Confirm { .. } | Repair { .. } | Lineage(_) | ReadDelta(_) | ReadScraps(_) => {
             Gets::Refusal
@@ -203,7 +203,6 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         Layout(layout),
         Answer(known.answer),
         Voters,
-        Stranded,
         put(seal(), None),
         put(Seal::of(ExtentId { publish: own, index: 0 }, b"x"), Some(descent)),
         Confirm { store, publish, extents: vec![], durability },
@@ -357,10 +356,6 @@ async fn try_everything(cluster: &Cluster, url: &str, known: &Known) {
                 && outcome.as_ref().is_err_and(|error| error.message.contains("hasn't said"))
             {
                 outcome = ask_data(url, &door, request).await;
-            }
-            if matches!((request, &door), (DataRequest::Stranded, Address::Tcp(_))) {
-                assert!(outcome.unwrap_err().message.contains("only for the clients on its Unix socket"));
-                continue;
             }
             judge(request, from_node(request), &outcome);
             if let Ok(DataResponse::Stats(stats)) = outcome {

@@ -54,7 +54,7 @@ impl ByNode<'_> {
             let (received, next) = self.receive(&mut asked.connection, &bound, received, response).await?;
             (ahead, response) = (Some(received), next);
         }
-        let mut held = asked.into_hold(response)?;
+        let mut held = asked.into_hold(response).await?;
         let since = Instant::now();
         let bound = self.wanted.bind(self.store, held.version.layout).await?;
         let arrival = self.stage(&mut held, &bound, base(), ahead).await?;

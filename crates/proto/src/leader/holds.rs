@@ -5,9 +5,12 @@
 //!
 //! | What the leader sees | What it shows |
 //! |---|---|
-//! | The holder's lifeline is closed from the other end, and not reset. | The kernel has closed it, since the process has ended. |
-//! | The holder renews other holds, and leaves this one out. | Its release was lost, or a node has restarted. |
+//! | The holder's lifeline is closed from the other end, and not reset. | The kernel has closed it, since the process has ended. A node's is closed only once its readers that claim a hold have ended too. |
+//! | The holder renews other holds, and leaves this one out. | Its release was lost, or a node has restarted and no reader claims it. |
 //! | An hour has passed, or an operator says so. | |
+//!
+//! The first two must hold both for the holder that took the hold and for the last that renewed it. Several readers may share
+//! a node's hold, and one that has taken it over knows nothing of another that is paused.
 //!
 //! A lack of room is no such reason. A publish that doesn't fit fails, and names the silent holders.
 
@@ -47,7 +50,7 @@ struct Lease {
     renewed: Time,
     /// Who renewed it last. A reader takes its node's holds over when that fails.
     keeper: HolderId,
-    /// When the keeper was first heard without it, or found dead.
+    /// When its taker and its keeper had both been heard without it, or found dead.
     disowned: Option<Time>,
 }
 
@@ -60,9 +63,9 @@ impl Lease {
         now > self.renewed + HOLD_LEASE
     }
 
-    /// Whether its keeper has shown for long enough that it will never renew it.
-    fn is_abandoned(&mut self, keeper: &Holder, now: Time) -> bool {
-        let known_until = if keeper.is_dead { now } else { keeper.heard };
+    /// Whether its taker and its keeper have shown for long enough that they will never renew it.
+    fn is_abandoned(&mut self, (taker, keeper): (&Holder, &Holder), now: Time) -> bool {
+        let known_until = taker.known_until(now).min(keeper.known_until(now));
         known_until > self.renewed
             && known_until > *self.disowned.get_or_insert(known_until) + HOLD_TAKEN_OVER_WITHIN
     }
@@ -74,6 +77,13 @@ struct Holder {
     heard: Time,
     lifeline: Option<u64>,
     is_dead: bool,
+}
+
+impl Holder {
+    /// The time up to which the leader knows which holds it keeps.
+    fn known_until(&self, now: Time) -> Time {
+        if self.is_dead { now } else { self.heard }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -211,9 +221,10 @@ impl Holds {
         let mut ended = Vec::new();
         for (&id, hold) in holds.range(range) {
             let lease = self.leases.entry(id).or_insert(Lease::new(id.holder(), step.now));
-            self.keepers.insert(lease.keeper);
-            let keeper = speaker(&self.holders, lease.keeper, hold);
-            let is_abandoned = keeper.is_some_and(|keeper| lease.is_abandoned(keeper, step.now));
+            self.keepers.extend([id.holder(), lease.keeper]);
+            let [taker, keeper] =
+                [id.holder(), lease.keeper].map(|holder| speaker(&self.holders, holder, hold));
+            let is_abandoned = taker.zip(keeper).is_some_and(|both| lease.is_abandoned(both, step.now));
             if lease.is_silent(step.now) && (is_abandoned || step.now > lease.renewed + SILENT_HOLD_LASTS) {
                 // A fresh lease keeps it from being proposed again on every scan.
                 *lease = Lease::new(lease.keeper, step.now);

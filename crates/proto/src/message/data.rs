@@ -71,8 +71,6 @@ pub enum DataRequest {
     /// Renews a hold that an earlier process of this node took for a local reader, until the connection closes.
     /// Answered with `Done`. A `Hold` of that number may follow, and then uses this hold, so the version may be a removed one.
     Adopt { model: String, number: u64, hold: HoldId },
-    /// A local reader has no network, so it couldn't take its holds over if the node died. Answered with `Done`.
-    Stranded,
     /// Stages the held version for a registered view. Answered with `Staged`, then the buffer's
     /// descriptor. `known` is a demand that the reader has, and needn't be sent. With a `basis` it may be
     /// answered with `Patching` and any number of `Patches` first. `Done` in the place of `Staged` then says that
@@ -127,9 +125,12 @@ pub enum DataResponse {
         order: u32,
         head: Head,
     },
+    /// `claim` counts the descriptors that follow. The reader keeps them for as long as it needs the hold, which then
+    /// outlives the node.
     Held {
         hold: HoldId,
         version: VersionInfo,
+        claim: u8,
     },
     /// `buffer` numbers the shared buffer, so that a reader can keep its mapping. `live` lists the
     /// buffers that the node may hand out again. `order` names the order of the buffer's bytes.

@@ -161,3 +161,19 @@ fn an_operator_ends_silent_holds_only() {
     assert_eq!(rig.ask(release), Ok(CatalogResponse::Numbers(vec![1])));
     assert!(rig.catalog.holds.is_empty());
 }
+
+#[test]
+fn a_reader_that_has_taken_a_hold_over_does_not_end_it_for_the_others_that_share_it() {
+    let (mut rig, hold, lifeline) = with_hold();
+    let reader = |holds: &[HoldId]| CatalogRequest::Renew {
+        holder: HolderId(8),
+        name: "reader".into(),
+        holds: holds.to_vec(),
+        lifeline: None,
+    };
+    rig.send(reader(&[hold]));
+    rig.pass(100, &[reader(&[])]);
+    assert_eq!(rig.catalog.holds.len(), 1);
+    rig.handle(Event::Hangup(lifeline));
+    assert_eq!(lasts(&mut rig, &[reader(&[])]), Some(22));
+}

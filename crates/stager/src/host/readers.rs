@@ -2,6 +2,7 @@
 //! the node when a reader dies, and a paused reader keeps what it has.
 
 use std::{
+    os::fd::AsFd,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -170,6 +171,19 @@ impl Stager {
         .await
     }
 
+    /// Tells a reader of its hold, and passes it the claim.
+    async fn grant(&self, connection: &mut Connection, lease: &Lease) -> Served {
+        let claim = self.session.claim(lease.id(), connection.peer_shares_network());
+        let claim = working(connection, Box::pin(claim)).await?;
+        let version = lease.resolved.version.clone();
+        reply(connection, DataResponse::Held { hold: lease.id(), version, claim: claim.len() as u8 }, &[])
+            .await?;
+        for descriptor in claim {
+            connection.send_fd(descriptor.as_fd()).await.map_err(Failure::Broken)?;
+        }
+        Ok(())
+    }
+
     /// Grants a hold, and answers the requests that follow under it.
     async fn converse(
         &self,
@@ -178,8 +192,7 @@ impl Stager {
         step: Arc<Step>,
         mut handover: Option<Handover>,
     ) -> Served {
-        let held = DataResponse::Held { hold: step.lease.id(), version: step.lease.resolved.version.clone() };
-        reply(connection, held, &[]).await?;
+        self.grant(connection, &step.lease).await?;
         let mut lent = Lent(None);
         while let Some(request) = connection.next_request().await.map_err(Failure::Broken)? {
             match request {

@@ -28,10 +28,8 @@ pub(super) struct Record {
     leases: BTreeMap<HoldId, Lease>,
     /// What a leader has given for each hold.
     granted: BTreeMap<HoldId, VersionInfo>,
-    /// The publish and the number that readers were told that they hold, and on which machine.
-    held: BTreeMap<HoldId, ((PublishId, u64), usize)>,
-    /// When each machine's node last died.
-    node_deaths: BTreeMap<usize, Time>,
+    /// The publish and the number that readers were told that they hold.
+    held: BTreeMap<HoldId, (PublishId, u64)>,
     /// The last time at which an operator ended silent holds.
     silence_ended_holds: Option<Time>,
     /// The changes that have been made, so that a retry is passed over.
@@ -63,16 +61,11 @@ pub fn leader_hears(request: &CatalogRequest) {
     }
 }
 
-pub fn node_dies(machine: usize) {
-    world().judge.deletion.borrow_mut().node_deaths.insert(machine, now());
-}
-
-/// Whether a live reader may lose a hold. Silence is not enough, since no run lasts an hour.
-fn may_end(hold: HoldId, machine: usize) -> bool {
+/// Whether a live reader may lose a hold. Neither silence nor its node's death is enough, since no run lasts an hour.
+fn may_end(hold: HoldId) -> bool {
     let world = world();
     let record = world.judge.deletion.borrow();
-    let reasons = [record.silence_ended_holds, record.node_deaths.get(&machine).copied()];
-    has_lapsed(hold) && reasons.into_iter().flatten().any(|when| when >= record.leases[&hold].taken)
+    has_lapsed(hold) && record.silence_ended_holds.is_some_and(|when| when >= record.leases[&hold].taken)
 }
 
 /// A hold that a node has taken and kept. Those end by themselves, since every node comes back. A client that dies
@@ -98,12 +91,12 @@ pub fn granted(hold: HoldId) -> Option<VersionInfo> {
     world().judge.deletion.borrow().granted.get(&hold).cloned()
 }
 
-pub fn hold_taken(hold: HoldId, version: &VersionInfo, machine: usize) {
+pub fn hold_taken(hold: HoldId, version: &VersionInfo) {
     let name = (version.publish, version.number);
     let exists = super::versions(&world().log.borrow().catalog)
         .any(|(_, it)| (it.info.publish, it.info.number) == name);
     require!(Deletion, exists || has_lapsed(hold), "version {} went as it was being held", version.number);
-    world().judge.deletion.borrow_mut().held.insert(hold, (name, machine));
+    world().judge.deletion.borrow_mut().held.insert(hold, name);
 }
 
 pub fn hold_dropped(hold: HoldId) {
@@ -140,14 +133,9 @@ pub(super) fn committed(model: &str, version: &VersionInfo, command: &Command) {
 pub(super) fn deleted(model: &str, version: &VersionInfo, catalog: &Catalog) {
     let (world, number) = (world(), version.number);
     let record = world.judge.deletion.borrow();
-    for (hold, (_, machine)) in record.held.iter().filter(|(_, (name, _))| *name == (version.publish, number))
-    {
+    for (hold, _) in record.held.iter().filter(|(_, name)| **name == (version.publish, number)) {
         note("hold lapsed", hold);
-        require!(
-            Deletion,
-            may_end(*hold, *machine),
-            "version {number} of {model:?} was deleted under {hold:?}"
-        );
+        require!(Deletion, may_end(*hold), "version {number} of {model:?} was deleted under {hold:?}");
     }
     let pin = pins::on(model, number);
     require!(Deletion, pin.is_none(), "version {number} was deleted under the pin {pin:?}");

@@ -91,7 +91,7 @@ async fn serve(
                     send(&mut connection, extents, patches).await?;
                 }
                 let lease = lease.insert(Lease::take(&session, MODEL, selector).await?);
-                Ok(DataResponse::Held { hold: lease.id(), version: lease.resolved.version.clone() })
+                Ok(DataResponse::Held { hold: lease.id(), version: lease.resolved.version.clone(), claim: 0 })
             }
             DataRequest::Stage { basis: None, .. } => Err(Error::unavailable("this node has only patches")),
             DataRequest::Stage { basis, .. } => {
