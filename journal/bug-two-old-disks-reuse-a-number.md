@@ -1,5 +1,7 @@
 # Two voters with old disks gave other bytes under one number
 
+This bug is fixed for copied files, and open for snapshots of whole disks.
+
 ## Found by
 
 The documents admitted it.
@@ -11,24 +13,28 @@ again.
 
 ## Cause
 
-Recovery allows for one old disk at a time. With two, no voter has the commit, so no rule among voters can notice.
+Recovery allowed for one old disk at a time. With two, no voter has the commit, so nothing in their logs shows the loss.
 
 ## Fix
 
-[Naming each leader's entries](named-reigns.md). The stores have seen the commit. A leader whose electors included a restarted voter
-asks them before it answers anything, and stops if it lacks what they have seen. An operator then forces a majority, and the numbers
-leap.
+[A voter knows that its folder is a copy](knowing-a-copy.md), and copies that could hide a commit between them elect nobody. An operator
+then forces a majority, and the numbers leap.
+
+Snapshots don't show. For those, [each leader names its entries](named-reigns.md). A leader whose electors included a restarted voter
+asks the stores before it answers anything, and stops if it lacks what they have seen.
 
 ## Test
 
-`voters_with_old_disks_answer_nothing_that_a_store_knows_better_until_they_are_forced`, in the voter simulation.
+In the voter simulation, `copies_of_most_voters_answer_nothing_until_they_are_forced_although_no_store_knows_better`, `sim::old_copies` and
+`voters_with_old_disks_answer_nothing_that_a_store_knows_better_until_they_are_forced`. On real processes,
+`test_restored_voters_give_no_old_latest_while_every_store_is_down`.
 
 ## Cost
 
-The commit is still lost, since every copy of its entry is gone. If no store that heard of it can be reached, or the voters are
-restored within half a second of it, only clients that saw it notice.
+The commit is still lost, since every copy of its entry is gone. Restored voters wait for an operator even if nothing was lost.
 
 ## Still open
 
-While every store is down, such voters give a new client their old `latest`. Waiting for a store would stop a cluster whose stores come
-and go with its jobs. `test_restored_voters_give_no_old_latest_while_every_store_is_down` shows it.
+Voters that go back to snapshots give a new client their old `latest` while every store is down. They
+[can't be told](knowing-a-copy.md#what-cant-be-known) from voters that have restarted, and waiting for a store would stop a cluster whose
+stores come and go with its jobs. The same test with `as_snapshot` is expected to fail.

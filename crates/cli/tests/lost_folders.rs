@@ -190,6 +190,23 @@ async fn one_of_two_nodes_is_wiped_and_started_by_its_command() {
     trial.check_and_publish().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn up_refuses_a_copy_of_its_folder_until_the_operator_vouches_for_it() {
+    let mut trial = Trial::start("3").await;
+    trial.cluster.stop(Signal::TERM);
+    let dirs = Vec::from_iter(trial.cluster.nodes.iter().map(|node| node.dir.clone()));
+    for dir in &dirs {
+        let original = dir.with_extension("original");
+        fs::rename(dir, &original).unwrap();
+        assert!(Command::new("cp").arg("-a").args([&original, dir]).status().unwrap().success());
+    }
+    let folder = dirs[0].parent().unwrap().to_str().unwrap();
+    trial.cluster.home.run(&["up", "--dir", folder]).fails(Conflict, &["are copies", "log.origin"]);
+    dirs.iter().for_each(|dir| fs::remove_file(dir.join("catalog/log.origin")).unwrap());
+    trial.start_again();
+    trial.check_and_publish().await;
+}
+
 /// A cluster's only voter, stopped, and the arguments that start it.
 fn sole_voter() -> (Home, Vec<String>) {
     let (home, [address]) = (Home::new(), free_addresses());

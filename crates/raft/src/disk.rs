@@ -49,6 +49,12 @@ pub(crate) trait Disk: Send + Sync + 'static {
     /// Keeps `progress` if that takes no sync.
     fn note(&self, _progress: Progress) {}
 
+    /// Whether the records were read from a copy of the voter's folder.
+    fn is_copy(&self) -> bool;
+
+    /// Makes a copy the voter's own folder, after the writes that are queued.
+    fn own(&self);
+
     /// Finishes the queued writes and lets go of the files.
     fn close(&self) -> BoxFuture<'_, ()>;
 }

@@ -22,7 +22,7 @@ use crate::{
     message::{Ballot, Request, Status},
     network::Link,
     peers::Statuses,
-    quorum::{Witnesses, suffices},
+    quorum::{Doubt, Witnesses, suffices},
     silence::TICK,
     types::{Id, Raft, Types, Vote, sole_voter, unavailable},
 };
@@ -49,26 +49,27 @@ struct Tally {
 
 impl Tally {
     fn new(candidate: &Status) -> Self {
-        let grants = [(candidate.id, candidate.suspect)].into();
+        let grants = [(candidate.id, candidate.doubt())].into();
         Self { candidate: candidate.clone(), grants, doubted: BTreeSet::new() }
     }
 
-    fn add(&mut self, id: Id, suspect: bool, claims: &BTreeMap<Id, String>) {
+    fn add(&mut self, id: Id, doubt: Doubt, claims: &BTreeMap<Id, String>) {
         let own = &self.candidate;
         let seat = |id: Id| if id == own.id { Some(&own.address) } else { own.locate(id) };
         self.doubted.extend(claims.iter().filter(|(id, at)| seat(**id) != Some(at)).map(|(id, _)| *id));
-        self.grants.insert(id, suspect);
+        self.grants.insert(id, doubt);
     }
 
     fn wins(&self) -> bool {
-        let witnesses = self.grants.iter().map(|(id, suspect)| (*id, *suspect || self.doubted.contains(id)));
+        let least = |id| if self.doubted.contains(id) { Doubt::Suspect } else { Doubt::None };
+        let witnesses = self.grants.iter().map(|(id, doubt)| (*id, least(id).max(*doubt)));
         suffices(self.candidate.membership.membership(), &witnesses.collect())
     }
 }
 
 impl Campaign {
     pub fn has_counted_a_suspect(&self) -> bool {
-        self.rounds[1].borrow().grants.values().any(|suspect| *suspect)
+        self.rounds[1].borrow().grants.values().any(|doubt| *doubt != Doubt::None)
     }
 
     pub async fn canvass(&self, voter: &Link, request: VoteRequest<Types>) -> Result<VoteResponse<Types>> {
@@ -86,9 +87,9 @@ impl Campaign {
         voter: &Link,
         request: VoteRequest<Types>,
     ) -> Result<VoteResponse<Types>> {
-        let Ballot { response, suspect, claims } = voter.call(Request::Vote(request)).await?;
+        let Ballot { response, doubt, claims } = voter.call(Request::Vote(request)).await?;
         if response.is_granted_to(&self.vote) {
-            round.send_modify(|grants| grants.add(voter.target, suspect, &claims));
+            round.send_modify(|grants| grants.add(voter.target, doubt, &claims));
             let mut grants = round.subscribe();
             let enough = grants.wait_for(Tally::wins);
             if timeout(CAMPAIGN_TIMEOUT, enough).await.is_err() {
@@ -119,7 +120,7 @@ impl Member {
         // it is for a handover. No read depends on that lease.
         request.leadership_transfer_from = own.vote;
         let response = self.silence.during(raft.vote(request)).await.map_err(unavailable)?;
-        Ok(Ballot { response, suspect: own.suspect, claims: own.claims })
+        Ok(Ballot { response, doubt: own.doubt(), claims: own.claims })
     }
 
     /// Campaigns whenever there is no working leader and a pre-vote says that it would win.
@@ -164,7 +165,7 @@ impl Member {
             let is_willing = |voter: &&Status| voter.wants_election && voter.last_log_id <= own.last_log_id;
             let mut tally = Tally::new(&own);
             for voter in answers.values().filter(|other| own.counts(other)).filter(is_willing) {
-                tally.add(voter.id, voter.suspect, &voter.claims);
+                tally.add(voter.id, voter.doubt(), &voter.claims);
             }
             tally.wins()
         };

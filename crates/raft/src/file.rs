@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     disk::{Change, Disk, Done, Records},
+    origin::{self, Origin},
     pieces::FIRST_PIECE_KEY,
     progress::Progress,
     tail::Tail,
@@ -48,6 +49,7 @@ pub(crate) const HEADER: TableDefinition<&str, u64> = TableDefinition::new("head
 enum Write {
     Synced(Vec<Change>, Done),
     Note(Progress),
+    Own,
 }
 
 /// The files of a voter's folder, locked against other processes.
@@ -57,6 +59,8 @@ pub(crate) struct Files {
     tail: Tail,
     watermark: File,
     commits: u64,
+    /// Whether they were copies when they were opened.
+    pub is_copy: bool,
 }
 
 impl Files {
@@ -78,21 +82,30 @@ impl Files {
             }
             create(dir)?;
         }
+        let is_copy = Origin::of(dir)? == Origin::Copy;
         let database = Database::builder()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
             .open(dir.join(DATABASE))?;
         let (mut commits, has_tail, mut records) = read(&database)?;
-        let tail = Tail::open(dir, has_tail, commits)?;
+        let tail = Tail::open(dir, has_tail, commits, is_copy)?;
         tail.changes().for_each(|change| change.apply(&mut records));
         commits += tail.len();
-        if commits < acknowledged {
+        // A running voter's files are copied one after the other, and a copy is taken for an old disk in any case.
+        if commits < acknowledged && !is_copy {
             return Err(Failure::damage(format!(
                 "it holds {commits} of the {acknowledged} commits that were synced"
             )));
         }
         let watermark = File::options().create(true).write(true).truncate(false).open(dir.join(WATERMARK))?;
-        Ok((Self { dir: dir.into(), database, tail, watermark, commits }, records))
+        Ok((Self { dir: dir.into(), database, tail, watermark, commits, is_copy }, records))
+    }
+
+    /// Makes the files the voter's own. If that fails, they stay what they were.
+    fn own(&self) {
+        if let Err(error) = origin::renew(&self.dir) {
+            tracing::warn!("cannot write {:?}: {error}", self.dir.join(origin::FILE));
+        }
     }
 
     /// Returns once `changes`, and all before them, are synced in the database.
@@ -139,9 +152,10 @@ impl Files {
     }
 
     fn serve(mut self, writes: mpsc::Receiver<Write>) {
-        let mut outcome = Ok(());
+        // A copy's tail may have blocks from beyond its end, which later commits would lead up to.
+        let mut outcome = if self.is_copy { self.commit([]) } else { Ok(()) };
         while let Ok(first) = writes.recv() {
-            let (mut changes, mut waiting) = (Vec::new(), Vec::new());
+            let (mut changes, mut waiting, mut is_owned) = (Vec::new(), Vec::new(), false);
             for write in [first].into_iter().chain(writes.try_iter()) {
                 match write {
                     Write::Synced(more, done) => {
@@ -150,18 +164,25 @@ impl Files {
                     }
                     // Nothing depends on a note, and a disk that fails is reported by the next commit.
                     Write::Note(progress) => _ = progress.write(&self.dir),
+                    Write::Own => is_owned = true,
                 }
             }
-            if waiting.is_empty() {
-                continue;
+            if !waiting.is_empty() {
+                // After a failed sync the kernel may have dropped the pages, so a later one proves nothing.
+                outcome = outcome.and_then(|()| self.append(changes));
             }
-            // After a failed sync the kernel may have dropped the pages, so a later one proves nothing.
-            outcome = outcome.and_then(|()| self.append(changes));
+            if is_owned && outcome.is_ok() {
+                self.own();
+            }
             waiting.into_iter().for_each(|done| done(outcome.clone()));
         }
         if outcome.is_ok() && self.tail.is_in_use() {
             // If this fails, the next start finds the same commits in the tail.
             _ = self.commit([]);
+        }
+        // The folder may have been replaced by a backup meanwhile.
+        if Origin::of(&self.dir).is_ok_and(|origin| origin == Origin::Own) {
+            self.own();
         }
     }
 }
@@ -320,18 +341,19 @@ pub(crate) fn damaged(cause: impl std::fmt::Display) -> Error {
 pub(crate) struct FileDisk {
     writes: Mutex<Option<mpsc::Sender<Write>>>,
     closed: CancellationToken,
+    is_copy: bool,
 }
 
 impl FileDisk {
     pub fn start(files: Files) -> Result<Self> {
         let (sender, writes) = mpsc::channel();
         let closed = CancellationToken::new();
-        let guard = closed.clone().drop_guard();
+        let (guard, is_copy) = (closed.clone().drop_guard(), files.is_copy);
         thread::Builder::new().name("raft-log".into()).spawn(move || {
             files.serve(writes);
             drop(guard);
         })?;
-        Ok(Self { writes: Mutex::new(Some(sender)), closed })
+        Ok(Self { writes: Mutex::new(Some(sender)), closed, is_copy })
     }
 
     /// Gives the work back if the thread has ended.
@@ -356,6 +378,14 @@ impl Disk for FileDisk {
 
     fn note(&self, progress: Progress) {
         _ = self.send(Write::Note(progress));
+    }
+
+    fn is_copy(&self) -> bool {
+        self.is_copy
+    }
+
+    fn own(&self) {
+        _ = self.send(Write::Own);
     }
 
     fn close(&self) -> BoxFuture<'_, ()> {

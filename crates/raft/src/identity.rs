@@ -18,7 +18,11 @@ use reshard_base::{Error, NodeId, Result, timing::RAFT_STATUS_TIMEOUT};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    member::Member, message::Status, peers::Statuses, quorum::suffices, recovery::newest_membership,
+    member::Member,
+    message::Status,
+    peers::Statuses,
+    quorum::{Doubt, suffices},
+    recovery::newest_membership,
     types::Id,
 };
 
@@ -130,7 +134,9 @@ impl Member {
                 let is_seated = |voter: &&Status| voter.address == *listed && !voter.suspect;
                 let Some(seated) = answers.get(&id).filter(is_seated) else { return false };
                 let agreeing = answers.values().filter(|other| !other.suspect && other.counts(seated));
-                let witnesses = agreeing.map(|other| (other.id, false)).chain([(own.id, false), (id, true)]);
+                let witnesses = agreeing
+                    .map(|other| (other.id, Doubt::None))
+                    .chain([(own.id, Doubt::None), (id, Doubt::Suspect)]);
                 suffices(own.membership.membership(), &witnesses.collect())
             };
             if self.peers.survey(&own.membership, &mut Statuses::new(), is_settled).await

@@ -167,9 +167,11 @@ impl Member {
         }
         named.retain(|address| *address != own.address && !written_off.contains(address));
         named.retain(|address| own.membership.get_node(&own.id) != Some(address));
-        // A new node that has seen nothing can't vouch for this log.
+        // A new or wiped node has seen nothing, so its word counts only if no store is left that may know better.
+        let no_store_is_silent =
+            stores.values().all(|store| !named.contains(store) || accounts.contains_key(store));
         let vouches = |(address, account): (&String, &Account)| {
-            asked.contains(address)
+            no_store_is_silent && asked.contains(address)
                 || stores.contains_key(&NodeId(account.id))
                 || account.sighting.stamp != Stamp::default()
         };
@@ -314,7 +316,7 @@ fn working_catalog<'a>(own: &Status, accounts: &'a Accounts) -> Option<&'a Sight
         || accounts.values().filter_map(|account| Some((account.status.as_ref().filter(works)?, account)));
     let has_quorum = |(one, _): &(&Status, _)| {
         let peers = voters().filter(|(other, _)| other.lineage.tip() == one.lineage.tip());
-        suffices(one.membership.membership(), &peers.map(|(other, _)| (other.id, other.suspect)).collect())
+        suffices(one.membership.membership(), &peers.map(|(other, _)| (other.id, other.doubt())).collect())
     };
     voters().find(has_quorum).filter(|_| own.lineage.is_newly_forced()).map(|(_, account)| &account.sighting)
 }

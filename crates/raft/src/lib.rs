@@ -10,9 +10,10 @@
 //! 4. A voter that is a quorum by itself asks the stores what they have seen (`inquiry`), and names the entries that it
 //!    goes on to write, so that they are never taken for those that it may have lost (`lineage`).
 //!
-//! This keeps every acknowledged command while at most one voter at a time has an old disk. Two more rules limit what
+//! This keeps every acknowledged command while at most one voter at a time has an old disk. Three more rules limit what
 //! copies of disks can do:
 //!
+//! - A folder that was copied file by file knows it (`origin`), and any number of those may be old at once (`quorum`).
 //! - An id counts at one address, and moves only when no process answers for it there (`identity`).
 //! - Each leader names its entries, and stops if a store has seen entries that it lacks (`reigns`).
 
@@ -31,6 +32,7 @@ mod member;
 mod membership;
 mod message;
 mod network;
+mod origin;
 mod peers;
 mod pieces;
 mod progress;

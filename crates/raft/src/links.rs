@@ -25,7 +25,7 @@ use crate::{
     Leadership,
     member::Member,
     message::Request,
-    quorum::suffices,
+    quorum::{Doubt, suffices},
     types::{Id, Metrics, Raft},
 };
 
@@ -88,7 +88,7 @@ impl Member {
         let stored = self.storage.contents().membership();
         let is_quorum = |are_choked: bool| {
             let voters = stored.voter_ids().filter(|id| choked.contains(id) == are_choked);
-            suffices(stored.membership(), &voters.map(|id| (id, false)).collect())
+            suffices(stored.membership(), &voters.map(|id| (id, Doubt::None)).collect())
         };
         is_quorum(true) && !is_quorum(false)
     }

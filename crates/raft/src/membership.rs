@@ -90,7 +90,7 @@ impl Member {
         // A membership takes effect once it is written, so one without a quorum could not be undone.
         let rest = Membership::new_with_defaults(vec![rest], []);
         let alive =
-            |answers: &Statuses| suffices(&rest, &answers.values().map(|s| (s.id, s.suspect)).collect());
+            |answers: &Statuses| suffices(&rest, &answers.values().map(|s| (s.id, s.doubt())).collect());
         if !self.peers.survey(&roster.base, &mut [(self.peers.id, self.status())].into(), alive).await {
             return Err(Error::unavailable(format!("too few voters would be alive without {}", NodeId(id))));
         }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     lineage::Lineage,
+    quorum::Doubt,
     types::{Id, LogId, SnapshotMeta, StoredMembership, Types, Vote},
 };
 
@@ -88,7 +89,7 @@ pub(crate) type Appended = Result<Option<LogId>, Rejection>;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ballot {
     pub response: VoteResponse<Types>,
-    pub suspect: bool,
+    pub doubt: Doubt,
     /// The voter's [`Status::claims`].
     pub claims: BTreeMap<Id, String>,
 }
@@ -118,6 +119,8 @@ pub(crate) struct Status {
     /// The most of its log that it knows to be committed.
     pub committed: Stamp,
     pub suspect: bool,
+    /// It runs on a copy of its folder, and has not caught up since.
+    pub is_copy: bool,
     /// It runs Raft and knows of no working leader.
     pub wants_election: bool,
     /// It knows of a catalog that keeps it from leading.
@@ -125,6 +128,14 @@ pub(crate) struct Status {
 }
 
 impl Status {
+    pub fn doubt(&self) -> Doubt {
+        match (self.suspect, self.is_copy) {
+            (false, _) => Doubt::None,
+            (true, false) => Doubt::Suspect,
+            (true, true) => Doubt::Copy,
+        }
+    }
+
     /// The address at which this voter counts `id`, if it knows one.
     pub fn locate(&self, id: Id) -> Option<&String> {
         self.claims.get(&id).or(self.membership.get_node(&id))

@@ -16,8 +16,9 @@ use crate::{
     inquiry::{Verdict, barred},
     member::Member,
     message::{Request, Status},
+    origin::ADVICE_ON_COPIES,
     peers::Statuses,
-    quorum::suffices,
+    quorum::{Doubt, suffices},
     types::{Id, LeaderId, StoredMembership, Vote, sole_voter, unavailable},
 };
 
@@ -77,19 +78,20 @@ fn has_stayed(own: &Status, answers: &Statuses) -> bool {
     answers.values().chain([own]).all(lists_it_here)
 }
 
-/// Two voters that have plainly forgotten everything can't vouch for each other. At the founding, when no log has
-/// more than its first entry, they had nothing to forget.
-fn have_both_lost_their_logs(own: &Status, other: &Status, answers: &Statuses) -> bool {
-    let is_founded = answers.values().any(|status| status.last_log_id.is_some_and(|end| end.index > 0));
-    is_founded && own.vote.is_none() && other.vote.is_none()
+/// Whether a voter runs on a copy or has lost its log. Two such voters can't vouch for each other. At the founding, when
+/// no log has more than its first entry, there was nothing to lose.
+fn may_well_have_forgotten(voter: &Status, own: &Status, answers: &Statuses) -> bool {
+    let is_founded =
+        answers.values().chain([own]).any(|status| status.last_log_id.is_some_and(|end| end.index > 0));
+    voter.doubt() == Doubt::Copy || is_founded && voter.vote.is_none()
 }
 
 fn heard_enough(own: &Status, answers: &Statuses) -> bool {
-    // Only this voter's disk is in question here: if another's is old, this one's is not.
-    let others = answers
-        .values()
-        .filter(|other| other.has_claim_of(own) && !have_both_lost_their_logs(own, other, answers));
-    let witnesses = others.map(|other| (other.id, false)).chain([(own.id, true)]).collect();
+    // Only this voter's disk is in question here: if another's is old, this one's is not, unless both show it.
+    let is_doubtful = |voter| may_well_have_forgotten(voter, own, answers);
+    let others =
+        answers.values().filter(|other| other.has_claim_of(own) && !(is_doubtful(own) && is_doubtful(other)));
+    let witnesses = others.map(|other| (other.id, Doubt::None)).chain([(own.id, Doubt::Suspect)]).collect();
     suffices(newest_membership(own, answers).membership(), &witnesses)
 }
 
@@ -169,8 +171,12 @@ impl Member {
 
     async fn enter_alone(&self, own: &Status, branch: u64, entrance: Entrance) -> Result<Result<Entrance>> {
         match self.check_alone(own).await? {
-            Ok(None) => {}
             Ok(Some(verdict)) => return Ok(Ok(Entrance::Overruled(verdict))),
+            _ if own.is_copy => {
+                let fact = "its log makes it the only voter, and its folder is a copy";
+                return Ok(Err(Error::conflict(format!("{fact}. {ADVICE_ON_COPIES}"))));
+            }
+            Ok(None) => {}
             Err(obstacle) => return Ok(Err(obstacle)),
         }
         let mut standing = self.storage.contents().standing.clone();
@@ -238,8 +244,8 @@ impl Member {
         let (mut goal, mut answers, mut complaints) = (None, Statuses::new(), Complaints::new());
         loop {
             let own = self.status();
-            if own.suspect && goal.is_some() && own.last_log_id >= goal && self.storage.synced().await.is_ok()
-            {
+            let has_caught_up = !own.suspect || goal.is_some() && own.last_log_id >= goal;
+            if has_caught_up && (own.suspect || own.is_copy) && self.storage.own().await.is_ok() {
                 self.suspect.store(false, SeqCst);
             }
             let listed = own.membership.voter_ids().any(|id| id == own.id)
@@ -286,6 +292,16 @@ fn waiting_for(membership: &StoredMembership, own: &Status, answers: &Statuses) 
         .nodes()
         .filter(|(id, _)| **id != own.id && !answers.get(id).is_some_and(|other| other.has_claim_of(own)));
     let silent: Vec<_> = silent.map(|(&id, address)| format!("{} at {address:?}", NodeId(id))).collect();
+    let is_doubtful = |voter: &&Status| may_well_have_forgotten(voter, own, answers);
+    let others = answers.values().filter(|other| other.id != own.id).filter(is_doubtful);
+    let doubtful = Vec::from_iter(others.chain([own]).filter(is_doubtful));
+    if is_doubtful(&own) && doubtful.len() > 1 && doubtful.iter().any(|voter| voter.is_copy) {
+        let addresses = Vec::from_iter(doubtful.iter().map(|voter| &voter.address));
+        return Error::conflict(format!(
+            "the voters at {addresses:?} run on copies of their folders or have lost their logs, and too few others \
+             answer to vouch for them. {ADVICE_ON_COPIES}"
+        ));
+    }
     Error::unavailable(format!(
         "after a start it must hear from most of the other voters, and has no answer from {}",
         silent.join(", ")

@@ -12,7 +12,7 @@ use reshard_base::{Context, Error, NodeId, Result};
 
 use crate::{
     file::{DATABASE, Failure, Files, WATERMARK},
-    progress,
+    origin, progress,
     storage::{Contents, owner},
     tail,
 };
@@ -37,6 +37,21 @@ pub struct LogSummary {
     pub end: Option<(u64, u64)>,
     /// The voters, by address.
     pub seats: BTreeMap<String, NodeId>,
+    /// Whether the folder is a copy of the voter's, and has not caught up with a leader since.
+    is_copy: bool,
+}
+
+impl LogSummary {
+    /// Fails if so many of this log's voters have copies among `logs` that they would wait for an operator.
+    pub fn check_originals(&self, logs: &[&Self]) -> Result<()> {
+        let is_copy = |id: &&NodeId| logs.iter().any(|log| log.is_copy && log.owner == Some(**id));
+        match self.seats.values().filter(is_copy).count() > self.seats.len() / 2 {
+            true => {
+                Err(Error::conflict(format!("the voters' folders are copies. {}", origin::ADVICE_ON_COPIES)))
+            }
+            false => Ok(()),
+        }
+    }
 }
 
 /// Checks the log in `dir`. An error says nothing about the log itself: the system kept it from being opened, or
@@ -47,7 +62,7 @@ pub fn inspect(dir: &Path) -> Result<LogState> {
         if !exists(DATABASE)? && !exists(WATERMARK)? {
             return Ok(LogState::Absent);
         }
-        let (_files, records) = Files::load(dir)?;
+        let (files, records) = Files::load(dir)?;
         let owner = owner(&records).map_err(Failure::Damage)?;
         let contents = Contents::load(records, owner.unwrap_or_default()).map_err(Failure::Damage)?;
         let membership = contents.membership();
@@ -56,6 +71,7 @@ pub fn inspect(dir: &Path) -> Result<LogState> {
             owner: owner.map(NodeId),
             end: contents.last_log_id().map(|end| (end.leader_id.term, end.index)),
             seats: membership.voter_ids().filter_map(seat).collect(),
+            is_copy: files.is_copy && contents.vote.is_some(),
         }))
     };
     match summarise() {
@@ -81,7 +97,7 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
 fn move_files(dir: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir(to)?;
     // After a crash part way, the mark alone is a damaged log, which is set aside in its turn.
-    for name in [DATABASE, tail::FILE, progress::FILE, WATERMARK] {
+    for name in [origin::FILE, DATABASE, tail::FILE, progress::FILE, WATERMARK] {
         match fs::rename(dir.join(name), to.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             moved => moved?,

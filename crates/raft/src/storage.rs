@@ -77,6 +77,8 @@ impl From<StoredStanding> for Standing {
 #[derive(Default)]
 pub(crate) struct Contents {
     pub founder: bool,
+    /// Whether it comes from a copy of the voter's folder, which has not caught up with a leader yet.
+    pub is_copy: bool,
     owner: Option<Id>,
     pub standing: Standing,
     pub vote: Option<Vote>,
@@ -95,6 +97,7 @@ impl Contents {
     pub fn load(records: Records, id: Id) -> Result<Self> {
         let mut contents = Self {
             founder: records.contains_key(&FOUNDER_KEY),
+            is_copy: false,
             owner: owner(&records)?,
             standing: field(&records, STANDING_KEY, "the lineage")?.unwrap_or_default(),
             vote: field(&records, VOTE_KEY, "the vote")?,
@@ -280,6 +283,11 @@ impl Storage {
             failure: watch::Sender::new(None),
             _user: None,
         };
+        // A log that has never had a vote shows by itself how little it knows.
+        match storage.disk.is_copy() && storage.contents().vote.is_some() {
+            true => storage.contents().is_copy = true,
+            false => storage.disk.own(),
+        }
         if storage.contents().owner.is_none() {
             storage.write(vec![Change::Put(OWNER_KEY, encode(&id))], Box::new(drop));
         }
@@ -288,6 +296,16 @@ impl Storage {
 
     pub fn contents(&self) -> MutexGuard<'_, Contents> {
         self.contents.lock()
+    }
+
+    /// Ends the doubt about a copied folder, whose queued writes make it whole.
+    pub async fn own(&self) -> io::Result<()> {
+        if self.contents().is_copy {
+            self.disk.own();
+        }
+        self.synced().await?;
+        self.contents().is_copy = false;
+        Ok(())
     }
 
     /// A clone that keeps `users` waiting until it and its own clones are dropped.
@@ -310,7 +328,8 @@ impl Storage {
         };
         let next = Contents::load(changes.iter().filter_map(put).collect(), id)?;
         self.write_synced(changes).await?;
-        *self.contents() = Contents { owner: Some(id), ..next };
+        let mut contents = self.contents();
+        *contents = Contents { owner: Some(id), is_copy: contents.is_copy, ..next };
         Ok(())
     }
 

@@ -25,8 +25,9 @@ pub(crate) struct Tail {
 }
 
 impl Tail {
-    /// Reads the commits that follow number `after`, if the database says that the file `is_in_use`.
-    pub fn open(dir: &Path, is_in_use: bool, after: u64) -> Result<Self, Failure> {
+    /// Reads the commits that follow number `after`, if the database says that the file `is_in_use`. In a copy,
+    /// which may be newer than its database, they end at the first gap.
+    pub fn open(dir: &Path, is_in_use: bool, after: u64, is_copy: bool) -> Result<Self, Failure> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(dir.join(FILE))?;
         if !is_in_use {
@@ -44,7 +45,8 @@ impl Tail {
             true => Ok(changes),
             false => Err(Failure::damage(format!("{FILE} has commit {number}, and commit {due} is missing"))),
         };
-        Ok(Self { file, commits: Some((after + 1..).zip(blocks).map(commit).collect::<Result<_, _>>()?) })
+        let commits = (after + 1..).zip(blocks).map(commit).take_while(|commit| commit.is_ok() || !is_copy);
+        Ok(Self { file, commits: Some(commits.collect::<Result<_, _>>()?) })
     }
 
     /// The changes that the database lacks, in order.

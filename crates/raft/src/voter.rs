@@ -19,6 +19,7 @@ use crate::{
     inquiry::OwnSighting,
     machine::{Applier, Machine},
     member::Member,
+    origin,
     peers::Peers,
     progress::Progress,
     storage::{Contents, Storage, founder_mark},
@@ -99,7 +100,8 @@ pub fn force_majority<M: Machine>(dir: &Path, id: NodeId, seen: Era) -> Result<(
         contents.force(&RwLock::new(M::default()), id.0, contents.next_era(seen, now_us))
     };
     let changes = Contents::load(records, id.0).and_then(force);
-    files.commit(changes.context(|| format!("cannot force a majority in {dir:?}"))?)
+    files.commit(changes.context(|| format!("cannot force a majority in {dir:?}"))?)?;
+    origin::renew(dir).context(|| format!("cannot write in {dir:?}"))
 }
 
 /// A member of the Raft group that replicates an `M`. It stops when its last clone is dropped.

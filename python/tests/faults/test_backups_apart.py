@@ -3,6 +3,7 @@
 import contextlib
 import signal
 
+import pytest
 from known import known_bug
 
 import reshard
@@ -28,15 +29,18 @@ def answers(url: str, seconds: float) -> bool:
     return False
 
 
-@known_bug("copied-majority-passes-for-a-move")
-def test_copies_out_of_reach_give_no_number_that_the_originals_give(make_cluster):
+@pytest.mark.parametrize(
+    "as_snapshot", [False, pytest.param(True, marks=known_bug("copied-majority-passes-for-a-move"))]
+)
+def test_copies_out_of_reach_give_no_number_that_the_originals_give(make_cluster, as_snapshot):
     cluster = make_cluster(["voter"] * 3 + ["bare"] * 3).up()
     real, spare, store = cluster.hosts[:3], cluster.hosts[3:], cluster.connect()
     assert publish(store, "m", 7) == 1
     for host in real:
         host.stop(signal.SIGTERM)
     for host, to in zip(real, spare, strict=True):
-        copy(host, to)
+        to.role = host.role
+        to.restore(host.folder, as_snapshot=as_snapshot)
     cluster.up(real)
     number = publish(store, "m", 8)
     cluster.cut(spare, real)

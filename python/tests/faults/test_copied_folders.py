@@ -98,3 +98,17 @@ def test_the_only_voter_leaves_its_damaged_log_although_its_url_lists_others(mak
     survivor.start()
     assert survivor.node.wait(PATIENCE) != 0
     assert not list(survivor.folder.glob("catalog/set-aside-*"))
+
+
+def test_a_cluster_moves_by_copying_once_the_operator_vouches_for_the_copies(make_cluster):
+    cluster = make_cluster(["voter"] * 3 + ["bare"] * 3).up()
+    old, new = cluster.hosts[:3], cluster.hosts[3:]
+    assert publish(cluster.connect(), "m", 7) == 1
+    for host, to in zip(old, new, strict=True):
+        copy(host, to)
+        (to.folder / "catalog/log.origin").unlink()
+    give_own_url(cluster, new)
+    cluster.url = f"{cluster.url.split('@')[0]}@{','.join(it.address for it in new)}"
+    store = cluster.up(new).connect()
+    assert store.get("m", "w", 1, timeout=PATIENCE)[0] == 7
+    assert publish(store, "m", 8) == 2

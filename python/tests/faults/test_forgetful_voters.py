@@ -1,9 +1,10 @@
-"""Faults of several voters at once, which no rule among them can undo."""
+"""Faults of several voters at once."""
 
 import contextlib
 import shutil
 import signal
 
+import pytest
 from known import known_bug
 
 import reshard
@@ -34,8 +35,10 @@ def test_three_voters_outlive_a_lost_disk_and_a_restart(make_cluster):
     assert latest(cluster) == 1
 
 
-@known_bug("two-old-disks-reuse-a-number")
-def test_restored_voters_give_no_old_latest_while_every_store_is_down(make_cluster):
+@pytest.mark.parametrize(
+    "as_snapshot", [False, pytest.param(True, marks=known_bug("two-old-disks-reuse-a-number"))]
+)
+def test_restored_voters_give_no_old_latest_while_every_store_is_down(make_cluster, as_snapshot):
     cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
     store, voters = cluster.connect(), cluster.of("catalog")
     assert publish(store, "m", 7) == 1
@@ -47,7 +50,6 @@ def test_restored_voters_give_no_old_latest_while_every_store_is_down(make_clust
     for host in cluster.hosts:
         host.stop(signal.SIGTERM)
     for host in voters:
-        shutil.rmtree(host.folder)
-        host.folder.with_suffix(".backup").rename(host.folder)
+        host.restore(host.folder.with_suffix(".backup"), as_snapshot=as_snapshot)
         host.start()
     assert latest(cluster) in (None, 2)

@@ -53,7 +53,7 @@ pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
     let folder = Folder::open(args.dir, args.nodes, args.port)?;
     runtime::block_on(async {
         let stop = runtime::stop_signal()?;
-        let ids = seats::voter_ids(&folder);
+        let ids = seats::voter_ids(&folder)?;
         let start = |index| {
             let http = args.http.as_deref().filter(|_| index == 0);
             Node::start(&folder, index, ids.get(index).copied().flatten(), program, http)

@@ -38,6 +38,14 @@ pub fn restore(rig: &Rig, host: usize, backup: &PathBuf) {
     assert!(Command::new("cp").arg("-a").args([backup, &rig.data_dir(host)]).status().unwrap().success());
 }
 
+/// Leaves no sign that the folder is a copy, as a snapshot of a whole disk does.
+fn restore_unseen(rig: &Rig, host: usize, backup: &PathBuf) {
+    restore(rig, host, backup);
+    if rig.data_dir(host).join("catalog").exists() {
+        fs::remove_file(rig.data_dir(host).join("catalog/log.origin")).unwrap();
+    }
+}
+
 pub fn force(rig: &Rig, host: usize) {
     reshard_node::force_majority(&rig.data_dir(host)).unwrap();
     rig.start(host).unwrap();
@@ -130,7 +138,7 @@ async fn a_disk_from_when_a_voter_was_alone_does_not_lead_and_then_catches_up() 
     drop(others);
 
     // First with nobody to ask, and then with one store that knows better from its disk.
-    restore(&rig, old, &backup);
+    restore_unseen(&rig, old, &backup);
     rig.start(old).unwrap();
     let client = newcomer(&rig, old).await;
     assert_error(client.latest(MODEL, REFUSAL_TIME).await, Timeout, &[]);
@@ -170,7 +178,7 @@ async fn the_only_voters_backup_is_refused_and_frees_nothing_until_it_is_forced(
     stop_as_witness(&rig, 1).await;
 
     // With its one store down it can't tell, and so it waits.
-    restore(&rig, 0, &backup);
+    restore_unseen(&rig, 0, &backup);
     rig.start(0).unwrap();
     assert_error(newcomer(&rig, 0).await.latest(MODEL, REFUSAL_TIME).await, Timeout, &[]);
 
@@ -214,7 +222,7 @@ async fn a_client_refuses_an_older_catalog_however_long_that_grows() {
         assert_eq!(rig.publish(&weights(2)).await, Ok(2));
 
         // No node is left that has seen version 2.
-        backups.iter().enumerate().for_each(|(host, backup)| restore(&rig, host, backup));
+        backups.iter().enumerate().for_each(|(host, backup)| restore_unseen(&rig, host, backup));
         (0..roles.len()).for_each(|host| rig.start(host).unwrap());
         let client = newcomer(&rig, 0).await;
         for retain in 1..50 {

@@ -28,6 +28,12 @@ impl Disk for Recorder {
         done(Ok(()));
     }
 
+    fn is_copy(&self) -> bool {
+        false
+    }
+
+    fn own(&self) {}
+
     fn close(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {})
     }

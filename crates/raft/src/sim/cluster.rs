@@ -167,6 +167,12 @@ impl Cluster {
         *self.platter(host).records.lock() = backup;
     }
 
+    /// [`Self::roll_back`], by copying files.
+    pub fn copy_back(&self, host: usize, backup: Records) {
+        self.roll_back(host, backup);
+        self.platter(host).is_copy.store(true, Relaxed);
+    }
+
     /// Stops a host and forces a majority there. The new era must keep the first `kept` values.
     pub fn force(&self, host: usize, kept: usize) {
         let (from, to) = self.force_unjudged(host);
@@ -180,6 +186,7 @@ impl Cluster {
         let seen = self.hosts[host].lock().seen.lock().stamp.line.era;
         let era = contents.next_era(seen, self.net.lock().began.elapsed().as_micros() as u64);
         self.edit_disk(host, contents.force(&RwLock::new(List::default()), self.id(host), era).unwrap());
+        self.platter(host).is_copy.store(false, Relaxed);
         (contents.standing.lineage.era, era)
     }
 

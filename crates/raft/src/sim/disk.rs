@@ -20,6 +20,8 @@ pub struct Platter {
     pub records: Mutex<Records>,
     pub sync_ms: AtomicU64,
     pub failing: AtomicBool,
+    /// Whether its records were copied here file by file. A snapshot of the whole disk doesn't show.
+    pub is_copy: AtomicBool,
 }
 
 impl Platter {
@@ -29,11 +31,12 @@ impl Platter {
     }
 }
 
-pub struct SimDisk(mpsc::UnboundedSender<(Vec<Change>, Done)>);
+pub struct SimDisk(mpsc::UnboundedSender<(Vec<Change>, Done)>, Arc<Platter>, CancellationToken);
 
 impl SimDisk {
     pub fn start(platter: Arc<Platter>, crashed: CancellationToken) -> Self {
         let (sender, mut writes) = mpsc::unbounded_channel::<(Vec<Change>, Done)>();
+        let disk = Self(sender, platter.clone(), crashed.clone());
         tokio::spawn(async move {
             let (mut batch, mut broken) = (Vec::new(), false);
             while writes.recv_many(&mut batch, usize::MAX).await > 0 {
@@ -49,13 +52,27 @@ impl SimDisk {
                 }
             }
         });
-        Self(sender)
+        disk
     }
 }
 
 impl Disk for SimDisk {
     fn write(&self, changes: Vec<Change>, done: Done) {
         _ = self.0.send((changes, done));
+    }
+
+    fn is_copy(&self) -> bool {
+        self.1.is_copy.load(Relaxed)
+    }
+
+    fn own(&self) {
+        let (platter, crashed) = (self.1.clone(), self.2.clone());
+        let own = move |outcome: Result<(), Error>| {
+            platter.is_copy.fetch_and(outcome.is_err() || crashed.is_cancelled(), Relaxed);
+        };
+        if self.is_copy() {
+            self.write(Vec::new(), Box::new(own));
+        }
     }
 
     fn close(&self) -> BoxFuture<'_, ()> {

@@ -11,6 +11,7 @@ mod history;
 mod lost_logs;
 mod members;
 mod net;
+mod old_copies;
 mod operator;
 mod random;
 mod restores;

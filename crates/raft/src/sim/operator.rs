@@ -112,12 +112,18 @@ impl Site {
         Backup { id: self.id(host), records: self.backup(host), seen }
     }
 
-    /// Stops a host, and puts a copy in place of its folder.
+    /// Stops a host, and takes its whole disk back to a snapshot.
     pub fn restore(&self, host: usize, backup: &Backup) {
         self.roll_back(host, backup.records.clone());
         let mut host = self.hosts[host].lock();
         host.id = backup.id;
         *host.seen.lock() = backup.seen.clone();
+    }
+
+    /// [`Self::restore`], by copying files.
+    pub fn restore_files(&self, host: usize, backup: &Backup) {
+        self.restore(host, backup);
+        self.copy_back(host, backup.records.clone());
     }
 
     /// Starts a voter with a new id and no log on a host, which finds the others through its node.

@@ -1,5 +1,7 @@
 //! Quorums that have forgotten: several voters with old disks at once, and voters that were once alone.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use tokio::time::sleep;
 
 use super::{
@@ -31,6 +33,107 @@ fn voters_with_old_disks_answer_nothing_that_a_store_knows_better_until_they_are
             assert!(site.write(site.leader_among(&[0]).await).await);
         });
     }
+}
+
+#[test]
+fn copies_of_most_voters_answer_nothing_until_they_are_forced_although_no_store_knows_better() {
+    for (size, copies) in [(1, 1), (2, 2), (3, 2), (3, 3), (4, 3), (5, 3)] {
+        each_seed(size, async |site| {
+            let (leader, voters) = (site.leader().await, Vec::from_iter(0..size));
+            let quorum = Vec::from_iter((0..copies).map(|place| (leader + place) % size));
+            let backups = Vec::from_iter(site.all().map(|host| site.copy(host)));
+            site.isolate(&quorum);
+            assert!(site.write(leader).await);
+            // What was sent to the others must time out.
+            sleep(ms(5000)).await;
+            quorum.iter().for_each(|&host| site.restore_files(host, &backups[host]));
+            site.heal();
+            site.start_all();
+            assert_none_leads(site, &voters).await;
+            site.force(leader, 0);
+            site.start(leader);
+            assert!(site.write(site.leader_among(&[leader]).await).await);
+        });
+    }
+}
+
+#[test]
+fn two_copies_of_three_voters_do_not_follow_the_leader_that_they_have_deposed() {
+    each_seed(3, async |site| {
+        let old = site.leader().await;
+        let others = [1, 2].map(|place| (old + place) % 3);
+        let backups = others.map(|host| (host, site.copy(host)));
+        site.isolate(&[old]);
+        assert!(site.write(site.leader_among(&others).await).await);
+        backups.iter().for_each(|(host, backup)| site.restore_files(*host, backup));
+        // No store is left to know better, and what was sent to the old leader times out.
+        (3..7).for_each(|host| site.crash(host));
+        sleep(ms(5000)).await;
+        site.heal();
+        others.iter().for_each(|&host| site.start(host));
+        assert_none_leads(site, &[0, 1, 2]).await;
+    });
+}
+
+#[test]
+fn two_copies_of_five_voters_elect_nobody_without_the_one_that_shares_their_commit() {
+    each_seed(5, async |site| {
+        let leader = site.leader().await;
+        let [a, b, c, d] = [1, 2, 3, 4].map(|place| (leader + place) % 5);
+        let backups = [a, b].map(|host| (host, site.copy(host)));
+        site.isolate(&[c, d]);
+        assert!(site.write(leader).await);
+        site.isolate(&[leader]);
+        sleep(ms(5000)).await;
+        // The leader answers questions, so that the copies run Raft, but it sends no entries and wins no votes.
+        site.heal();
+        site.net.lock().stall =
+            Box::new(move |from, to, request| [from, to].contains(&leader) && !request.is_question());
+        backups.iter().for_each(|(host, backup)| site.restore_files(*host, backup));
+        site.start_all();
+        site.until("the copies run Raft", || {
+            [a, b].map(|host| site.voter(host).unwrap().member.raft().is_ok()) == [true; 2]
+        })
+        .await;
+        site.crash(leader);
+        assert_none_leads(site, &[a, b, c, d]).await;
+        site.heal();
+        site.start(leader);
+        site.converge().await;
+    });
+}
+
+#[test]
+fn voters_that_are_copied_one_after_the_other_need_no_operator() {
+    for size in [2, 3, 5] {
+        each_seed(size, async |site| {
+            for host in 0..size {
+                site.restore_files(host, &site.copy(host));
+                site.all().for_each(|host| site.crash(host));
+                site.start_all();
+                site.converge().await;
+                sleep(ms(500)).await;
+                assert!(!site.platter(host).is_copy.load(Relaxed));
+            }
+        });
+    }
+}
+
+#[test]
+fn a_store_that_was_wiped_vouches_for_no_sole_voter() {
+    each_seed(1, async |site| {
+        site.register_stores().await;
+        site.settle().await;
+        let backup = site.copy(0);
+        assert!(site.write(0).await);
+        site.all().for_each(|host| site.crash(host));
+        site.restore(0, &backup);
+        // As a voter, the host answers with a new id.
+        *site.hosts[6].lock().seen.lock() = Default::default();
+        site.enroll(6);
+        site.start(0);
+        assert_none_leads(site, &[0]).await;
+    });
 }
 
 #[test]

@@ -8,6 +8,7 @@ use super::{BLOCK_BYTES, BLOCKS, FILE};
 use crate::{
     disk::{Change, Disk, Records},
     file::{DATABASE, FileDisk, Files, WATERMARK},
+    origin,
 };
 
 /// What a kill would leave now.
@@ -104,6 +105,34 @@ fn a_new_log_takes_nothing_from_the_blocks_of_an_earlier_one() {
     assert_eq!(found, Records::new());
     files.append(vec![Change::Put(100, vec![])]).unwrap();
     assert_eq!(records(copy_folder(dir.path()).path()), Ok([(100, vec![])].into()));
+}
+
+#[tokio::test]
+async fn a_copy_of_a_running_voter_opens_with_its_first_commits_whichever_file_is_copied_last() {
+    for (last, meanwhile) in
+        [WATERMARK, FILE, DATABASE].into_iter().flat_map(|name| [(name, 3), (name, BLOCKS as u64)])
+    {
+        let dir = TempDir::new().unwrap();
+        let mut files = Files::open(dir.path()).unwrap().0;
+        origin::renew(dir.path()).unwrap();
+        origin::tests::await_tick(dir.path());
+        let mut commit = |key| files.append(vec![Change::Put(key, vec![1])]).unwrap();
+        (0..9).for_each(&mut commit);
+        let copy = copy_folder(dir.path());
+        (9..9 + meanwhile).for_each(commit);
+        for name in [last, origin::FILE] {
+            fs::copy(dir.path().join(name), copy.path().join(name)).unwrap();
+        }
+        let (files, found) = Files::open(copy.path()).unwrap();
+        assert!(found.keys().copied().eq(0..found.len() as u64) && !found.is_empty(), "{last} {meanwhile}");
+
+        // What it commits from now on is all that a kill leaves.
+        let (disk, (sender, synced)) = (FileDisk::start(files).unwrap(), std::sync::mpsc::channel());
+        disk.write(vec![Change::Put(1000, vec![])], Box::new(move |outcome| sender.send(outcome).unwrap()));
+        synced.recv().unwrap().unwrap();
+        assert_eq!(records(copy_folder(copy.path()).path()).unwrap().len(), found.len() + 1);
+        disk.close().await;
+    }
 }
 
 #[tokio::test]

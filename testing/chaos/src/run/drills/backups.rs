@@ -96,6 +96,8 @@ impl Run<'_> {
         let Backup { host, path, is_sole, is_unseated, .. } = self.pick_backup(random)?;
         let (cluster, disk) = (&self.bed.cluster, &self.bed.disks[host]);
         cluster.kill(host);
+        // As after a snapshot of the whole disk, nothing shows that it is old. The fault `roll-back` restores files.
+        disk::remove(&path.join("catalog/log.origin"))?;
         self.harm(|_| disk.restore(&path))?;
         if cut {
             self.bed.cut_off(&[

@@ -1,0 +1,169 @@
+//! Telling a voter's own folder from a copy of it.
+//!
+//! A copy may be old, and its original may still run, yet its bytes are those of a folder that was only restarted. What
+//! no copy keeps is the time at which the file system made each file. So a small file holds its own and the database's.
+//! It is made anew at each start and stop, so that a backup which is written over the present files shows too.
+//!
+//! A snapshot of a whole disk keeps those times, and passes for the original. So does a folder without the file.
+
+use std::{
+    fs::{self, File, Metadata},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::MetadataExt,
+    path::Path,
+    time::{Duration, SystemTime},
+};
+
+use reshard_base::{checksum, decode, encode};
+use reshard_net::is_damaged_metadata;
+use serde::{Deserialize, Serialize};
+
+use crate::file::DATABASE;
+
+pub(crate) const FILE: &str = "log.origin";
+const DRAFT: &str = "log.origin.new";
+
+/// What an operator can do about copies that are too many to elect a leader. It follows a sentence that names them.
+pub(crate) const ADVICE_ON_COPIES: &str = "A copy may lack commits, and its original may still run. After restoring backups, run \
+    `reshard force-majority`. If the folders were only moved, and the originals have not run since and never will, stop \
+    each of these voters, delete its `catalog/log.origin`, and start it";
+
+/// What a folder's files say of themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// The voter made these very files.
+    Own,
+    Copy,
+    /// An earlier release wrote the folder, an operator has vouched for it, or the file is damaged.
+    Unknown,
+}
+
+/// What tells a file from its copies. This is a stored type.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Birth {
+    /// Since 1970, if the file system says.
+    time: Option<Duration>,
+    inode: u64,
+}
+
+impl Birth {
+    fn of(file: Metadata) -> Self {
+        let time = file.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        Self { time: time.filter(|time| !time.is_zero()), inode: file.ino() }
+    }
+
+    /// Inode numbers are the last resort, since a file system gives them again, and a few change them at each mount.
+    fn is(self, other: Self) -> bool {
+        self.time.zip(other.time).map_or(self.inode == other.inode, |(own, other)| own == other)
+    }
+}
+
+fn births(dir: &Path, file: &str) -> io::Result<[Birth; 2]> {
+    Ok([fs::metadata(dir.join(file))?, fs::metadata(dir.join(DATABASE))?].map(Birth::of))
+}
+
+impl Origin {
+    pub fn of(dir: &Path) -> io::Result<Self> {
+        let bytes = match fs::read(dir.join(FILE)) {
+            Err(error) if error.kind() == ErrorKind::NotFound || is_damaged_metadata(&error) => {
+                return Ok(Self::Unknown);
+            }
+            read => read?,
+        };
+        let record =
+            decode(&bytes, FILE).ok().filter(|(sum, record): &(u64, &[u8])| checksum(record) == *sum);
+        let Some(noted) = record.and_then(|(_, record)| decode::<[Birth; 2]>(record, FILE).ok()) else {
+            return Ok(Self::Unknown);
+        };
+        let is_own = births(dir, FILE)?.into_iter().zip(noted).all(|(found, noted)| found.is(noted));
+        Ok(if is_own { Self::Own } else { Self::Copy })
+    }
+}
+
+/// Makes the files in `dir` the voter's own. A loss of power may leave them what they were.
+pub(crate) fn renew(dir: &Path) -> io::Result<()> {
+    let draft = dir.join(DRAFT);
+    _ = fs::remove_file(&draft);
+    let mut file = File::create_new(&draft)?;
+    let record = encode(&births(dir, DRAFT)?);
+    file.write_all(&encode(&(checksum(&record), &record[..])))?;
+    file.sync_all()?;
+    fs::rename(draft, dir.join(FILE))?;
+    // A file system on which a rename changes a file's birth can't tell copies, and must not see them everywhere.
+    match Origin::of(dir)? {
+        Origin::Copy => fs::remove_file(dir.join(FILE)),
+        Origin::Own | Origin::Unknown => Ok(()),
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+
+    /// Files that are made within one tick of the kernel's clock have the same birth.
+    pub fn await_tick(dir: &Path) {
+        let now = || Birth::of(tempfile::tempfile_in(dir).unwrap().metadata().unwrap()).time;
+        let began = now();
+        while began.is_some() && now() == began {}
+    }
+
+    fn folder() -> TempDir {
+        let dir = TempDir::new().unwrap();
+        fs::write(dir.path().join(DATABASE), "log").unwrap();
+        renew(dir.path()).unwrap();
+        await_tick(dir.path());
+        dir
+    }
+
+    fn copy(from: &TempDir, to: &TempDir) {
+        for name in [DATABASE, FILE] {
+            fs::copy(from.path().join(name), to.path().join(name)).unwrap();
+        }
+    }
+
+    fn origin(dir: &TempDir) -> Origin {
+        Origin::of(dir.path()).unwrap()
+    }
+
+    #[test]
+    fn a_copy_shows_until_it_is_renewed_and_a_renamed_folder_is_no_copy() {
+        let (own, other) = (folder(), TempDir::new().unwrap());
+        copy(&own, &other);
+        assert_eq!([&own, &other].map(origin), [Origin::Own, Origin::Copy]);
+        renew(other.path()).unwrap();
+        assert_eq!(origin(&other), Origin::Own);
+        let renamed = other.path().join("renamed");
+        fs::rename(own.path(), &renamed).unwrap();
+        assert_eq!(Origin::of(&renamed).unwrap(), Origin::Own);
+    }
+
+    #[test]
+    fn a_backup_that_is_written_over_the_files_shows() {
+        let (own, backup) = (folder(), TempDir::new().unwrap());
+        copy(&own, &backup);
+        renew(own.path()).unwrap();
+        copy(&backup, &own);
+        assert_eq!(origin(&own), Origin::Copy);
+    }
+
+    #[test]
+    fn a_database_that_is_replaced_alone_shows() {
+        let (own, backup) = (folder(), folder());
+        fs::rename(backup.path().join(DATABASE), own.path().join(DATABASE)).unwrap();
+        assert_eq!(origin(&own), Origin::Copy);
+    }
+
+    #[test]
+    fn damage_never_makes_a_copy_of_a_folder() {
+        let own = folder();
+        let sound = fs::read(own.path().join(FILE)).unwrap();
+        for bit in 0..sound.len() * 8 {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            fs::write(own.path().join(FILE), bytes).unwrap();
+            assert_ne!(origin(&own), Origin::Copy, "bit {bit}");
+        }
+    }
+}
