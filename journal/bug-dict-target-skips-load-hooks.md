@@ -24,7 +24,7 @@ shares the memory would reach into engines that build their dicts by hand so as 
 
 The search lists all of Python's objects. Its first form used `itertools.tee`, whose buffers were in that list and so
 kept every object alive until the next collection; the test of orphaned copies failed on it. Modules that `gc.freeze()`
-has hidden are not found.
+has hidden took [another fix](bug-kept-state-dict-gets-old-values.md).
 
 ## Test
 

@@ -4,6 +4,7 @@
 mod arrays;
 mod dlpack;
 mod error;
+mod frozen;
 mod handle;
 mod listing;
 mod logs;
@@ -25,6 +26,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         arrays::Arrays,
+        frozen::instances_beside,
         listing::Listing,
         process::shut_down,
         reader::{Checked, Held, Reader, Staged, Version},

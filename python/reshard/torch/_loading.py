@@ -15,7 +15,7 @@ from torch.nn.parameter import is_lazy
 
 from reshard import Error, Info, InvalidArgument, TensorInfo
 
-from . import _fsdp, _names
+from . import _fsdp, _fsdp1, _names
 from ._dtypes import dtype_of
 from ._keys import Keys, pair
 from ._modules import may_take_other_keys, state_dict_of
@@ -30,8 +30,10 @@ class Loader:
 
     def __init__(self, module: Module, strict: bool, scanner: Scanner) -> None:
         self._module, self._strict, self._scanner = module, strict, scanner
-        shown = state_dict_of(_fsdp.at_rest(module))
+        with _fsdp1.on_every_rank(module):
+            shown = state_dict_of(_fsdp.at_rest(module))
         self._metadata = getattr(shown, "_metadata", None)
+        shown = _fsdp1.with_ties(module, shown)
         known = {key: it for key, it in shown.items() if not is_lazy(it)}
         # Loading into a tensor that has no memory does nothing, so it is refused as on any other path.
         Scan(known).entries()

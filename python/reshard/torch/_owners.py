@@ -6,15 +6,18 @@ import gc
 import itertools
 import weakref
 from collections import OrderedDict
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 import torch
 from torch.nn import Module
 
+from reshard import _native
+
 from ._fsdp import at_rest
 from ._loading import load_into
 from ._modules import has_load_code, state_dict_of
+from ._names import PARALLEL_CHILD, WRAPPED_CHILDREN, guesses
 from ._offloading import named
 from ._state import Scan
 from ._values import backing, storages
@@ -24,61 +27,101 @@ class Owner:
     """A state dict has no reference to its module, so that is sought among all objects, and remembered."""
 
     def __init__(self) -> None:
-        self._known: Callable[[], Module | None] = _nothing
+        #: The module, and what it wraps. A wrapper may go before the dict does.
+        self._known: list[weakref.ref[Module]] = []
 
     def find(self, state: Mapping[str, Any], tensors: Iterable[torch.Tensor]) -> None:
         """Look for the module that has the submodules which the dict lists, and some of its memory."""
         paths = list(getattr(state, "_metadata", None) or ())
         if not paths:
-            self._known = _nothing
+            self._known = []
             return
         # The first path is the module's own, which is the `prefix` that `state_dict` was given.
-        inner = {path.removeprefix(paths[0]).removeprefix(".") for path in paths}
-        children, memory = {it for it in inner if it and "." not in it}, set().union(*map(storages, tensors))
+        trees = _with_and_without_wrappers(_below(paths[0], paths))
+        memory = set().union(*map(storages, tensors))
 
-        def fits(module: Module) -> bool:
-            # A module that another thread is making has no attributes yet.
-            own = {name for name, it in vars(module).get("_modules", {"": 0}).items() if it is not None}
-            if own != children or {path for path, _ in module.named_modules(remove_duplicate=False)} != inner:
-                return False
-            held = itertools.chain(at_rest(module).parameters(), module.buffers())
-            return any(not memory.isdisjoint(storages(it)) for it in held)
+        def among(modules: list[Module]) -> Iterator[Module]:
+            return (it for tree in trees for it in _having(tree, memory, modules))
 
-        known = self._known()
-        found = known if known is not None and fits(known) else next(filter(fits, _all_modules()), None)
-        self._known = _nothing if found is None else weakref.ref(found)
+        found = list(among(self._alive())) or list(among(_all_modules())) or list(among(_frozen_modules()))
+        # A wrapper that is newer than `gc.freeze()` is found without the module inside it.
+        self._known = [weakref.ref(it) for it in among(list(found[0].modules()))] if found else []
 
     def with_load_code(self) -> Module | None:
-        module = self._known()
-        return module if module is not None and has_load_code(module) else None
+        return next((module for module in self._alive()[:1] if has_load_code(module)), None)
+
+    def _alive(self) -> list[Module]:
+        return [module for reference in self._known if (module := reference()) is not None]
 
 
-def reload(module: Module, written: Scan, filled: Collection[str]) -> None:
+def _below(root: str, paths: Iterable[str]) -> set[str]:
+    return {path.removeprefix(root).removeprefix(".") for path in paths}
+
+
+def _children(tree: set[str]) -> set[str]:
+    return {path for path in tree if path and "." not in path}
+
+
+def _with_and_without_wrappers(tree: set[str]) -> list[set[str]]:
+    """A module's paths, and then those of each module that it only wraps."""
+    match list(_children(tree)):
+        case [child] if child in WRAPPED_CHILDREN or child == PARALLEL_CHILD:
+            return [tree, *_with_and_without_wrappers(_below(child, tree))]
+    return [tree]
+
+
+def _having(tree: set[str], memory: set[torch.UntypedStorage], modules: list[Module]) -> Iterator[Module]:
+    children = _children(tree)
+    for module in modules:
+        # A module that another thread is making has no attributes yet.
+        own = {name for name, it in vars(module).get("_modules", {"": 0}).items() if it is not None}
+        if own != children or {path for path, _ in module.named_modules(remove_duplicate=False)} != tree:
+            continue
+        if any(not memory.isdisjoint(storages(it)) for it in _tensors(module)):
+            yield module
+
+
+def _tensors(module: Module) -> Iterator[torch.Tensor]:
+    return itertools.chain(at_rest(module).parameters(), module.buffers())
+
+
+def reload(module: Module, target: Mapping[str, Any], written: Scan, filled: Collection[str]) -> None:
     """Give a module its new values through `load_state_dict`, so that its own code sees them.
 
     It gets only what was filled, since that code may convert each value that it is given. The dict's keys may
     have been renamed, so a tensor also counts as filled by its memory.
     """
     memory = set().union(*(_starts(it) for name, it in named(written) if name in filled))
-    shown = state_dict_of(module)
+    shown, own = state_dict_of(module), set().union(*map(storages, _tensors(module)))
+    given = _by_modules_keys(target, filled)
     state: Any = OrderedDict()
     with torch.no_grad():
         # A hook may change what it is given, or keep it.
         for key, value in shown.items():
-            if key in filled or (isinstance(value, torch.Tensor) and not memory.isdisjoint(_starts(value))):
+            if key in given and isinstance(value, torch.Tensor) and own.isdisjoint(storages(value)):
+                # The module shows a copy, so only the target's copy has the new values.
+                state[key] = _copy(given[key])
+            elif key in filled or (isinstance(value, torch.Tensor) and not memory.isdisjoint(_starts(value))):
                 state[key] = _copy(value)
     if hasattr(shown, "_metadata"):
         state._metadata = shown._metadata
     load_into(module, state, strict=len(state) == len(shown))
 
 
+def _by_modules_keys(target: Mapping[str, Any], filled: Collection[str]) -> dict[str, torch.Tensor]:
+    """The filled tensors, without the dict's `prefix`, and with and without the names of wrappers."""
+    root = next(iter(getattr(target, "_metadata", None) or ()), "")
+    tensors = {
+        key.removeprefix(root).removeprefix("."): it
+        for key, it in target.items()
+        if key in filled and isinstance(it, torch.Tensor)
+    }
+    return {name: tensors[key] for spelling in guesses(tensors)[::-1] for key, name in spelling.items()}
+
+
 def _starts(tensor: torch.Tensor) -> set[tuple[object, object]]:
     """Where its memory begins. Parameters may be views of one flat buffer, of which only some were filled."""
     return {(storage, it.storage_offset()) for it in backing(tensor) for storage in storages(it)}
-
-
-def _nothing() -> None:
-    return None
 
 
 def _copy(value: Any) -> Any:
@@ -97,3 +140,17 @@ def _all_modules() -> list[Module]:
     sifting = itertools.compress(objects, map(Module.__subclasscheck__, map(type, objects)))
     dropping = map(list.clear, [objects])
     return [it for it in list(itertools.chain(listing, sifting, dropping)) if it is not None]
+
+
+def _frozen_modules() -> list[Module]:
+    """Those that `gc.freeze()` has hidden. If it has hidden any, it has hidden their base class too."""
+    if not gc.get_freeze_count():
+        return []
+    classes: list[type] = [Module]
+    for known in classes:
+        classes += type.__subclasses__(known)
+    if (frozen := _native.instances_beside(Module, classes)) is None:
+        # Slower collections are the lesser harm than hooks that don't run.
+        gc.unfreeze()
+        return _all_modules()
+    return frozen

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import torch.distributed as dist
 
 from reshard import InvalidArgument, LastRead, Staged, Store, Timeout, _native
-from reshard._arguments import Choice, Deadline, flag, read_timeout, refuse, selector
+from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline, flag, read_timeout, refuse, selector
 from reshard._closing import Closing
 from reshard._threads import Turns
 
@@ -266,8 +266,9 @@ class Subscriber(Closing):
         attempts: list[_Attempt] = []
 
         def check() -> _Vote:
-            look = self._target.check(staged)
-            attempts.append(_Attempt(look, staged, self._target.check_tensors(staged, timeout)))
+            deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+            look = self._target.check(staged, deadline.left())
+            attempts.append(_Attempt(look, staged, self._target.check_tensors(staged, deadline.left())))
             return self._vote(attempts[0], staged.version)
 
         votes = call.agree(check)

@@ -11,7 +11,7 @@ import torch
 from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Staged, Store, _native
 from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline
 
-from . import _fsdp
+from . import _fsdp, _fsdp1
 from ._binding import Binding, shards_of
 from ._keys import Keys, match
 from ._loading import Loader
@@ -38,6 +38,7 @@ class Look:
         #: Why the target can't be filled now, if this is only the memory of an earlier look.
         self.asleep: str | None = None
         if not isinstance(found, torch.nn.Module):
+            _fsdp1.refuse_state_dict(found)
             self.scan = scanner(_fsdp.with_shards(found), None)
         elif (own := plain_state_dict(_fsdp.at_rest(found))) is not None and (
             scan := scanner(own, found)
@@ -102,6 +103,8 @@ class Target:
         self._matched: Info | None = None
         #: The version that is already in the host buffers.
         self._preloaded: Staged | None = None
+        #: The version and the twins that `check_ties` last found equal.
+        self._tied: tuple[int, dict[str, str]] | None = None
         self._bind(Look(lasting(state, resolve(state)), strict, scanner, None), None)
         self.let_go()
 
@@ -161,6 +164,8 @@ class Target:
 
     def check_ties(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version that gives one tensor of the target two different values."""
+        if self._tied == (staged.version, self.keys.twins):
+            return
         for names in self.keys.twins.items():
             for position, cut in self.keys.read[names[0]].locals:
                 _, _, _, shape, _, dtype, _ = look.scan.fingerprint[position]
@@ -173,6 +178,7 @@ class Target:
                         f"version {staged.version} of model {self._model!r}; untie them in the target, "
                         "as with tie_word_embeddings=False, or tie them in the trainer"
                     )
+        self._tied = staged.version, self.keys.twins
 
     def preload(self, staged: Staged, timeout: float | None) -> None:
         """Do the part of applying that the target's tensors don't notice."""
@@ -182,16 +188,21 @@ class Target:
             staged.apply(timeout)
             self._preloaded, self._preload_s = staged, time.monotonic() - began
 
-    def check(self, staged: Staged) -> Look:
+    def check(self, staged: Staged, timeout: float | None) -> Look:
         """Do every check that applying `staged` could fail."""
         reader, _ = self._opened()
+        # Copying nothing raises if it is closed.
+        staged.copy([])
         look = self.look()
+        if self._matched is None or self._matched.layout != staged.info.layout:
+            # A version with other tensors has been staged since.
+            look.fit(staged.info)
+            self._bind(look, staged.info)
         if self._opened()[0] is not reader:
             raise InvalidArgument(
                 "the target's names, shapes, dtypes or cuts changed after stage(); stage again"
             )
-        # Copying nothing raises if it is closed.
-        staged.copy([])
+        self.check_ties(look, staged, timeout)
         return look
 
     def check_tensors(self, staged: Staged, timeout: float | None) -> _native.Checked | None:
@@ -213,7 +224,7 @@ class Target:
                 torch.autograd.graph.increment_version(look.scan.given)
                 _fsdp.notice_writes(look.scan.tensors)
                 if look.owner is not None:
-                    reload(look.owner, look.scan, set(self.keys.filled))
+                    reload(look.owner, look.state or {}, look.scan, set(self.keys.filled))
             else:
                 look.loader.load(self.keys)
             self.version = staged.version

@@ -1,10 +1,12 @@
 """After a fetch the model computes with the new weights, however it was given and whatever it was doing."""
 
+import gc
+
 import pytest
 import torch
 import torch.distributed as dist
 from torch import nn
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import FullStateDictConfig, FullyShardedDataParallel, StateDictType, fully_shard
 
 import reshard
 from reshard.torch import Part, Subscriber
@@ -155,6 +157,130 @@ def test_a_state_dict_as_the_target_runs_its_modules_load_hooks(store, model, la
             control.load_state_dict(trainer.state_dict())
             subscriber.fetch(publish(store, model, trainer))
             assert same_bits(worker(X), control(X)) and same_bits(bystander(X), before)
+
+
+def test_load_hooks_run_for_a_module_that_the_collector_has_frozen(store, model):
+    worker = layers(0, traits.Derived)
+    publish(store, model, layers(1, traits.Derived))
+    gc.freeze()
+    try:
+        newer = [[]]
+        Subscriber(store, model, worker.state_dict()).fetch()
+        listed = set(map(id, gc.get_objects()))
+        assert id(newer) in listed and id(worker) not in listed
+    finally:
+        gc.unfreeze()
+    assert same_bits(worker(X), layers(1, traits.Derived)(X))
+
+
+@pytest.mark.parametrize("wrap", [torch.compile, nn.DataParallel])
+@pytest.mark.parametrize("goes_first", [False, True])
+def test_load_hooks_run_for_the_state_dict_of_a_wrapper_that_has_gone(store, model, wrap, goes_first):
+    worker = layers(0, traits.Derived)
+    publish(store, model, layers(1, traits.Derived))
+    wrappers = [wrap(worker)]
+    state = wrappers[0].state_dict()
+    if goes_first:
+        wrappers.clear()
+        gc.collect()
+    with Subscriber(store, model, state) as subscriber:
+        wrappers.clear()
+        gc.collect()
+        subscriber.fetch()
+    assert same_bits(worker.cpu()(X), layers(1, traits.Derived)(X))
+
+
+class Scaled(nn.Linear):
+    """Its scale is extra state, so a state dict has a copy of it."""
+
+    def __init__(self, scale: float) -> None:
+        super().__init__(traits.WIDTH, traits.WIDTH)
+        self.scale = scale
+
+    def get_extra_state(self) -> torch.Tensor:
+        return torch.tensor(self.scale)
+
+    def set_extra_state(self, state: torch.Tensor) -> None:
+        self.scale = state.item()
+
+
+@pytest.mark.parametrize("wrap", [lambda it: it, torch.compile])
+def test_a_module_is_given_the_filled_copies_of_its_state_dict(store, model, wrap):
+    worker, trainer = Scaled(1.0), Scaled(5.0)
+    state = wrap(worker).state_dict()
+    gc.collect()
+    Subscriber(store, model, state).fetch(publish(store, model, trainer))
+    assert worker.scale == 5.0 and same_bits(worker(X), trainer(X))
+
+
+def test_a_target_that_is_tied_after_staging_takes_no_two_values(store, model, two_versions):
+    worker = layers(0)
+    with Subscriber(store, model, worker) as subscriber, subscriber.stage() as staged:
+        worker[1].weight = worker[0].weight
+        with pytest.raises(reshard.InvalidArgument, match="tied in the target, but differ"):
+            staged.apply()
+    assert same_bits(worker(X), tied(0)(X))
+
+
+@pytest.mark.parametrize("layer", [traits.linear, traits.Derived])
+def test_a_staged_version_is_not_judged_by_a_later_ones_keys(store, model, layer):
+    worker, trainer = layers(0, layer), layers(1, layer)
+    publish(store, model, trainer)
+    with Subscriber(store, model, worker) as subscriber, subscriber.stage() as staged:
+        publish(store, model, {**layers(2, layer).state_dict(), "extra": torch.ones(1)})
+        with pytest.raises(reshard.torch.KeyMismatch):
+            subscriber.fetch()
+        assert staged.apply() == 1 and not subscriber.unexpected_keys
+    assert same_bits(worker(X), trainer(X))
+
+
+def under_fsdp1(module: nn.Module) -> FullyShardedDataParallel:
+    return FullyShardedDataParallel(module, device_id=torch.device("cpu"))
+
+
+@torch.no_grad()
+def fetch_with_rank0_only(store, model: str) -> None:
+    worker, config = under_fsdp1(layers(0)), FullStateDictConfig(offload_to_cpu=True, rank0_only=True)
+    FullyShardedDataParallel.set_state_dict_type(worker, StateDictType.FULL_STATE_DICT, config)
+    with Subscriber(store, model, worker, group=dist.group.WORLD) as subscriber:
+        for version in (1, 2):
+            assert subscriber.fetch(version) == version and same_bits(worker(X), layers(version)(X))
+    assert bool(worker.state_dict()) == (dist.get_rank() == 0)
+
+
+def tied(seed: int) -> nn.Sequential:
+    module = layers(seed)
+    module[1].weight = module[0].weight
+    return module
+
+
+@torch.no_grad()
+def fetch_into_ties(store, model: str) -> None:
+    worker = under_fsdp1(tied(0))
+    publish(store, f"{model}-tied", tied(1))
+    with pytest.raises(reshard.InvalidArgument, match="tied in the target, but differ"):
+        Subscriber(store, model, worker, group=dist.group.WORLD).fetch()
+    assert same_bits(worker(X), tied(0)(X))
+    with Subscriber(store, f"{model}-tied", worker, group=dist.group.WORLD) as subscriber:
+        subscriber.fetch()
+    assert same_bits(worker(X), tied(1)(X))
+
+
+@torch.no_grad()
+def fetch_into_a_kept_dict(store, model: str) -> None:
+    worker = under_fsdp1(layers(0))
+    state = worker.state_dict()
+    with pytest.raises(reshard.InvalidArgument, match=r"FSDP1 is a copy.*pass the module"):
+        Subscriber(store, model, state)
+    with Subscriber(store, model, dict(state)) as subscriber:
+        subscriber.fetch(1)
+    worker.load_state_dict(state)
+    assert same_bits(worker(X), layers(1)(X))
+
+
+@pytest.mark.parametrize("scenario", [fetch_with_rank0_only, fetch_into_ties, fetch_into_a_kept_dict])
+def test_fsdp1_computes_with_the_version_or_the_call_raises(ranks, model, two_versions, scenario):
+    ranks.run(scenario, model)
 
 
 def halve_if_given(_module, state, prefix, *_) -> None:
