@@ -1,5 +1,8 @@
 """Who has which version."""
 
+import os
+import secrets
+import socket
 from typing import Literal, NamedTuple
 
 ReaderState = Literal["current", "behind", "pinned", "empty", "silent"]
@@ -21,3 +24,8 @@ class ReaderStatus(NamedTuple):
     host: str
     version: int | None
     state: ReaderState
+
+
+def group_name() -> str:
+    """A default for a group, whose ranks find each other by it. Containers may share a host name and PID."""
+    return f"{socket.gethostname()}:{os.getpid()}:{secrets.token_hex(4)}"

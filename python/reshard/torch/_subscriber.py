@@ -14,6 +14,7 @@ import torch.distributed as dist
 from reshard import InvalidArgument, LastRead, Staged, Store, Timeout, _native
 from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline, flag, read_timeout, refuse, selector
 from reshard._closing import Closing
+from reshard._fleet import group_name
 from reshard._threads import Turns
 
 from . import _keys
@@ -67,7 +68,7 @@ class Subscriber(Closing):
         model: The model's name. It needn't exist yet.
         target: A module, a state dict, or a function that returns one. It is looked at on every call.
         name: What `Store.readers` lists it as. A group is one reader, so all its ranks give the same. The
-            default has the host and the process of the rank that came first.
+            default has the host and the process of the rank that came first, and a random part.
         group: The ranks of one replica. `fetch`, `stage` and `apply` are then collective: all ranks stage the
             same version, and apply it only if all have it. Without it, every rank goes its own way.
         strict: Whether missing or unexpected keys raise `KeyMismatch`. It is always raised if no key matches.
@@ -107,7 +108,8 @@ class Subscriber(Closing):
         scan = scanner(names, publishes=False)
         self._target = Target(store, model, target, may_cast, strict, scan, flag("mirror", mirror))
         try:
-            name = self._team.first_given("reader", store._reader_name()) if name is None else name
+            if name is None and self._team.size > 1:
+                name = self._team.first_given("reader", group_name())
             # The target's reader isn't listed, since it may fill only host buffers.
             self._listing = store._listing(model, name, self._team.rank, self._team.size)
         except BaseException:

@@ -77,12 +77,35 @@ def check_forms(
             raise reshard.InvalidArgument(
                 f"version {info.version} has no tensor {name!r}, which is part of a fused parameter"
             )
+    layers = {name.rpartition(".")[0] for name in forms}
+    for name in sorted(_companions(model, known) - forms.keys()):
+        if name.rpartition(".")[0] in layers:
+            raise reshard.InvalidArgument(
+                f"version {info.version} has no tensor {name!r}, which the engine's layer computes with; "
+                "publish all of the layer, quantised as the engine's checkpoint is"
+            )
+
+
+def _companions(model: torch.nn.Module, known: Mapping[str, Form]) -> set[str]:
+    """The scales of weights, and the biases that the model has. A checkpoint may have others, unused."""
+    own, whole_of = {ending(name) for name, _ in model.named_parameters()}, _whole_of(model)
+
+    def is_needed(name: str) -> bool:
+        *_, part, kind = ["", *name.split(".")]
+        is_bias = kind == "bias" and not own.isdisjoint({(part, kind), (whole_of.get(part), kind)})
+        return is_bias or kind.startswith("weight_scale")
+
+    return set(filter(is_needed, known))
+
+
+def _whole_of(model: torch.nn.Module) -> dict[str, str]:
+    groups = getattr(model, "packed_modules_mapping", {})
+    return {part: whole for whole, parts in groups.items() for part in parts}
 
 
 def _fused(model: torch.nn.Module, known: Mapping[str, Form]) -> Iterator[tuple[str, str]]:
     """The tensors that are parts of a fused parameter, each with a name for that."""
-    groups = getattr(model, "packed_modules_mapping", {})
-    whole_of = {part: whole for whole, parts in groups.items() for part in parts}
+    whole_of = _whole_of(model)
     for name in known:
         *path, part, kind = ["", *name.split(".")]
         if expert := EXPERT.match(name):
@@ -126,6 +149,8 @@ class TiedHead:
         is_tied = any(
             getattr(it, "tie_word_embeddings", 0) for it in (config.hf_config, config.hf_text_config)
         )
+        # vLLM unties the config of a checkpoint that stores its head, and ties the model again after loading.
+        is_tied |= HEAD in {ending(name) for name, _ in model.named_parameters(remove_duplicate=False)}
         if head is None or HEAD in own or not is_tied or len(head.shape) != 2:
             return None
         alike = (it for it in info.tensors.values() if it.shape == head.shape and it.name != head.name)

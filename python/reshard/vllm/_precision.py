@@ -2,7 +2,7 @@
 
 An optimiser changes nearly every f32 weight in each step, but few of their bf16 roundings. vLLM casts what
 it is given in the same way, so leaving a tensor alone costs only bytes, while casting one that vLLM keeps in
-f32 would lose bits. So only plain matrices are cast.
+f32 would lose bits. So only the matrices of plain layers and of experts are cast.
 """
 
 from __future__ import annotations
@@ -12,8 +12,8 @@ from collections.abc import Callable, Iterable, Iterator
 
 import torch
 
-#: The routers of mixtures of experts, which several families score in f32.
-_ROUTER = r"(^|\.)(gate|router)\."
+#: Layers that several families compute in f32: routers of experts, indexers and hyper-connections.
+_IN_F32 = r"(^|\.)(gate|router|\w+_experts_gate|\w*indexer|hc_\w+)\."
 
 
 class Precision:
@@ -24,7 +24,7 @@ class Precision:
         kept = {
             it for part in model.modules() for it in getattr(part, "_keep_in_fp32_modules_strict", None) or ()
         }
-        self._kept = re.compile("|".join([_ROUTER, *map(re.escape, sorted(kept))]))
+        self._kept = re.compile("|".join([_IN_F32, *map(re.escape, sorted(kept))]))
         self._buffers = {_ending(name) for name, _ in model.named_buffers()}
 
     def cast(self, tensors: Iterable[tuple[str, torch.Tensor]]) -> Iterator[tuple[str, torch.Tensor]]:
@@ -35,17 +35,27 @@ class Precision:
     def store_as(self) -> Callable[[str], torch.dtype | None]:
         """For the model as a source. A checkpoint's names differ from the model's at the front, if at all."""
         named = [*self._model.named_parameters(), *self._model.named_buffers()]
-        endings = {_ending(name) for name, tensor in named if not self._is_matrix(tensor)} | self._buffers
+        endings = {
+            _ending(name) for name, tensor in named if not self._is_matrix(name, tensor)
+        } | self._buffers
         if not any(self._is_cast(name, tensor) for name, tensor in named):
             return lambda _: None
         return lambda name: None if _ending(name) in endings or self._kept.search(name) else self._dtype
 
     def _is_cast(self, name: str, tensor: torch.Tensor) -> bool:
-        return self._is_matrix(tensor) and _ending(name) not in self._buffers and not self._kept.search(name)
+        return (
+            self._is_matrix(name, tensor)
+            and _ending(name) not in self._buffers
+            and not self._kept.search(name)
+        )
 
     @staticmethod
-    def _is_matrix(tensor: torch.Tensor) -> bool:
-        return tensor.dtype == torch.float32 and tensor.ndim > 1
+    def _is_matrix(name: str, tensor: torch.Tensor) -> bool:
+        """Convolutions are not, nor a layer's other tables, such as Mamba's `A_log`."""
+        *path, own = name.split(".")
+        is_plain = own == "weight" and tensor.ndim == 2
+        is_of_experts = tensor.ndim > 1 and any(it.endswith("experts") for it in path)
+        return tensor.dtype == torch.float32 and (is_plain or is_of_experts)
 
 
 def _ending(name: str) -> str:

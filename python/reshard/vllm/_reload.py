@@ -27,6 +27,16 @@ def loadable(model: torch.nn.Module) -> dict[tuple[str, ...], torch.Tensor]:
     return {name.rpartition(".")[::2]: it for name, it in direct.loadable_tensors(model)}
 
 
+def keep_biases(model: torch.nn.Module) -> None:
+    """Have loaders write to a head's bias. vLLM's back end for transformers makes a new one for each load.
+
+    A reload would take that for a derived tensor, and a captured graph would go on using the old one.
+    """
+    for module in model.modules():
+        if hasattr(module, "_register_bias") and getattr(module, "bias", None) is not None:
+            vars(module)["_register_bias"] = lambda: None
+
+
 def plan_with_casts(model: torch.nn.Module, metas: list[ParamMeta]) -> Any:
     """vLLM's load plan. vLLM 0.34 plans no cast, so it is asked again with the dtypes that it wants."""
     plan = plan_loads(model, metas)
@@ -91,12 +101,18 @@ def undone(model: torch.nn.Module, *, only_on_failure: bool = False) -> Iterator
     tensors = [(it, it.data, dict(vars(it))) for _, it in direct.loadable_tensors(model) if not it.is_meta]
     memory = {it.untyped_storage().data_ptr(): _bytes(it) for it, _, _ in tensors}
     copies = [(live, live.to("cpu", copy=True)) for live in memory.values()]
+    # A loader may register new tensors.
+    own: list[Any] = [it for module in model.modules() for it in (module._parameters, module._buffers)]
+    tables = [(it, dict(it)) for it in own]
     succeeded = False
     try:
         yield
         succeeded = True
     finally:
         if not (succeeded and only_on_failure):
+            for table, entries in tables:
+                table.clear()
+                table.update(entries)
             for live, copy in copies:
                 live.copy_(copy)
             for tensor, data, attributes in tensors:

@@ -7,8 +7,6 @@ every rank has the version and leaves the model alone, and `finish_weight_update
 from __future__ import annotations
 
 import contextlib
-import os
-import socket
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
@@ -25,6 +23,7 @@ from vllm.model_executor.model_loader.reload import finish_reload, start_reload
 import reshard
 from reshard import _native
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, natural
+from reshard._fleet import group_name
 from reshard.torch._team import describe
 from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
@@ -84,13 +83,14 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
     def init_transfer_engine(self, init_info: InitInfo) -> None:
         # This comes first, since what follows may fail on one rank alone.
-        names = dict(sorted(of_all_ranks((dist.get_rank(), f"{socket.gethostname()}:{os.getpid()}"))))
+        names = dict(sorted(of_all_ranks((dist.get_rank(), group_name()))))
         if self._session is not None and self._session[1] == init_info:
             store = self._session[0]
         else:
             store = reshard.connect(init_info.url)
             rank = list(names).index(dist.get_rank())
-            listing = store._listing(init_info.model, names[min(names)], rank, len(names))
+            name = names[min(names)] if len(names) > 1 else None
+            listing = store._listing(init_info.model, name, rank, len(names))
             self.shutdown()
             self._listing = listing
         self._session = store, replace(init_info, version=None)
@@ -184,6 +184,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             self._known = _fit.forms_at_start(self.model_config)
         _fit.check_forms(self.model, self.model_config, info, self._known)
         self._drop_load()
+        _reload.keep_biases(self.model)
         with set_current_vllm_config(self.vllm_config):
             load = Load(self.model, self.model_config, self.device, info)
         if load.shards:

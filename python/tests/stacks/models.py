@@ -24,6 +24,11 @@ def gemma(seed: int) -> torch.nn.Module:
     return _random(transformers.Gemma2Config(**sizes), seed)
 
 
+def phi(seed: int) -> torch.nn.Module:
+    """Its head has a bias."""
+    return _random(transformers.PhiConfig(**SIZES, intermediate_size=512), seed)
+
+
 def _random(config, seed: int) -> torch.nn.Module:
     torch.manual_seed(seed)
     model = transformers.AutoModelForCausalLM.from_config(config)

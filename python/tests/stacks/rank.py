@@ -171,6 +171,10 @@ def process_id(rank: int) -> int:
     return os.getpid()
 
 
+def listed_name(rank: int) -> str:
+    return now.engine._listing.name
+
+
 def digests(model: torch.nn.Module) -> dict:
     def digest(tensor):
         return tuple(tensor.shape), hashlib.sha256(

@@ -1,16 +1,19 @@
 """The workers' side, against vLLM's real loaders on two ranks. An update must equal a cold start."""
 
+import functools
+import re
 import socket
 
 import pytest
+import torch
 from conftest import listed
-from safetensors.torch import load_file
+from safetensors.torch import load_file, save_file
 
 import reshard
 from reshard.torch import Publisher
 
 from . import rank
-from .models import gemma, llama, mixture, nudge
+from .models import gemma, llama, mixture, nudge, phi
 from .pair import Pair
 
 
@@ -177,9 +180,7 @@ def test_a_layerwise_update_that_lacks_a_layer_raises(pair, model, publish, star
 
 @pytest.mark.parametrize("mode", ["direct", "layerwise"])
 def test_a_version_that_vllms_loaders_would_take_in_part_is_refused(pair, store, model, start, mode):
-    def publish(source) -> int:
-        with Publisher(store, model, source) as publisher:
-            return publisher.publish().wait()
+    publish = functools.partial(publish_source, store, model)
 
     def without(part: str) -> dict:
         return {name: it for name, it in llama(1).state_dict().items() if part not in name}
@@ -203,6 +204,57 @@ def test_a_version_that_vllms_loaders_would_take_in_part_is_refused(pair, store,
     pair.run(rank.wait_until_staged, version := publish(untied))
     assert errors(pair, version) == [reshard.Unavailable, reshard.InvalidArgument]
     assert pair.run(rank.weights) == new != old
+
+
+def publish_source(store, model: str, source) -> int:
+    with Publisher(store, model, source) as publisher:
+        return publisher.publish().wait()
+
+
+def test_a_head_is_compared_although_the_checkpoint_stores_it_too(pair, store, model, publish, start):
+    tensors = load_file(start / "model.safetensors")
+    tensors["lm_head.weight"] = tensors["model.embed_tokens.weight"].clone()
+    save_file(tensors, start / "model.safetensors", {"format": "pt"})
+    pair.run(rank.boot, start, {"model": model})
+    old = pair.run(rank.weights)
+    assert errors(pair, publish(llama(1, tie_word_embeddings=False))[0]) == [reshard.InvalidArgument] * 2
+    assert pair.run(rank.weights) == old
+    version, folder = publish(llama(2))
+    pair.run(rank.update, version)
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+@pytest.mark.parametrize("lacks", ["bias", "weight_scale"])
+def test_a_version_without_a_layers_bias_or_scale_is_refused(pair, store, model, start, lacks):
+    llama(0, attention_bias=True).save_pretrained(start)
+    pair.run(rank.boot, start, {"model": model}, mode="layerwise")
+    if lacks == "weight_scale":
+        # Not every CPU can serve a quantised model, and only the checkpoint's names are compared.
+        save_file({"model.layers.0.mlp.down_proj.weight_scale": torch.ones(1)}, start / "scales.safetensors")
+    old, tensors = pair.run(rank.weights), llama(1, attention_bias=True).state_dict()
+    version = publish_source(store, model, {name: it for name, it in tensors.items() if lacks not in name})
+    assert errors(pair, version) == [reshard.InvalidArgument] * 2
+    assert pair.run(rank.weights) == old
+
+
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_a_heads_bias_is_left_alone_by_planning_and_loaded_by_each_update(pair, model, publish, mode):
+    (_, first), *later = (publish(phi(seed)) for seed in range(3))
+    pair.run(rank.boot, first, {"model": model}, mode=mode)
+    old = pair.run(rank.weights)
+    pair.run(rank.initialise, {"model": model, "version": later[0][0]})
+    assert pair.run(rank.weights) == old
+    for version, folder in later:
+        pair.run(rank.update, version)
+        assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+def test_replicas_with_one_host_name_and_process_id_are_listed_apart(pair, model, start):
+    names = set()
+    for _ in range(2):
+        pair.run(rank.boot, start, {"model": model})
+        names.update(pair.run(rank.listed_name))
+    assert len(names) == 2
 
 
 def test_the_first_version_after_a_dummy_start_must_be_whole_too(pair, model, publish, start):
@@ -276,7 +328,8 @@ def test_a_replica_is_one_reader_with_the_version_that_its_model_holds(
     pair, store, model, publish, start, way
 ):
     pair.run(rank.boot, start, {"model": model}, **WAYS[way][0])
-    name = f"{socket.gethostname()}:{pair.run(rank.process_id)[0]}"
+    name = pair.run(rank.listed_name)[0]
+    assert re.fullmatch(rf"{socket.gethostname()}:{pair.run(rank.process_id)[0]}:\w{{8}}", name)
     listed(store, model, {name: None})
     first, _ = publish(llama(1))
     pair.run(rank.update, first)
@@ -296,4 +349,4 @@ def test_a_replica_is_one_reader_with_the_version_that_its_model_holds(
 
     pair.run(rank.initialise, {"model": f"{model}-other"})
     listed(store, model, {})
-    listed(store, f"{model}-other", {name: None})
+    listed(store, f"{model}-other", {pair.run(rank.listed_name)[0]: None})

@@ -92,7 +92,8 @@ def _two_replicas(store, model, named):
         names = [None] * 8
         dist.all_gather_object(names, (subscriber._listing.name, f"{socket.gethostname()}:{os.getpid()}"))
         first, second = names[0][0], names[4][0]
-        assert named or (first in [it for _, it in names[:4]] and second in [it for _, it in names[4:]])
+        processes = [it for _, it in names]
+        assert named or (first[:-9] in processes[:4] and second[:-9] in processes[4:])
         subscriber.fetch(1 + rank // 4)
         listed(store, model, {first: 1, second: 2})
         store.wait_applied(model, 2, count=1, match=second)
