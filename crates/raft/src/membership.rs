@@ -99,8 +99,28 @@ impl Member {
 
     /// Finishes a change that an earlier leader or a cancelled call left half done.
     pub async fn finish_change(&self) -> Result<()> {
-        let _turn = self.changing_members.lock().await;
-        self.roster().await.map(drop)
+        let roster = {
+            let _turn = self.changing_members.lock().await;
+            self.roster().await?
+        };
+        self.drop_stand_ins(roster).await
+    }
+
+    /// Removes a learner that was about to replace a voter, if that voter answers at their address again.
+    async fn drop_stand_ins(&self, roster: Roster) -> Result<()> {
+        for (learner, address) in roster.nodes.iter().filter(|(id, _)| !roster.voters.contains(id)) {
+            let is_there = |voter: &&Id| roster.nodes.get(voter) == Some(address);
+            let Some(&voter) = roster.voters.iter().find(is_there) else { continue };
+            if voter == self.peers.id
+                || self.peers.status_at(address).await.is_ok_and(|there| there.id == voter)
+            {
+                let _turn = self.changing_members.lock().await;
+                let mut nodes = roster.nodes.clone();
+                nodes.remove(learner);
+                return self.write_membership(&roster.base, vec![roster.voters.clone()], nodes).await;
+            }
+        }
+        Ok(())
     }
 
     async fn change_voters(

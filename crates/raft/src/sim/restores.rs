@@ -120,6 +120,23 @@ fn voters_that_are_copied_one_after_the_other_need_no_operator() {
 }
 
 #[test]
+fn a_voter_that_returns_before_its_stand_in_is_promoted_leaves_no_learner() {
+    each_seed(3, async |site| {
+        let leader = site.leader().await;
+        let host = (leader + 1) % 3;
+        let (disk, members) = (site.copy(host), || site.voter(leader).unwrap().voters().len());
+        site.net.lock().stall = Box::new(move |_, to, request| to == host && !request.is_question());
+        site.enroll(host);
+        site.until("the stand-in is a learner", || members() == 4).await;
+        site.restore(host, &disk);
+        site.heal();
+        site.start(host);
+        site.converge().await;
+        site.until("the learner is gone", || members() == 3).await;
+    });
+}
+
+#[test]
 fn a_store_that_was_wiped_vouches_for_no_sole_voter() {
     each_seed(1, async |site| {
         site.register_stores().await;
