@@ -6,6 +6,7 @@ use std::{
     fs,
     net::TcpListener,
     os::unix::fs::PermissionsExt,
+    process::Command,
     thread,
     time::{Duration, Instant},
 };
@@ -178,6 +179,19 @@ fn one_wrong_bit_in_a_folders_format_is_mended() {
         cluster = Cluster::start_in(&home, &[]);
         assert_eq!(read(), sound);
     }
+}
+
+#[test]
+fn a_copy_of_the_folder_is_never_called_ready_while_the_original_runs() {
+    let home = Home::new();
+    let mut cluster = Cluster::start_in(&home, &[]);
+    cluster.stop(Signal::TERM);
+    let copy = home.path("copy");
+    assert!(Command::new("cp").arg("-a").args([&cluster.dir, &copy]).status().unwrap().success());
+    // A copy from release 0.3 doesn't show as one.
+    (0..3).for_each(|node| fs::remove_file(copy.join(format!("node-{node}/catalog/log.origin"))).unwrap());
+    let original = Cluster::start_in(&home, &[]);
+    home.run(&["up", "--dir", "copy"]).fails(Unavailable, &["another program", &original.nodes[0].address]);
 }
 
 #[test]
