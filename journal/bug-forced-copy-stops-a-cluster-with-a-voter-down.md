@@ -21,6 +21,13 @@ forced in earnest. So they wait until it returns, or until the rumour has not be
 Ignoring a later era from a listed id at another address. Voters that had really been given up then went on as a second cluster, which is
 worse than a catalog that waits.
 
+A force now [knows when it runs on a copy](knowing-a-copy.md), but that doesn't tell a rehearsal. Let one voter die and the other two be cut off. An operator
+who believes all three lost restores a backup on a spare host and forces it, and another operator does the same to rehearse. Every node sees
+the same in both cases. The two must stop in the first, so they stop in the second.
+
+If the real voter was still heard after the force, the two could count that against it. But the voters may also have been alive behind a partition during a
+force in earnest, and the comparison would rest on two hosts' clocks. That was not built.
+
 ## What a fix would take
 
 A force would have to say whether it is a rehearsal, and a rehearsal would take a new cluster identity, which the real nodes refuse. That

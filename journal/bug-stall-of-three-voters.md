@@ -11,7 +11,9 @@ eight, and then checked no progress. Chaos never lets it happen.
 
 ## Cause
 
-The stall is needed. The restarted voter may have an old disk, and it and the wiped one may have been the only holders of a commit.
+The stall is needed. Call the wiped voter A, the restarted one B, and the third C. In one history A and B just stop. In another they are cut off
+from C at that moment, elect a leader and commit; A then loses its disk, and B goes back to a snapshot from that moment. B and C have the
+same disks and the same memories in both, so voters that go on in the first lose a commit in the second.
 
 ## Fix
 
@@ -20,8 +22,12 @@ that is allowed, and forces a majority where it isn't. Every run must then end w
 
 ## What was tried
 
-A wiped voter could take its old id by itself, now that a second process with that id is refused. This was not built. If the restarted
-voter's disk is old too, it would lose a commit where the group now waits, and only an operator knows whether it is.
+A wiped voter could take its old id by itself, now that a second process with that id is refused. The simulation's operator was made to do that
+whatever the other disks' age, and 31 of 200 seeds failed, with lost commits and stale reads. [Knowing a copy](knowing-a-copy.md) rules out an old disk that
+came from a backup's files, but not a snapshot. So this would trade a stall for a loss, and only an operator knows which history it is.
+
+B could prove that its disk is current if it had stopped cleanly and C remembered that very process as its last. That helps neither after a kill nor
+after a power cut, and was not built.
 
 Chaos still keeps those two faults apart. It has no operator for this case, and the recipes run it on real processes.
 
