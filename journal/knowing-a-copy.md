@@ -53,4 +53,5 @@ wrong, and the group must go on unless most voters are copies. 300 seeds passed.
 ## Cost
 
 Two of three voters that are restored together now wait even if the third has everything, since it can't prove that. Moving most voters at once
-by copying takes one more step. A voter syncs one more small file when it starts and stops, and nothing more for a commit.
+by copying takes one more step. So does each mount of a file system that has neither times of birth nor lasting inode numbers.
+A voter syncs one more small file when it starts and stops, and nothing more for a commit.

@@ -399,6 +399,35 @@ def every_node_is_restored_then_the_leader(site, load):
     crash_leader(site, load)
 
 
+@trial(may_fail=True, may_lose=True)
+def folders_on_data_disks_are_restored_twice_then_the_leader(site, load):
+    layouts = {
+        "trainer-1": "mv reshard data; mkdir reshard; mount --bind data reshard",
+        "trainer-5": "mv reshard data; ln -s data reshard",
+        "trainer-6": "mv reshard/extents data; ln -s ../data reshard/extents",
+    }
+    for host, layout in layouts.items():
+        run(f"ssh {host} 'set -e; systemctl stop reshard; cd /var/lib; {layout}; systemctl start reshard'")
+        site.wait_for_check()
+    # The voter that stops first lacks the last commits.
+    run("ssh trainer-0 systemctl stop reshard")
+    load.advance()
+    kept = list(load.pinned)
+    site.shell(guide("Taking a backup")[0])
+    for era in 1, 2:
+        load.advance()
+        site.shell(guide("Restoring every node")[0])
+        load.advance()
+        assert load.acknowledged // 10**12 == era
+        with reshard.connect(site.url("reader"), node=False) as store:
+            for version in kept:
+                read = store.get(MODEL, "w", version=version, timeout=WAIT_SECONDS)
+                assert (read == load.steps[version]).all()
+    run("ssh trainer-5 test -L /var/lib/reshard; ssh trainer-6 test -L /var/lib/reshard/extents")
+    run("ssh trainer-6 tar -tf /var/lib/backup.tar | grep '[.]extent$' >/dev/null")
+    crash_leader(site, load)
+
+
 @trial(voters=1)
 def a_backup_from_when_it_voted_alone_then_a_disk(site, load):
     site.back_up("trainer-0")

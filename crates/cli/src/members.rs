@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
 use reshard_base::{Error, NodeId, Result};
 use reshard_client::{NodeStatus, Store};
+use reshard_proto::catalog::BAND;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -113,6 +114,9 @@ pub struct ForceMajorityArgs {
     /// The folder of the surviving voter, which must be stopped
     #[arg(long)]
     dir: PathBuf,
+    /// Only print where its log ends; of several survivors, force the one with the highest term, and then entry
+    #[arg(long)]
+    dry_run: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -121,10 +125,21 @@ pub fn force_majority(args: ForceMajorityArgs) -> Result<()> {
     if !args.dir.is_dir() {
         return Err(Error::invalid(format!("{:?} is not a voter's folder", args.dir)));
     }
+    let read_log = || {
+        let log = reshard_node::survey(&args.dir)?.log;
+        log.ok_or_else(|| Error::not_found(format!("{:?} has no Raft log that can be read", args.dir)))
+    };
+    let dir = args.dir.to_string_lossy();
+    if args.dry_run {
+        let (term, entry) = read_log()?.end.unwrap_or_default();
+        let json = json!({ "dir": dir, "term": term, "entry": entry });
+        return args.format.print(json, || format!("term {term} entry {entry}"));
+    }
     reshard_node::force_majority(&args.dir)?;
-    args.format.announce(json!({ "dir": args.dir.to_string_lossy() }), || {
-        "This voter is now the only one. Start it, then add other voters. Its models go on with numbers above \
-         1000000000000."
-            .into()
+    let floor = read_log()?.era.saturating_mul(BAND);
+    args.format.announce(json!({ "dir": dir, "numbers_above": floor }), || {
+        format!(
+            "This voter is now the only one. Start it, then add other voters. Its models go on with numbers above {floor}."
+        )
     })
 }

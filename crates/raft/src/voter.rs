@@ -101,7 +101,10 @@ pub fn force_majority<M: Machine>(dir: &Path, id: NodeId, seen: Era) -> Result<(
     };
     let changes = Contents::load(records, id.0).and_then(force);
     files.commit(changes.context(|| format!("cannot force a majority in {dir:?}"))?)?;
-    origin::renew(dir).context(|| format!("cannot write in {dir:?}"))
+    if files.is_copy {
+        origin::renew(dir).context(|| format!("cannot write in {dir:?}"))?;
+    }
+    Ok(())
 }
 
 /// A member of the Raft group that replicates an `M`. It stops when its last clone is dropped.
