@@ -79,6 +79,9 @@ struct Settings {
     /// Keep copies of versions
     #[arg(long, env = "RESHARD_STORE", switch())]
     store: Option<bool>,
+    /// Confirm deltas without reading back what they rest on; for disks that mend their own damage
+    #[arg(long, env = "RESHARD_TRUST_DISK", switch())]
+    trust_disk: Option<bool>,
     /// Pull straight from the stores, not from other hosts
     #[arg(long, env = "RESHARD_NO_RELAY", switch())]
     no_relay: Option<bool>,
@@ -189,6 +192,7 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         voter: given.voter.or(file.voter).unwrap_or(false),
         voter_id: given.voter_id.or(file.voter_id).as_deref().map(str::parse).transpose()?,
         store: given.store.or(file.store).unwrap_or(false),
+        trust_disk: given.trust_disk.or(file.trust_disk).unwrap_or(false),
         relay: !given.no_relay.or(file.no_relay).unwrap_or(false),
         delta: !given.no_delta.or(file.no_delta).unwrap_or(false),
         store_memory: bytes(given.store_memory.or(file.store_memory)),

@@ -98,7 +98,13 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
         CatalogRequest::Receipt(Receipt { publish, rank: 0, extents: vec![], closing: None }),
     ];
     let for_nodes = [
-        DataRequest::Confirm { store: holder, publish, extents: vec![], durability },
+        DataRequest::Confirm {
+            store: holder,
+            publish,
+            extents: vec![],
+            durability,
+            occasion: reshard_proto::message::Occasion::Revert,
+        },
         DataRequest::ReadExtent { id, digest: extent.digest },
         DataRequest::Survey { id, digest: extent.digest },
         DataRequest::Witness,

@@ -63,9 +63,9 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
                 .put(&node.session, connection, Offer { turn, insists, seal, durability }, base)
                 .await
         }
-        Confirm { store: id, publish, extents, durability } => {
-            working(connection, Box::pin(store(node, Some(id))?.confirm(publish, &extents, durability)))
-                .await?;
+        Confirm { store: id, publish, extents, durability, occasion } => {
+            let confirmed = store(node, Some(id))?.confirm(publish, &extents, durability, occasion);
+            working(connection, Box::pin(confirmed)).await?;
             reply(connection, DataResponse::Done, &[]).await
         }
         Witness => {

@@ -79,6 +79,8 @@ pub struct NodeConfig {
     pub voter_id: Option<NodeId>,
     /// Whether it stores extents.
     pub store: bool,
+    /// Whether its store confirms deltas without reading back what they rest on.
+    pub trust_disk: bool,
     /// Whether it shares parcels with other hosts.
     pub relay: bool,
     /// Whether it asks for deltas.
@@ -298,6 +300,7 @@ impl Node {
             Store::open(folder.id, &folder.extents(), memory, disk)
         });
         let store = store.transpose()?;
+        store.iter().filter(|_| config.trust_disk).for_each(|store| store.trust_disk());
         let voter = match config.voter {
             true => Some(start_voter(folder.catalog(), &peer, &session, lanes).await?),
             false => None,

@@ -5,7 +5,7 @@ use std::{fs, io, os::unix::fs::FileExt, path::PathBuf, time::Duration};
 use reshard_base::checksum;
 use reshard_net::{Endpoint, Url};
 use reshard_plan::{Lanes, changes};
-use reshard_proto::{Durability, Seal, chain::Link, salvage::RepairOrder};
+use reshard_proto::{Durability, Seal, chain::Link, message::Occasion, salvage::RepairOrder};
 use reshard_session::Session;
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -17,6 +17,7 @@ use super::{
 };
 
 const LEN: usize = 8192;
+pub(super) const JUST_PUBLISHED: Occasion = Occasion::Publish { closed_for: Duration::ZERO };
 
 /// A folder that flips a bit in what is written while it `lies`, and takes nothing while it `is_full`.
 struct LyingDisk {
@@ -150,8 +151,12 @@ impl Rig {
     }
 
     async fn confirms(&self, sequence: u64) -> bool {
+        self.confirms_on(sequence, JUST_PUBLISHED).await
+    }
+
+    async fn confirms_on(&self, sequence: u64, occasion: Occasion) -> bool {
         let State { id, digest } = state(sequence);
-        self.store.confirm(id.publish, &[(0, digest)], Durability::Disk).await.is_ok()
+        self.store.confirm(id.publish, &[(0, digest)], Durability::Disk, occasion).await.is_ok()
     }
 
     fn base_of(&self, sequence: u64) -> Arc<ExtentCopy> {
@@ -196,11 +201,32 @@ async fn a_delta_is_confirmed_only_once_its_ancestors_are_checked_and_sound() {
 async fn a_delta_is_not_confirmed_once_a_file_below_it_has_gone() {
     for lost in 0..=2 {
         let rig = Rig::with_chain(2).await;
+        rig.store.trust_disk();
         assert!(rig.confirms(2).await);
         let chain = rig.store.index.lock().chain(state(2)).unwrap();
         fs::remove_file(chain.copies().nth(lost).unwrap().file.get().unwrap().path()).unwrap();
         assert!(!rig.confirms(2).await);
     }
+}
+
+#[tokio::test]
+async fn a_version_is_not_confirmed_on_a_base_that_the_disk_has_spoiled_in_silence() {
+    for (last, occasion) in [(2, JUST_PUBLISHED), (2, Occasion::Revert), (0, Occasion::Revert)] {
+        let rig = Rig::with_chain(last).await;
+        assert!(rig.confirms_on(last, occasion).await);
+        rig.harm_base();
+        assert!(!rig.confirms_on(last, occasion).await);
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_delta_with_a_right_checksum_is_not_confirmed_and_is_not_taken_again() {
+    let rig = Rig::with_chain(1).await;
+    rig.add(2, &bytes(5)).await;
+    let link = rig.store.index.lock().delta(state(2)).unwrap().link.clone().unwrap();
+    assert!(!rig.store.has_refused(&link));
+    assert_eq!([rig.confirms(2).await, rig.confirms(1).await], [false, true]);
+    assert!(rig.store.has_refused(&link));
 }
 
 #[tokio::test]
@@ -306,6 +332,7 @@ async fn a_chain_that_a_delta_is_on_its_way_to_outlasts_its_versions() {
 #[tokio::test(start_paused = true)]
 async fn a_base_that_nothing_reads_is_scrubbed_within_a_quarter_of_an_hour() {
     let rig = Rig::with_chain(1).await;
+    rig.store.trust_disk();
     // By then the gaps of an extent that is in no chain are over an hour.
     sleep(Duration::from_secs(4000)).await;
     rig.harm_base();

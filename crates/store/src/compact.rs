@@ -198,6 +198,7 @@ impl Store {
             file.free();
             return Err(Error::unavailable(Error::from(fault).message).into());
         }
+        file.forget_cache();
         Ok(ExtentCopy::of_file(seal.clone(), None, file, true))
     }
 }

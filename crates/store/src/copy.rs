@@ -45,6 +45,8 @@ pub(super) struct ExtentCopy {
     pub checked: AtomicBool,
     /// When it was made, or when the last reading back of its file began.
     pub proven: Mutex<Instant>,
+    /// Whether this process has seen the delta give the bytes of its seal.
+    pub was_rebuilt: AtomicBool,
     pub quarantined: AtomicBool,
     freed: AtomicBool,
     pub scrub: Mutex<Schedule>,
@@ -82,6 +84,7 @@ impl ExtentCopy {
             file: OnceLock::new(),
             checked: is_fresh.into(),
             proven: Instant::now().into(),
+            was_rebuilt: false.into(),
             quarantined: false.into(),
             freed: false.into(),
             scrub: Mutex::new(Schedule::new(is_fresh)),
@@ -200,6 +203,11 @@ impl ExtentCopy {
             }
             read => read,
         }
+    }
+
+    /// Takes its file out of the page cache, so that checking every base takes no fresh memory.
+    pub fn forget_cache(&self) {
+        self.file.get().inspect(|file| file.forget_cache());
     }
 
     pub fn cached_delta(&self) -> Option<Bytes> {

@@ -57,6 +57,13 @@ impl Store {
         }
     }
 
+    /// Whether this delta is in quarantine here. It may not give its seal, so only the whole extent will do.
+    pub(super) fn has_refused(&self, link: &Link) -> bool {
+        let is_it = |copy: &Arc<ExtentCopy>| copy.link.as_ref().is_some_and(|own| own.sum == link.sum);
+        let index = self.index.lock();
+        index.candidates(State::of(&link.seal)).any(|copy| copy.quarantined.load(Relaxed) && is_it(copy))
+    }
+
     /// Takes in a delta whose parent's chain is settled. Unless it came `inline`, the writer is asked for it.
     pub(super) async fn take_delta(
         self: &Arc<Self>,

@@ -18,6 +18,7 @@ use tokio::{
     time::{advance, sleep},
 };
 
+use super::chain_tests::JUST_PUBLISHED;
 use super::{header::Header, *};
 
 const TOTAL_BYTES: u64 = 32 << 20;
@@ -173,7 +174,7 @@ async fn watched(rig: &Rig) -> (Arc<Store>, State) {
 /// Why its disk fails and whether it confirms the extent, ten seconds from now.
 async fn soon(store: &Arc<Store>, State { id, digest }: State) -> (Option<String>, bool) {
     sleep(Duration::from_secs(10)).await;
-    let confirmed = store.confirm(id.publish, &[(id.index, digest)], Durability::Disk).await;
+    let confirmed = store.confirm(id.publish, &[(id.index, digest)], Durability::Disk, JUST_PUBLISHED).await;
     (store.disk_trouble().and_then(|trouble| trouble.failure), confirmed.is_ok())
 }
 

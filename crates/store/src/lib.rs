@@ -12,6 +12,7 @@ mod chain;
 #[cfg(test)]
 mod chain_tests;
 mod compact;
+mod confirm;
 mod copy;
 mod copying;
 mod deltas;
@@ -92,6 +93,8 @@ pub struct Store {
     memory: Arc<Budget>,
     /// Whether the cache gives way when the machine runs short of memory.
     watches_the_machine: AtomicBool,
+    /// Whether it confirms chains without reading them back.
+    trusts_disk: AtomicBool,
     pool: Arc<Pool>,
     delta_pool: Arc<Pool>,
     admission: admission::Admission,
@@ -162,6 +165,7 @@ impl Store {
             delta_pool: Pool::new(memory.clone(), false),
             memory,
             watches_the_machine: false.into(),
+            trusts_disk: false.into(),
             arrivals: TaskTracker::new(),
             lately_cut: Default::default(),
             duties: Default::default(),

@@ -1,16 +1,14 @@
 //! Seeing that files are still there as they were written, without reading them.
 //!
-//! A delta rests on files that may be an hour old. Reading them for each commit is too dear, but asking the file system
-//! about each costs microseconds. That finds a file which is gone, cut short, replaced or written to. What the disk
-//! spoils in silence is left to the file's parity and to the scrub.
+//! Asking the file system about a file costs microseconds, and finds one that is gone, cut short, replaced or written
+//! to. What the disk spoils in silence is left to the scrub, and to [`super::confirm`].
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use reshard_base::{Error, Hash, Result};
-use reshard_proto::{Durability, ExtentId, PublishId, chain::State};
+use reshard_proto::chain::State;
 use tokio::time::sleep;
 
 use super::{ExtentCopy, Store, chain::Chain, fault::Fault};
@@ -21,37 +19,6 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 const LOOKS_PER_DELETION: usize = 12;
 
 impl Store {
-    /// Checks that it has these extents and all that they rest on, as durably as asked.
-    pub async fn confirm(
-        self: &Arc<Self>,
-        publish: PublishId,
-        extents: &[(u32, Hash)],
-        durability: Durability,
-    ) -> Result<()> {
-        let copies =
-            self.vouch_for(publish, extents, durability)?.iter().flat_map(Chain::copies).cloned().collect();
-        self.look_at(copies).await?;
-        self.vouch_for(publish, extents, durability).map(drop)
-    }
-
-    /// The extents' chains, if nothing that this store knows speaks against any.
-    fn vouch_for(
-        &self,
-        publish: PublishId,
-        extents: &[(u32, Hash)],
-        durability: Durability,
-    ) -> Result<Vec<Chain>> {
-        self.check_fit()?;
-        let vouch = |(index, digest): &(u32, Hash)| {
-            let (id, held) = (ExtentId { publish, index: *index }, self.index.lock());
-            let chain = held.chain(State { id, digest: *digest }).filter(|_| held.is_listed(id));
-            let chain =
-                Some(chain.ok_or_else(|| self.absent(id))?).filter(|chain| chain.is_settled(durability));
-            chain.ok_or_else(|| Error::unavailable(format!("store {} can't vouch for {id}", self.id)))
-        };
-        extents.iter().map(vouch).collect()
-    }
-
     /// Looks at the files of a state's chain, so that one which is gone is fetched again before a delta comes on top.
     /// Those of an earlier release get their parity now.
     pub(super) async fn look_at_chain(self: &Arc<Self>, state: State) -> Result<(), Fault> {
@@ -99,7 +66,7 @@ impl Store {
 
     /// Looks at the files of the copies that count as checked, and reads back those that have changed. One that is
     /// gone or wrong goes into quarantine.
-    async fn look_at(self: &Arc<Self>, mut copies: Vec<Arc<ExtentCopy>>) -> Result<(), Fault> {
+    pub(super) async fn look_at(self: &Arc<Self>, mut copies: Vec<Arc<ExtentCopy>>) -> Result<(), Fault> {
         copies.retain(|copy| copy.is_on_disk() && copy.checked.load(Relaxed));
         if copies.is_empty() {
             return Ok(());

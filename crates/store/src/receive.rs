@@ -135,6 +135,7 @@ impl Store {
                 let _anchor = self.index.lock().anchor(parent.id);
                 let footing = self.footing(session, &link, &holders, offer.durability);
                 if link.check().is_ok()
+                    && !self.has_refused(&link)
                     && let Some(chain) = self.for_writer(connection, offer, footing).await?
                 {
                     let count = chain.next_count(&self.index.lock());

@@ -42,17 +42,11 @@ impl Store {
         }
     }
 
-    /// Tells whether the chain was sound. It looks at every file, so that one repair mends all the damage.
+    /// Tells whether the chain was sound.
     fn check_and_save(&self, chain: &Chain, durability: Durability, check: Check) -> Result<bool, Fault> {
-        let mut is_sound = true;
-        for copy in chain.copies().filter(|copy| copy.is_on_disk()) {
-            if check.covers(copy) {
-                match self.verify(copy) {
-                    Err(Fault::Damaged(_)) => is_sound = false,
-                    result => result?,
-                }
-            }
-        }
+        let is_sound = self.verify_chain(chain, check);
+        chain.copies().for_each(|copy| copy.forget_cache());
+        let is_sound = is_sound?;
         for copy in chain.due_on_disk(durability).filter(|copy| is_sound && !copy.is_on_disk()) {
             self.save_making_room(copy, 0)?;
             self.index.lock().note_change();
@@ -61,8 +55,26 @@ impl Store {
         Ok(is_sound)
     }
 
-    /// Reads a copy's file back from the disk. One that an earlier process wrote is synced first.
+    /// Tells whether the files that `check` covers are sound, and leaves them in the page cache. It reads all of them, so
+    /// that one repair mends all the damage.
+    pub(super) fn verify_chain(&self, chain: &Chain, check: Check) -> Result<bool, Fault> {
+        let mut is_sound = true;
+        for copy in chain.copies().filter(|copy| copy.is_on_disk() && check.covers(copy)) {
+            match self.read_back(copy) {
+                Err(Fault::Damaged(_)) => is_sound = false,
+                result => result?,
+            }
+        }
+        Ok(is_sound)
+    }
+
+    /// Reads a copy's file back from the disk, and leaves nothing in the page cache.
     pub(super) fn verify(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
+        self.read_back(copy).inspect(|()| copy.forget_cache())
+    }
+
+    /// A file that an earlier process wrote is synced first.
+    fn read_back(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
         let began = Instant::now();
         if !copy.checked.load(Relaxed) {
             copy.with_file(&self.index, |file| file.sync())?;

@@ -28,7 +28,6 @@ def rot(file) -> None:
     os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
 
 
-@known_bug("damage-beyond-parity-is-inherited")
 def test_a_version_that_follows_silent_damage_outlives_one_lost_disk(make_cluster):
     cluster = make_cluster(["catalog", "store", "store"]).up()
     store, (damaged, lost), values = cluster.connect(), cluster.of("store"), weights(2 * MIB)

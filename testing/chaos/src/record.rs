@@ -64,8 +64,6 @@ pub enum Event {
     },
     /// One node's stored copies were destroyed.
     Harm,
-    /// One node's stored copies were damaged, and it can't know that until it reads them.
-    Rot,
     /// A fault is about to hit a store that has just begun or finished a new base.
     Compacting,
     /// A fault is about to hit a stager that has just sent bytes to another.

@@ -205,7 +205,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         Voters,
         put(seal(), None),
         put(Seal::of(ExtentId { publish: own, index: 0 }, b"x"), Some(descent)),
-        Confirm { store, publish, extents: vec![], durability },
+        Confirm { store, publish, extents: vec![], durability, occasion: message::Occasion::Revert },
         Witness,
         Repair { store, order },
         Lineage(state),

@@ -24,8 +24,9 @@ use super::{
     passing::Routes,
 };
 
-/// The longest that a store may take to confirm a publish's extents.
-const CONFIRM_DEADLINE: Duration = Duration::from_secs(60);
+/// The longest that a store may take to confirm a publish's extents. It may have to read all of its share of the model,
+/// and one that is dead or whose disk is stuck fails much sooner.
+const CONFIRM_DEADLINE: Duration = Duration::from_secs(30 * 60);
 
 pub(super) async fn run(
     environment: Environment,
@@ -100,8 +101,9 @@ impl<'a> Term<'a> {
                 async move { Ok(Event::Applied(ticket, voter.propose(command).await?)) }.boxed()
             }
             Action::Seal(ticket, job) => voter.seal(ticket, job).map(Ok).boxed(),
-            Action::Confirm { ticket, store, publish, extents, durability } => {
-                let request = DataRequest::Confirm { store: store.id, publish, extents, durability };
+            Action::Confirm { ticket, store, publish, extents, durability, occasion } => {
+                let request =
+                    DataRequest::Confirm { store: store.id, publish, extents, durability, occasion };
                 self.ask(ticket, store, request, CONFIRM_DEADLINE)
             }
             Action::Repair { ticket, store, order } => {

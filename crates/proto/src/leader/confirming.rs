@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use reshard_base::NodeId;
 
 use super::{Action, Pending, Step, Ticket};
-use crate::{Durability, Peer, Placed, PublishId};
+use crate::{Durability, Peer, Placed, PublishId, message::Occasion};
 
 /// One round of questions, with one for each holder.
 #[derive(Debug)]
@@ -20,6 +20,7 @@ impl Confirmation {
         publish: PublishId,
         extents: impl IntoIterator<Item = (u32, &'a Placed)>,
         durability: Durability,
+        occasion: Occasion,
         pending: impl Fn(NodeId) -> Pending,
     ) -> Self {
         let mut by_store = BTreeMap::<NodeId, Vec<_>>::new();
@@ -30,7 +31,7 @@ impl Confirmation {
         }
         let asked = by_store.into_iter().map(|(holder, extents)| {
             let store = Peer { id: holder, address: step.catalog.address(holder) };
-            let confirm = |ticket| Action::Confirm { ticket, store, publish, extents, durability };
+            let confirm = |ticket| Action::Confirm { ticket, store, publish, extents, durability, occasion };
             (step.start(pending(holder), confirm), holder)
         });
         Self { awaited: asked.collect() }

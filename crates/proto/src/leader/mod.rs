@@ -37,7 +37,7 @@ use crate::{
     Durability, ExtentId, HoldId, Peer, PublishId, Time,
     catalog::{self, Catalog, Command, NewGroup, Outcome},
     limits::{check_name, check_pin},
-    message::{CatalogRequest, CatalogResponse, Census},
+    message::{CatalogRequest, CatalogResponse, Census, Occasion},
     salvage::RepairOrder,
 };
 
@@ -95,6 +95,7 @@ pub enum Action {
         publish: PublishId,
         extents: Vec<(u32, Hash)>,
         durability: Durability,
+        occasion: Occasion,
     },
     /// Have exactly this store check or make its copy of the extent, then send [`Event::Answered`].
     Repair { ticket: Ticket, store: Peer, order: RepairOrder },

@@ -10,7 +10,7 @@ use crate::{
     Durability, Placed, PublishId, PublishOptions, Time,
     catalog::{Catalog, Command, Commit, NewGroup},
     limits::{MAX_VERSION, check_rank},
-    message::{CatalogResponse, Closing, Receipt},
+    message::{CatalogResponse, Closing, Occasion, Receipt},
 };
 
 #[derive(Debug, Default)]
@@ -27,6 +27,8 @@ enum Phase {
 #[derive(Debug, Default)]
 pub(super) struct OpenPublish {
     phase: Phase,
+    /// When the holders were first asked to confirm it.
+    closed: Option<Time>,
     /// When the holders were last asked to confirm it.
     confirming_since: Time,
     pub extents: BTreeMap<u32, Placed>,
@@ -87,7 +89,9 @@ impl OpenPublish {
         }
         let extents = self.extents.iter().map(|(index, placed)| (*index, placed));
         let pending = |holder| Pending::Confirm(id, holder);
-        self.phase = Phase::Confirming(Confirmation::start(step, id, extents, self.durability(), pending));
+        let closed_for = step.now.saturating_sub(*self.closed.get_or_insert(step.now));
+        let (durability, occasion) = (self.durability(), Occasion::Publish { closed_for });
+        self.phase = Phase::Confirming(Confirmation::start(step, id, extents, durability, occasion, pending));
         self.confirming_since = step.now;
         self.commit_if_confirmed(step, id);
     }

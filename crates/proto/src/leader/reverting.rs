@@ -14,7 +14,7 @@ use super::{Call, Pending, Step, Ticket, confirming::Confirmation, nodes::Nodes,
 use crate::{
     ExtentId, Placed, Selector,
     catalog::{Command, RequestId, Version},
-    message::CatalogResponse,
+    message::{CatalogResponse, Occasion},
 };
 
 /// What a caller has asked for.
@@ -75,8 +75,9 @@ impl Reverts {
         }
         // The new version inherits this durability, which is at least the model's.
         let pending = |holder| Pending::Revert(call, holder);
+        let extents = (0..).zip(extents.iter());
         let round =
-            Confirmation::start(step, info.publish, (0..).zip(extents.iter()), info.durability, pending);
+            Confirmation::start(step, info.publish, extents, info.durability, Occasion::Revert, pending);
         self.commit_if_confirmed(step, attempt, round);
     }
 

@@ -1,5 +1,7 @@
 //! Messages to and from a node's store and stager. Tensor bytes follow their message raw.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use reshard_base::{Hash, NodeId};
 use reshard_plan::Demand;
@@ -11,6 +13,18 @@ use crate::{
     chain::{Ancestor, Link, State},
     salvage::{Remains, RepairOrder},
 };
+
+/// Why a store is asked to confirm extents, which says what it must read back first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Occasion {
+    /// They have just been stored. It reads their chains, but for the files that it has read since the ranks were done.
+    Publish {
+        /// How long ago this leader first had the word of all ranks.
+        closed_for: Duration,
+    },
+    /// They are of an earlier version, so it reads all their files.
+    Revert,
+}
 
 /// A request to a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,8 +45,14 @@ pub enum DataRequest {
     /// `turn` counts the extents of the writer's host, and orders those that wait. A store whose disk is slow refuses,
     /// unless the writer `insists` because it has tried every store.
     Put { store: NodeId, turn: u32, insists: bool, seal: Seal, durability: Durability, base: Option<Descent> },
-    /// Answered with `Done` if the node is this store and has all these extents, checked since it started.
-    Confirm { store: NodeId, publish: PublishId, extents: Vec<(u32, Hash)>, durability: Durability },
+    /// Answered with `Done` if the node is this store and has all these extents, checked as the `occasion` asks.
+    Confirm {
+        store: NodeId,
+        publish: PublishId,
+        extents: Vec<(u32, Hash)>,
+        durability: Durability,
+        occasion: Occasion,
+    },
     /// Answered with `Done` once the node has called the leader, and so has seen its present state.
     Witness,
     /// Has this store read its copy back, or make one. Answered with `Done`. `NotFound` means that every source

@@ -90,6 +90,11 @@ impl ExtentFile {
         self.with_reader(|file| file.forget_cache().and_then(|()| read_header(file)).map(drop))
     }
 
+    /// Takes the file out of the page cache. A failure costs only memory, and the next read meets its cause.
+    pub fn forget_cache(&self) {
+        _ = self.with_reader(|file| file.forget_cache());
+    }
+
     /// Checks a whole extent's file on the disk.
     pub fn verify(&self, seal: &Seal) -> Result<(), Fault> {
         self.read_back(Header::of_extent(seal), |chunk, bytes| check_chunks(seal, chunk, bytes))
@@ -108,7 +113,7 @@ impl ExtentFile {
 
     /// Checks the header and the tail, and has `check_chunk` check each chunk of the body.
     ///
-    /// It reads past the page cache, and leaves nothing in it, so that checking every base takes no fresh memory.
+    /// It reads from the disk itself, and leaves the file in the page cache until [`Self::forget_cache`].
     fn read_back(
         &self,
         right: Header,
@@ -131,7 +136,7 @@ impl ExtentFile {
                 file.read_at(&mut buffer[..part.len()], start)?;
                 require(buffer.starts_with(part), "its parity is wrong")?;
             }
-            file.forget_cache()
+            Ok(())
         })?;
         *self.stamp.lock() = Some(stamp);
         Ok(())

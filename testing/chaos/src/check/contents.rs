@@ -86,23 +86,20 @@ pub struct Survey<'a> {
     to: Time,
     /// By the tally of all of a publish's extents. A step that changes nothing has that of the one before.
     copies: HashMap<u64, Vec<Copies>>,
-    /// The last harm that may still have been unrepaired, and whether it was rot.
-    harmed: Option<(Time, bool)>,
+    /// The last harm that may still have been unrepaired.
+    harmed: Option<Time>,
 }
 
 /// The fewest nodes that have any one extent of a publish.
 struct Copies {
     publish: Publish,
     intact: usize,
-    /// This also counts the nodes that can rebuild it only with the help of parity.
-    stored: usize,
 }
 
-/// The nodes that have each extent intact, and those that have only its delta.
+/// The nodes that have each extent intact.
 #[derive(Default)]
 struct Holders<'a> {
     intact: BTreeMap<Extent, BTreeSet<&'a str>>,
-    mendable: BTreeMap<(Publish, u64), BTreeSet<&'a str>>,
 }
 
 impl Holders<'_> {
@@ -110,14 +107,9 @@ impl Holders<'_> {
         let mut copies = HashMap::<_, Vec<_>>::new();
         for extents in Vec::from_iter(&self.intact).chunk_by(|(a, _), (b, _)| a.publish == b.publish) {
             let publish = extents[0].0.publish;
-            let mut fewest = Copies { publish, intact: usize::MAX, stored: usize::MAX };
-            for (extent, nodes) in extents {
-                let mendable = self.mendable.get(&(publish, extent.index));
-                fewest.intact = fewest.intact.min(nodes.len());
-                fewest.stored = fewest.stored.min(mendable.map_or(nodes.len(), |it| it.union(nodes).count()));
-            }
+            let intact = extents.iter().map(|(_, nodes)| nodes.len()).min().unwrap_or(0);
             let total = extents.iter().map(|(extent, _)| extent.tally).fold(0, u64::wrapping_add);
-            copies.entry(total).or_default().push(fewest);
+            copies.entry(total).or_default().push(Copies { publish, intact });
         }
         copies
     }
@@ -128,18 +120,13 @@ pub fn surveys(entries: &[Entry]) -> Vec<Survey<'_>> {
     let mut harmed = None;
     for entry in entries {
         match &entry.event {
-            Event::Harm => harmed = Some((entry.to, false)),
-            Event::Rot => harmed = Some((entry.to, true)),
+            Event::Harm => harmed = Some(entry.to),
             Event::Repaired => harmed = None,
-            Event::Listing { survey: name, node, extents, chains } => {
+            Event::Listing { survey: name, node, extents, .. } => {
                 let new = Survey { name, from: entry.from, to: entry.to, copies: HashMap::new(), harmed };
                 let (survey, holders) = gathered.entry(name).or_insert((new, Holders::default()));
                 (survey.from, survey.to) = (survey.from.min(entry.from), entry.to);
                 extents.iter().for_each(|extent| _ = holders.intact.entry(*extent).or_default().insert(node));
-                chains
-                    .mendable
-                    .iter()
-                    .for_each(|id| _ = holders.mendable.entry(*id).or_default().insert(node));
             }
             _ => {}
         }
@@ -151,9 +138,7 @@ impl Survey<'_> {
     /// Whether these copies are enough for a version whose first bytes were stored at this time.
     fn accepts(&self, copies: &Copies, stored_from: Option<Time>) -> bool {
         match self.harmed {
-            Some((at, _)) if Some(at) >= stored_from => copies.intact >= 1,
-            // A store takes deltas on a chain with damage that it hasn't found, but parity must mend that.
-            Some((_, true)) => copies.intact >= 1 && copies.stored >= 2,
+            Some(at) if Some(at) >= stored_from => copies.intact >= 1,
             _ => copies.intact >= 2,
         }
     }
@@ -184,9 +169,8 @@ pub fn check_copies(judge: &mut Judge, keeping: &Keeping, surveys: &[Survey]) {
             }
             let stored_from =
                 version.stamps.iter().filter_map(|stamp| history.publishes[stamp].first_began).min();
-            // The holders confirm a revert, so no earlier harm excuses it, unless they can't know of that.
-            let is_confirmed = version.is_revert && survey.harmed.is_some_and(|(_, is_rot)| !is_rot);
-            let stored_from = if is_confirmed { Some(version.began) } else { stored_from };
+            // The holders confirm a revert, so no earlier harm excuses it.
+            let stored_from = if version.is_revert { Some(version.began) } else { stored_from };
             judge.report.checked.versions_on_disk += 1;
             if !found.iter().any(|copies| survey.accepts(copies, stored_from)) {
                 let (model, name) = (model.name(), survey.name);

@@ -62,7 +62,6 @@ pub fn judge(entries: &[Entry], skew: Time) -> Report {
             Event::Misadvice(what) => judge.violation(Rule::Errors, entry.from, what.clone()),
             Event::Call(..)
             | Event::Harm
-            | Event::Rot
             | Event::Compacting
             | Event::Relaying
             | Event::Transferring

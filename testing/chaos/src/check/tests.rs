@@ -112,13 +112,6 @@ impl Record {
         })
     }
 
-    /// A further node can rebuild `stamp`, but only with the help of parity.
-    fn mendable(self, at: Time, stamp: Stamp) -> Self {
-        let mendable = ALL.iter().map(|index| ((stamp.launch, stamp.step.into()), *index as u64)).collect();
-        let (node, chains) = ("mendable".into(), Chains { mendable, ..Default::default() });
-        self.event(at, Event::Listing { survey: at.to_string(), node, extents: Vec::new(), chains })
-    }
-
     /// Makes every call one on another model.
     fn of(mut self, model: Model) -> Self {
         for entry in &mut self.0 {
@@ -269,16 +262,6 @@ fn every_extent_must_be_on_two_nodes_unless_one_was_just_harmed() {
     assert_eq!(harmed(250).survey(300, newest, &[&[0, 1, 2, 3]]).broken(), [Rule::Copies]);
     assert_eq!(harmed(150).survey(300, newest, &[all]).broken(), [Rule::Copies]);
     assert_eq!(harmed(250).event(270, Event::Repaired).survey(300, newest, &[all]).broken(), [Rule::Copies]);
-}
-
-#[test]
-fn a_chain_that_needs_its_parity_is_a_copy_only_until_rot_is_repaired() {
-    let newest = stamp(1, 1);
-    let after = |event| Record::good().event(150, event).survey(300, newest, &[ALL]);
-    assert_eq!(after(Event::Rot).mendable(300, newest).broken(), []);
-    assert_eq!(after(Event::Rot).broken(), [Rule::Copies]);
-    assert_eq!(after(Event::Rot).event(170, Event::Repaired).mendable(300, newest).broken(), [Rule::Copies]);
-    assert_eq!(after(Event::Harm).mendable(300, newest).broken(), [Rule::Copies]);
 }
 
 #[test]

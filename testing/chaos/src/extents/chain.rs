@@ -26,8 +26,6 @@ pub struct Part {
 /// What a node's files show besides its intact extents.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chains {
-    /// The publish and index of each extent that can be rebuilt only with the help of parity.
-    pub mendable: Vec<(Publish, u64)>,
     /// The most deltas that any state was rebuilt through.
     pub longest: u64,
     /// The bases that a compaction wrote.
@@ -42,20 +40,13 @@ pub struct Holdings {
     /// Each intact extent, with its base and then its deltas.
     pub intact: BTreeMap<Extent, Vec<Part>>,
     pub chains: Chains,
-    /// By publish and index, the publish that each sound delta rests on.
-    parents: BTreeMap<(Publish, u64), Publish>,
 }
 
 impl Holdings {
-    /// Whether `head` needs this intact extent: as its base or as one of its deltas. A delta from before its base
-    /// counts too, since a store keeps some for readers that skip versions.
+    /// Whether `head` needs this intact extent: as its base or as one of its deltas.
     pub fn rests_on(&self, head: &Extent, extent: &Extent) -> bool {
-        let parent = |publish: &Publish| self.parents.get(&(*publish, head.index)).copied();
-        let mut ancestors = std::iter::successors(Some(head.publish), parent).take(self.parents.len() + 1);
         let is_part = |parts: &Vec<Part>| parts.iter().any(|part| part.publish == extent.publish);
-        head.index == extent.index
-            && (self.intact.get(head).is_some_and(is_part)
-                || (self.intact[extent].len() > 1 && ancestors.any(|publish| publish == extent.publish)))
+        head.index == extent.index && self.intact.get(head).is_some_and(is_part)
     }
 }
 
@@ -63,10 +54,9 @@ struct Sound {
     header: Header,
     path: PathBuf,
     bytes: Vec<u8>,
-    needs_parity: bool,
 }
 
-/// One node's files whose bytes match their checksums, as they are or once they are mended.
+/// One node's files whose bytes match their checksums.
 #[derive(Default)]
 pub struct Files {
     wholes: BTreeMap<State, Sound>,
@@ -81,10 +71,10 @@ impl Files {
     pub fn add(&mut self, path: PathBuf) {
         let Some((file, header)) = file::open(&path) else { return };
         let files = if header.link.is_some() { &mut self.deltas } else { &mut self.wholes };
-        if files.get(&header.state).is_none_or(|known| known.needs_parity)
-            && let Some((bytes, needs_parity)) = header.read_body(file)
+        if !files.contains_key(&header.state)
+            && let Some(bytes) = header.read_body(file)
         {
-            files.insert(header.state, Sound { header, path, bytes, needs_parity });
+            files.insert(header.state, Sound { header, path, bytes });
         }
     }
 
@@ -92,7 +82,6 @@ impl Files {
         let (mut holdings, mut children) = (Holdings::default(), BTreeMap::<State, Vec<&Sound>>::new());
         for (state, delta) in &self.deltas {
             let Some(link) = &delta.header.link else { continue };
-            holdings.parents.insert((state.publish, state.index), link.parent.publish);
             if self.wholes.contains_key(state) {
                 holdings.chains.compacted.insert((state.publish, state.index));
             } else {
@@ -100,24 +89,15 @@ impl Files {
             }
         }
         for base in self.wholes.values() {
-            let mut pending = vec![(base, base.bytes.clone(), Vec::new(), false)];
-            while let Some((file, bytes, mut parts, below_needs_parity)) = pending.pop() {
-                let needs_parity = below_needs_parity || file.needs_parity;
+            let mut pending = vec![(base, base.bytes.clone(), Vec::new())];
+            while let Some((file, bytes, mut parts)) = pending.pop() {
                 let State { publish, index, .. } = file.header.state;
                 parts.push(Part { publish, path: file.path.clone(), body: file.header.body() });
                 for child in children.remove(&file.header.state).unwrap_or_default() {
-                    pending.extend(
-                        child.applied_to(&bytes).map(|next| (child, next, parts.clone(), needs_parity)),
-                    );
+                    pending.extend(child.applied_to(&bytes).map(|next| (child, next, parts.clone())));
                 }
                 holdings.chains.note(&file.header, &parts);
-                if needs_parity {
-                    holdings.chains.mendable.push((publish, index));
-                } else {
-                    holdings
-                        .intact
-                        .insert(Extent { publish, index, tally: file.tally(&bytes, tallies) }, parts);
-                }
+                holdings.intact.insert(Extent { publish, index, tally: file.tally(&bytes, tallies) }, parts);
             }
         }
         holdings

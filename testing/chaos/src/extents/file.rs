@@ -102,20 +102,10 @@ impl Header {
         start..start.saturating_add(len)
     }
 
-    /// Reads the extent or the delta that follows the header, unless it is damaged beyond its parity. Also tells
-    /// whether it needed that parity.
-    pub fn read_body(&self, mut file: File) -> Option<(Vec<u8>, bool)> {
+    /// Reads the extent or the delta that follows the header, unless it is damaged.
+    pub fn read_body(&self, mut file: File) -> Option<Vec<u8>> {
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes).ok()?;
-        if let Some(body) = self.checked_body(&bytes) {
-            return Some((body, false));
-        }
-        mend(&mut bytes, self.body().end)?;
-        Some((self.checked_body(&bytes)?, true))
-    }
-
-    /// `bytes` are all that follows the header.
-    fn checked_body(&self, bytes: &[u8]) -> Option<Vec<u8>> {
         let bytes = bytes.get(..self.body().end as usize - HEADER_BYTES)?;
         let Some(link) = &self.link else { return self.seals(bytes).then(|| bytes.to_vec()) };
         let delta = bytes.strip_prefix(&link.fields[..])?;
@@ -128,23 +118,4 @@ pub fn parity_of(body_end: u64) -> Range<usize> {
     let start = (body_end as usize).next_multiple_of(BLOCK_BYTES);
     let blocks = (start - HEADER_BYTES) / BLOCK_BYTES;
     start..start + blocks.div_ceil(32).max(2).min(blocks) * BLOCK_BYTES
-}
-
-/// Makes each block whose checksum is wrong from the others of its column. `bytes` are all that follows the header.
-fn mend(bytes: &mut [u8], body_end: u64) -> Option<()> {
-    let place = parity_of(body_end);
-    let (body, tail) = bytes.split_at_mut_checked(place.start - HEADER_BYTES)?;
-    let (parity, sums) = tail.split_at_mut_checked(place.len())?;
-    // The parity goes on round the columns where the body ends.
-    parity.rotate_right(body.len() % place.len());
-    for (at, byte) in body.iter().enumerate() {
-        parity[at % place.len()] ^= byte;
-    }
-    let errors = parity.chunks(BLOCK_BYTES).cycle();
-    for ((block, sum), error) in body.chunks_mut(BLOCK_BYTES).zip(sums.chunks(8)).zip(errors) {
-        if checksum(block).to_le_bytes() != sum {
-            block.iter_mut().zip(error).for_each(|(byte, error)| *byte ^= error);
-        }
-    }
-    Some(())
 }

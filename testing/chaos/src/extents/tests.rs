@@ -91,27 +91,9 @@ fn a_chain_is_rebuilt_as_far_as_it_is_sound() {
     );
     let ends = [0, HEADER_BYTES, delta(2).len() - 1].map(|at| flipped(delta(2), at));
     for second in ends.into_iter().chain([delta_to(2, 7), Vec::new()]) {
-        let (intact, chains) = survey(&[whole(0), delta(1), second, delta(3)]);
-        assert_eq!((intact, chains.mendable), (vec![0, 1], vec![]));
+        assert_eq!(survey(&[whole(0), delta(1), second, delta(3)]).0, [0, 1]);
     }
     assert_eq!(survey(&[flipped(whole(0), LEN), delta(1)]).0, [0; 0]);
-}
-
-#[test]
-fn a_chain_that_needs_its_parity_is_listed_apart() {
-    let mut base = whole(0);
-    let parity = parity_of(base.len() as u64);
-    base.resize(parity.end, 0);
-    for at in HEADER_BYTES..parity.start {
-        base[parity.end - 1 - (parity.start - 1 - at) % parity.len()] ^= base[at];
-    }
-    let sums = Vec::from_iter(base[HEADER_BYTES..parity.start].chunks(BLOCK_BYTES).map(checksum));
-    base.extend(sums.into_iter().flat_map(u64::to_le_bytes));
-    let once = flipped(base, LEN / 2);
-    let (intact, chains) = survey(&[once.clone(), delta(1)]);
-    assert_eq!((intact, chains.mendable), (vec![], vec![((GROUP, 0), 5), ((GROUP, 1), 5)]));
-    let twice = flipped(once, LEN / 2 + parity.len() + 1);
-    assert_eq!(survey(&[twice, delta(1)]), Default::default());
 }
 
 #[test]
@@ -119,7 +101,7 @@ fn a_head_needs_its_own_base_and_no_older_one() {
     let found = holdings(&[whole(0), delta(1), delta(2), whole(2), delta(3), delta(4)]);
     let states = Vec::from_iter(found.intact.keys());
     let needed = Vec::from_iter(states.iter().map(|state| found.rests_on(states[3], state)));
-    assert_eq!(needed, [false, true, true, true, false]);
+    assert_eq!(needed, [false, false, true, true, false]);
 }
 
 #[test]

@@ -174,7 +174,7 @@ impl Run<'_> {
                     _ => flip_bits(&path, random.choice(EXTENT_BITS_FLIPPED).expect("not empty"), random),
                 }
             }
-            self.recorder.write(from, Event::Rot)?;
+            self.recorder.write(from, Event::Harm)?;
             // At once, the damaged versions are still the ones that readers want.
             return if random.bool() { cluster.restart(host) } else { Ok(()) };
         }

@@ -142,11 +142,16 @@ impl Run<'_> {
             let is_held = |extent: &&Extent| version_of(extent).is_some_and(|info| holds(info, extent.index));
             for extent in disk.intact.keys().filter(|extent| !is_held(extent)) {
                 let Some(Info { version, .. }) = version_of(extent) else { continue };
-                // The disk can't show what a delta in memory rests on.
+                // The disk can't show what a delta rests on that is only in memory.
+                let is_a_delta_in_memory = |later: &Info| {
+                    later.manifest.located().any(|it| u64::from(it.index) == extent.index && it.is_delta)
+                        && !disk.intact.keys().any(|it| it.index == extent.index && it.is_of(&later.version))
+                };
                 let may_rest_on_it = |later: &Info| {
                     (later.version.durability, later.version.layout) == (Durability::Memory, version.layout)
                         && later.version.number > version.number
                         && holds(later, extent.index)
+                        && is_a_delta_in_memory(later)
                 };
                 if !disk.intact.keys().filter(is_held).any(|head| disk.rests_on(head, extent))
                     && !infos.iter().any(may_rest_on_it)
@@ -245,12 +250,14 @@ pub(super) async fn release_silent_holds(store: Store, chosen: fn(&HoldStatus) -
 /// status is right to name it meanwhile, so this does what the guide asks of an operator. No other model is touched.
 async fn release_lost_memory(store: Store) -> Result<()> {
     let (status, name) = (store.status(ASK_WITHIN).await?, Model::Scratch.name());
-    let is_lost = |holds: &HoldStatus| status.unreadable.contains(&(holds.model.clone(), holds.version));
-    if status
-        .holds
-        .iter()
-        .any(|holds| holds.model == name && holds.silent > 0 && holds.without_node > 0 && is_lost(holds))
-    {
+    let models = store.models(ASK_WITHIN).await?;
+    let versions = models.iter().filter(|model| model.name == name).flat_map(|model| &model.versions);
+    let is_lost = |number: u64| status.unreadable.contains(&(name.to_owned(), number));
+    // A release would hide the loss of a version that was due on the disks.
+    let mut on_disk = versions.filter(|version| version.durability == Durability::Disk);
+    let mut silent =
+        status.holds.iter().filter(|it| it.model == name && it.silent > 0 && it.without_node > 0);
+    if silent.any(|holds| is_lost(holds.version)) && !on_disk.any(|version| is_lost(version.number)) {
         store.release_silent(name, ASK_WITHIN).await?;
     }
     Ok(())

@@ -30,8 +30,8 @@ struct Loss {
 pub(super) struct Record {
     losses: BTreeMap<(ExtentId, NodeId), Loss>,
     /// The extents of which a fault has damaged or taken a file, those that are only ancestors included.
-    /// Each has the time of that fault, and whether it was silent.
-    spoiled: BTreeMap<(ExtentId, NodeId), (Time, bool)>,
+    /// Each has the time of that fault.
+    spoiled: BTreeMap<(ExtentId, NodeId), Time>,
     /// The extents that a fault has left whole on no store, but of which their holders together have every file.
     split: BTreeSet<ExtentId>,
     /// The extents that one fault has taken from two stores, and left on a holder that a move may be about to replace.
@@ -82,7 +82,7 @@ fn count(machine: usize, is_silent: bool, fault: impl FnOnce()) {
     fault();
     let files_after = copies::sound_files(machine);
     let spoiled = files_before.iter().filter(|(id, count)| files_after.get(id) < Some(count));
-    world.judge.saving.borrow_mut().spoiled.extend(spoiled.map(|(id, _)| ((*id, store), (now(), is_silent))));
+    world.judge.saving.borrow_mut().spoiled.extend(spoiled.map(|(id, _)| ((*id, store), now())));
     let after = copies::replicas(machine);
     let lost = before.iter().filter(|(id, replica)| after.get(id) != Some(replica));
     for (&id, &replica) in lost {
@@ -250,7 +250,7 @@ pub(super) fn discarded(machine: usize, id: ExtentId) {
         let is_good = host_with(holder, id, |_| true).is_some();
         let was_good = record.losses.get(&(id, holder)).is_some_and(|loss| loss.time >= moved);
         // A copy in the cache keeps the loss of a file below it from being counted as its own.
-        let is_spoiled_below = record.spoiled.iter().any(|((file, at), (time, _))| {
+        let is_spoiled_below = record.spoiled.iter().any(|((file, at), time)| {
             *at == holder && file.index == id.index && *file < id && *time >= moved
         });
         let was_good_at_move = record.good_at_move.get(&id).is_some_and(|good| good.contains(&holder));
@@ -260,13 +260,13 @@ pub(super) fn discarded(machine: usize, id: ExtentId) {
 }
 
 /// The store's host, if a fault has damaged what a delta rests on, and the store took the delta for sound once all ranks
-/// were done. That excuses only a fault which came after that moment, or which was silent and beyond parity.
+/// were done. That excuses only a fault which came after that moment.
 fn host_with_inherited_loss(record: &Record, store: NodeId, id: ExtentId) -> Option<String> {
     let machine = machine_of(store).filter(|_| record.listed_since_close.contains(&(id, store)))?;
     let intact = copies::intact(machine);
-    let excuses = |&(time, is_silent): &(Time, bool)| is_silent || time >= record.closed[&id.publish];
+    let excuses = |time: &Time| *time >= record.closed[&id.publish];
     let is_hit = |ancestor| {
-        let loss = record.losses.get(&(ancestor, store)).map(|loss| (loss.time, loss.is_silent));
+        let loss = record.losses.get(&(ancestor, store)).map(|loss| loss.time);
         !intact.contains(&ancestor) && loss.iter().chain(record.spoiled.get(&(ancestor, store))).any(excuses)
     };
     // A freed file of the same extent that was still on the disk has kept the fault from being counted as a loss.
@@ -286,8 +286,10 @@ pub(super) fn committed(version: &Version, asked: Durability) {
             |replica: &Replica| replica.digest == placed.digest && replica.durability >= durability;
         let host = |holder: &NodeId| {
             let loss = record.losses.get(&(id, *holder));
-            let late =
-                loss.filter(|loss| loss.unnoticed_at >= record.closed[&publish] && is_right(&loss.replica));
+            // A store reads a delta back before the commit, but not a whole extent that it has just written.
+            let is_whole = || machine_of(*holder).is_none_or(|it| copies::ancestors(it, id).is_empty());
+            let when = |loss: &Loss| if is_whole() { loss.unnoticed_at } else { loss.time };
+            let late = loss.filter(|loss| when(loss) >= record.closed[&publish] && is_right(&loss.replica));
             host_with(*holder, id, is_right)
                 .or_else(|| late.map(|loss| loss.host.clone()))
                 .or_else(|| host_with_inherited_loss(&record, *holder, id))
@@ -298,8 +300,7 @@ pub(super) fn committed(version: &Version, asked: Durability) {
     }
 }
 
-/// The holders of a revert's extents have their copies, unless a fault has hit the chain `since` the revert was asked
-/// for, or silently.
+/// The holders of a revert's extents have their copies, unless a fault has hit the chain `since` the revert was asked for.
 pub(super) fn reverted(version: &Version, asked: Durability, since: Time) {
     let (world, publish, durability) = (world(), version.info.publish, version.info.durability);
     let record = world.judge.saving.borrow();
@@ -309,11 +310,11 @@ pub(super) fn reverted(version: &Version, asked: Durability, since: Time) {
         let is_right =
             |replica: &Replica| replica.digest == placed.digest && replica.durability >= durability;
         let has_it = |holder: &NodeId| {
-            let losses = record.losses.iter().map(|(copy, loss)| (copy, (loss.time, loss.is_silent)));
+            let losses = record.losses.iter().map(|(copy, loss)| (copy, loss.time));
             let mut hits = losses.chain(record.spoiled.iter().map(|(copy, hit)| (copy, *hit)));
             host_with(*holder, id, is_right).is_some()
-                || hits.any(|((file, at), (time, is_silent))| {
-                    at == holder && file.index == index && *file <= id && (is_silent || time >= since)
+                || hits.any(|((file, at), time)| {
+                    at == holder && file.index == index && *file <= id && time >= since
                 })
         };
         require!(Saving, placed.holders.iter().all(has_it), "{id} was reverted to with under two copies");
