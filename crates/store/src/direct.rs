@@ -1,4 +1,6 @@
-//! Writing past the page cache. The store has the bytes in memory already, so a second copy there would
+//! Going past the page cache.
+//!
+//! Writes always do. The store has the bytes in memory already, so a second copy there would
 //! cost a core's time and push out pages that others need.
 
 use std::{
@@ -7,6 +9,7 @@ use std::{
     os::unix::fs::FileExt,
 };
 
+use reshard_memory::Memory;
 use rustix::{
     fs::{OFlags, fcntl_setfl},
     io::{Errno, pwritev},
@@ -38,6 +41,26 @@ pub(super) fn write_from_start(file: &File, parts: [&[u8]; 3]) -> io::Result<()>
     Ok(())
 }
 
+/// Fills `bytes` from `offset` on, and fails only if the disk can't give one of their own blocks.
+///
+/// The page cache reads up to megabytes as one, and fails all of them for one bad sector, which is more than parity
+/// mends. So after an error the file is read directly, for as long as it is open.
+pub(super) fn read_at(file: &File, bytes: &mut [u8], offset: usize) -> io::Result<()> {
+    let Err(error) = file.read_exact_at(bytes, offset as u64) else { return Ok(()) };
+    // A file that is read directly already refuses what isn't aligned.
+    let may_help = matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::INVAL));
+    if !may_help || fcntl_setfl(file, OFlags::DIRECT).is_err() {
+        return Err(error);
+    }
+    let (skipped, end) = (offset % BLOCK_BYTES, offset % BLOCK_BYTES + bytes.len());
+    let mut blocks = Memory::private(end.next_multiple_of(BLOCK_BYTES)).map_err(|_| Errno::NOMEM)?;
+    if file.read_at(&mut blocks, (offset - skipped) as u64)? < end {
+        return Err(error);
+    }
+    bytes.copy_from_slice(&blocks[skipped..end]);
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::Read;
@@ -62,6 +85,21 @@ mod tests {
                 assert!(read == parts.concat(), "{len} bytes, {skew} off alignment");
             }
         }
+    }
+
+    #[test]
+    fn any_range_is_read_from_a_file_that_has_left_the_page_cache() {
+        let (file, len) = (tempfile::tempfile().unwrap(), 2 * BLOCK_BYTES + 7);
+        let bytes = Vec::from_iter((0..len).map(|at| (at % 251) as u8));
+        file.write_all_at(&bytes, 0).unwrap();
+        // A file system that refuses this is read through the cache, and must give the same.
+        _ = fcntl_setfl(&file, OFlags::DIRECT);
+        for range in [0..len, 1..9, BLOCK_BYTES - 1..BLOCK_BYTES + 1, len - 3..len] {
+            let mut read = vec![0; range.len()];
+            read_at(&file, &mut read, range.start).unwrap();
+            assert_eq!(read, bytes[range]);
+        }
+        assert!(read_at(&file, &mut [0; 2], len - 1).is_err());
     }
 
     #[test]

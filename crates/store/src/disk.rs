@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use reshard_base::Result;
 use rustix::fs::{Advice, OFlags, fadvise, fstatvfs};
 
-use super::direct::write_from_start;
+use super::direct::{self, write_from_start};
 
 /// The folder of a store's files.
 pub trait Disk: Send + Sync {
@@ -158,7 +158,7 @@ impl FileReader for File {
     }
 
     fn read_at(&self, bytes: &mut [u8], offset: usize) -> io::Result<()> {
-        self.read_exact_at(bytes, offset as u64)
+        direct::read_at(self, bytes, offset)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -9,6 +9,7 @@ mod headroom;
 mod reading;
 
 use std::{
+    collections::BTreeSet,
     io,
     path::{Path, PathBuf},
     sync::{
@@ -30,7 +31,6 @@ use tokio::time::Instant;
 
 use super::{
     disk::{Disk, Space, Stamp},
-    fault::Fault,
     header::{HEADER_BYTES, Header, Label},
     health::{Health, Timed},
     parity::{BLOCK_BYTES, Shape, Tail},
@@ -64,6 +64,8 @@ pub(super) struct Files {
     disk: Timed<dyn Disk>,
     pub health: Arc<Health>,
     budget: Arc<Budget>,
+    /// Until the folder has been listed to its end, the files that this process has taken charge of or made.
+    known: Mutex<Option<BTreeSet<PathBuf>>>,
     headroom: Headroom,
     spares: Mutex<Vec<Slot>>,
     /// Freed files that mustn't be reused. They go with the next unwanted spares, on a thread that may wait for a disk.
@@ -119,6 +121,7 @@ impl Files {
             disk,
             health,
             budget,
+            known: Some(BTreeSet::new()).into(),
             headroom: Headroom::default(),
             spares: Mutex::default(),
             condemned: Mutex::default(),
@@ -129,23 +132,7 @@ impl Files {
             promised_bytes: Mutex::default(),
             promise_ended: Condvar::new(),
         });
-        let mut found = Vec::new();
-        let dir = files.disk.dir();
-        let is_other = |path: &PathBuf| path.extension().is_none_or(|suffix| suffix != SUFFIX);
-        for path in files.disk.list()?.into_iter().filter(|path| !path.as_ref().is_ok_and(is_other)) {
-            match path.map_err(|error| Fault::of_file(format!("listing {dir:?}"), error)) {
-                Ok(path)
-                    if path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PROBE)) =>
-                {
-                    files.remove(&path);
-                }
-                Ok(path) => found.extend(files.adopt(path)?),
-                Err(Fault::Damaged(why)) => {
-                    tracing::error!(why, "the folder is damaged, and hides some extents")
-                }
-                Err(fault) => return Err(fault.into()),
-            }
-        }
+        let found = files.adopt_all()?;
         Ok((files, found))
     }
 
@@ -169,7 +156,9 @@ impl Files {
     }
 
     fn new_path(&self, prefix: &str) -> PathBuf {
-        self.disk.dir().join(format!("{prefix}{:016x}.{SUFFIX}", self.environment.random_u64()))
+        let path = self.disk.dir().join(format!("{prefix}{:016x}.{SUFFIX}", self.environment.random_u64()));
+        self.known.lock().as_mut().map(|known| known.insert(path.clone()));
+        path
     }
 
     /// A buffer of one chunk.
@@ -362,7 +351,10 @@ impl Files {
                 tracing::warn!(%error, ?path, "can't delete an extent file; the file system may need a check");
                 false
             }
-            _ => true,
+            _ => {
+                self.known.lock().as_mut().map(|known| known.remove(path));
+                true
+            }
         }
     }
 

@@ -28,6 +28,8 @@ struct Faults {
     /// What opening a file gives.
     read_error: Mutex<Option<Errno>>,
     write_error: Mutex<Option<Errno>>,
+    /// If set, a listing ends with an error after so many files.
+    lists_only: Mutex<Option<usize>>,
     /// Writes, and the opening of files, wait while it is locked.
     stall: Mutex<()>,
     /// If set, the file system is this small.
@@ -49,7 +51,8 @@ impl Disk for FaultyDisk {
     }
 
     fn list(&self) -> io::Result<Vec<io::Result<PathBuf>>> {
-        self.0.list()
+        let Some(count) = *self.1.lists_only.lock() else { return self.0.list() };
+        Ok(self.0.list()?.into_iter().take(count).chain([Err(Errno::IO.into())]).collect())
     }
 
     fn space(&self) -> io::Result<Space> {
@@ -140,6 +143,23 @@ async fn a_file_that_gave_an_error_at_the_start_counts_again_once_it_can_be_read
         assert_eq!([inventory.nameless, !inventory.sound.contains(state.id)], [error.is_some(); 2]);
     }
     assert_eq!(store.usage().1, taken_bytes(rig.dir.path()));
+}
+
+#[tokio::test]
+async fn files_that_an_error_hid_at_the_start_count_once_the_folder_can_be_listed() {
+    let rig = Rig::new();
+    let store = rig.open().unwrap();
+    futures::future::join_all((0..3).map(|index| put(&store, index, 64))).await;
+    *rig.faults.lists_only.lock() = Some(1);
+    let store = rig.open().unwrap();
+    let sound = || store.inventory_since(None).unwrap().sound.iter().count();
+    store.retry_unread().await;
+    put(&store, 3, 64).await;
+    assert_eq!(sound(), 2);
+
+    *rig.faults.lists_only.lock() = None;
+    store.retry_unread().await;
+    assert_eq!((sound(), store.usage().1), (4, taken_bytes(rig.dir.path())));
 }
 
 #[tokio::test]

@@ -95,6 +95,12 @@ impl Index {
         }
     }
 
+    /// Takes a file that the folder didn't list at the start.
+    pub fn adopt_late(&mut self, found: Found) {
+        self.adopt(found);
+        self.note_change();
+    }
+
     /// Takes what a second try has `found` in a file that couldn't be read at the start. A spare gives `None`.
     pub fn adopt_again(&mut self, unread: &Arc<Nameless>, found: Option<Found>) {
         let is_news = !matches!(found, Some(Found::Nameless { is_unread: true, .. }));

@@ -50,8 +50,13 @@ impl Store {
         self.on_disk(move |store| copy.with_file(&store.index, |file| file.touch())).await
     }
 
-    /// Tries again to read the headers for which the disk gave an error at the start.
+    /// Tries again to list the folder and to read the headers, where the disk gave an error at the start.
     pub(super) async fn retry_unread(self: &Arc<Self>) {
+        if self.files.may_hide_files() {
+            let list = |store: &Self| store.files.adopt_hidden(|found| store.index.lock().adopt_late(found));
+            // This waits for a disk that hangs, since two listings at once could both take charge of a file.
+            _ = self.blocking(list).await;
+        }
         let files = self.index.lock().nameless();
         for unread in files.into_iter().filter(|file| file.is_unread) {
             let retry = move |store: &Self| {

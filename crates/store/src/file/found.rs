@@ -10,7 +10,7 @@ use reshard_base::{Context, Error, Result};
 use reshard_proto::{Seal, chain::Link};
 
 use super::{
-    ExtentFile, Files, Slot,
+    ExtentFile, Files, PROBE, SUFFIX, Slot,
     reading::{read_header, unreadable},
 };
 use crate::{
@@ -37,6 +37,61 @@ impl Found {
 }
 
 impl Files {
+    /// Takes charge of all the files that the folder lists at the start.
+    pub(super) fn adopt_all(self: &Arc<Self>) -> Result<Vec<Found>> {
+        let (paths, flaw) = self.list_unknown()?;
+        flaw.as_ref()
+            .inspect(|why| tracing::error!(why, "the folder hides some extents, and will be listed again"));
+        let found = paths.into_iter().map(|path| self.adopt_listed(path)).collect::<Result<Vec<_>>>()?;
+        flaw.is_none().then(|| self.known.lock().take());
+        Ok(found.into_iter().flatten().collect())
+    }
+
+    /// Whether the disk has given an error in every listing of the folder so far.
+    pub(crate) fn may_hide_files(&self) -> bool {
+        self.known.lock().is_some()
+    }
+
+    /// Lists the folder again, and hands `keep` each file that an error has hidden until now.
+    pub(crate) fn adopt_hidden(self: &Arc<Self>, mut keep: impl FnMut(Found)) -> Result<()> {
+        let (paths, flaw) = self.list_unknown()?;
+        for path in paths {
+            // This process may have deleted one of its own since the listing.
+            if !self.disk.stamp(&path).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+                self.adopt_listed(path)?.into_iter().for_each(&mut keep);
+            }
+        }
+        flaw.is_none().then(|| self.known.lock().take());
+        Ok(())
+    }
+
+    /// The extent files that this process doesn't know yet, and the damage that has ended the listing, if any.
+    fn list_unknown(&self) -> Result<(Vec<PathBuf>, Option<String>)> {
+        let (mut paths, mut flaw, dir) = (Vec::new(), None, self.disk.dir());
+        for path in self.disk.list()? {
+            match path.map_err(|error| Fault::of_file(format!("listing {dir:?}"), error)) {
+                Ok(path) => paths.push(path),
+                Err(Fault::Damaged(why)) => flaw = Some(why),
+                Err(fault) => return Err(fault.into()),
+            }
+        }
+        let known = self.known.lock();
+        let is_unknown = |path: &PathBuf| known.as_ref().is_some_and(|known| !known.contains(path));
+        paths.retain(|path| path.extension().is_some_and(|suffix| suffix == SUFFIX) && is_unknown(path));
+        Ok((paths, flaw))
+    }
+
+    /// [`Self::adopt`] for a file that is new to this process. An earlier one's probe is deleted.
+    fn adopt_listed(self: &Arc<Self>, path: PathBuf) -> Result<Option<Found>> {
+        if path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PROBE)) {
+            self.remove(&path);
+            return Ok(None);
+        }
+        let found = self.adopt(path.clone())?;
+        self.known.lock().as_mut().map(|known| known.insert(path));
+        Ok(found)
+    }
+
     /// Finds out what a file holds. A spare is deleted.
     ///
     /// A missing permission is an error and no damage: the operator can give it back, and all bytes are then there.
