@@ -16,11 +16,11 @@ Nothing reads a base while deltas come on top of it, and a store couldn't mend a
 ## Fix
 
 Each file has [parity](parity.md) that mends one bad block in each of its columns, so such a copy is still a copy.
-Damage beyond that, which the disk tells nobody of, still costs that copy until the scrub finds it.
+Damage beyond that is [found before the next commit](bug-damage-beyond-parity-is-inherited.md).
 
 ## What else was tried or weighed
 
-Reading the chain back for each commit would close the gap entirely, but takes 9 GB for each store of the real job.
+Reading the chain back for each commit takes 9 GB for each store of the real job, so it came only later.
 
 ## Test
 

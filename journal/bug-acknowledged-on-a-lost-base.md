@@ -28,7 +28,7 @@ told that the store had the extent.
 
 `no_version_is_acknowledged_on_a_file_that_is_gone_or_was_written_to`, in `crates/cli/tests/scenarios/chain_damage.rs`,
 and `a_repeated_put_is_not_acknowledged_once_its_file_is_gone`, in `crates/store/src/file_tests.rs`. The simulation
-deletes files under running stores, and catches the mutant `sim-confirm-on-a-lost-file`.
+deletes files under running stores, and catches the mutant `chain-confirms-on-a-lost-file`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ unreadable for all that time. The mistake was chaos's, which expected every such
 
 ## Fix
 
-Chaos runs `release` for that one model, and only while a lost version of it has such a silent hold. It still demands two
+Chaos runs `release` for that one model, and only while a lost version of it has such a silent hold, and none of its listed versions that were due on the disks is lost. It still demands two
 copies of everything afterwards.
 
 ## Test

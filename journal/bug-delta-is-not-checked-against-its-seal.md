@@ -1,4 +1,4 @@
-# No store checks a delta against its seal before the commit
+# No store checked a delta against its seal before the commit
 
 ## Found by
 
@@ -6,31 +6,25 @@ The documents admitted it.
 
 ## How it showed
 
-Never seen. A writer that sent a wrong delta with a right checksum would have its version acknowledged, and both copies
-would be unreadable.
+Never seen. A writer that sent a wrong delta with a right checksum would have had its version acknowledged, and both copies
+would have been unreadable. That takes a fault in the writer's memory between its proof of the delta and the delta's checksum.
 
 ## Cause
 
-To check a delta a store needs the bytes before it, which aren't in its memory. Reading them takes 9 GB for each store
-of the real job, in each commit.
+To check a delta a store needs the bytes before it, which aren't in its memory.
 
 ## Fix
 
-Open by design. The writer applies each delta and compares the result with the arrays, and offers it only if the old
-bytes have the parent's digest. What is left is a fault in the writer's own memory between that proof and the delta's
-checksum, and a writer that lies. Such a delta is never served, and the first rebuild ends its chain.
-
-## What else was tried or weighed
+A store now [reads each chain before a commit](bug-damage-beyond-parity-is-inherited.md), so it also applies the deltas and compares the result with the seal.
+A delta that fails goes into quarantine. When the writer offers it again, the store asks for the whole extent.
 
 A checksum of the result can't be worked out from the parent's and the delta, since deltas add to values and a CRC is
-linear only in XOR.
+linear only in XOR. Taking the delta's checksum before the writer's proof would be cheap, but wouldn't cover the seal itself.
 
 ## Test
 
-The mutants `writer-delta-unproved` and `writer-trusts-its-snapshot`, and
-`a_wrong_delta_with_a_right_checksum_is_never_served` in `crates/store/src/chain_tests.rs`. No client can be made to
-send such a delta, so there is no expected failure.
+`a_wrong_delta_with_a_right_checksum_is_not_confirmed_and_is_not_taken_again` in `crates/store/src/chain_tests.rs`, with the mutant `chain-confirms-a-wrong-delta`.
 
 ## Cost
 
-None.
+Each commit applies all of a chain's deltas once, on up to four threads of each store, also with memory durability. `--trust-disk` leaves that out.

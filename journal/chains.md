@@ -49,8 +49,8 @@ whole somewhere. That covers stores which folded at different points, with no ca
 
 ## What it costs
 
-A store can't check a delta against the seal without reading the base, so it doesn't before the commit. The writer's proof
-stands in. And a delta is acknowledged on a base whose damage nobody has noticed yet, so the scrub reads chains every 15
+A store can't check a delta, or the base below it, without reading that base, so it [does before each commit](bug-damage-beyond-parity-is-inherited.md).
+Damage in a chain reaches every later version, so the scrub reads chains every 15
 minutes, where it reads other files every 6 hours.
 
 Before a group's second version, a store used to prepare a spare file and a buffer for each extent. With deltas that is a

@@ -10,7 +10,7 @@ since each acknowledgement is for bytes that were just written. Chaos and the si
 
 | Option | Why not, or why |
 |---|---|
-| Read the chain back for each commit | 9 GB for each store of the real job, against a deadline of 10 s. |
+| Read the chain back for each commit | 9 GB for each store of the real job, against a deadline of 10 s. It was [added later](bug-damage-beyond-parity-is-inherited.md) all the same. |
 | Scrub more often | Shortens the window, and never closes it. |
 | A third copy of bases | Half as much disk again, and the deltas need it too. |
 | **Ask the file system about each file** | Chosen. One `stat` finds a file that is gone, short, replaced or written to. It runs when a delta is offered, so that the store can fetch what it lacks and keep the chain; again before Confirm, which is the promise; and every 5 s, for the status. |
@@ -56,11 +56,11 @@ longer, and a small delta's 12 KiB.
 
 ## What the checks found
 
-The simulation now lets one block of any file rot at any time, and counts that as no loss at all. It also deletes files under running stores. It still excuses
-inherited damage that is both silent and beyond parity, as the guarantees do. Of 100 seeds, 12 fail without the look at the files, and 20 without the mending.
+The simulation now lets one block of any file rot at any time, and counts that as no loss at all. It also deletes files under running stores. Before chains were
+read back for each commit, 12 of 100 seeds failed without the look at the files, and 20 without the mending.
 
 Its first run with those faults failed twice because the judge didn't count a delta in memory on top of a mendable file. A spare that had been deleted would have failed the next write,
 which now takes a new file.
 
-Chaos got the same faults, and its rule now accepts a damaged second copy only if parity mends it. But it did not catch a store that never looks at its files, in one run
-of five faults. The likely reason is that it lists the disks between faults, when repair has been. So only the simulation and the scenarios guard that look.
+Chaos got the same faults, but it did not catch a store that never looks at its files, in one run
+of five faults. The likely reason is that it lists the disks between faults, when repair has been. So only the store's own tests guard that look.

@@ -6,7 +6,6 @@ import shutil
 import threading
 
 import numpy as np
-from known import known_bug
 
 import reshard
 
