@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::{cluster::Cluster, ms, scenarios::each_seed};
 use crate::message::Request;
@@ -87,13 +87,16 @@ fn voters_whose_links_all_lose_large_packets_end_with_a_leader() {
 #[test]
 fn a_leader_keeps_its_seat_on_links_whose_queues_drop_most_large_messages() {
     each_seed(async |cluster, [leader, b, c]| {
-        let voter = cluster.voter(leader).unwrap();
-        let (mut leadership, began) = (voter.leadership(), Instant::now());
-        // Nothing large passes for nine seconds, and then all does for one.
+        let began = Instant::now();
+        // Each round of echoes meets nine seconds in which nothing large passes.
         cluster.net.lock().stall = Box::new(move |_, _, request| {
-            reshard_base::encode(request).len() > 1400 && began.elapsed().as_secs() % 10 < 9
+            reshard_base::encode(request).len() > 1400
+                && !(8500..9000).contains(&(began.elapsed().as_millis() % 14_000))
         });
-        assert!(timeout(ms(120_000), leadership.changed()).await.is_err());
-        assert_eq!([b, c].map(|host| trouble(&cluster, leader, host)), [None; 2]);
+        for _ in 0..600 {
+            sleep(ms(100)).await;
+            assert_eq!([b, c].map(|host| trouble(&cluster, leader, host)), [None; 2]);
+            assert!(cluster.leads(leader));
+        }
     });
 }
