@@ -16,19 +16,19 @@ listed. We had argued that a `node` credential can vote, and so gains nothing, b
 
 ## Fix
 
-**Partly open.** The leader now takes a node's list only in a cluster whose majority has been forced, and through the
-same guards as `revoke`. So a node can never have `admin.url` or the voters revoked.
+The administrator's client signs each revocation. That warrant is kept in the catalog and in `node.json`, and the leader logs what a node lists only if
+an administrator of the whole cluster has signed it, who isn't revoked in its catalog. All of a list is checked before any is logged, since the
+lost entries may also revoke their signer.
 
-After a force, a store can still have other credentials revoked. Undoing the first fix would be worse, since a revoked
-writer would then publish again. The right fix is for each revocation to carry the administrator's signature, in the
-catalog and in `node.json`, so that a node can only repeat one. That changes both formats, needs a rule for the
-revocations of earlier releases, which have none, and is not built.
+The first fix, to believe nodes only after a force, left the hole open for good in such a cluster. Believing a revoked signer was rejected: a leaked
+administrator's credential would keep some of its power.
 
 ## Test
 
-`test_a_store_cannot_have_a_credential_revoked`, in `python/tests/faults/test_revocations.py`. Its case after a force is
-expected to fail.
+`test_a_store_cannot_have_a_credential_revoked` and `test_a_store_repeats_only_what_an_administrator_has_signed`, in
+`python/tests/faults/test_revocations.py`. `only_an_administrator_of_the_whole_cluster_can_sign_a_revocation`, in `crates/net/tests/net/credentials.rs`.
 
 ## Cost
 
-Nothing.
+A new request, log entry and field, and 200 bytes for each revocation. A force doesn't get back a revocation of an earlier release, which has no
+warrant, or one whose signer was revoked anew before any store reached the forced voter. The stores still refuse those credentials, and the leader logs them.

@@ -24,5 +24,5 @@ design](revocations.md).
 
 ## Cost
 
-After a force, a `node` credential [can have another revoked](bug-a-stores-record-revokes-any-credential.md). It could already vote, and so write the log. The revoked credential
+Revocations [have to be signed](bug-a-stores-record-revokes-any-credential.md). The revoked credential
 works from the forced voter's start until the first store reaches it.

@@ -11,7 +11,7 @@ removed that version too, and the call succeeded.
 
 ## Cause
 
-The catalog remembers the last 1,024 changes by a random number, and took one that it didn't remember for new.
+The catalog remembered the last 1,024 changes by a random number, and took one that it didn't remember for new.
 
 ## Fix
 
@@ -33,5 +33,5 @@ its first attempt would be refused.
 
 ## Cost
 
-One more round trip for each pin, removal, setting and revert. Commits and reads pay nothing. A change that is cut off while 1,024
+One more round trip for each pin, removal, setting and revert. Commits and reads pay nothing. A change that is cut off while [8,192](bug-burst-of-changes-is-refused.md)
 others are made ends in `Timeout`, even if it never arrived.

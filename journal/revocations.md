@@ -25,6 +25,7 @@ The fingerprint is the sum of the ids, which are hashes already. A process that 
 it returns the reply to its caller. An idle client gets its node's fingerprint with the voters, and goes to the leader only
 if that differs: it never takes a list from a stager, which could then cut it off from any store.
 
-A voter or a store sends its own list with that request, and a leader whose majority has ever been forced logs what it lacks. So a forced majority gets
+A voter or a store sends its own list with that request, and a leader whose majority has ever been forced logs what it lacks,
+if [an administrator has signed it](bug-a-stores-record-revokes-any-credential.md). So a forced majority gets
 back every revocation that one of them knows. A client's or a stager's list is not believed. After a force such a process may
 know more than the catalog for good, so it remembers the last fingerprint that it fetched, and doesn't ask again.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use reshard_base::{Result, timing::HEARTBEAT};
+use reshard_base::Result;
 use reshard_proto::{
     Selector,
     message::{CatalogRequest, CatalogResponse},
@@ -18,18 +18,9 @@ impl Store {
     pub async fn revert(&self, model: &str, selector: Selector, timeout: Duration) -> Result<u64> {
         let session = self.session();
         let mut awaited = "the catalog and the version's stores".to_owned();
-        let attempts = async {
-            let request = session.new_request().await?;
-            let revert = CatalogRequest::Revert { request, model: model.to_owned(), selector };
-            loop {
-                match session.call_once(&revert).await? {
-                    CatalogResponse::Unconfirmed(what) => awaited = what,
-                    response => return Ok(response),
-                }
-                // The leader has no news of the stores any sooner.
-                tokio::time::sleep(HEARTBEAT).await;
-            }
-        };
+        let named =
+            |request| CatalogRequest::Revert { request, model: model.to_owned(), selector: selector.clone() };
+        let attempts = session.call_once(named, |what| awaited = what);
         let answer: Result<Result<_>, _> = tokio::time::timeout(timeout, attempts).await;
         let what = format!("in a revert that may still commit, waiting for {awaited}");
         let response = answer.map_err(|_| session.timed_out(timeout, &what))??;

@@ -23,6 +23,8 @@ use reshard_stager::Stagings;
 
 use crate::{Held, ListingOptions, Reader, Tensor, Writer, WriterOptions, local::LocalNode, writer::RunName};
 
+const MAY_STILL_CHANGE: &str = "asking the catalog, which may still make the change";
+
 /// How to find the cluster. The default follows the environment.
 #[derive(Clone, Default)]
 pub struct ConnectOptions {
@@ -377,16 +379,14 @@ impl Store {
 
     /// Revokes a credential.
     pub async fn revoke(&self, credential_id: u64, timeout: Duration) -> Result<()> {
-        self.change(Change::Revoke(credential_id), timeout).await.map(drop)
+        let warrant = self.url().sign_revocation(credential_id).into();
+        let request = CatalogRequest::Revoke { credential: credential_id, warrant };
+        self.session.within(timeout, || MAY_STILL_CHANGE.into(), self.session.call(&request)).await.map(drop)
     }
 
     async fn change(&self, change: Change, timeout: Duration) -> Result<CatalogResponse> {
-        let change = async {
-            let request = self.session.new_request().await?;
-            self.session.call_once(&CatalogRequest::Change { request, change }).await
-        };
-        let what = || "asking the catalog, which may still make the change".into();
-        self.session.within(timeout, what, change).await
+        let named = |request| CatalogRequest::Change { request, change: change.clone() };
+        self.session.within(timeout, || MAY_STILL_CHANGE.into(), self.session.call_once(named, drop)).await
     }
 
     pub(crate) async fn ask(&self, request: CatalogRequest, timeout: Duration) -> Result<CatalogResponse> {

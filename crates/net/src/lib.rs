@@ -31,6 +31,7 @@ mod tls;
 mod trust;
 mod url;
 mod voucher;
+mod warrant;
 
 pub use access::Access;
 pub use address::{Address, Lane};

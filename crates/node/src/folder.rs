@@ -11,11 +11,13 @@ use std::{
     time::{Duration, Instant},
 };
 
+use base64::{Engine, prelude::BASE64_STANDARD};
 use parking_lot::Mutex;
 use record::{FORMAT, Found, Record, is_garbled};
 use reshard_base::{Context, Error, NodeId, Result, random_u64};
 use reshard_net::FolderLock;
 use reshard_net::create_dir;
+use reshard_proto::catalog::Warrants;
 use reshard_raft::{LogState, LogSummary};
 
 const CATALOG: &str = "catalog";
@@ -160,9 +162,21 @@ impl Folder {
         self.record.lock().revoked.clone()
     }
 
+    /// A damaged one is left out. Other nodes have it too.
+    pub fn warrants(&self) -> Warrants {
+        let read = |(id, warrant): (&String, &String)| {
+            Some((u64::from_str_radix(id, 16).ok()?, BASE64_STANDARD.decode(warrant).ok()?.into()))
+        };
+        self.record.lock().warrants.iter().filter_map(read).collect()
+    }
+
     /// Adds to the revocations, until [`Self::save`] only in memory.
-    pub fn revoke(&self, credentials: &BTreeSet<u64>) {
-        self.record.lock().revoked.extend(credentials);
+    pub fn revoke(&self, credentials: &BTreeSet<u64>, warrants: &Warrants) {
+        let mut record = self.record.lock();
+        record.revoked.extend(credentials);
+        record
+            .warrants
+            .extend(warrants.iter().map(|(id, it)| (format!("{id:016x}"), BASE64_STANDARD.encode(it))));
     }
 
     /// Writes only to the folder that was opened. A disk that has since been mounted over it has a record of its own.

@@ -182,7 +182,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
         accepting.spawn(web.run(node.clone()));
     }
     accepting.spawn(heap::keep_trimming(node.clone()));
-    accepting.spawn(revoked::keep(folder.clone(), node.session.endpoint.revoked()));
+    accepting.spawn(revoked::keep(folder.clone(), node.session.clone()));
     let mut beating = JoinSet::new();
     beating.spawn_on(heartbeat::run(node.clone()), &lanes.catalog);
     let voter_failed = async { Some(voter_failure::ending(voter.as_ref()?, &folder).await) };
@@ -267,7 +267,6 @@ impl Node {
         let mut folder = Folder::open(&config.dir)?;
         folder.join(config.url.cluster_id())?;
         let endpoint = Endpoint::new(&config.url)?;
-        endpoint.revoke(&folder.revoked());
         let tcp = endpoint.listen(&Address::Tcp(config.listen.clone())).await?;
         let (socket, unix) = listen_locally(&endpoint, &config, &folder).await?;
         if let Some(mode) = config.socket_mode {
@@ -289,6 +288,7 @@ impl Node {
         check_name("host", &host)?;
 
         let session = Session::new(endpoint, config.delta, Some((peer.address.clone(), socket)));
+        session.take_revocations(&folder.revoked(), &folder.warrants());
         session.recall(seen::load(&config.dir));
         let memory = reshard_memory::memory_limit();
         let stage_budget = stage_budget(config.stage_memory);

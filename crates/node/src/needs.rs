@@ -65,6 +65,7 @@ impl Needs {
             AwaitRoll { .. } => needs(Reader, []),
             Revocations { known } if known.is_empty() => needs(Reader, []),
             Revocations { .. } => needs(Node, [Subject::Cluster]),
+            Revoke { .. } => needs(Admin, [Subject::Cluster]),
             Census { .. } => needs(Node, [Subject::Cluster]),
             Vet { subject, .. } => needs(Stager, [subject.clone()]),
         }

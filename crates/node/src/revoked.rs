@@ -1,20 +1,22 @@
 //! Saving the revocations, so that a restarted node refuses them before it has heard from the catalog.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use reshard_session::Session;
+use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::folder::Folder;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// They are in force already, so a disk that fails or hangs holds up nothing but this.
-pub(crate) async fn keep(folder: Arc<Folder>, mut revoked: watch::Receiver<BTreeSet<u64>>) {
+pub(crate) async fn keep(folder: Arc<Folder>, session: Arc<Session>) {
+    let mut revoked = session.endpoint.revoked();
     let (mut saved, mut has_failed) = (folder.revoked(), false);
     while let Ok(now) = revoked.wait_for(|now| *now != saved).await.map(|now| now.clone()) {
-        let folder = folder.clone();
+        let (folder, warrants) = (folder.clone(), session.warrants());
         let save = move || {
-            folder.revoke(&now);
+            folder.revoke(&now, &warrants);
             folder.save().map(|()| now)
         };
         match spawn_blocking(save).await.expect("saving doesn't panic") {

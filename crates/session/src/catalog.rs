@@ -15,16 +15,13 @@ use reshard_base::{
     timing::{ATTEND_PATIENCE, PATIENCE},
 };
 use reshard_net::{Address, Connection, Endpoint, Lane};
-use reshard_proto::{
-    catalog::{RequestId, forgotten_request},
-    message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
-};
+use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
 
-use super::{CatalogCall, CatalogReply, Errand, Session, Signed, expect, search::LeaderSearch};
+use super::{CatalogCall, CatalogReply, Errand, Session, Signed, search::LeaderSearch};
 
 /// The pause before trying again, times the failures so far.
 const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
@@ -102,8 +99,17 @@ impl Session {
     /// Asks the leader, again and again until it gives an answer that trying again wouldn't change. The
     /// caller sets the deadline.
     pub async fn call(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
+        self.call_counting(request, &mut 0).await
+    }
+
+    /// Adds to `lost` each attempt that was sent and got no final answer, and so may have been carried out.
+    pub(super) async fn call_counting(
+        &self,
+        request: &CatalogRequest,
+        lost: &mut u32,
+    ) -> Result<CatalogResponse> {
         // Boxed, or each future around this one would take its many kilobytes again, on its caller's stack.
-        let answer = Box::pin(self.call_leader(request));
+        let answer = Box::pin(self.call_leader(request, lost));
         // A node reads for many clients, and each of them checks against what it has seen itself.
         if self.own.is_some() {
             return answer.await;
@@ -114,41 +120,31 @@ impl Session {
         Ok(response)
     }
 
-    /// Names a call that changes the catalog, so that no attempt of it is carried out after another.
-    pub async fn new_request(&self) -> Result<RequestId> {
-        let made = self.call(&CatalogRequest::ChangesMade).await?;
-        let after = expect!(made, CatalogResponse::Numbers(numbers) => numbers)?.pop();
-        Ok(RequestId { number: self.environment.random_u64(), after })
-    }
-
-    /// [`Self::call`], for a request that [`Self::new_request`] has named.
-    pub async fn call_once(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
-        // Only a timeout leaves a call's outcome open. The leader can't send one, since that is retried.
-        let reword =
-            |error: Error| if error == forgotten_request() { Error::timeout(error.message) } else { error };
-        self.call(request).await.map_err(reword)
-    }
-
-    async fn call_leader(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
-        let answer = self.search_and_ask(request).await;
+    async fn call_leader(&self, request: &CatalogRequest, lost: &mut u32) -> Result<CatalogResponse> {
+        let answer = self.search_and_ask(request, lost).await;
         if self.revocations.last_heard().is_some_and(|theirs| self.lacks_revocations(theirs)) {
             Box::pin(self.exchange_revocations()).await;
         }
         answer
     }
 
-    pub(super) async fn search_and_ask(&self, request: &CatalogRequest) -> Result<CatalogResponse> {
+    pub(super) async fn search_and_ask(
+        &self,
+        request: &CatalogRequest,
+        lost: &mut u32,
+    ) -> Result<CatalogResponse> {
         let search = &self.bearings.search;
         let (mut failures, mut refusals) = (0, 0);
         loop {
             // Only the leader deserves a long wait. A rank that spent one on a silent follower would lose its group.
             if failures > 0 && patience_for(request) > PATIENCE {
-                Box::pin(self.call_leader(&CatalogRequest::Ping)).await?;
+                Box::pin(self.call_leader(&CatalogRequest::Ping, &mut 0)).await?;
             }
             let (address, around) = search.lock().route();
             let patience = patience_for(request).max(PATIENCE * (1 + failures / FAILURES_PER_PATIENCE));
             let connected =
                 self.endpoint.connect(&Address::Tcp(address.clone()), Lane::Catalog, patience).await;
+            let is_sent = connected.is_ok();
             let answer = match connected {
                 Ok(connection) => {
                     refusals = 0;
@@ -169,6 +165,7 @@ impl Session {
             }
             let mut hint = None;
             match answer.flatten() {
+                // The leader has done nothing.
                 Ok(CatalogResponse::Again) => continue,
                 Ok(CatalogResponse::Elsewhere(Some(leader))) => hint = Some(leader),
                 Ok(CatalogResponse::Elsewhere(None)) => self
@@ -176,6 +173,7 @@ impl Session {
                 Err(error) if error.is_transient() => self.note(&error),
                 answer => return answer,
             }
+            *lost += u32::from(is_sent);
             search.lock().move_on(&address, hint);
             let jitter = 0.5 + (self.environment.random_u64() % 1000) as f64 / 1000.0;
             sleep((PAUSE_PER_FAILURE * failures).mul_f64(jitter)).await;
@@ -270,7 +268,7 @@ impl Session {
             // The node may know less than this client does, so only a leader's list replaces the voters.
             return self.bearings.search.lock().add_hints(&voters);
         }
-        _ = timeout(FOLLOW_FOR, self.call_leader(&CatalogRequest::Ping)).await;
+        _ = timeout(FOLLOW_FOR, self.call_leader(&CatalogRequest::Ping, &mut 0)).await;
     }
 }
 

@@ -12,6 +12,7 @@ mod environment;
 mod launcher;
 mod lease;
 mod marks;
+mod once;
 mod recent;
 mod reporter;
 mod revocations;
@@ -89,7 +90,7 @@ pub struct Session {
     /// The newest versions that its caller has seen.
     pub marks: Mutex<marks::Marks>,
     leases: Mutex<lease::Leases>,
-    revocations: revocations::Fingerprints,
+    revocations: revocations::Revocations,
     reporter: reporter::Reporter,
     layouts: Recent<Arc<Layout>, LAYOUTS_KEPT>,
     answers: Recent<Bytes, ANSWERS_KEPT>,

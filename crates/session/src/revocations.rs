@@ -7,7 +7,10 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 use reshard_net::Role;
-use reshard_proto::message::{CatalogRequest, CatalogResponse};
+use reshard_proto::{
+    catalog::Warrants,
+    message::{CatalogRequest, CatalogResponse},
+};
 
 use super::Session;
 
@@ -16,14 +19,15 @@ pub fn fingerprint(revoked: &BTreeSet<u64>) -> u64 {
     revoked.iter().fold(0, |sum, id| sum.wrapping_add(*id))
 }
 
-/// The fingerprints of the catalog's lists.
+/// The fingerprints of the catalog's lists, and a node's warrants.
 #[derive(Default)]
-pub(super) struct Fingerprints {
+pub(super) struct Revocations {
+    warrants: Mutex<Warrants>,
     heard: Mutex<Option<u64>>,
     fetched: Mutex<Option<u64>>,
 }
 
-impl Fingerprints {
+impl Revocations {
     pub fn hear(&self, fingerprint: u64) {
         *self.heard.lock() = Some(fingerprint);
     }
@@ -39,6 +43,19 @@ impl Session {
         fingerprint(&self.endpoint.revoked().borrow())
     }
 
+    /// Puts revocations in force. Whoever sees them in [`reshard_net::Endpoint::revoked`] finds their warrants here.
+    pub fn take_revocations(&self, revoked: &BTreeSet<u64>, warrants: &Warrants) {
+        if !revoked.is_subset(&self.endpoint.revoked().borrow()) {
+            self.revocations.warrants.lock().extend(warrants.clone());
+            self.endpoint.revoke(revoked);
+        }
+    }
+
+    /// The warrants that came with the revocations.
+    pub fn warrants(&self) -> Warrants {
+        self.revocations.warrants.lock().clone()
+    }
+
     pub(super) fn lacks_revocations(&self, theirs: u64) -> bool {
         // A process may know more than the catalog does after a forced majority, and then asks only once.
         theirs != self.revocations() && *self.revocations.fetched.lock() != Some(theirs)
@@ -47,11 +64,15 @@ impl Session {
     /// Takes the catalog's revocations. A voter or a store also gives its own, which a forced majority may have lost.
     pub(super) async fn exchange_revocations(&self) {
         let is_believed = self.endpoint.url().access().covers(Role::Node);
-        let known = if is_believed { self.endpoint.revoked().borrow().clone() } else { BTreeSet::new() };
-        if let Ok(CatalogResponse::Revocations(revoked)) =
-            self.search_and_ask(&CatalogRequest::Revocations { known }).await
+        let mut known = Warrants::new();
+        if is_believed {
+            known.extend(self.endpoint.revoked().borrow().iter().map(|id| (*id, Default::default())));
+            known.extend(self.warrants());
+        }
+        if let Ok(CatalogResponse::Revocations(revoked, warrants)) =
+            self.search_and_ask(&CatalogRequest::Revocations { known }, &mut 0).await
         {
-            self.endpoint.revoke(&revoked);
+            self.take_revocations(&revoked, &warrants);
             *self.revocations.fetched.lock() = Some(fingerprint(&revoked));
         }
     }

@@ -1,15 +1,12 @@
-"""More changes at once than the catalog remembers."""
+"""Thousands of changes at once."""
 
 import resource
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from known import known_bug
-
 from .rig import PATIENCE, publish
 
 
-@known_bug("burst-of-changes-is-refused")
 def test_thousands_of_pins_at_once_all_succeed(make_cluster):
     cluster = make_cluster(["voter"] * 3, slow_disks=True).up()
     store, count = cluster.connect(), 3000
@@ -27,3 +24,15 @@ def test_thousands_of_pins_at_once_all_succeed(make_cluster):
     with ThreadPoolExecutor(count) as pool:
         calls = [pool.submit(pin, number) for number in range(count)]
     assert {str(it.exception()) for it in calls if it.exception()} == set()
+
+
+def test_a_revert_that_waits_for_a_store_outlasts_any_number_of_other_changes(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    store, holder = cluster.connect(), cluster.hosts[2]
+    publish(store, "m", 1)
+    holder.stop()
+    with ThreadPoolExecutor(65) as pool:
+        revert = pool.submit(store.revert, "m", 1, timeout=3 * PATIENCE)
+        list(pool.map(lambda number: store.pin("m", 1, f"p{number}", timeout=PATIENCE), range(9000)))
+        holder.start()
+        assert revert.result() == 2

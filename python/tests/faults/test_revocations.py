@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from known import known_bug
 
 import reshard
 
@@ -198,9 +198,7 @@ def test_a_voter_that_is_revoked_already_is_no_part_of_the_remaining_majority(ma
     assert publish(cluster.connect(), "m", 1) == 1
 
 
-@pytest.mark.parametrize(
-    "was_forced", [False, pytest.param(True, marks=known_bug("a-stores-record-revokes-any-credential"))]
-)
+@pytest.mark.parametrize("was_forced", [False, True])
 def test_a_store_cannot_have_a_credential_revoked(make_cluster, was_forced):
     cluster = make_cluster(["voter", "store"]).up()
     voter, store = cluster.hosts
@@ -216,3 +214,67 @@ def test_a_store_cannot_have_a_credential_revoked(make_cluster, was_forced):
     revoke(cluster, issue(cluster, "reader", "other"))
     until(lambda: len(saved(store)) == 2, "the store to hear")
     assert len(until(cluster.status, "a status")["revoked"]) == 1
+
+
+def test_a_store_repeats_only_what_an_administrator_has_signed(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    voter, store, _ = cluster.hosts
+    admin, writer = issue(cluster, "admin", "daily"), issue(cluster, "writer", "team")
+    backup = cluster.folder / "backup"
+    voter.stop(signal.SIGTERM)
+    shutil.copytree(voter.folder, backup)
+    cluster.up([voter])
+    assert (
+        cluster.cli("credential", "revoke", writer, url=admin.read_text(), timeout=PATIENCE).returncode == 0
+    )
+    revoke(cluster, admin)
+    until(lambda: len(saved(store)) == 2, "the store to hear")
+    revoked = until(cluster.status, "a status")["revoked"]
+    for host in cluster.hosts:
+        host.stop()
+
+    record = json.loads((store.folder / "node.json").read_text())
+    record["revoked"].append(7)
+    record["warrants"][f"{7:016x}"] = record["warrants"][revoked[0]]
+    (store.folder / "node.json").write_text(json.dumps(record))
+    shutil.rmtree(voter.folder)
+    backup.rename(voter.folder)
+    subprocess.run([*COMMAND, "force-majority", "--dir", voter.folder], check=True)
+    cluster.up()
+    until(lambda: f"lists credential {7:016x}" in voter.log.read_text(), "the leader to refuse it")
+    assert (
+        until(lambda: (it := cluster.status().get("revoked", [])) and len(it) > 1 and it, "both") == revoked
+    )
+
+
+def test_a_new_leader_does_not_revoke_the_credential_of_the_other_voters(make_cluster):
+    cluster = make_cluster(["voter"] * 3).up()
+    odd, shared = cluster.hosts[0], cluster.folder / "node.url"
+    odd.url_file = issue(cluster, "node", "own")
+    odd.stop(signal.SIGTERM)
+    cluster.up([odd])
+    for _ in range(6):
+        old = cluster.leader()
+        old.stop()
+        ran = cluster.cli("credential", "revoke", shared, timeout=PATIENCE)
+        assert ran.returncode == 2, ran
+        cluster.up([old])
+
+
+@pytest.mark.parametrize("patience", [0.3, 1.9])
+def test_a_revocation_whose_caller_has_hung_up_counts_for_the_next(make_cluster, patience):
+    cluster = make_cluster(["voter"] * 3, slow_disks=True).up()
+    for voter in cluster.hosts:
+        voter.url_file = issue(cluster, "node", voter.name)
+        voter.stop(signal.SIGTERM)
+        cluster.up([voter])
+    leader = cluster.leader()
+    first, second = [it for it in cluster.hosts if it is not leader]
+    for voter in cluster.hosts:
+        voter.slow_file.write_text("1500")
+    # The first hangs up during its first entry or its second.
+    cluster.cli("credential", "revoke", first.url_file, timeout=patience)
+    cluster.cli("credential", "revoke", second.url_file, timeout=PATIENCE)
+    for voter in cluster.hosts:
+        voter.slow_file.unlink()
+    assert len(until(cluster.status, "a status")["revoked"]) <= 1

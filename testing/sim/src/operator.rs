@@ -126,6 +126,5 @@ pub async fn release_silent(session: &Session, model: &str) {
 
 pub async fn change(session: &Session, change: Change) -> Result<CatalogResponse> {
     note("change", &change);
-    let request = session.new_request().await?;
-    session.call(&CatalogRequest::Change { request, change }).await
+    session.call_once(|request| CatalogRequest::Change { request, change: change.clone() }, drop).await
 }

@@ -62,7 +62,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
     match request {
         Ping | Lifeline(_) | Renew { .. } | Models | Status | SilentHolds | Timeline { .. } => Gets::Answer,
         Names | Fleets | ChangesMade | AwaitRoll { .. } => Gets::Answer,
-        Revocations { .. } => Gets::Refusal,
+        Revocations { .. } | Revoke { .. } => Gets::Refusal,
         Report(_) | Census { .. } | Readers { .. } | WaitApplied { .. } => Gets::Refusal,
         Layout(_) | Answer(_) => Gets::Absence,
         ByHash(request) => from_catalog(&decode(request, "a request").unwrap()),
@@ -139,7 +139,8 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         }),
         AwaitRoll { reporter: 1, heard: Default::default() },
         Census { known: (0, 0) },
-        Revocations { known: [1].into() },
+        Revocations { known: [(1, Default::default())].into() },
+        Revoke { credential: 1, warrant: Default::default() },
         Readers { model: model() },
         Fleets,
         WaitApplied { model: model(), version: 1, among: Default::default(), within_ms: 0 },

@@ -112,6 +112,27 @@ fn a_status_token_and_a_credential_do_not_stand_in_for_each_other() {
     assert_fails(endpoint.check_status_token(&reader.status_token()), Denied, "revoked");
 }
 
+#[test]
+fn only_an_administrator_of_the_whole_cluster_can_sign_a_revocation() {
+    let key = admin_url();
+    let (admin, node) = (key.issue(Role::Admin).unwrap(), key.issue(Role::Node).unwrap());
+    let limited =
+        key.issue_for(Role::Admin, reshard_base::Scope::of(vec!["a/*".to_owned()]).unwrap()).unwrap();
+    let warrant = admin.sign_revocation(7);
+    assert_eq!(node.check_revocation(7, &warrant), Ok(admin.credential_id()));
+    assert_fails(node.check_revocation(8, &warrant), Denied, "no administrator");
+    for signer in [&node, &limited, &admin_url()] {
+        assert_fails(node.check_revocation(7, &signer.sign_revocation(7)), Denied, "no administrator");
+    }
+    for at in 0..warrant.len() {
+        let mut changed = warrant.clone();
+        changed[at] ^= 1;
+        assert!(
+            node.check_revocation(7, &changed).is_err() && node.check_revocation(7, &warrant[..at]).is_err()
+        );
+    }
+}
+
 proptest! {
     #[test]
     fn made_up_text_is_never_a_url(text in "(reshard://)?([A-Za-z0-9_-]{170,180}|.{0,40})@?.{0,20}") {

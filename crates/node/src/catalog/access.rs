@@ -3,7 +3,6 @@
 use reshard_base::{Error, ErrorKind, Result, Scope, decode};
 use reshard_net::{Access, Connection};
 use reshard_proto::{
-    catalog::Change::Revoke,
     limits::MAX_NAME_BYTES,
     message::{CatalogRequest, Subject},
 };
@@ -56,9 +55,6 @@ impl CatalogServer {
         needs.check_role(access)?;
         self.take_in_revocations();
         self.session.endpoint.check_not_revoked(access)?;
-        if let CatalogRequest::Change { change: Revoke(id), .. } = request {
-            self.check_revocable(*id, access.credential_id)?;
-        }
         check_size(request, *bytes).map(|()| needs.subjects)
     }
 

@@ -31,10 +31,10 @@ use agenda::Input;
 pub use consensus::Consensus;
 use futures::FutureExt;
 use reshard_base::{
-    Error, ErrorKind, NodeId, Result, Scope, Stamp, decode,
+    Error, ErrorKind, NodeId, Result, Stamp, decode,
     timing::{ATTEND_KEEPALIVE, KEEPALIVE, PATIENCE},
 };
-use reshard_net::{Connection, Role};
+use reshard_net::{Access, Connection, Role};
 use reshard_proto::{
     NodeStats,
     catalog::{Catalog, Change, Command, Outcome},
@@ -286,8 +286,7 @@ impl CatalogServer {
         }
         let direct = self.begins_direct_read(&request);
         let is_revert = matches!(request, CatalogRequest::Revert { .. });
-        let response =
-            connection.working_at(keepalive(&request), self.answer(call, request, access.scope)).await;
+        let response = connection.working_at(keepalive(&request), self.answer(call, request, access)).await;
         let response = response.inspect_err(|_| self.hang_up(call))?;
         if let Ok(CatalogResponse::Elsewhere(_)) = response {
             return Ok(self.elsewhere());
@@ -359,13 +358,17 @@ impl CatalogServer {
         _ = self.inputs.send(Input::new(call, Event::Hangup(call), None));
     }
 
-    async fn answer(&self, call: Call, request: CatalogRequest, scope: Scope) -> Result<CatalogResponse> {
-        let _turn = self.turn_to_revoke(&request).await?;
+    async fn answer(&self, call: Call, request: CatalogRequest, access: Access) -> Result<CatalogResponse> {
+        let (is_node, scope) = (access.covers(Role::Node), access.scope);
         let removed = match request {
             CatalogRequest::Answer(hash) => {
                 return Ok(CatalogResponse::Answer(self.answers.get(hash)?.bytes));
             }
-            CatalogRequest::Revocations { known } => return self.exchange_revocations(&known).await,
+            CatalogRequest::Revocations { known } => return self.exchange_revocations(known, is_node).await,
+            CatalogRequest::Revoke { credential, warrant } => return self.revoke(credential, warrant).await,
+            CatalogRequest::Change { change: Change::Revoke(_), .. } => {
+                return Err(Error::invalid("a revocation needs an administrator's warrant"));
+            }
             CatalogRequest::Vet { scope, subject } => {
                 return self.check_scope(&scope, &[subject]).await.map(|()| CatalogResponse::Done);
             }

@@ -1,24 +1,26 @@
 //! A voter's part in revoking credentials.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result, Stamp};
 use reshard_proto::{
-    catalog::{Change, Command},
-    message::{CatalogRequest, CatalogResponse},
+    catalog::{Command, Warrants},
+    message::CatalogResponse,
 };
+use reshard_raft::{Leadership, VoterInfo};
 use reshard_session::fingerprint;
-use tokio::sync::MutexGuard;
 
 use super::CatalogServer;
 
 /// What keeps a revocation from stopping the catalog.
 #[derive(Default)]
 pub(super) struct VoterCredentials {
-    /// The credential that each voter's last heartbeat came with.
-    by_voter: Mutex<BTreeMap<NodeId, u64>>,
-    revoking: tokio::sync::Mutex<()>,
+    /// The credential that each voter's last heartbeat came with, and the leadership that heard it.
+    by_voter: Mutex<BTreeMap<NodeId, (u64, Leadership)>>,
+    /// Revocations take turns, since two that are each harmless may not be so together.
+    turn: tokio::sync::Mutex<()>,
 }
 
 impl CatalogServer {
@@ -26,21 +28,80 @@ impl CatalogServer {
     /// It returns the fingerprint.
     pub(super) fn take_in_revocations(&self) -> u64 {
         self.voter.read(|catalog| {
-            self.session.endpoint.revoke(&catalog.revoked);
+            self.session.take_revocations(&catalog.revoked, &catalog.warrants);
             fingerprint(&catalog.revoked)
         })
     }
 
     pub(super) fn note_credential(&self, node: NodeId, credential: u64) {
         if self.voter.voters().iter().any(|voter| voter.id == node) {
-            self.credentials.by_voter.lock().insert(node, credential);
+            let leadership = self.voter.leadership().borrow().clone();
+            self.credentials.by_voter.lock().insert(node, (credential, leadership));
         }
     }
 
+    /// Carries out an administrator's revocation, on the leader.
+    pub(super) async fn revoke(&self, credential: u64, warrant: Bytes) -> Result<CatalogResponse> {
+        let signer = self.check_warrant(credential, &warrant)?;
+        self.log_revocation(credential, warrant, signer).await.map(|()| CatalogResponse::Done)
+    }
+
+    /// Adds the revocations that a node knows and a forced majority has lost, and lists all.
+    pub(super) async fn exchange_revocations(
+        &self,
+        mut known: Warrants,
+        is_node: bool,
+    ) -> Result<CatalogResponse> {
+        let listed = self.voter.read(|catalog| catalog.revoked.clone());
+        // Nothing else loses a revocation.
+        let was_forced = self.voter.sighting(Stamp::default()).stamp.line.era.number > 0;
+        known.retain(|credential, _| was_forced && !listed.contains(credential));
+        // All are checked before any is logged, since one may revoke the administrator who signed another.
+        let signers: Vec<_> = known.iter().map(|(id, warrant)| self.check_warrant(*id, warrant)).collect();
+        let mut lost: Vec<_> = known.into_iter().zip(signers.clone()).collect();
+        lost.sort_by_cached_key(|((credential, _), _)| signers.contains(&Ok(*credential)));
+        for ((credential, warrant), signer) in lost {
+            match async { self.log_revocation(credential, warrant, signer?).await }.await {
+                Ok(()) => tracing::warn!(
+                    "credential {credential:016x} is revoked again, since a node knows that it was"
+                ),
+                Err(error) if error.is_transient() => return Err(error),
+                Err(error) => tracing::warn!(
+                    "a node lists credential {credential:016x} as revoked, which only `reshard credential revoke` can \
+                     make it for the cluster: {error}"
+                ),
+            }
+        }
+        Ok(self.voter.read(|catalog| {
+            let warrants = if is_node { catalog.warrants.clone() } else { Warrants::new() };
+            CatalogResponse::Revocations(catalog.revoked.clone(), warrants)
+        }))
+    }
+
+    /// Gives the signer. Whoever has a revoked administrator's credential can still sign with it.
+    fn check_warrant(&self, credential: u64, warrant: &[u8]) -> Result<u64> {
+        let signer = self.session.endpoint.url().check_revocation(credential, warrant)?;
+        match self.voter.read(|catalog| catalog.revoked.contains(&signer)) {
+            true => Err(Error::denied("the credential that signed it has been revoked")),
+            false => Ok(signer),
+        }
+    }
+
+    async fn log_revocation(&self, credential: u64, warrant: Bytes, signer: u64) -> Result<()> {
+        let _turn = self.credentials.turn.lock().await;
+        // The last turn may have ended with its entry on the way, if its caller hung up. This empty one comes after it.
+        self.voter.propose(Command::Release(Vec::new())).await??;
+        self.take_in_revocations();
+        if !self.voter.read(|catalog| catalog.revoked.contains(&credential)) {
+            self.check_revocable(credential, signer)?;
+        }
+        self.voter.propose(Command::Revoke { credential, warrant }).await?.map(drop)
+    }
+
     /// Fails if revoking the credential would leave nobody to run the cluster, or to undo the harm.
-    pub(super) fn check_revocable(&self, id: u64, caller: u64) -> Result<()> {
+    fn check_revocable(&self, id: u64, signer: u64) -> Result<()> {
         let url = self.session.endpoint.url();
-        if id == caller || id == url.credential_id() {
+        if id == signer || id == url.credential_id() {
             return Err(Error::invalid(
                 "revoking the caller's or the leader's own credential would lock the cluster",
             ));
@@ -50,52 +111,43 @@ impl CatalogServer {
                 "that is admin.url, which alone can issue credentials; if it has leaked, create a new cluster",
             ));
         }
+        self.check_majority_without(id)
+    }
+
+    /// The error is transient while the answer depends on voters whose credentials this leader has yet to see.
+    fn check_majority_without(&self, id: u64) -> Result<()> {
         let mut voters = self.voter.voters();
         voters.retain(|voter| voter.voting);
-        let (credentials, revoked) =
-            (self.credentials.by_voter.lock().clone(), self.session.endpoint.revoked());
-        let (using, others): (Vec<_>, Vec<_>) =
-            voters.iter().partition(|voter| credentials.get(&voter.id) == Some(&id));
-        let is_revoked =
-            |voter: &NodeId| credentials.get(voter).is_some_and(|it| revoked.borrow().contains(it));
-        let working = others.iter().filter(|voter| voter.trouble.is_none() && !is_revoked(&voter.id)).count();
-        if !using.is_empty() && 2 * working <= voters.len() {
-            let addresses: Vec<_> = using.iter().map(|voter| &voter.address).collect();
+        let (heard, leadership) =
+            (self.credentials.by_voter.lock().clone(), self.voter.leadership().borrow().clone());
+        let revoked = self.session.endpoint.revoked().borrow().clone();
+        let credential = |voter: &VoterInfo| {
+            let own = voter.leader.then(|| self.session.endpoint.url().credential_id());
+            own.or(heard
+                .get(&voter.id)
+                .filter(|(_, by)| *by == leadership)
+                .map(|(credential, _)| *credential))
+        };
+        let addresses = |with: Option<u64>| {
+            Vec::from_iter(voters.iter().filter(|it| credential(it) == with).map(|it| &it.address))
+        };
+        let would_be_majority = |counts_unknown: bool| {
+            let stays =
+                |voter| credential(voter).map_or(counts_unknown, |it| it != id && !revoked.contains(&it));
+            2 * voters.iter().filter(|voter| voter.trouble.is_none() && stays(voter)).count() > voters.len()
+        };
+        let (using, unknown) = (addresses(Some(id)), addresses(None));
+        if !using.is_empty() && !would_be_majority(true) {
             return Err(Error::invalid(format!(
-                "the voters at {addresses:?} use that credential, and the rest that work are no majority; restart \
-                 them with another first"
+                "the voters at {using:?} use that credential, and the rest that work are no majority; restart them \
+                 with another first"
+            )));
+        }
+        if !unknown.is_empty() && !would_be_majority(false) {
+            return Err(Error::unavailable(format!(
+                "the leader has yet to hear which credential the voters at {unknown:?} use"
             )));
         }
         Ok(())
-    }
-
-    /// Checks a revocation again once the one before it is in force, since two that are each harmless may not be so
-    /// together. The result keeps the next one waiting.
-    pub(super) async fn turn_to_revoke(
-        &self,
-        request: &CatalogRequest,
-    ) -> Result<Option<MutexGuard<'_, ()>>> {
-        let CatalogRequest::Change { change: Change::Revoke(id), .. } = request else { return Ok(None) };
-        let turn = self.credentials.revoking.lock().await;
-        self.take_in_revocations();
-        self.check_revocable(*id, self.session.endpoint.url().credential_id())?;
-        Ok(Some(turn))
-    }
-
-    /// Adds the revocations that a node knows and a forced majority has lost, and lists all.
-    pub(super) async fn exchange_revocations(&self, known: &BTreeSet<u64>) -> Result<CatalogResponse> {
-        let listed = || self.voter.read(|catalog| catalog.revoked.clone());
-        let own = self.session.endpoint.url().credential_id();
-        // Nothing else loses a revocation, and a node may not make one.
-        let was_forced = self.voter.sighting(Stamp::default()).stamp.line.era.number > 0;
-        for &id in
-            known.difference(&listed()).filter(|&&id| was_forced && self.check_revocable(id, own).is_ok())
-        {
-            tracing::warn!("credential {id:016x} is revoked again, since a node knows that it was before");
-            // Revoking twice does no harm, so it needs no place among the changes.
-            let request = self.session.environment.random_u64().into();
-            self.voter.propose(Command::Change { request, change: Change::Revoke(id) }).await??;
-        }
-        Ok(CatalogResponse::Revocations(listed()))
     }
 }

@@ -1,7 +1,7 @@
 //! `node.json`, which says whose folder this is.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, ErrorKind, Write},
     os::unix::fs::OpenOptionsExt,
@@ -29,6 +29,9 @@ pub(super) struct Record {
     pub cluster: Option<u64>,
     /// Kept so that a restarted node refuses them before it has heard from the catalog.
     pub revoked: BTreeSet<u64>,
+    /// Their warrants in Base64, by id in hexadecimal.
+    #[serde(default)]
+    pub warrants: BTreeMap<String, String>,
 }
 
 /// The fields that every later format keeps.
@@ -63,7 +66,7 @@ pub(super) enum Found {
 
 impl Record {
     pub fn new(id: NodeId) -> Self {
-        Self { format: FORMAT, id, cluster: None, revoked: BTreeSet::new() }
+        Self { format: FORMAT, id, cluster: None, revoked: BTreeSet::new(), warrants: BTreeMap::new() }
     }
 
     /// An error says nothing about the record itself: the system kept it from being read, or a later release wrote it.

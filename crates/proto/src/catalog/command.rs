@@ -38,6 +38,8 @@ pub enum Command {
     Revert { request: RequestId, model: String, version: u64, time_ms: u64 },
     /// Records that a revert is refused, unless its `request` has an outcome already.
     Refuse { request: RequestId, reason: Error },
+    /// Revokes a credential, and keeps the administrator's signature on that.
+    Revoke { credential: u64, warrant: Bytes },
 }
 
 /// What users and operators change.
@@ -56,7 +58,7 @@ pub enum Change {
     Drain { node: NodeId, draining: bool },
     /// Forgets a store that holds nothing.
     RemoveNode(NodeId),
-    /// Revokes a credential.
+    /// Revokes a credential with no warrant, as releases before 0.4 did. No leader takes it now.
     Revoke(u64),
     /// Like `Pin`, but takes the name from the version that has it, if one does.
     MovePin { model: String, version: u64, name: String },

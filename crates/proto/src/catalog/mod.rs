@@ -40,6 +40,9 @@ const ENDED_GROUPS_KEPT: usize = 256;
 /// More groups than lost voters can have opened without the survivor.
 pub const GROUPS_PER_ERA: u64 = 1 << 32;
 
+/// By the id of a revoked credential, an administrator's signature on its revocation.
+pub type Warrants = BTreeMap<u64, Bytes>;
+
 /// A registered store.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Store {
@@ -90,6 +93,8 @@ pub struct Catalog {
     pub stores: BTreeMap<NodeId, Store>,
     /// The ids of revoked credentials.
     pub revoked: BTreeSet<u64>,
+    /// The administrators' signatures on those. A revocation from before release 0.4 has none.
+    pub warrants: Warrants,
     /// By publish, the model and the number of the oldest version that has its extents.
     published: BTreeMap<PublishId, (String, u64)>,
     last_group: u64,
@@ -125,6 +130,10 @@ impl Catalog {
                 return self.revert(request, &model, version, time_ms);
             }
             Command::Refuse { request, reason } => return self.once(request, |_| Err(reason)),
+            Command::Revoke { credential, warrant } => {
+                self.revoked.insert(credential);
+                self.warrants.insert(credential, warrant);
+            }
         }
         Ok(Outcome::Done)
     }

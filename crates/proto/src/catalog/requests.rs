@@ -5,15 +5,18 @@ use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Outcome};
 
-/// How many changes are remembered, so that a retry gets the first answer.
-const CHANGES_KEPT: usize = 1024;
+/// How many changes are remembered, so that a retry gets the first answer. It is enough for one from every reader of
+/// the design target, twice over, even if a change of leader loses all their answers.
+const CHANGES_KEPT: usize = 8192;
+/// What the entries from before release 0.4 were applied with.
+const OLD_CHANGES_KEPT: usize = 1024;
 
 /// Names one call that changes the catalog, in all its attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestId {
     /// Random.
     pub number: u64,
-    /// [`Catalog::changes_made`] before its first attempt. Entries from before release 0.4 have none.
+    /// [`Catalog::changes_made`] at a time when it hadn't been decided. Entries from before release 0.4 have none.
     pub after: Option<u64>,
 }
 
@@ -54,7 +57,7 @@ impl Catalog {
         }
         let outcome = change(self);
         self.changes.push_back((request.number, outcome.clone()));
-        if self.changes.len() > CHANGES_KEPT {
+        if self.changes.len() > if request.after.is_some() { CHANGES_KEPT } else { OLD_CHANGES_KEPT } {
             self.changes.pop_front();
             // Each voter replays a different share of an earlier release's entries, so those must not count.
             self.changes_forgotten += u64::from(request.after.is_some());

@@ -334,7 +334,7 @@ impl State {
             Report(_) | AwaitRoll { .. } | Census { .. } | Readers { .. } | WaitApplied { .. } => {
                 self.fleets.request(step, &self.holds, call, request)?
             }
-            ByHash(_) | Answer(_) | Vet { .. } | Revocations { .. } => {
+            ByHash(_) | Answer(_) | Vet { .. } | Revocations { .. } | Revoke { .. } => {
                 return Err(Error::invalid("this request can't be answered by its hash"));
             }
             // A layout is named by its hash, so any copy is right. Only its absence needs a quorum.

@@ -38,6 +38,9 @@ impl Attempt {
     /// Tells the caller to ask again, and why, unless no wait would bring the version back.
     fn fail(&self, step: &mut Step, nodes: &Nodes, repair: &Repair, obstacle: &str) {
         let Self { call, request, ref model, version: number } = *self;
+        if let Some(outcome) = step.catalog.outcome_of(request) {
+            return step.reply(call, outcome.map(response));
+        }
         let version = step.catalog.models.get(model).and_then(|model| model.versions.get(&number));
         if version.is_some_and(|version| is_lost(step, nodes, repair, version)) {
             let reason = Error::not_found(format!(
@@ -47,7 +50,7 @@ impl Attempt {
             return step.propose(Pending::Reply(call), Command::Refuse { request, reason });
         }
         let awaited = format!("two copies of version {number}: {obstacle}");
-        step.reply(call, Ok(CatalogResponse::Unconfirmed(awaited)));
+        step.reply(call, Ok(CatalogResponse::Unconfirmed(awaited, step.catalog.changes_made())));
     }
 }
 

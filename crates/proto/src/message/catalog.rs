@@ -12,7 +12,7 @@ use crate::{
     Among, Attempt, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus,
     HolderId, Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
     Standing, SyncReport, Usage, VersionInfo,
-    catalog::{Change, RequestId},
+    catalog::{Change, RequestId, Warrants},
     placement::{Shift, Stores},
     rejoin::{Footing, Past},
 };
@@ -84,8 +84,11 @@ pub enum CatalogRequest {
     /// Commits a version's contents under a new number, once for each `request`. Answered with `Numbers`: that one,
     /// or with `Unconfirmed`.
     Revert { request: RequestId, model: String, selector: Selector },
-    /// Answered with `Revocations`: all of them. The catalog first adds those `known` to a voter or a store.
-    Revocations { known: BTreeSet<u64> },
+    /// Answered with `Revocations`: all of them. The catalog first adds those `known` to a voter or a store, whose
+    /// warrants are empty where it has none.
+    Revocations { known: Warrants },
+    /// Revokes a credential. Doing so twice does no harm.
+    Revoke { credential: u64, warrant: Bytes },
     /// A node's report. Answered with `Guidance`.
     Heartbeat(Heartbeat),
     /// Answered with `Timeline`: the last syncs, newest first. `detail`, or else the newest that any host has
@@ -164,13 +167,14 @@ pub enum CatalogResponse {
     Status(ClusterStatus),
     Settings(Settings),
     Guidance(Guidance),
-    /// The ids of the revoked credentials.
-    Revocations(BTreeSet<u64>),
+    /// The ids of the revoked credentials, and for a voter or a store their warrants.
+    Revocations(BTreeSet<u64>, Warrants),
     Timeline(Vec<SyncReport>),
     Hashed(Hash),
     Answer(Bytes),
-    /// The revert must be asked for again. The text completes "waiting for ...".
-    Unconfirmed(String),
+    /// The revert must be asked for again. The text completes "waiting for ...". The number is a later
+    /// [`RequestId::after`] for it, since none of that many changes has decided it.
+    Unconfirmed(String, u64),
     /// Unless the leader `has_all` of the reporter's readers, it has ignored the report and needs a complete one.
     Reported {
         roll: Roll,

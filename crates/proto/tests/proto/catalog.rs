@@ -304,11 +304,11 @@ fn a_change_that_may_have_been_forgotten_is_never_made_again() {
     let change = Change::Pin { model: MODEL.into(), version: 1, name: "once".into() };
     let first = Command::Change { request: new(&catalog, 0), change };
     assert_eq!(catalog.apply(first.clone()), Ok(Outcome::Done));
-    for number in 1..1100 {
+    for number in 1..8300 {
         let change = Change::Unpin { model: MODEL.into(), name: "once".into() };
         let unpinned = catalog.apply(Command::Change { request: new(&catalog, number), change });
         assert_eq!(unpinned.err().map(|error| error.kind), (number > 1).then_some(NotFound));
-        let answer = if number < 1024 { Ok(Outcome::Done) } else { Err(forgotten_request()) };
+        let answer = if number < 8192 { Ok(Outcome::Done) } else { Err(forgotten_request()) };
         assert_eq!(catalog.apply(first.clone()), answer);
         assert!(!catalog.models[MODEL].is_pinned(1));
     }

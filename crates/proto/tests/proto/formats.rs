@@ -94,7 +94,9 @@ fn format_3_history() -> Vec<Command> {
         request: RequestId { number: 901, after: Some(7) },
         reason: Error::not_found("a reason"),
     };
-    [format_2_history(), vec![Command::Commit(Commit { footprint, ..commit(4, 1) }), revert, refuse]].concat()
+    let revoke = Command::Revoke { credential: 7, warrant: "a signature".into() };
+    [format_2_history(), vec![Command::Commit(Commit { footprint, ..commit(4, 1) }), revert, refuse, revoke]]
+        .concat()
 }
 
 fn stored_commands(format: &str) -> (Vec<Vec<u8>>, Vec<Command>) {

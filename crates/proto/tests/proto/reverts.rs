@@ -36,7 +36,7 @@ fn confirmed(rig: &mut Rig, request: CatalogRequest) -> Result<CatalogResponse> 
 #[track_caller]
 fn assert_put_off(answer: Option<Result<CatalogResponse>>, words: &str) {
     let says_so =
-        matches!(&answer, Some(Ok(CatalogResponse::Unconfirmed(awaited))) if awaited.contains(words));
+        matches!(&answer, Some(Ok(CatalogResponse::Unconfirmed(awaited, _))) if awaited.contains(words));
     assert!(says_so, "{answer:?}");
 }
 

@@ -125,6 +125,7 @@ impl From<Catalog> for new::Catalog {
             holds: catalog.holds,
             stores: catalog.stores,
             revoked: catalog.revoked,
+            warrants: BTreeMap::new(),
             published: catalog.published,
             last_group: catalog.last_group,
             numbering: catalog.numbering,

@@ -31,6 +31,7 @@ stored_enum!(Command for catalog::Command {
     NoteLoss,
     Revert { request: RequestId, model: String, version: u64, time_ms: u64 },
     Refuse { request: RequestId, reason: Error },
+    Revoke { credential: u64, warrant: Bytes },
 });
 
 stored_struct!(RequestId for catalog::RequestId { number: u64, after: Option<u64> });
@@ -118,6 +119,7 @@ stored_struct!(Catalog for catalog::Catalog {
     holds: BTreeMap<HoldId, Hold>,
     stores: BTreeMap<NodeId, Store>,
     revoked: BTreeSet<u64>,
+    warrants: BTreeMap<u64, Bytes>,
     published: BTreeMap<PublishId, (String, u64)>,
     last_group: u64,
     numbering: Numbering,
