@@ -60,7 +60,7 @@ can't tell the dead from the silent.
 | A long poll's hang-up, as for ranks | Wrong. A holder that hears no keepalive hangs up and tries again, and in a one-way partition only its hang-up arrives. So does that of a voter which passes its calls on. |
 | The leader connects to the holder | Clients in containers listen on nothing, and a firewall's refusal looks like a dead process. |
 | **A lifeline: an idle connection that the holder never closes** | Only its kernel does, at its death. It counts once a renewal has named it, because the holder may give up on it before that. |
-| **The holder renews, and leaves the hold out** | Covers a lost release, and a node that restarts under a new leader. A hold's id starts with its holder's, and a node's follows from its address. |
+| **The holder renews, and leaves the hold out** | Covers a lost release, and a node that restarts under a new leader. A hold's id starts with its holder's, and a node's follows from [its host and its socket](bug-core-hold-lost.md). |
 
 With neither sign, a silent hold lasts an hour. At first it ended after 30 s if one of its stores was short of room, which
 [was a mistake](bug-held-version-deleted-in-partition.md). A removed version is treated alike: `rm` is no proof that its reader is dead.

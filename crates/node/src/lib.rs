@@ -20,8 +20,9 @@ mod summed;
 mod voter_failure;
 
 use std::{
+    ffi::OsString,
     fs::{self, Permissions},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
@@ -231,6 +232,12 @@ fn stage_budget(limit: Option<u64>) -> Arc<Budget> {
 }
 
 /// The failure domain. A store that took a container for a machine could put both copies on one.
+/// Names a socket by its folder's device and inode, since containers on one host may each have their own at one path.
+fn place_of(socket: &Path) -> Result<(u64, u64, Option<OsString>)> {
+    let folder = fs::metadata(socket.with_file_name(".")).context(|| format!("cannot find {socket:?}"))?;
+    Ok((folder.dev(), folder.ino(), socket.file_name().map(Into::into)))
+}
+
 fn host_id(config: &NodeConfig) -> Result<String> {
     match &config.host_id {
         Some(host) => Ok(host.clone()),
@@ -287,8 +294,10 @@ impl Node {
         let host = host_id(&config)?;
         check_name("host", &host)?;
 
+        let place = (&host, place_of(&socket)?);
         let session = Session::new(endpoint, config.delta, Some((peer.address.clone(), socket)));
         session.take_revocations(&folder.revoked(), &folder.warrants());
+        session.hold_from(&place);
         session.recall(seen::load(&config.dir));
         let memory = reshard_memory::memory_limit();
         let stage_budget = stage_budget(config.stage_memory);

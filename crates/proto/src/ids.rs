@@ -49,8 +49,8 @@ impl HoldId {
     }
 }
 
-/// Whoever takes and renews holds. A client picks its id at random. A node's follows from its address, so that it
-/// can speak for the holds of the process that it has replaced.
+/// Whoever takes and renews holds. A client picks its id at random. A node's follows from its host and its socket, so that
+/// it can speak for the holds of the process that it has replaced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HolderId(pub u32);
 

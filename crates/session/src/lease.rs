@@ -198,6 +198,12 @@ impl Lease {
 }
 
 impl Session {
+    /// Makes a node's id as a holder follow from `place`, and not from its address, which another host may have too. Only
+    /// processes that find each other's claims may give the same place. It comes before any hold.
+    pub fn hold_from(&self, place: &impl serde::Serialize) {
+        self.leases.lock().holder = HolderId(checksum(&encode(place)) as u32);
+    }
+
     /// Starts the renewals, unless they have begun. A node does so at its start, which tells the leader which
     /// holds of its last process are still claimed. The result turns true once the first round has ended.
     pub fn keep_renewing(self: &Arc<Self>) -> watch::Receiver<bool> {
