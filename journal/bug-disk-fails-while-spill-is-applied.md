@@ -18,7 +18,7 @@ The write goes on with what the stores send in the file's place, as [for a bad b
 
 ## Test
 
-`a_large_spill_file_is_read_once_and_mended_in_mid_write` in `crates/cli/tests/scenarios/spills.rs`.
+`a_large_spill_file_is_checked_first_and_mended_in_mid_write` in `crates/cli/tests/scenarios/spills.rs`.
 
 ## Cost
 

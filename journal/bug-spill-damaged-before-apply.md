@@ -14,7 +14,7 @@ The file was checked only as it was copied, and a failure ended the call.
 
 ## Fix
 
-Up to 256 MiB is checked before anything is written. Whatever the file fails to give is pulled again, piece by piece,
+The file is checked before anything is written. Whatever the file fails to give is pulled again, piece by piece,
 and the write finishes. See [Spill files](shared-memory.md#spill-files), and [what is still
 open](bug-large-spill-fails-with-no-store.md).
 
@@ -25,4 +25,4 @@ open](bug-large-spill-fails-with-no-store.md).
 
 ## Cost
 
-A small file is read twice.
+The file is read twice.

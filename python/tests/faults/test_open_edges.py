@@ -1,4 +1,4 @@
-"""What is known to go wrong with leftover ranks and spill files."""
+"""Leftover ranks, and spill files that fail with no store in reach."""
 
 import os
 from pathlib import Path
@@ -22,19 +22,37 @@ def test_a_leftover_with_the_new_ranks_environment_stays_out(make_cluster):
     assert new(OPEN.format(rank=0, value=2, timeout=10)).startswith("Timeout")
 
 
-@known_bug("large-spill-fails-with-no-store")
-def test_a_failed_read_of_a_large_spill_file_leaves_the_arrays_alone(make_cluster):
+def spill(make_cluster, size):
+    """A cluster, a staged version of ones, the array of zeros that it is for, and its spill file."""
     cluster = make_cluster(["voter"] * 2 + ["stager"])
-    host, out = cluster.hosts[2], np.zeros(68 << 20, np.int32)
+    host, out = cluster.hosts[2], np.zeros(size, np.int32)
     host.flags = ["--stage-memory", "1MiB"]
     store = reshard.connect(cluster.up().url, socket=host.socket, timeout=PATIENCE)
     store.configure("m", durability="memory")
     publish(store, "m", 1, out.size)
     staged = store.reader("m", [reshard.Shard("w", out)]).stage(timeout=PATIENCE)
     (file,) = [it for it in Path("/proc/self/fd").iterdir() if "/spill/" in os.path.realpath(it)]
+    return cluster, staged, out, file
+
+
+def test_a_failed_read_of_a_large_spill_file_leaves_the_arrays_alone(make_cluster):
+    cluster, staged, out, file = spill(make_cluster, 68 << 20)
     os.truncate(file, out.nbytes // 2)
     for voter in cluster.of("voter"):
         voter.stop()
     with pytest.raises(reshard.Timeout):
         staged.apply(timeout=1)
+    assert not out.any()
+
+
+@known_bug("large-spill-fails-with-no-store", certain=True)
+def test_a_spill_file_that_fails_after_its_check_leaves_the_arrays_alone(make_cluster):
+    cluster, staged, out, file = spill(make_cluster, 16 << 20)
+    for voter in cluster.of("voter"):
+        voter.stop()
+    # These are the two steps of `apply`.
+    checked = staged._check(PATIENCE)
+    os.truncate(file, out.nbytes // 2)
+    with pytest.raises(reshard.Timeout):
+        checked.write(1)
     assert not out.any()

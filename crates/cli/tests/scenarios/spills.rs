@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::FileExt, path::PathBuf, time::Duration};
 
-use reshard_client::{ErrorKind, Selector};
+use reshard_client::{ErrorKind, Selector, Writing};
 
 use crate::{
     common::{
@@ -122,7 +122,7 @@ fn bytes_read() -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_large_spill_file_is_read_once_and_mended_in_mid_write() {
+async fn a_large_spill_file_is_checked_first_and_mended_in_mid_write() {
     const BYTES: u64 = 260 * MIB;
     let rig = Rig::launch(&[BOTH, STORE, STAGER], &["--stage-memory", "1MiB"]).await;
     let model = sized(1, BYTES);
@@ -131,11 +131,15 @@ async fn a_large_spill_file_is_read_once_and_mended_in_mid_write() {
     let staged = worker.reader.stage(Selector::Latest, WAIT).await.unwrap();
     let before = bytes_read();
     staged.apply(&mut destinations(&mut worker.arrays)).unwrap();
-    assert!((BYTES..BYTES + 10 * MIB).contains(&(bytes_read() - before)));
+    assert!((2 * BYTES..2 * BYTES + 10 * MIB).contains(&(bytes_read() - before)));
 
     worker.arrays[0].fill(0);
+    let checked = staged.check(&destinations(&mut worker.arrays), WAIT).await.unwrap();
     damage(&rig, false);
-    staged.apply(&mut destinations(&mut worker.arrays)).unwrap();
+    staged
+        .write(Writing::Checked(checked), &mut destinations(&mut worker.arrays), WAIT, || {})
+        .await
+        .unwrap();
     assert!(worker.arrays[0] == model["w"].bytes && worker.reader.version() == Some(1));
     assert!(worker.reader.last_read().unwrap().received_bytes < BYTES + 33 * MIB);
 }

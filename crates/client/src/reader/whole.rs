@@ -13,10 +13,6 @@ use super::{base::Contents, plans::Planned, supply::Hold};
 
 /// A window takes extents of the buffer until it has this many bytes.
 const WINDOW_BYTES: u64 = 32 << 20;
-/// Up to this much of a spill file is read and checked before any array is written, which takes a fraction of a second.
-/// More may not fit in the page cache, and reading it twice tripled the real job's first pause. See
-/// `journal/shared-memory.md`.
-const MAX_VERIFIED_BYTES: u64 = 256 << 20;
 
 /// Where the bytes are.
 pub(super) enum Buffer {
@@ -68,15 +64,9 @@ impl Whole {
         matches!(self.buffer, Buffer::Spilled(..))
     }
 
-    /// Those of these pieces that a spill file is known to lack. It reads them first if that is cheap.
+    /// Those of these pieces that a spill file lacks. It reads them all, so that damage is found before any array is written.
     pub fn missing(&self, pieces: &[usize]) -> Result<Missing> {
-        let Buffer::Spilled(spill) = &self.buffer else { return Ok(Missing::new()) };
-        let bytes: u64 = self.places(pieces)?.iter().map(|place| place.end - place.start).sum();
-        if bytes <= MAX_VERIFIED_BYTES {
-            return self.for_windows(pieces, |_| Ok(()));
-        }
-        let damaged = spill.damaged.lock();
-        Ok(pieces.iter().copied().filter(|piece| damaged.get(piece) == Some(&None)).collect())
+        if self.is_spilled() { self.for_windows(pieces, |_| Ok(())) } else { Ok(Missing::new()) }
     }
 
     /// Fills the destinations of `view`, for which `apply` was planned. From a spill file it reads only `pieces`, and
