@@ -230,6 +230,19 @@ fn readers_go_at_once_with_their_lifeline_and_only_late_with_silence() {
 }
 
 #[test]
+fn a_paused_reader_without_a_node_is_waited_for_as_long_as_its_lifeline_is_open() {
+    let mut rig = settled();
+    let lifeline = rig.send(CatalogRequest::Lifeline(9));
+    Host { lifeline: Some(9), ..Host::new(1, &[("paused", None)]) }.report(&mut rig);
+    rig.pass(10 * READER_FORGOTTEN_AFTER.as_secs(), &[]);
+    assert_eq!(listed(&mut rig, &mut []), [("paused".into(), None, ReaderState::Silent)]);
+    assert_eq!(behind(&mut rig, wait(1, None, None), &mut []).unwrap(), "paused");
+    rig.handle(Event::Severed(lifeline));
+    rig.pass(1, &[]);
+    assert_eq!(listed(&mut rig, &mut []), []);
+}
+
+#[test]
 fn a_group_has_a_version_only_while_all_its_ranks_do() {
     let mut rig = settled();
     let mut hosts = [1, 2].map(|id| Host::new(id, &[("group", Some(1)), ("twin", Some(1))]));

@@ -144,12 +144,13 @@ impl Register {
         self.reporters.values_mut().for_each(|reporter| _ = reporter.lifeline.take_if(|it| *it == name));
     }
 
-    /// Forgets the reporters that have died or been silent for too long, and their readers.
+    /// Forgets the reporters that have died or been silent for too long, and their readers. One whose lifeline is open is
+    /// only paused, since the kernel's probes would break that of a host which is out of reach.
     pub fn expire(&mut self, step: &mut Step, holds: &Holds) {
         let (now, before) = (step.now, self.entries.len());
-        let is_gone = |_: &u64, reporter: &mut Reporter| {
-            now > reporter.heard + READER_FORGOTTEN_AFTER
-                || reporter.lifeline.is_some_and(|name| !holds.has_lifeline(name))
+        let is_gone = |_: &u64, reporter: &mut Reporter| match reporter.lifeline {
+            Some(name) => !holds.has_lifeline(name),
+            None => now > reporter.heard + READER_FORGOTTEN_AFTER,
         };
         let gone: BTreeMap<_, _> = self.reporters.extract_if(.., is_gone).collect();
         for call in gone.values().filter_map(|reporter| reporter.listening) {
