@@ -58,6 +58,8 @@ fn one_file_replaces_no_index_no_shard_and_nothing_but_weights() {
         cluster.run(&["export", "m", path]).fails(InvalidArgument, &[reason]);
         assert_eq!(fs::read(home.path(path)).unwrap(), before);
     }
+    cluster.run(&["export", "m", "out/model.safetensors"]).fails(InvalidArgument, &["some loaders"]);
+    assert!(!home.path("out/model.safetensors").exists());
     cluster.run(&["export", "m", "new/model.safetensors.index.json"]).fails(InvalidArgument, &["its folder"]);
 
     fs::write(home.path("made-by-mktemp"), "").unwrap();

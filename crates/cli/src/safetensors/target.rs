@@ -7,7 +7,7 @@ use reshard_base::{Error, Result};
 use super::{
     header::Header,
     index::Index,
-    source::{FILE_SUFFIX, is_index, visible},
+    source::{FILE_SUFFIX, INDEX_FILE, WHOLE_FILE, is_index, visible},
 };
 use crate::files::{self, path_error};
 
@@ -19,6 +19,16 @@ pub fn is_one_file(path: &Path) -> Result<bool> {
     }
     if is_index(&name) {
         return Err(Error::invalid(format!("{path:?} names an index; export to its folder, {folder:?}")));
+    }
+    // vLLM goes by the index, and transformers takes this name first.
+    let index = folder.join(INDEX_FILE);
+    let names_others =
+        |index: Index| index.files().iter().any(|shard| index.locate(shard) != folder.join(WHOLE_FILE));
+    if name == WHOLE_FILE && Index::read(&index).is_ok_and(names_others) {
+        return Err(Error::invalid(format!(
+            "some loaders would take the files that {index:?} names in place of {path:?}; export to the folder, or to \
+             another name"
+        )));
     }
     if !path.is_file() {
         return Ok(name.ends_with(FILE_SUFFIX));
