@@ -19,6 +19,13 @@ that rule was the old bug.
 `a_silent_hold_outlasts_a_publish_that_needs_its_room`, and the simulation, whose judge no longer excuses a full store.
 
 **Cost.** A host that vanishes keeps its versions for an hour, where 30 s was promised, and on small disks that can stop publishes until an
-operator releases them. The hour is still a limit: a reader that is cut off for longer loses its version. No rule can avoid both. A host
-that is cut off and one that is destroyed send the leader exactly the same, which is nothing, so any rule that ever frees the second's
-version also frees the first's.
+operator releases them.
+
+**Still open.** A reader that is cut off for over an hour loses its version. `a_reader_that_is_cut_off_for_over_an_hour_keeps_its_hold`, in
+`crates/proto/tests/proto/holds.rs`, shows that on a simulated clock, and is expected to fail.
+
+No rule can both keep every live reader's version and give a lost host's space back by itself. Take two runs that are equal until some moment. In one the reader's
+host is then destroyed, and in the other it is cut off. From then on every other process receives the same in both, which is nothing, so it acts alike in both.
+If the version is ever deleted in the first run, say after a time *T*, it is deleted after *T* in the second too, and there the partition may last longer than *T*.
+A clock on the reader's side only lets it learn of the loss. So the choice is between some *T* and none. With none, each lost host would keep a version until
+an operator released it, and a cluster that nobody watches would fill up and refuse every publish. The hour is that *T*, and a pin is the way to have none.

@@ -17,7 +17,12 @@ nothing to decide by.
 
 ## Fix
 
-None. A run name that rank 0 draws and broadcasts rules it out, and `Publisher` and checkpoints do that.
+None is possible while ranks may name their own run. Take two runs of a job of two ranks. In one, rank 1 starts, and rank 0 a minute later, as under any
+scheduler. In the other, rank 1 is left from a launch whose rank 0 died before it connected, and a minute later the next launch's rank 0 starts. Each of the two
+processes has the same arguments, variables and timing in both runs, and no other process has spoken to the cluster. Only the values in the arrays differ, and
+any values are valid. So whatever the ranks and the leader do, they do in both runs: they form the group in both, or in neither. The first run must form it.
+
+What parts the two must come from outside, which is what `run` is for. A run name that rank 0 draws and broadcasts rules it out, and `Publisher` and checkpoints do that.
 
 ## Tried and rejected
 
@@ -25,6 +30,7 @@ None. A run name that rank 0 draws and broadcasts rules it out, and `Publisher` 
 |---|---|
 | Refuse a group whose launcher gives nothing | That refuses every job that draws its run name, which is the safe way. A drawn name can't be told from a constant one. |
 | Refuse a run name that was used before | The leftover's attempt may never have opened, and ranks reopen under their name after each failure. |
+| Send the waiting ranks away when another process takes a place that was taken before | It does nothing for the runs above. A leftover that reopens on `Conflict` joins all the same, and a leftover that comes late would end the new launch. |
 | Refuse a rank that waited before another's process began | Schedulers start ranks minutes apart. |
 
 ## Test

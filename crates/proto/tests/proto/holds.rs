@@ -177,3 +177,13 @@ fn a_reader_that_has_taken_a_hold_over_does_not_end_it_for_the_others_that_share
     rig.handle(Event::Hangup(lifeline));
     assert_eq!(lasts(&mut rig, &[reader(&[])]), Some(22));
 }
+
+/// An open bug, which `journal/bug-held-version-deleted-in-partition.md` describes.
+#[test]
+#[should_panic(expected = "a live reader lost its hold")]
+fn a_reader_that_is_cut_off_for_over_an_hour_keeps_its_hold() {
+    let (mut rig, hold, _) = with_hold();
+    rig.pass(3700, &[]);
+    let kept = Ok(CatalogResponse::Renewed { lapsed: vec![], has_lifeline: true });
+    assert_eq!(rig.ask(renewal(HOLDER, &[hold])), kept, "a live reader lost its hold");
+}
