@@ -1,36 +1,38 @@
 # An import fenced a trainer and then failed
 
+One case of this bug is open.
+
 ## Found by
 
 The documents admitted it.
 
 ## How it showed
 
-An import that the stores had no room for ended the model's running writer group, and then failed with `Full`.
+An import that the stores had no room for ended the model's running writer group, and then failed with `Full`. So did one whose number or pin was
+taken just then, or that died.
 
 ## Cause
 
-Opening a writer fences, and the checks before that didn't include room.
+Opening a writer fenced.
 
 ## Fix
 
-The cluster's status now has each store's room. If the model has writers and is kept on disk, the import first checks that two
-copies fit on different hosts. Without writers it leaves that to the stores, whose answer is exact.
+An import opens a *standby* group, with a new entry in the log. It stores its extents like any other, and fences the model's older groups only in the entry that
+commits it. A later ordinary group fences it, and so does the model's removal. So no group commits after a newer one has, as before.
 
-This narrows the bug and doesn't close it. The import can still fence and then fail:
+The first fix only checked the stores' room beforehand, which can't be exact. That check stays, since an import that fills the stores could make the
+trainer fail. It no longer counts a store whose disk fails or hangs.
 
-- if it only just fits, or the room, the number or the pin is taken after the check;
-- if the model has memory durability, or the credential is for some models and so is told no store's room;
-- if stores or the import itself die meanwhile.
-
-Closing it takes a writer group that fences at its first commit. Stores take extents only from open groups, and a model has one, so that
-changes the commit protocol. It was not tried. No version is lost or wrong: the trainer gets `Conflict`, and opens its writers again.
+**Still open.** An import [may need the room](bug-import-is-refused-though-it-fits.md) that a stuck publish of the trainer has taken, and only a fence frees
+that. If the disks lack room, and the trainer's publish stays open for 10 s, the import fences first, and can then fail. Knowing the publish's size would
+rule out only the failures for room, and refusing such an import would bring that other bug back. No version is lost or wrong.
 
 ## Test
 
-`an_import_that_the_stores_have_no_room_for_fences_nobody`, in `crates/cli/tests/import_refusals.rs`. What remains is an expected failure in
-`python/tests/faults/test_imports.py`.
+`a_standby_group_fences_the_older_ones_only_when_it_commits` in `crates/proto/tests/proto/catalog.rs`, `crates/cli/tests/import_refusals.rs`, and
+`python/tests/faults/test_imports.py`, where `test_an_import_that_does_not_fit_even_without_the_open_publish_fences_nobody` is expected to fail.
 
 ## Cost
 
-One more field in the status of protocol 4.
+One more kind of entry in format 3. The trainer goes on taking numbers while the import uploads, so `--version` must leave it some. Readers pull nothing of
+a standby group ahead of its commit.

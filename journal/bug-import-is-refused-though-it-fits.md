@@ -16,7 +16,7 @@ frees.
 
 ## Fix
 
-The room is not checked while the model has a publish open. The status doesn't say how much that publish has taken.
+A lack of room refuses no import while the model has a publish open. If that stays open for 10 s, the import fences it. The status doesn't say how much that publish has taken.
 
 ## Test
 
@@ -24,4 +24,4 @@ The room is not checked while the model has a publish open. The status doesn't s
 
 ## Cost
 
-An import that comes in mid-publish and doesn't fit fences the trainer before it fails.
+An import that meets a stuck publish and doesn't fit fences the trainer before it fails.

@@ -1,13 +1,12 @@
 """Descriptions of versions."""
 
 import functools
-import json
 import math
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from . import _native
+from . import _json, _native
 from ._files import FILE_PREFIX
 
 
@@ -92,7 +91,7 @@ class Info:
 def describe(version: _native.Version) -> Info:
     return Info(
         version=version.number,
-        meta=None if version.meta is None else json.loads(version.meta),
+        meta=None if version.meta is None else _json.loads(version.meta),
         run=version.run,
         time=version.time_ms / 1000,
         pins=tuple(version.pins),

@@ -10,7 +10,6 @@ import numpy as np
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis.extra.numpy import basic_indices
-from known import known_bug
 
 import reshard
 from reshard import Shard
@@ -104,11 +103,22 @@ def eventually(condition):
         time.sleep(0.02)
 
 
-@known_bug("edges-of-limits", certain=True)
 @pytest.mark.parametrize("text", ["[" * 130 + "]" * 130, "1" + "0" * 310], ids=["deep", "huge"])
 def test_meta_may_be_any_json(store, model, text):
     store.writer(model, [Shard("w", WHOLE)]).publish(meta=json.loads(text)).wait()
     assert store.info(model).meta == json.loads(text)
+
+
+def test_meta_that_pythons_parser_refuses_is_read_all_the_same(store, model, monkeypatch):
+    depth, rest = 100_000, [{'a\\"]': -1.5e-3, "": None, "é": {}}, [], True, "{,:"]
+    text = "[" * depth + "1" + "0" * 5000 + "," + json.dumps(rest, indent=1) + "]" * depth
+    # Only a writer in another language could make this text.
+    monkeypatch.setattr("reshard._writer._encode", lambda _: text)
+    store.writer(model, [Shard("w", WHOLE)]).publish().wait()
+    meta = store.info(model).meta
+    for _ in range(depth - 1):
+        (meta,) = meta
+    assert meta == [10**5000, rest]
 
 
 def test_info_describes_a_version_and_its_aliases(store, model):

@@ -41,6 +41,12 @@ def test_a_waiting_worker_takes_a_revert_and_the_trainer_goes_on(store, model, w
     assert (reader.fetch(after=4), set(array)) == (5, {3})
 
 
+def test_the_version_after_a_revert_is_not_called_unchanged(store, model, writer):
+    assert store.revert(model, 1) == 4
+    assert [writer.publish().wait() for _ in range(2)] == [5, 6]
+    assert [store.info(model, number).changed_fraction for number in (4, 5, 6)] == [None, None, 0]
+
+
 def test_the_command_reverts_to_a_pin(cluster, store, model, writer):
     store.pin(model, 1, "good")
     command = [sys.executable, "-m", "reshard", "revert", model, "good", "--json", "--url", cluster.url]

@@ -21,7 +21,7 @@ use reshard_session::expect;
 use reshard_session::{Environment, Session};
 use reshard_stager::Stagings;
 
-use crate::{Held, ListingOptions, Reader, Tensor, Writer, WriterOptions, local::LocalNode, writer::RunName};
+use crate::{Held, ListingOptions, Reader, Tensor, Writer, WriterOptions, local::LocalNode, writer::Manner};
 
 const MAY_STILL_CHANGE: &str = "asking the catalog, which may still make the change";
 
@@ -153,7 +153,7 @@ impl Store {
         options: WriterOptions,
         timeout: Duration,
     ) -> Result<Writer> {
-        Writer::open(self, model, shards, options, RunName::Given, timeout).await
+        Writer::open(self, model, shards, options, Manner::Named, timeout).await
     }
 
     /// [`Self::writer`] for ranks that have drawn their run's name together, so that no other launch can have it.
@@ -165,7 +165,19 @@ impl Store {
         options: WriterOptions,
         timeout: Duration,
     ) -> Result<Writer> {
-        Writer::open(self, model, shards, options, RunName::Drawn, timeout).await
+        Writer::open(self, model, shards, options, Manner::Drawn, timeout).await
+    }
+
+    /// The same, for a group that leaves the model's open writers alone unless it commits, as an import's does.
+    #[doc(hidden)]
+    pub async fn standby_writer(
+        &self,
+        model: &str,
+        shards: Vec<Shard>,
+        options: WriterOptions,
+        timeout: Duration,
+    ) -> Result<Writer> {
+        Writer::open(self, model, shards, options, Manner::Standby, timeout).await
     }
 
     /// Opens a reader. The model needn't exist yet: the shards are checked against each version's layout.

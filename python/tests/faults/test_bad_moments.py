@@ -1,11 +1,8 @@
-"""Ordinary events that meet a full link, a launch that is still gathering, or a full pipe."""
+"""Ordinary events that meet a full link."""
 
 import select
-import time
 
-from known import known_bug
-
-from .rig import Remote, publish, until, within
+from .rig import Remote, publish, within
 
 #: Seconds for an answer. These tests are expected to fail, so none may wait long for it.
 LIMIT = 30
@@ -20,10 +17,6 @@ def read():
 for _ in range(5):
     threading.Thread(target=read, daemon=True).start()
 0"""
-OPEN = """
-shards = [reshard.Shard("w", np.zeros(4), (4 * {rank},), (8,))]
-writer = store.writer("m", shards, rank={rank}, world_size=2, run="job", timeout=60)
-writer.publish(step=1).wait(timeout=20)"""
 
 
 def answer(remote: Remote) -> str:
@@ -47,29 +40,3 @@ def test_readers_that_fill_the_links_depose_no_leader(make_cluster):
         reader.send(READ_FOREVER)
     assert {answer(it) for it in readers} == {"0"}
     assert not within(80, lambda: count("large packets") and count("this voter leads") > elections)
-
-
-@known_bug("dead-opening-ends-a-gathering-launch")
-def test_a_dead_ranks_opening_does_not_end_a_launch_that_is_gathering(make_cluster):
-    cluster = make_cluster(["voter"] * 3 + ["bare"] * 3, ["--threads", "2"]).up()
-    old, first, second = ranks = [Remote(host) for host in cluster.of("bare")]
-    for rank in ranks:
-        rank.send(f"store = reshard.connect(node=False)\nstore.latest('m', timeout={LIMIT})")
-    assert {answer(it) for it in ranks} == {"None"}
-
-    # The packets are lost on arrival, so the sender's kernel keeps sending them after its process has died.
-    chain = f"chain i {{ type filter hook input priority 0; ip saddr {cluster.hosts[3].ip} drop; }}"
-    for host in cluster.of("voter"):
-        host.run("nft -f -", f"table ip lost {{ {chain}; }}")
-    old.send(OPEN.format(rank=0))
-    time.sleep(0.5)
-    old.process.kill()
-    old.process.wait(LIMIT)
-    first.send(OPEN.format(rank=0))
-    until(lambda: [it["waiting_for"] for it in cluster.status().get("groups", ())] == [[1]], "the new rank 0")
-    for host in cluster.of("voter"):
-        host.run("nft delete table ip lost")
-    # Rank 1 is still loading its checkpoint when the old opening is sent again.
-    time.sleep(12)
-    second.send(OPEN.format(rank=1))
-    assert answer(first) == "1"

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from .rig import PATIENCE, Remote, until
+from .rig import PATIENCE, Remote, until, within
 
 OPEN = """
 shards = [reshard.Shard("w", np.full(1, {value}), ({rank},), (2,))]
@@ -71,3 +71,35 @@ def test_a_rank_whose_torchrun_was_killed_stops_opening(make_cluster, prelude):
     until(lambda: waiting(cluster) == [[0]], "the rank")
     process.kill()
     assert "Conflict: the torchrun that started this rank has ended" in process.stderr.read()
+
+
+def test_a_dead_ranks_opening_does_not_end_a_launch_that_is_gathering(make_cluster):
+    cluster = make_cluster(["voter"] * 3 + ["bare"] * 3, ["--threads", "2"]).up()
+    host = cluster.hosts[3]
+    old, first, second = ranks = [Remote(it) for it in cluster.of("bare")]
+    for rank in ranks:
+        rank.send(f"store = reshard.connect(timeout={PATIENCE})\nstore.latest('m', timeout={PATIENCE})")
+    assert {it.receive() for it in ranks} == {"None"}
+
+    def open_as(remote, rank):
+        code = OPEN.format(rank=rank, value=1, timeout=5 * PATIENCE)
+        remote.send(code.replace("reshard.connect()", "store"))
+
+    def unacknowledged():
+        return sum(int(line.split()[2]) for line in host.run("ss -Htn").splitlines())
+
+    # The packets are lost on arrival, so the sender's kernel keeps sending them after its process has died.
+    chain = f"chain i {{ type filter hook input priority 0; ip saddr {host.ip} drop; }}"
+    for voter in cluster.of("voter"):
+        voter.run("nft -f -", f"table ip lost {{ {chain}; }}")
+    open_as(old, 0)
+    within(0.5, unacknowledged)
+    old.process.kill()
+    old.process.wait()
+    open_as(first, 0)
+    until(lambda: waiting(cluster) == [[1]], "the new rank 0")
+    for voter in cluster.of("voter"):
+        voter.run("nft delete table ip lost")
+    until(lambda: not unacknowledged(), "the old opening to arrive")
+    open_as(second, 1)
+    assert first.receive() == "1"

@@ -50,6 +50,8 @@ fn conversation(group: u64) -> Vec<u8> {
             declaration,
             attempt: Default::default(),
             past: None,
+            has_heard_of: None,
+            is_standby: false,
         }));
     }
     requests.push(Request::Watch { model: model(), after: 0, seen: Some(Default::default()) });

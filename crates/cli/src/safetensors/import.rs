@@ -53,10 +53,11 @@ pub async fn import(args: ImportArgs) -> Result<()> {
         let read = |places| runtime::spawn(Share::read(checkpoint.clone(), places, bar.clone()));
         let shares = try_join_all(places.into_iter().map(read)).await?;
         checkpoint.check_unchanged(shares.iter().flat_map(Share::arrays))?;
+        let fences_first = preflight::must_fence_first(&store, &args.model, bytes, timeout).await?;
         // Reading may have taken minutes, in which a running trainer went on taking numbers.
         check_cluster().await?;
         bar.set_message("saving");
-        publish(&store, &args.model, shares, &checkpoint.extras, &options, &args.client).await
+        publish(&store, &args.model, (shares, &checkpoint.extras), &options, fences_first, &args.client).await
     };
     let version = version.await.context(|| format!("cannot import {:?}", args.path));
     bar.finish_and_clear();
@@ -77,20 +78,27 @@ pub async fn import(args: ImportArgs) -> Result<()> {
     })
 }
 
-/// Publishes each share as a rank. The first also has the small files.
+/// Publishes each share as a rank. The first also has the small files. Unless it `fences_first`, the model's trainer
+/// goes on until the commit.
 async fn publish(
     store: &Store,
     model: &str,
-    shares: Vec<Share>,
-    extras: &Extras,
+    (shares, extras): (Vec<Share>, &Extras),
     options: &PublishOptions,
+    fences_first: bool,
     client: &Client,
 ) -> Result<u64> {
     let extras_of = |rank: u32| extras.tensors().filter(move |_| rank == 0);
     let group = WriterOptions { world_size: shares.len() as u32, ..WriterOptions::default() };
     let open = |(rank, share): (u32, &Share)| {
         let shards = share.shards.iter().cloned().chain(extras_of(rank).map(|(shard, _)| shard)).collect();
-        store.writer(model, shards, WriterOptions { rank, ..group.clone() }, client.timeout())
+        let options = WriterOptions { rank, ..group.clone() };
+        async move {
+            match fences_first {
+                true => store.writer_of_drawn_run(model, shards, options, client.timeout()).await,
+                false => store.standby_writer(model, shards, options, client.timeout()).await,
+            }
+        }
     };
     let mut writers = try_join_all((0..).zip(&shares).map(open)).await?;
     let mut commits = Vec::new();

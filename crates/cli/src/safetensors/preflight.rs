@@ -1,7 +1,7 @@
 //! What can be known of an import's fate beforehand.
 //!
-//! Opening a writer fences the model's running trainer, so an import that would be refused must not open one.
-//! Names, shapes and the credential need no check here: a group is refused for those before it fences.
+//! That saves sending a model in vain. And an import that fills the stores before it fails could make the model's running
+//! trainer fail too.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,12 +13,14 @@ use reshard_client::{PublishOptions, Store};
 use reshard_memory::{Memory, memory_limit};
 use reshard_net::Role;
 use reshard_proto::GroupPhase;
-use reshard_proto::{ClusterStatus, Durability, NodeStatus, limits::MAX_VERSION};
+use reshard_proto::{ClusterStatus, DiskTrouble, Durability, NodeStatus, limits::MAX_VERSION};
 
 use crate::output;
 
 /// Every extent is stored on this many hosts.
 const COPIES: usize = 2;
+/// How long an import that lacks room waits for the trainer's open publish to end, before it takes that for stuck.
+const PUBLISH_ENDS_WITHIN: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Fails unless this process can have a model of `bytes` in memory, and one share of it twice.
@@ -49,22 +51,47 @@ pub async fn check_cluster(
     if !store.url().role().covers(Role::Writer) {
         return Ok(());
     }
-    let status = wait_for_stores(store, timeout).await?;
-    // With nobody to fence, the stores may as well decide for themselves. So must they while a publish is open, since
-    // the fence frees what that has taken, and nobody can tell how much that is.
-    let mut groups = status.groups.iter().filter(|group| group.model == model).peekable();
-    if groups.peek().is_some() && groups.all(|group| group.phase != GroupPhase::Publishing) {
-        let found = store.models(timeout).await?.into_iter().find(|found| found.name == model);
-        if found.is_none_or(|found| found.settings.durability == Durability::Disk) {
-            check_room(&status, bytes)?;
-        }
-    }
+    room_for(store, model, bytes, timeout).await?;
     // This comes last, since a running trainer goes on taking numbers.
     check_number_and_pin(store, model, options, timeout).await
 }
 
+/// Whether the import's only chance is the room that a stuck publish of the model has taken, and that a fence would free.
+pub async fn must_fence_first(store: &Store, model: &str, bytes: u64, timeout: Duration) -> Result<bool> {
+    let start = Instant::now();
+    while room_for(store, model, bytes, timeout).await? == Room::MayBeInOpenPublish {
+        if start.elapsed() > PUBLISH_ENDS_WITHIN {
+            return Ok(true);
+        }
+        tokio::time::sleep(RETRY_AFTER).await;
+    }
+    Ok(false)
+}
+
+#[derive(PartialEq)]
+enum Room {
+    /// Nothing shows a lack of it.
+    Likely,
+    /// It lacks, but nobody can tell how much of it the model's open publish has taken.
+    MayBeInOpenPublish,
+}
+
+async fn room_for(store: &Store, model: &str, bytes: u64, timeout: Duration) -> Result<Room> {
+    let status = wait_for_stores(store, timeout).await?;
+    let mut groups = status.groups.iter().filter(|group| group.model == model).peekable();
+    // With no trainer to harm, the stores may as well decide for themselves.
+    let (Some(_), Err(lack)) = (groups.peek(), check_room(&status, bytes)) else { return Ok(Room::Likely) };
+    let found = store.models(timeout).await?.into_iter().find(|found| found.name == model);
+    if found.is_some_and(|found| found.settings.durability != Durability::Disk) {
+        return Ok(Room::Likely);
+    }
+    groups.any(|group| group.phase == GroupPhase::Publishing).then_some(Room::MayBeInOpenPublish).ok_or(lack)
+}
+
 fn usable_stores(status: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
-    status.nodes.iter().filter(|node| node.store && node.alive && !node.draining)
+    let has_a_disk =
+        |node: &&NodeStatus| !node.disk_trouble.as_ref().is_some_and(DiskTrouble::stops_the_store);
+    status.nodes.iter().filter(|node| node.store && node.alive && !node.draining).filter(has_a_disk)
 }
 
 /// A host takes at most one copy. A store whose room is unknown is taken to have enough.
@@ -78,7 +105,7 @@ fn check_room(status: &ClusterStatus, bytes: u64) -> Result<()> {
     if room < needed {
         return Err(Error::full(format!(
             "{COPIES} copies on different hosts take {}, and the stores have room for {} of that; make room first, \
-             since the import would end the model's open writers",
+             since the import would take it from the model's open writers",
             output::size(needed),
             output::size(room)
         )));

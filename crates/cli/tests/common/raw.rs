@@ -36,7 +36,7 @@ pub async fn ask_data(url: &str, door: &Address, request: &DataRequest) -> Resul
 pub fn opening(model: String, world_size: u32) -> CatalogRequest {
     let declaration = Declaration::new(&[Shard::whole("w", DType::U8, &[1])], &[], 1).unwrap();
     let (run, host) = ("run".into(), "host".into());
-    let (attempt, past) = Default::default();
+    let (attempt, past, has_heard_of, is_standby) = Default::default();
     CatalogRequest::Open(Opening {
         model,
         run,
@@ -47,6 +47,8 @@ pub fn opening(model: String, world_size: u32) -> CatalogRequest {
         declaration,
         attempt,
         past,
+        has_heard_of,
+        is_standby,
     })
 }
 

@@ -27,6 +27,8 @@ async fn an_opening_that_was_sent_before_a_group_opened_does_not_fence_it() {
         declaration,
         attempt,
         past: None,
+        has_heard_of: None,
+        is_standby: false,
     });
 
     let mut ranks = [Rank::open(&rig.store, &weights(1), 0, 1).await];

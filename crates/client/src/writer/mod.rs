@@ -61,12 +61,15 @@ impl Default for WriterOptions {
     }
 }
 
-/// Where a run's name comes from.
+/// How a group opens.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum RunName {
-    /// From the user, so another launch may have it too.
-    Given,
+pub(crate) enum Manner {
+    /// Its run's name is the user's, so another launch may have it too.
+    Named,
+    /// Its run's name was drawn at random.
     Drawn,
+    /// The same, and it fences the model's older group only with its first commit.
+    Standby,
 }
 
 /// One rank of a writer group. The k-th publish of every rank forms one version.
@@ -98,7 +101,7 @@ impl Writer {
         model: &str,
         shards: Vec<Shard>,
         options: WriterOptions,
-        run_name: RunName,
+        manner: Manner,
         timeout: Duration,
     ) -> Result<Self> {
         store.session().environment.check_running()?;
@@ -114,14 +117,15 @@ impl Writer {
             None => {
                 let variable = |name: &str| store.session().environment.variable(name);
                 let master = Rendezvous::wanted(variable, options.rank, options.world_size);
-                let master = master.filter(|_| run_name == RunName::Given);
+                let master = master.filter(|_| manner == Manner::Named);
                 let among = master
                     .as_ref()
                     .map_or("", |_| ", with ranks whose MASTER_ADDR and MASTER_PORT name one place");
                 let what = format!("opening a writer of model {model:?}{among}");
                 let launch =
                     Launch { store: store.clone(), model: model.to_owned(), run: options.run.clone() };
-                let join = Rank::join(store, model, &options, seat, master, (declaration, declared));
+                let join =
+                    Rank::join(store, model, (&options, manner), seat, master, (declaration, declared));
                 let rank = Arc::new(launch.within(timeout, &what, join).await?);
                 // From here on the session tells the other ranks if this one fails.
                 let (jobs, receiver) = mpsc::channel(1);
@@ -210,7 +214,8 @@ impl Writer {
     ) -> Result<()> {
         options.check()?;
         if let Some(meta) = &options.meta {
-            let parsed = serde_json::from_str::<serde_json::Value>(meta);
+            // Only the syntax is checked, which sets no limit on depth or on numbers.
+            let parsed = serde_json::from_str::<serde::de::IgnoredAny>(meta);
             parsed.map_err(|error| Error::invalid(format!("meta isn't JSON: {error}")))?;
         }
         self.ready(timeout).await?;

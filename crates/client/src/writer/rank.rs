@@ -18,7 +18,7 @@ use reshard_session::{Environment, Session, expect, unexpected_answer};
 use tokio::time::timeout;
 
 use super::{
-    WriterOptions,
+    Manner, WriterOptions,
     history::{Record, Seat},
     holders::Outlook,
 };
@@ -56,7 +56,7 @@ impl Rank {
     pub async fn join(
         store: &Store,
         model: &str,
-        options: &WriterOptions,
+        (options, manner): (&WriterOptions, Manner),
         seat: Seat,
         master: Option<(Option<String>, u32)>,
         (declaration, declared): (Declaration, Hash),
@@ -75,7 +75,7 @@ impl Rank {
             attempt.rendezvous = Rendezvous::at(&environment.names_of_host(master).await, port, &own);
         }
         let is_launched = attempt.launched && options.world_size > 1;
-        let request = CatalogRequest::Open(Opening {
+        let opening = Opening {
             model: model.to_owned(),
             run: options.run.clone(),
             rank: options.rank,
@@ -85,11 +85,13 @@ impl Rank {
             declaration,
             attempt,
             past: seat.past(&options.run),
-        });
+            has_heard_of: None,
+            is_standby: manner == Manner::Standby,
+        };
         let response = tokio::select! {
             biased;
             error = orphaned(environment), if is_launched => return Err(error),
-            response = store.session().call(&request) => response?,
+            response = open(store.session(), opening) => response?,
         };
         let Opened { group, layout, turn, stores, durability, footing, lineage } =
             expect!(response, CatalogResponse::Opened(opened) => opened)?;
@@ -205,4 +207,14 @@ async fn orphaned(environment: &Environment) -> Error {
     Error::conflict(
         "the torchrun that started this rank has ended, so the other ranks would be of another launch; end this process",
     )
+}
+
+/// Asks until the leader has no more doubt that this process lives.
+async fn open(session: &Session, mut opening: Opening) -> Result<CatalogResponse> {
+    loop {
+        match session.call(&CatalogRequest::Open(opening.clone())).await? {
+            CatalogResponse::Waiting(token) => opening.has_heard_of = Some(token),
+            response => return Ok(response),
+        }
+    }
 }

@@ -40,6 +40,8 @@ pub enum Command {
     Refuse { request: RequestId, reason: Error },
     /// Revokes a credential, and keeps the administrator's signature on that.
     Revoke { credential: u64, warrant: Bytes },
+    /// Like `OpenGroup`, but the model's older groups are fenced only by this one's first commit.
+    OpenStandby { group: NewGroup, layout: Bytes },
 }
 
 /// What users and operators change.

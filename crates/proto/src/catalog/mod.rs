@@ -113,7 +113,10 @@ impl Catalog {
                 self.stores.insert(peer.id, Store { address: peer.address, host, draining });
             }
             Command::OpenGroup { group, layout } => {
-                return self.open_group(group, layout).map(Outcome::Group);
+                return self.open_group(group, layout, false).map(Outcome::Group);
+            }
+            Command::OpenStandby { group, layout } => {
+                return self.open_group(group, layout, true).map(Outcome::Group);
             }
             Command::EndGroup { group, reason } => self.end_group(group, reason),
             Command::Commit(commit) => return self.commit(commit).map(Outcome::Version),
@@ -264,7 +267,7 @@ impl Catalog {
         groups.find(|(_, group)| group.sealed.tokens.get(rank as usize) == Some(&token)).map(|(id, _)| *id)
     }
 
-    fn open_group(&mut self, sealed: NewGroup, layout: Bytes) -> Result<u64> {
+    fn open_group(&mut self, sealed: NewGroup, layout: Bytes, is_standby: bool) -> Result<u64> {
         // A leader that starts afresh gathers the ranks' retries while its first entry is still on the way.
         if let Some(id) = (0..).zip(&sealed.tokens).find_map(|(rank, token)| self.group_with(rank, *token)) {
             return match self.groups[&id].sealed.tokens == sealed.tokens {
@@ -276,14 +279,32 @@ impl Catalog {
         let id = self.last_group;
         let model = self.models.entry(sealed.model.clone()).or_insert_with(|| Model::new(&sealed.model));
         model.removed = false;
-        let fenced = model.group.replace(id);
-        let reason = format!("a newer writer group, of run {:?}, has fenced this one", sealed.run);
+        let waits = is_standby && !self.open_groups(&sealed.model).is_empty();
         self.layouts.insert(sealed.layout, layout);
         self.groups.insert(id, Group { sealed, committed: 0, last_version: 0, ended: None });
-        if let Some(fenced) = fenced {
-            self.end_group(fenced, Error::conflict(reason));
+        if !waits {
+            self.fence_older_than(id);
         }
         Ok(id)
+    }
+
+    /// The model's group, and those that stand by.
+    fn open_groups(&self, model: &str) -> Vec<u64> {
+        let open =
+            self.groups.iter().filter(|(_, group)| group.ended.is_none() && group.sealed.model == model);
+        open.map(|(id, _)| *id).collect()
+    }
+
+    /// Makes this its model's group. No older one commits after it, so versions follow the order of their groups.
+    fn fence_older_than(&mut self, id: u64) {
+        let NewGroup { model, run, .. } = &self.groups[&id].sealed;
+        if self.models.get_mut(model).expect("an open group has a model").group.replace(id) == Some(id) {
+            return;
+        }
+        let reason = Error::conflict(format!("a newer writer group, of run {run:?}, has fenced this one"));
+        for older in self.open_groups(model).into_iter().filter(|older| *older < id) {
+            self.end_group(older, reason.clone());
+        }
     }
 
     fn end_group(&mut self, id: u64, reason: Error) {
@@ -300,7 +321,7 @@ impl Catalog {
         }
     }
 
-    fn commit(&mut self, commit: Commit) -> Result<u64> {
+    fn commit(&mut self, mut commit: Commit) -> Result<u64> {
         let publish = commit.publish;
         if let Some(version) = self.outcome(publish)? {
             return Ok(version);
@@ -315,6 +336,13 @@ impl Catalog {
             return Err(Error::unavailable("the extents aren't stored as the model asks"));
         }
         let model = self.models.get_mut(&name).expect("an open group has a model");
+        // Its ranks have compared it with their own last version, which after a revert isn't the one before.
+        if let Some(footprint) = &mut commit.footprint
+            && publish.sequence > 0
+            && self.groups[&publish.group].last_version != model.latest
+        {
+            (footprint.compared, footprint.changed) = (0, 0);
+        }
         let unpinned = commit.options.pin.as_ref().and_then(|pin| model.pins.get(pin));
         let number = match model.add(sealed, commit, self.numbering.floor(&name)) {
             Ok(number) => number,
@@ -325,6 +353,7 @@ impl Catalog {
         };
         let group = self.groups.get_mut(&publish.group).expect("looked up above");
         (group.committed, group.last_version) = (group.committed + 1, number);
+        self.fence_older_than(publish.group);
         self.numbering.note(number);
         self.published.insert(publish, (name.clone(), number));
         self.collect(&name, self.models[&name].last_unretained().into_iter().chain(unpinned));
@@ -407,7 +436,7 @@ impl Catalog {
             Change::Unpin { model, name } => self.edit(&model, |model| model.unpin(&name).map(Some))?,
             Change::Remove { model, version } => {
                 self.edit(&model, |model| model.remove(version))?;
-                if let Some(group) = self.models[&model].group.filter(|_| version.is_none()) {
+                for group in self.open_groups(&model).into_iter().filter(|_| version.is_none()) {
                     self.end_group(group, Error::conflict(format!("model {model:?} was removed")));
                 }
             }

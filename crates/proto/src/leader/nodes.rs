@@ -319,7 +319,11 @@ impl Nodes {
     pub fn refusal(&self, step: &Step, id: NodeId, scope: &Scope) -> Option<String> {
         self.standing(step, id)?.refusals.iter().find_map(|(publish, reason)| {
             let name = &step.catalog.groups.get(&publish.group)?.sealed.model;
-            step.catalog.models.get(name).filter(|model| !model.removed && scope.has(name))?;
+            let model = step.catalog.models.get(name).filter(|model| !model.removed && scope.has(name))?;
+            // It stood by for an older group, which goes on.
+            if model.group.is_some_and(|open| open < publish.group) {
+                return None;
+            }
             // The newest version won't tell, since a revert or a removal makes that an older publish.
             let mut groups =
                 step.catalog.groups.range(publish.group..).filter(|(_, it)| it.sealed.model == *name);

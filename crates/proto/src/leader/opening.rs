@@ -99,6 +99,21 @@ impl Forming {
         Ok(())
     }
 
+    /// The token of a waiting rank that the opening's sender must first show to have heard of.
+    ///
+    /// A kernel goes on sending a request after its process has died. Such an opening must not take a live rank's place,
+    /// contradict the live ranks, or complete their group. In any other place it does no harm, since its hang-up follows.
+    fn challenge(&self, opening: &Opening) -> Option<u64> {
+        let is_unheard = |arrival: &Arrival| opening.has_heard_of != Some(arrival.opening.token);
+        if let Some(rival) = self.arrivals.get(&opening.rank) {
+            return is_unheard(rival).then_some(rival.opening.token);
+        }
+        let is_decisive =
+            self.world_size != opening.world_size || self.arrivals.len() + 1 == self.world_size as usize;
+        let first = self.arrivals.values().next()?;
+        (is_decisive && self.arrivals.values().all(is_unheard)).then_some(first.opening.token)
+    }
+
     fn retry(&mut self, opening: &Opening) -> Option<&mut Arrival> {
         self.arrivals.get_mut(&opening.rank).filter(|arrival| arrival.opening.token == opening.token)
     }
@@ -113,6 +128,9 @@ impl Forming {
 
     pub fn sealed(self, step: &mut Step, sealed: Result<(NewGroup, Bytes)>) {
         match sealed {
+            Ok((group, layout)) if self.arrivals.values().all(|arrival| arrival.opening.is_standby) => {
+                step.propose(Pending::Group(self), Command::OpenStandby { group, layout })
+            }
             Ok((group, layout)) => step.propose(Pending::Group(self), Command::OpenGroup { group, layout }),
             Err(error) => self.reply(step, |_, _| Err(error.clone())),
         }
@@ -186,6 +204,11 @@ impl Openings {
         if let Err(error) = forming.keep_newest_attempt(step, &opening) {
             self.forming.insert(key, forming);
             return Err(error);
+        }
+        if let Some(token) = forming.challenge(&opening) {
+            self.forming.insert(key, forming);
+            step.reply(call, Ok(CatalogResponse::Waiting(token)));
+            return Ok(());
         }
         if let Some(other) = forming.arrivals.keys().next().filter(|_| forming.world_size != world_size) {
             let error = Error::invalid(format!(

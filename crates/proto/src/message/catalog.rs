@@ -21,7 +21,7 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variant")]
 pub enum CatalogRequest {
-    /// Joins a group. Answered with `Opened` once every rank has.
+    /// Joins a group. Answered with `Opened` once every rank has, or at once with `Waiting`.
     Open(Opening),
     /// Shows that a rank lives. Answered with `Attended` after a while, or with the error that ended
     /// the group. `stores` is the epoch of the list that the rank has, and `own_store` the one on its host.
@@ -143,6 +143,9 @@ pub enum CatalogResponse {
         lost: Option<NodeId>,
         durability: Durability,
     },
+    /// The opening would decide the fate of the rank that waits with this token. Its sender must ask again with that, which
+    /// shows that it didn't die before that rank came.
+    Waiting(u64),
     /// The rank must close again, with its `replica_sums`.
     ReplicasDiffer,
     /// Another rank is at the step `ahead`. The asker's step may have been saved before it reopened.
@@ -208,6 +211,10 @@ pub struct Opening {
     pub attempt: Attempt,
     /// Where it stood in its last group.
     pub past: Option<Past>,
+    /// What [`CatalogResponse::Waiting`] last told it.
+    pub has_heard_of: Option<u64>,
+    /// Whether the group leaves the model's open one alone until its own first commit.
+    pub is_standby: bool,
 }
 
 /// A rank's place in a sealed group.

@@ -313,3 +313,26 @@ fn a_change_that_may_have_been_forgotten_is_never_made_again() {
         assert!(!catalog.models[MODEL].is_pinned(1));
     }
 }
+
+#[test]
+fn a_standby_group_fences_the_older_ones_only_when_it_commits() {
+    let mut subject = Subject::with_versions(1);
+    let stand_by = |subject: &mut Subject, token| {
+        let Command::OpenGroup { group, layout } = open("import", &[token]) else { unreachable!() };
+        subject.catalog.apply(Command::OpenStandby { group, layout }).unwrap();
+    };
+    (2..=5).for_each(|token| stand_by(&mut subject, token));
+    let taken = PublishOptions { version: Some(1), ..Default::default() };
+    assert_refused(subject.publish(taken), Conflict, "taken");
+    let mut commit = |group, sequence| subject.catalog.apply(Command::Commit(commit(group, sequence)));
+    assert_eq!([commit(1, 1), commit(3, 0)], [Ok(Outcome::Version(2)), Ok(Outcome::Version(3))]);
+    assert_refused(commit(1, 2), Conflict, "fenced");
+    assert_refused(commit(2, 0), Conflict, "fenced");
+    assert_eq!(subject.catalog.groups[&4].ended, None);
+
+    subject.catalog.apply(open("b", &[6])).unwrap();
+    assert_refused(subject.catalog.outcome(PublishId { group: 4, sequence: 0 }), Conflict, "fenced");
+    stand_by(&mut subject, 7);
+    subject.remove(None).unwrap();
+    assert!(subject.catalog.groups.values().all(|group| group.ended.is_some()));
+}

@@ -139,3 +139,16 @@ fn a_publish_that_died_with_its_leader_is_ended_by_the_next() {
         assert_eq!(rig.catalog.is_dead(FIRST), has_begun, "an idle group outlasts a debugger");
     }
 }
+
+#[test]
+fn a_dead_ranks_opening_neither_displaces_nor_contradicts_nor_completes_the_live_ranks() {
+    for (rank, world_size) in [(0, 2), (1, 3), (1, 2)] {
+        let mut rig = Rig::new();
+        let first = rig.send(opening("a", 0, 2, 1));
+        let dead = rig.send_once(opening("a", rank, world_size, 9));
+        assert_eq!(rig.reply(dead), Some(Ok(CatalogResponse::Waiting(1))));
+        let second = rig.send(opening("a", 1, 2, 2));
+        assert_eq!([first, second].map(|call| group(&mut rig, call)), [Some(1); 2]);
+        assert_eq!(rig.catalog.groups[&1].sealed.tokens, [1, 2]);
+    }
+}

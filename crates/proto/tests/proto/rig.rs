@@ -40,8 +40,20 @@ pub fn opening(run: &str, rank: u32, world_size: u32, token: u64) -> CatalogRequ
     let shard = Shard::part("w", DType::U8, &[world_size.into(), 8], &[rank.into(), 0], &[1, 8]);
     let declaration = Declaration::new(&[shard], &[], world_size).unwrap();
     let (model, run, host) = (MODEL.into(), run.into(), "host1".into());
-    let (attempt, past) = Default::default();
-    CatalogRequest::Open(Opening { model, run, rank, world_size, token, host, declaration, attempt, past })
+    let (attempt, past, has_heard_of, is_standby) = Default::default();
+    CatalogRequest::Open(Opening {
+        model,
+        run,
+        rank,
+        world_size,
+        token,
+        host,
+        declaration,
+        attempt,
+        past,
+        has_heard_of,
+        is_standby,
+    })
 }
 
 /// An opening of run "a" in a group of two, by a rank that has failed in `group`.
@@ -154,7 +166,20 @@ impl Rig {
         }
     }
 
+    /// Sends a request as a live process does, which repeats an opening if the leader asks for that.
     pub fn send(&mut self, request: CatalogRequest) -> Call {
+        let call = self.send_once(request.clone());
+        match (request, self.replies.last()) {
+            (CatalogRequest::Open(opening), Some(&(to, Ok(CatalogResponse::Waiting(token)))))
+                if to == call =>
+            {
+                self.send_once(CatalogRequest::Open(Opening { has_heard_of: Some(token), ..opening }))
+            }
+            _ => call,
+        }
+    }
+
+    pub fn send_once(&mut self, request: CatalogRequest) -> Call {
         self.calls += 1;
         let call = Call(self.calls);
         self.handle(Event::Request(call, request, self.scope.clone()));

@@ -32,6 +32,7 @@ stored_enum!(Command for catalog::Command {
     Revert { request: RequestId, model: String, version: u64, time_ms: u64 },
     Refuse { request: RequestId, reason: Error },
     Revoke { credential: u64, warrant: Bytes },
+    OpenStandby { group: NewGroup, layout: Bytes },
 });
 
 stored_struct!(RequestId for catalog::RequestId { number: u64, after: Option<u64> });
