@@ -14,7 +14,7 @@ from __future__ import annotations
 import contextlib
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import torch.distributed as dist
@@ -62,13 +62,16 @@ class Meetings:
         #: Whether a collective has shown that every rank has come, so that none will start another count.
         self._all_have_come = False
         self._lasting_key: str | None = None
+        #: The count in which this rank was last seen.
+        self._last_key = ""
+        self._last_decision_key: str | None = None
 
     @contextlib.contextmanager
     def meet(self, timeout: float | None) -> Iterator[BaseException | None]:
         """Enter when this rank should begin the collective. After a `Timeout` the group is still in step.
 
-        A signal's handler or a cancellation ends the wait likewise. If it comes too late to call the meeting
-        off, the block is given what it raised, and must still join the collective.
+        A signal's handler or a cancellation ends the wait likewise. If the meeting can't be called off, the
+        block is given the error. It must join the collective without waiting, and then call `leave`.
         """
         interruption = None
         with contextlib.ExitStack() as during_the_collective:
@@ -81,16 +84,56 @@ class Meetings:
                 if timeout is not None:
                     interruption = self._wait(arrival, max(timeout, MIN_WAIT_S))
                 elif not self._all_have_come and arrival.seen.arrived < self._size:
-                    during_the_collective.enter_context(self._following_newcomers(arrival.key))
+                    ended = threading.Event()
+                    during_the_collective.callback(self._follow_newcomers(arrival.key, ended.wait).join)
+                    during_the_collective.callback(ended.set)
             yield interruption
+        self._all_have_come |= interruption is None
+
+    def leave(self, collective: dist.Work) -> None:
+        """Go on being counted until the collective has ended. No meeting may begin before `come_back`."""
+
+        def ends_within(seconds: float) -> bool:
+            time.sleep(seconds)
+            return collective.is_completed()
+
+        if not self._all_have_come:
+            with contextlib.suppress(dist.DistError):
+                self._follow_newcomers(self._last_key, ends_within)
+
+    def come_back(self, collective: dist.Work, timeout: float | None) -> None:
+        """Wait until all ranks have come to the collective that this rank has left."""
+        began = time.monotonic()
+        while not collective.is_completed():
+            waited = time.monotonic() - began
+            if timeout is not None and waited >= max(timeout, MIN_WAIT_S):
+                raise reshard.Timeout("a rank of the group has still not made an earlier call; call again")
+            if interruption := _sleep(_pause(waited)):
+                raise interruption
         self._all_have_come = True
+
+    def decide(self, vote: int, proposal: str, *, tidies: bool) -> str:
+        """The first proposal that any rank has made for this vote. Without the store, it is this one.
+
+        With `tidies`, which needs all ranks to have come to this vote, the last decision is forgotten.
+        """
+        with contextlib.suppress(dist.DistError):
+            key = f"{self._key(self._store).rpartition('/')[0]}/vote/{vote}"
+            proposal = self._store.compare_set(key, "", proposal).decode()
+            earlier, self._last_decision_key = self._last_decision_key, key
+            if tidies and earlier is not None:
+                self._store.delete_key(earlier)
+        return proposal
 
     def _key(self, store: Store) -> str:
         if not self._all_have_come:
-            return f"{COUNT_KEY}/{store.add(NEWCOMERS_KEY, 0)}/first"
+            return self._first_key(store)
         # The first meeting's count may be left incomplete, by ranks that went in before it was started.
         self._lasting_key = self._lasting_key or f"{COUNT_KEY}/{store.add(NEWCOMERS_KEY, 0)}/later"
         return self._lasting_key
+
+    def _first_key(self, store: Store) -> str:
+        return f"{COUNT_KEY}/{store.add(NEWCOMERS_KEY, 0)}/first"
 
     def _arrive(self, store: Store, key: str, *, inside: bool) -> _Arrival:
         count = self._decode(store.add(key, self._encode(_Count(0, int(inside), 1))))
@@ -101,8 +144,7 @@ class Meetings:
     def _wait(self, arrival: _Arrival, seconds: float) -> BaseException | None:
         (key, mine), interruption = arrival, None
         began, count, arrived = time.monotonic(), mine, mine.arrived
-        # Giving up would strand a rank that is inside the collective.
-        while count.meeting == mine.meeting and count.arrived < self._size and not count.inside:
+        while count.meeting == mine.meeting and count.arrived < self._size:
             waited, arrived = time.monotonic() - began, count.arrived
             if (current := self._key(self._store)) != key:
                 key, mine = self._arrive(self._store, current, inside=False)
@@ -110,36 +152,39 @@ class Meetings:
             elif waited < seconds and interruption is None:
                 interruption = _sleep(_pause(waited))
                 count = self._decode(int(self._store.get(key)))
+            elif count.inside:
+                # Calling the meeting off would strand those ranks.
+                interruption = interruption or self._too_few(arrived)
+                break
             else:
                 called_off = self._encode(_Count(mine.meeting + 2, 0, 0))
                 now = self._store.compare_set(key, str(self._encode(count)), str(called_off))
                 count = self._decode(int(now))
         if count.meeting > mine.meeting + 1:
-            raise interruption or reshard.Timeout(
-                f"only {arrived} of the group's {self._size} ranks made this call in time, so none went on; "
-                "make it on every rank, or pass as group= only the ranks that do"
-            )
+            raise interruption or self._too_few(arrived)
+        self._last_key = key
         return interruption
 
-    @contextlib.contextmanager
-    def _following_newcomers(self, key: str) -> Iterator[None]:
+    def _too_few(self, arrived: int) -> reshard.Timeout:
+        return reshard.Timeout(
+            f"only {arrived} of the group's {self._size} ranks made this call in time, so none went on; "
+            "make it on every rank, or pass as group= only the ranks that do"
+        )
+
+    def _follow_newcomers(self, key: str, ends_within: Callable[[float], bool]) -> threading.Thread:
         """Tell each new count that this rank is inside the collective, for as long as it is."""
         # A collective's first use of a back end waits in the store, and blocks other calls on its connection.
-        store, ended, began = self._store.clone(), threading.Event(), time.monotonic()
+        store, began = self._store.clone(), time.monotonic()
 
         def follow(key: str) -> None:
             with contextlib.suppress(dist.DistError):
-                while not ended.wait(_pause(time.monotonic() - began)):
-                    if (current := self._key(store)) != key:
+                while not ends_within(_pause(time.monotonic() - began)):
+                    if (current := self._first_key(store)) != key:
                         key = self._arrive(store, current, inside=True).key
 
         follower = threading.Thread(target=follow, args=(key,), name="reshard.meeting", daemon=True)
         follower.start()
-        try:
-            yield
-        finally:
-            ended.set()
-            follower.join()
+        return follower
 
     def _encode(self, count: _Count) -> int:
         base = self._size + 1

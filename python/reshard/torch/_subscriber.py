@@ -205,19 +205,22 @@ class Subscriber(Closing):
                 staged.close()
                 return attempt(look, Choice(version=newest, after=None, changed_from=None))
 
-            # Every rank resolves the version itself, so that none waits for another before it pulls.
-            look = self._target.look if applies else self._target.look_to_stage
-            votes = call.agree(lambda: attempt(look(), choice))
-            if len(given := {vote.name for vote in votes}) > 1:
-                raise InvalidArgument(f"a group is one reader, but its ranks have the names {sorted(given)}")
-            ahead = max(votes, key=lambda vote: vote.version)
-            if any(vote.version != ahead.version for vote in votes):
-                # The ranks that have the newest hold it, so it can't be deleted meanwhile.
-                mine = votes[self._team.rank]
-                votes = call.agree(lambda: catch_up(mine, ahead))
-            self._check(call, votes)
+            def agree() -> bool:
+                # Every rank resolves the version itself, so that none waits for another before it pulls.
+                look = self._target.look if applies else self._target.look_to_stage
+                votes = call.agree(lambda: attempt(look(), choice))
+                if len(given := sorted({vote.name for vote in votes})) > 1:
+                    raise InvalidArgument(f"a group is one reader, but its ranks have the names {given}")
+                ahead = max(votes, key=lambda vote: vote.version)
+                if any(vote.version != ahead.version for vote in votes):
+                    # The ranks that have the newest hold it, so it can't be deleted meanwhile.
+                    mine = votes[self._team.rank]
+                    votes = call.agree(lambda: catch_up(mine, ahead))
+                return self._check(call, votes)
+
+            may_fail = call.all_or_none(agree) if applies else agree()
             unless_returned.pop_all()
-        return attempts[-1], any(vote.may_fail for vote in votes)
+        return attempts[-1], may_fail
 
     def _vote(self, attempt: _Attempt, asked: int | str | None) -> _Vote:
         look, staged, checked = attempt
@@ -226,8 +229,8 @@ class Subscriber(Closing):
         may_fail = look.may_fail or (checked is not None and checked.may_fail)
         return _Vote(staged.version, asked, token, self._compared_keys, may_fail, self._listing.name)
 
-    def _check(self, call: Call, votes: list[_Vote]) -> None:
-        """Raise on all ranks unless they have one version, whose keys fit."""
+    def _check(self, call: Call, votes: list[_Vote]) -> bool:
+        """Raise on all ranks unless they have one version, whose keys fit. Tell if applying it may fail."""
         versions = [vote.version for vote in votes]
         if len(set(versions)) > 1:
             raise InvalidArgument(f"the ranks tried to apply different versions: {versions}")
@@ -243,6 +246,7 @@ class Subscriber(Closing):
             self._compared_keys, self._reads = tokens, any(reads)
         lists = (self.missing_keys, self.unexpected_keys)
         _keys.check(self._model, votes[0].version, *lists, strict=self._strict, reads=self._reads)
+        return any(vote.may_fail for vote in votes)
 
     def _apply(self, call: Call, attempt: _Attempt, may_fail: bool) -> int:
         def write() -> None:
@@ -273,9 +277,8 @@ class Subscriber(Closing):
             attempts.append(_Attempt(look, staged, self._target.check_tensors(staged, deadline.left())))
             return self._vote(attempts[0], staged.version)
 
-        votes = call.agree(check)
-        self._check(call, votes)
-        return self._apply(call, attempts[0], any(vote.may_fail for vote in votes))
+        may_fail = call.all_or_none(lambda: self._check(call, call.agree(check)))
+        return self._apply(call, attempts[0], may_fail)
 
 
 class StagedWeights(Closing):

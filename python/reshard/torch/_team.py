@@ -10,7 +10,7 @@ import contextlib
 import math
 import threading
 import weakref
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
@@ -21,6 +21,7 @@ from torch.distributed.distributed_c10d import _get_object_coll_device, _get_pro
 import reshard
 from reshard._arguments import Deadline
 
+from . import _roll
 from ._meeting import Meetings
 from ._signals import deferred, interruptible
 
@@ -32,6 +33,7 @@ LOST_TOUCH = (
     "the ranks of the process group lost touch, and may now hold different versions; "
     "stop serving, and start again with a new process group"
 )
+_STOP = "stop"
 
 
 class _Failure(NamedTuple):
@@ -56,6 +58,10 @@ class _Standing:
     #: The calls that this rank has left without a vote that counted, since the last one that did.
     missed_calls: int = 0
     has_lost_touch: bool = False
+    #: How many votes this rank has joined, whatever came of them. It is the same on all ranks.
+    votes: int = 0
+    #: The vote that this rank has left before all had come.
+    left_behind: dist.Work | None = None
 
 
 _standings: weakref.WeakKeyDictionary[dist.ProcessGroup, _Standing] = weakref.WeakKeyDictionary()
@@ -102,23 +108,41 @@ class Team:
         if timeout is None and cancellable and not ballot.earlier_votes:
             # Nothing could cancel a wait inside the collective.
             timeout = _timeout_of(self.group)
-        ballots = [ballot] * self.size
-        with standing.meetings.meet(timeout) as interruption:
+        ballots, deadline = [ballot] * self.size, None if timeout is None else Deadline(timeout, 0)
+        if (left_behind := standing.left_behind) is not None:
+            standing.meetings.come_back(left_behind, timeout)
+            standing.left_behind = None
+            with self._collectives(standing):
+                left_behind.wait()
+        left = None if deadline is None else deadline.left()
+        with standing.meetings.meet(left) as interruption, self._collectives(standing):
+            standing.votes += 1
             if interruption is not None:
-                ballot = ballot._replace(value=_failure(interruption))
-            # Until the collective has ended, the ranks can't be trusted to be at the same step.
-            standing.has_lost_touch = True
-            try:
-                with torch.accelerator.device_index(self._device):
-                    dist.all_gather_object(ballots, ballot, group=self.group)
-            except RuntimeError as error:
-                raise reshard.Unavailable(f"{LOST_TOUCH}: {error}") from error
-            standing.has_lost_touch = False
-        if _are_of_one_vote(ballots):
-            standing.missed_calls = 0
+                standing.left_behind = _roll.leave(self.group)
+                standing.meetings.leave(standing.left_behind)
+            elif have_stayed := _roll.have_all_stayed(self.group):
+                dist.all_gather_object(ballots, ballot, group=self.group)
         if interruption is not None:
             raise interruption
+        if not have_stayed:
+            raise reshard.Timeout(
+                f"a rank of the group gave up on this {ballot.call} before all had come, so none went on; "
+                "make the next call on every rank"
+            )
+        if _are_of_one_vote(ballots):
+            standing.missed_calls = 0
         return ballots
+
+    @contextlib.contextmanager
+    def _collectives(self, standing: _Standing) -> Iterator[None]:
+        # Until they have ended, the ranks can't be trusted to be at the same step.
+        standing.has_lost_touch = True
+        try:
+            with torch.accelerator.device_index(self._device):
+                yield
+        except RuntimeError as error:
+            raise reshard.Unavailable(f"{LOST_TOUCH}: {error}") from error
+        standing.has_lost_touch = False
 
 
 class Call:
@@ -133,7 +157,7 @@ class Call:
     ) -> list[T]:
         """Run `step` and return every rank's result. If it raises on any rank, this raises on all.
 
-        With `finishes`, signals wait until the step has ended.
+        With `finishes`, the step runs even if the ranks have lost touch, and signals wait until it has ended.
         `outcome` tells the other ranks what a failure means for them.
         """
         standing = self._team._standing
@@ -141,6 +165,8 @@ class Call:
             self._deadline()  # It refuses a timeout that is no number.
             return [step()]
         if standing.has_lost_touch:
+            if finishes:
+                step()
             raise reshard.Unavailable(LOST_TOUCH)
         with deferred():
             deadline = None
@@ -161,6 +187,27 @@ class Call:
                 if isinstance(other, _Failure):
                     raise other.kind(f"rank {rank} of the group failed, so {outcome}: {other.message}")
             return results
+
+    def all_or_none(self, votes: Callable[[], bool]) -> bool:
+        """Hold the votes that come before a write, and return their answer on all ranks or on none.
+
+        If a rank dies, the last of them can end on some ranks and fail on others. So the first rank to get
+        past it writes down how it went, in the group's store, and all go by that.
+        """
+        if (standing := self._team._standing) is None:
+            return votes()
+        before, failure = standing.votes, None
+        try:
+            proposal = str(votes())
+        except reshard.Unavailable as error:
+            if not standing.has_lost_touch or standing.votes == before:
+                raise
+            proposal, failure = _STOP, error
+        tidies = failure is None and self._team.rank == 0
+        if (decision := standing.meetings.decide(standing.votes, proposal, tidies=tidies)) == _STOP:
+            standing.has_lost_touch = True
+            raise failure or reshard.Unavailable(LOST_TOUCH)
+        return decision == str(True)
 
     def _deadline(self) -> Deadline | None:
         """After the first vote all ranks are known to be in the call, so none is given up on."""

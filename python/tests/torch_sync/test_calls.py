@@ -3,6 +3,7 @@
 import asyncio
 import signal
 import threading
+import time
 
 import pytest
 import torch
@@ -69,6 +70,41 @@ def apply_late(store, model: str) -> None:
 
 def test_a_late_apply_is_not_carried_by_the_others_next_stage(ranks, model, two_versions):
     ranks.run(apply_late, model)
+
+
+def give_up_beside_ranks_without_a_timeout(store, model: str, has_met: bool) -> None:
+    """Rank 0 alone has a timeout, and the late rank comes only once that has given up twice."""
+    weights, group, signals = torch.zeros(2), dist.new_group(), dist.new_group([0, ODD_ONE])
+    with Subscriber(store, model, {"w": weights}, group=group) as subscriber:
+        if has_met:
+            subscriber.fetch(1)
+        if dist.get_rank() == 0:
+            meetings = subscriber._team._standing.meetings
+            if not has_met:
+                # A newcomer starts a new count, to which the others take a moment to move.
+                meetings._store.add(_meeting.NEWCOMERS_KEY, 1)
+                meetings._is_newcomer = False
+            # Once the others are in the collective, the meeting can't be called off.
+            while meetings._decode(meetings._store.add(meetings._key(meetings._store), 0)).inside < 6:
+                time.sleep(0.01)
+            for _ in range(2):
+                with pytest.raises(reshard.Timeout):
+                    subscriber.fetch(2, timeout=0)
+            dist.barrier(signals)
+        else:
+            if is_odd_one():
+                dist.barrier(signals)
+            with pytest.raises(reshard.Timeout, match="gave up"):
+                subscriber.fetch(2, timeout=PATIENT_S if is_odd_one() else None)
+        # The answer that rank 0 left behind is not taken for its part in this.
+        dist.barrier(group)
+        assert not weights.eq(2).any()
+        assert subscriber.fetch(2) == 2 and weights.eq(2).all()
+
+
+@pytest.mark.parametrize("has_met", [False, True])
+def test_a_rank_keeps_its_timeout_beside_one_that_has_none(ranks, model, two_versions, has_met):
+    ranks.run(give_up_beside_ranks_without_a_timeout, model, has_met)
 
 
 def poll_two_subscribers(store, first: str, second: str) -> None:

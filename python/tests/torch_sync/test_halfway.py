@@ -1,4 +1,9 @@
-"""Failures that leave a replica or an engine with parts of two versions, and an error."""
+"""Failures that could leave a replica or an engine with parts of two versions."""
+
+import contextlib
+import os
+import shutil
+from pathlib import Path
 
 import pytest
 import torch
@@ -6,46 +11,125 @@ import torch.distributed as dist
 from known import known_bug
 
 import reshard
-from reshard.torch import Subscriber, iter_weights
+from reshard.torch import Subscriber, _meeting, _spool, iter_weights
 
+from .ranks import same_bits
 from .traits import publish
 
 
-def lose_the_last_message_of_a_vote(store, model: str) -> int | None:
-    """One rank's collective fails after the others' have ended, as when its neighbour dies just then."""
-    gather = dist.all_gather_object
+class GoneStore:
+    def __getattr__(self, _name: str):
+        raise dist.DistNetworkError("Connection reset by peer")
+
+
+def lose_the_last_message_of_a_vote(store, model: str, first: str, call: str) -> tuple[int | None, float]:
+    """Rank 0's collective fails after the others' have ended, as when its neighbour dies just then."""
+    gather, decide, fails = dist.all_gather_object, _meeting.Meetings.decide, dist.get_rank() == 0
 
     def gather_and_fail(*arguments, **keywords) -> None:
         gather(*arguments, **keywords)
         raise RuntimeError("Connection closed by peer")
 
-    with Subscriber(store, model, {"w": torch.zeros(2)}, group=dist.new_group()) as subscriber:
+    def decide_in_order(meetings, *arguments, **keywords) -> str:
+        if first == "the store's host":
+            meetings._store = GoneStore()
+        if is_second := fails != (first == "the failure"):
+            dist.barrier()
+        decision = decide(meetings, *arguments, **keywords)
+        if not is_second:
+            dist.barrier()
+        return decision
+
+    weights = torch.zeros(2)
+    with Subscriber(store, model, {"w": weights}, group=dist.new_group()) as subscriber:
         subscriber.fetch(1)
-        if dist.get_rank() == 0:
-            with (
-                pytest.MonkeyPatch.context() as patch,
-                pytest.raises(reshard.Unavailable, match="stop serving"),
-            ):
+        last = subscriber.stage(2).apply if call == "apply" else lambda: subscriber.fetch(2)
+        with pytest.MonkeyPatch.context() as patch, contextlib.suppress(reshard.Unavailable):
+            patch.setattr(_meeting.Meetings, "decide", decide_in_order)
+            if fails:
                 patch.setattr(dist, "all_gather_object", gather_and_fail)
-                subscriber.fetch(2)
-        else:
-            subscriber.fetch(2)
-        return subscriber.version
+            assert last() == 2
+        if fails or subscriber.version == 1:
+            with pytest.raises(reshard.Unavailable, match="stop serving"):
+                subscriber.fetch(1)
+        return subscriber.version, weights[0].item()
+
+
+@pytest.fixture
+def two_versions(store, model) -> None:
+    for value in (1.0, 2.0):
+        publish(store, model, {"w": torch.full((2,), value)})
+
+
+@pytest.mark.parametrize("call", ["fetch", "apply"])
+@pytest.mark.parametrize(("first", "version"), [("the failure", 1), ("the others", 2)])
+def test_the_survivors_of_a_death_in_the_vote_hold_one_version(
+    ranks, model, two_versions, first, version, call
+):
+    assert set(ranks.run(lose_the_last_message_of_a_vote, model, first, call)) == {(version, version)}
 
 
 @known_bug("rank-dies-in-the-vote", certain=True)
-def test_the_survivors_of_a_death_in_the_vote_hold_one_version(ranks, store, model):
-    for _ in range(2):
-        publish(store, model, {"w": torch.ones(2)})
-    assert len(set(ranks.run(lose_the_last_message_of_a_vote, model))) == 1
+def test_they_do_so_even_if_the_groups_store_has_died_too(ranks, model, two_versions):
+    assert len(set(ranks.run(lose_the_last_message_of_a_vote, model, "the store's host", "fetch"))) == 1
 
 
-@known_bug("failed-iter-weights", certain=True)
-def test_an_iteration_that_fails_has_yielded_nothing(store, model):
-    publish(store, model, {"a": torch.ones(4), "b": torch.ones(4)})
-    loaded = []
-    with pytest.raises(reshard.Error):
-        for name, _ in iter_weights(store, model, batch_bytes=16):
-            loaded.append(name)
-            store.close()
-    assert not loaded
+@pytest.fixture
+def weights() -> dict[str, torch.Tensor]:
+    return {"a": torch.rand(4), "empty": torch.rand(0), "b": torch.rand(2, 4).bfloat16(), "c": torch.rand(())}
+
+
+def are_same(found: dict, expected: dict) -> bool:
+    return found.keys() == expected.keys() and all(same_bits(found[name], expected[name]) for name in found)
+
+
+def test_an_iteration_that_fails_has_yielded_nothing(cluster, store, model, weights, monkeypatch):
+    publish(store, model, weights)
+    read = reshard.Held.read
+    with reshard.connect(cluster.url) as engines:
+
+        def read_once(held, shards, **options) -> None:
+            read(held, shards, **options)
+            engines.close()
+
+        monkeypatch.setattr(reshard.Held, "read", read_once)
+        with pytest.raises(reshard.Error):
+            next(iter_weights(engines, model, batch_bytes=16))
+
+
+def test_an_iteration_that_has_yielded_needs_no_cluster(own_cluster, model, weights):
+    with reshard.connect(own_cluster.url) as store:
+        publish(store, model, weights)
+        iteration = iter_weights(store, model, batch_bytes=16)
+        found = dict([next(iteration)])
+        for node in range(3):
+            own_cluster.kill(node)
+        found.update(iteration)
+    assert are_same(found, weights)
+
+
+@pytest.mark.parametrize("size", [0, 1 << 10])
+def test_what_the_disk_loses_meanwhile_is_read_again(store, model, weights, tmp_path, size):
+    weights["large"] = torch.rand(1 << 16)
+    publish(store, model, weights)
+    iteration = iter_weights(store, model, batch_bytes=16, spool=tmp_path)
+    found = dict([next(iteration)])
+    (file,) = (
+        it for it in Path("/proc/self/fd").iterdir() if os.path.realpath(it).startswith(f"{tmp_path}/")
+    )
+    file.write_bytes(bytes(size << 10))
+    found.update(iteration)
+    assert are_same(found, weights) and not list(tmp_path.iterdir())
+
+
+def test_without_room_for_the_weights_none_is_yielded(store, model, weights, tmp_path, monkeypatch):
+    publish(store, model, weights)
+    with pytest.raises(reshard.InvalidArgument, match="No such file"):
+        next(iter_weights(store, model, batch_bytes=16, spool=tmp_path / "absent"))
+    nearly_full = shutil.disk_usage(tmp_path)._replace(free=40)
+    monkeypatch.setattr(_spool.shutil, "disk_usage", lambda _: nearly_full)
+    for spool in (True, tmp_path):
+        with pytest.raises(reshard.Full, match="spool=False"):
+            next(iter_weights(store, model, batch_bytes=16, spool=spool))
+    assert are_same(dict(iter_weights(store, model, batch_bytes=16, spool=False)), weights)
+    assert are_same(dict(iter_weights(store, model)), weights)

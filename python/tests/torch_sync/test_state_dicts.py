@@ -191,7 +191,7 @@ def test_iter_weights_reads_one_version_a_batch_at_a_time(store, model, monkeypa
         read(held, shards, **options)
 
     monkeypatch.setattr(reshard.Held, "read", counted)
-    weights = iter_weights(store, model, keep=lambda name: name != "t9", batch_bytes=1000)
+    weights = iter_weights(store, model, keep=lambda name: name != "t9", batch_bytes=1000, spool=False)
     found = dict([next(weights)])
     assert batches == [800]
     publish(store, model, {name: -tensor for name, tensor in source.items()})
