@@ -1,4 +1,4 @@
-# Open: `timeout` doesn't end a wait inside one of torch's collectives
+# `timeout` didn't end a wait inside one of torch's collectives
 
 ## Found by
 
@@ -6,7 +6,7 @@ The documents admit it.
 
 ## How it showed
 
-A call waits for as long as the process group allows, whatever its `timeout`, in three cases:
+A call waited for as long as the process group allows, whatever its `timeout`, in three cases:
 
 - A rank is late, and another rank of the replica has given no `timeout`.
 - A rank misses the first save in process mode, while torch starts its process.
@@ -20,15 +20,33 @@ gone straight into the vote, and one that gave up would strand it there.
 
 ## Fix
 
-None. Give every rank a `timeout`, and the process group one that the job can bear.
+Each vote opens with one small collective, in which every rank says whether it has stayed. A rank whose time is up queues
+its *no* without waiting, and raises. That keeps its place before any later collective on the group. When the late rank
+comes, all see the answer and raise `Timeout`, and the group is still in step.
+
+If any rank of a save or a load has a timeout, the ranks meet before each of `dcp`'s collectives. They also meet before
+torch starts its saving process.
+
+## What is still open
+
+A rank that stops after a meeting and before the end of its collective, or while the saving processes start, still holds
+up the others. Only aborting the group would free them, and the training job uses that too. NCCL also blocks in a group's
+first collective until all ranks have come, even if it is only queued. The new collective has not run on NCCL with
+several ranks.
 
 ## Tried and rejected
 
-The first case would go if ranks without a timeout also waited by polling the group's store. That was not built: it adds
-up to 0.1 s to the pause of every replica that uses the defaults, to mend a program whose ranks disagree on their
-arguments.
+Ranks without a timeout could wait by polling the group's store. They would then no longer notice a rank's death, which
+the collective shows at once.
 
 ## Test
 
-`test_a_rank_keeps_its_timeout_beside_one_that_has_none` in `python/tests/torch_sync/test_open_edges.py`, which is
-expected to fail.
+`test_a_rank_keeps_its_timeout_beside_one_that_has_none` in `python/tests/torch_sync/test_calls.py`.
+`test_a_timeout_holds_when_a_rank_stops_after_the_ranks_have_met` and
+`test_torchs_saving_process_knows_the_order_the_shards_and_the_missed_saves` in `test_checkpoint_steps.py`.
+`test_a_rank_that_stops_inside_a_vote_holds_up_no_call_with_a_timeout`, in `test_open_edges.py`, is expected to fail.
+
+## Cost
+
+One more small collective in each vote, and up to four more votes in a save or a load that has a timeout. Such a save or
+load now fails if its ranks finish a step further apart than that.

@@ -111,7 +111,7 @@ class Writer(ClosingAfterCommits):
             options = {
                 "step": None if step is None else integer("step", step),
                 "version": None if version is None else natural("version", version),
-                "meta": _encode(meta),
+                "meta": encode_meta(meta),
                 "pin": None if pin is None else text("pin", pin),
                 "move_pin": flag("move_pin", move_pin),
             }
@@ -156,7 +156,7 @@ def _shorten(reason: str) -> str:
     return reason[:_MAX_REASON_CHARS].encode(errors="replace").decode()
 
 
-def _encode(meta: Any) -> str | None:
+def encode_meta(meta: Any) -> str | None:
     if meta is None:
         return None
     try:

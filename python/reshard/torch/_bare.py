@@ -83,24 +83,27 @@ class Bare:
 
 
 def with_tensors(live: Module, path: str, tensor_of: Callable[[str], torch.Tensor | None]) -> Any:
-    """A copy of the tree at `path`, whose parameters are what `tensor_of` gives for their keys.
+    """A copy of the tree at `path`, whose tensors are what `tensor_of` gives for their keys.
 
-    The modules that have no parameter in them, which are half of a LoRA layer's, are shared.
+    The modules that have no tensor in them, which are half of a LoRA layer's, are shared.
     """
     twin = _shallow_copy(live)
     for name, parameter in live._parameters.items():
         tensor = None if parameter is None else tensor_of(_names.key_prefix(path) + name)
         if tensor is not None:
             twin._parameters[name] = torch.nn.Parameter(tensor, requires_grad=False)
+    for name in live._buffers:
+        if (tensor := tensor_of(_names.key_prefix(path) + name)) is not None:
+            twin._buffers[name] = tensor
     for name, child in live._modules.items():
-        if child is not None and _has_parameters(child):
+        if child is not None and _has_tensors(child):
             twin._modules[name] = with_tensors(child, f"{path}.{name}", tensor_of)
     return twin
 
 
-def _has_parameters(module: Module | None) -> bool:
+def _has_tensors(module: Module | None) -> bool:
     return module is not None and bool(
-        module._parameters or any(map(_has_parameters, module._modules.values()))
+        module._parameters or module._buffers or any(map(_has_tensors, module._modules.values()))
     )
 
 

@@ -85,6 +85,8 @@ class _Layer:
         ]
         #: The base layer's tensors that this layer adds to. The first is the weight.
         self.keys = [self._base_prefix + name for name in names]
+        #: Whether a copy of the layer can be given others. FSDP1 may leave only views of its flat parameter.
+        self._is_registered = all(name in base._parameters or name in base._buffers for name in names)
         self.own_keys = [
             _names.key_prefix(f"{path}.{name}")[:-1]
             for name, _ in live.named_parameters(remove_duplicate=False)
@@ -105,6 +107,8 @@ class _Layer:
         if not isinstance(self._live, MERGEABLE) or not weight.is_floating_point():
             kind = f"{type(self._live).__module__}.{type(self._live).__name__}"
             problem = f"it is a {kind} on {weight.dtype}"
+        elif not self._is_registered:
+            problem = "its weight is no parameter of its own, as under FSDP1 without use_orig_params=True"
         elif not all(self._works_on(_cut(weight), it) for it in self._live.lora_variant.values()):
             problem = "its variant of LoRA needs more of the weight than one rank has"
         else:

@@ -153,8 +153,7 @@ class TiedHead:
         is_tied |= HEAD in {ending(name) for name, _ in model.named_parameters(remove_duplicate=False)}
         if head is None or HEAD in own or not is_tied or len(head.shape) != 2:
             return None
-        alike = (it for it in info.tensors.values() if it.shape == head.shape and it.name != head.name)
-        embedding = next((it for it in alike if re.search("emb|wte", it.name)), None)
+        embedding = _embedding(info, head.name, head.shape)
         if embedding is None or (embedding.alias_of or embedding.name) == (head.alias_of or head.name):
             return None
         return TiedHead(head, embedding)
@@ -168,3 +167,25 @@ class TiedHead:
                 f"tensors {head!r} and {embedding!r} are tied in the engine, but differ in version "
                 f"{version}; start vLLM with tie_word_embeddings=false, or tie them in the trainer"
             )
+
+
+def head_from_embedding(
+    model: torch.nn.Module, config: ModelConfig, info: reshard.Info, known: Mapping[str, Form]
+) -> dict[str, str]:
+    """{head: embedding}, if the version ties them by leaving the head out, and the model has its own.
+
+    vLLM unties a tied checkpoint that stores its head too, and can't tie it again across pipeline stages.
+    """
+    head = next((name for name in known if ending(name) == HEAD), None)
+    if head is None or not config.word_embeddings_untied_by_checkpoint:
+        return {}
+    has_own = HEAD in {ending(name) for name, _ in model.named_parameters()}
+    if not has_own or any(ending(name) == HEAD for name in info.tensors):
+        return {}
+    embedding = _embedding(info, head, known[head].shape)
+    return {} if embedding is None else {head: embedding.name}
+
+
+def _embedding(info: reshard.Info, head: str, shape: tuple[int, ...]) -> reshard.TensorInfo | None:
+    alike = (it for it in info.tensors.values() if it.shape == shape and it.name != head)
+    return next((it for it in alike if re.search("emb|wte", it.name)), None)

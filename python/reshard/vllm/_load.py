@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import psutil
@@ -19,7 +19,7 @@ from reshard.torch._mirrors import Mirrors
 
 from . import _reload
 from ._copies import Copies
-from ._fit import TiedHead, ending, forms_of
+from ._fit import Form, TiedHead, ending, forms_of, head_from_embedding
 from ._follower import logger
 
 #: A rank keeps whole tensors only within this share of its host's memory, so that eight ranks leave half.
@@ -45,11 +45,18 @@ class Load:
     """
 
     def __init__(
-        self, model: torch.nn.Module, config: ModelConfig, device: torch.device, info: reshard.Info
+        self,
+        model: torch.nn.Module,
+        config: ModelConfig,
+        device: torch.device,
+        info: reshard.Info,
+        known: Mapping[str, Form],
     ) -> None:
         self._model, self._layout, self._tensors = model, info.layout, _forms(info)
         self.shards: list[reshard.Shard] = []
         self.streamed: set[str] = set()
+        #: The names under which the model is given those.
+        self._streamed_as: dict[str, list[str]] = {}
         self.proven = False
         self.forms = forms_of(info)
         #: The parameters that the planned boxes are in.
@@ -65,6 +72,10 @@ class Load:
             it for it in _of_checkpoint(model, info) if not (self._head and it.name == self._head.name)
         )
         metas = [ParamMeta(it.name, dtype_of(it), it.shape) for it in tensors]
+        #: Names that the model loads and the version lacks, each with the tensor that stands for it.
+        self._stand_ins = head_from_embedding(model, config, info, known)
+        for name, stored in self._stand_ins.items():
+            metas.append(ParamMeta(name, dtype_of(info.tensors[stored]), info.tensors[stored].shape))
         plan, addresses = _plan(model, metas)
         planned = {it.name: it for it in metas if plan is not None and plan.get_dest(it.name) is not None}
         self._copies = self._add_boxes(plan, addresses, planned.values(), device)
@@ -95,9 +106,19 @@ class Load:
         if not (self._whole or self.streamed):
             return self._written
         # A loader may keep or change what it is given.
-        whole = streamed if self.streamed else ((name, it.clone()) for name, it in self._whole.items())
+        copies = ((name, it.clone()) for name, it in self._whole.items())
+        whole = self._renamed(streamed) if self.streamed else copies
         loaded = self._model.load_weights(whole)  # type: ignore[operator]
         return None if loaded is None else self._written.union(loaded)
+
+    def _stored(self, name: str) -> str:
+        return self._stand_ins.get(name, name)
+
+    def _renamed(self, streamed: Iterable[tuple[str, torch.Tensor]]) -> Iterator[tuple[str, torch.Tensor]]:
+        for stored, tensor in streamed:
+            *others, last = self._streamed_as[stored]
+            yield from ((name, tensor.clone()) for name in others)
+            yield last, tensor
 
     def _follow_moves(self) -> None:
         """Repacking a quantised weight for its kernel may give it new memory after every load."""
@@ -135,7 +156,9 @@ class Load:
         buffers = [torch.empty_like(it, device="cpu") for it in forms] if on_host else Mirrors(forms).buffers
         pairs = []
         for (meta, box, live), host in zip(boxes, buffers, strict=True):
-            self.shards.append(reshard.Shard(meta.name, host, [start for start, _ in box], meta.shape))
+            self.shards.append(
+                reshard.Shard(self._stored(meta.name), host, [start for start, _ in box], meta.shape)
+            )
             pairs.append((live, host.view(live.shape)))
         return Copies(pairs)
 
@@ -147,10 +170,12 @@ class Load:
                 "them from the stores while the engine waits, without deltas or the relay.",
                 needed / 1e9,
             )
-            self.streamed = {it.name for it in metas}
+            for meta in metas:
+                self._streamed_as.setdefault(self._stored(meta.name), []).append(meta.name)
+            self.streamed = set(self._streamed_as)
         else:
             self._whole = {it.name: torch.empty(it.shape, dtype=it.dtype, device="cpu") for it in metas}
-            self.shards += [reshard.Shard(name, buffer) for name, buffer in self._whole.items()]
+            self.shards += [reshard.Shard(self._stored(name), it) for name, it in self._whole.items()]
 
 
 def _plan(model: torch.nn.Module, metas: list[ParamMeta]) -> tuple[Any, dict[tuple[str, ...], int]]:

@@ -12,7 +12,7 @@ from typing import Any
 import torch
 from vllm.config import ModelConfig
 from vllm.distributed.weight_transfer.base import ParamMeta
-from vllm.model_executor.model_loader.reload import direct, layerwise, lifecycle, plan_loads
+from vllm.model_executor.model_loader.reload import direct, finish_reload, layerwise, lifecycle, plan_loads
 
 import reshard
 
@@ -57,10 +57,22 @@ def mark_loaded(model: torch.nn.Module, names: Iterable[str]) -> None:
             direct.mark_loaded(model, name)
 
 
+def finish(model: torch.nn.Module, config: ModelConfig, device: torch.device) -> None:
+    """`finish_reload`. vLLM 0.34 would tie a head that equals the embedding, and drop every later one."""
+    was_untied, config.word_embeddings_untied_by_checkpoint = (
+        config.word_embeddings_untied_by_checkpoint,
+        False,
+    )
+    try:
+        finish_reload(model, config, device)
+    finally:
+        config.word_embeddings_untied_by_checkpoint = was_untied
+
+
 def check_complete(model: torch.nn.Module, config: ModelConfig, loaded: set[str] | None) -> None:
     """Raise if the reload has left out a parameter, as `finish_reload` would when it is too late to undo."""
     if not is_direct(model):
-        _check_layers_complete(model)
+        _check_layers_complete(model, loaded or set())
     elif hasattr(direct, "_check_update_complete") and getattr(model, "_required_params", None) != set():
         direct._check_update_complete(model, config)
     elif loaded is not None and config.quantization is None:
@@ -74,21 +86,34 @@ def check_complete(model: torch.nn.Module, config: ModelConfig, loaded: set[str]
                 raise reshard.InvalidArgument(f"the version has no tensor for the parameter {name!r}")
 
 
-def _check_layers_complete(model: torch.nn.Module) -> None:
-    """A layerwise reload only warns of a layer that got nothing, and keeps its old weight."""
+def _check_layers_complete(model: torch.nn.Module, claimed: set[str]) -> None:
+    """A layerwise reload only warns of a layer that got nothing, and keeps its old weights.
+
+    It also loses what a loader copies by itself. Such a loader has still `claimed` the parameter.
+    """
     unloaded: dict[torch.Tensor, str] = {}
     loaded: set[torch.Tensor] = set()
     for path, layer in model.named_modules():
         info = layerwise.LAYERWISE_INFO.get(layer)
         if info is None or info.kernel_tensors is None:
             loaded.update(layer.parameters(recurse=False))
-        elif info.load_numel:
-            loaded.update(info.kernel_tensors[0].values())
-        elif (weight := info.kernel_tensors[0].get("weight")) is not None:
-            unloaded[weight] = f"{path}.weight"
+            continue
+        given, waiting = {own for own, _ in info.loaded_weights}, dict(layer.named_parameters(recurse=False))
+        for own, parameter in waiting.items():
+            name, kept = f"{path}.{own}", info.kernel_tensors[0].get(own, parameter)
+            if own in given:
+                loaded.add(kept)
+            elif parameter.is_meta and (name in claimed or ("weight" in own and not info.load_numel)):
+                unloaded[kept] = name
     # A tied weight is loaded through one of its layers.
-    if name := next((name for weight, name in unloaded.items() if weight not in loaded), None):
-        raise reshard.InvalidArgument(f"the version has no tensor for the parameter {name!r}")
+    names = [name for weight, name in unloaded.items() if weight not in loaded]
+    if lost := next((name for name in names if name in claimed), None):
+        raise reshard.InvalidArgument(
+            f"vLLM's layerwise reload loses this model's parameter {lost!r}; start vLLM with "
+            "VLLM_RELOAD_MODE=direct, and without offloading"
+        )
+    if names:
+        raise reshard.InvalidArgument(f"the version has no tensor for the parameter {names[0]!r}")
 
 
 @contextlib.contextmanager

@@ -18,7 +18,7 @@ from vllm.distributed.weight_transfer.base import (
     WeightTransferInitInfo,
     WeightTransferUpdateInfo,
 )
-from vllm.model_executor.model_loader.reload import finish_reload, start_reload
+from vllm.model_executor.model_loader.reload import start_reload
 
 import reshard
 from reshard import _native
@@ -127,7 +127,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         try:
             with _reload.abandoned_on_failure(self.model):
                 self._write(self._load, self._pending[1])
-                finish_reload(self.model, self.model_config, self.device)
+                _reload.finish(self.model, self.model_config, self.device)
             self.torn, self._load.proven, self._loaded = False, True, self._pending[0]
             self._known = self._known or self._load.forms
         finally:
@@ -186,7 +186,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self._drop_load()
         _reload.keep_biases(self.model)
         with set_current_vllm_config(self.vllm_config):
-            load = Load(self.model, self.model_config, self.device, info)
+            load = Load(self.model, self.model_config, self.device, info, self._known)
         if load.shards:
             self._follower = Follower(store._unlisted_reader(init.model, load.shards), info.version)
         self._load = load

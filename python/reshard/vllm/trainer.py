@@ -175,14 +175,15 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
             workers = _ask_workers(self.client, version)
 
     def _update(self, version: int) -> None:
+        update = {"version": version, "model": self._init.model}
         try:
             self.client.start_weight_update()
         except Exception:
-            # An earlier trainer, or a failure on another replica, may have left an update open.
-            with contextlib.suppress(Exception):
-                self.client.finish_weight_update()
-            self.client.start_weight_update()
-        self.client.update_weights({"version": version, "model": self._init.model})
+            # An earlier trainer, or a failure on another replica, may have left an update open. This one
+            # takes it over, since finishing it would load that one's version.
+            self.client.update_weights(update)
+        else:
+            self.client.update_weights(update)
         self.client.finish_weight_update(str(version))
 
     def _drop_publisher(self) -> None:

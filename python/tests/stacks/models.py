@@ -29,6 +29,12 @@ def phi(seed: int) -> torch.nn.Module:
     return _random(transformers.PhiConfig(**SIZES, intermediate_size=512), seed)
 
 
+def gpt_oss(seed: int) -> torch.nn.Module:
+    """vLLM's loader copies its experts by itself, without their `weight_loader`."""
+    sizes = {"intermediate_size": 128, "num_key_value_heads": 2, "head_dim": 64, "num_local_experts": 4}
+    return _random(transformers.GptOssConfig(**SIZES, **sizes, num_experts_per_tok=2), seed)
+
+
 def _random(config, seed: int) -> torch.nn.Module:
     torch.manual_seed(seed)
     model = transformers.AutoModelForCausalLM.from_config(config)

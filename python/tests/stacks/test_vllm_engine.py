@@ -13,7 +13,7 @@ import reshard
 from reshard.torch import Publisher
 
 from . import rank
-from .models import gemma, llama, mixture, nudge, phi
+from .models import gemma, gpt_oss, llama, mixture, nudge, phi
 from .pair import Pair
 
 
@@ -222,6 +222,33 @@ def test_a_head_is_compared_although_the_checkpoint_stores_it_too(pair, store, m
     version, folder = publish(llama(2))
     pair.run(rank.update, version)
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+@pytest.mark.parametrize("way", ["planned", "layerwise", "no room"])
+def test_a_head_that_vllm_has_left_untied_takes_a_tied_versions_embedding(pair, model, publish, start, way):
+    # vLLM leaves them apart across pipeline stages, and also if they differ.
+    tensors = load_file(start / "model.safetensors")
+    tensors["lm_head.weight"] = -tensors["model.embed_tokens.weight"]
+    save_file(tensors, start / "model.safetensors", {"format": "pt"})
+    pair.run(rank.boot, start, {"model": model}, **WAYS[way][0])
+    version, folder = publish(llama(1))
+    pair.run(rank.update, version)
+    for found, tied in zip(pair.run(rank.weights), pair.run(rank.weights_of, folder), strict=True):
+        assert found == {**tied, "lm_head.weight": tied["model.embed_tokens.weight"]}
+
+
+def test_a_layerwise_update_that_vllm_would_lose_in_part_raises(pair, model, publish):
+    (_, first), (version, _) = publish(gpt_oss(0)), publish(gpt_oss(1))
+    pair.run(rank.boot, first, {"model": model}, mode="layerwise")
+    for failure in (it.exception() for it in pair.start(rank.update, version)):
+        assert isinstance(failure, reshard.InvalidArgument) and "VLLM_RELOAD_MODE=direct" in str(failure)
+
+
+def test_a_layerwise_update_of_experts_equals_a_cold_start(pair, model, publish):
+    (_, first), (version, second) = publish(mixture(0)), publish(mixture(1))
+    pair.run(rank.boot, first, {"model": model}, mode="layerwise")
+    pair.run(rank.update, version)
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, second)
 
 
 @pytest.mark.parametrize("lacks", ["bias", "weight_scale"])

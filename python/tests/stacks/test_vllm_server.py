@@ -153,6 +153,21 @@ def test_an_update_that_a_dead_trainer_left_open_blocks_no_other(server, model, 
     assert server.checksums() == server.cold_start
 
 
+def test_a_failed_send_does_not_load_what_a_dead_trainer_left_open(server, model, trainer, engine):
+    engine.send_weights()
+    before = server.checksums(), server.version()
+    trainer.load_state_dict(llama(2).state_dict())
+    abandoned = engine.stage_weights()
+    server.post("start_weight_update")
+    server.post("update_weights", update_info={"version": abandoned})
+    engine._staged = abandoned + 1
+    with pytest.raises(requests.HTTPError):
+        engine.send_weights()
+    assert (server.checksums(), server.version()) == before
+    engine.send_weights()
+    assert server.answers_as(trainer, PROMPT)
+
+
 def test_a_server_that_has_forgotten_the_trainer_joins_again(server, trainer, engine):
     engine.send_weights()
     server.post("shutdown_weight_transfer_engine")

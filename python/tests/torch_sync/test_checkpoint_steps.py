@@ -13,6 +13,7 @@ from torch.distributed.checkpoint.state_dict_saver import AsyncCheckpointerType
 
 import reshard
 from reshard.torch import CheckpointReader, CheckpointWriter
+from reshard.torch._checkpoint import pairing
 
 from .ranks import PATIENCE, WORLD
 from .test_checkpoint_against_files import Boxed
@@ -80,6 +81,13 @@ def save_in_torchs_process(rank: int, url: str, model: str, folder) -> None:
     dist.init_process_group("gloo", f"file://{folder}/world", timeout=PATIENCE, rank=rank, world_size=2)
     store, mode = reshard.connect(url), {"async_checkpointer_type": AsyncCheckpointerType.PROCESS}
 
+    if rank == 0:
+        with pytest.raises(reshard.Timeout, match="1 of the group's 2 ranks"):
+            dcp.async_save(
+                at(0), storage_writer=CheckpointWriter(store, f"{model}-missed", timeout=0), **mode
+            )
+    dist.barrier()
+
     # The saving process takes seconds to start, and the blocking save would be there first.
     writer, values = CheckpointWriter(store, f"{model}-order"), torch.full((2,), rank + 1.0)
     early = dcp.async_save(at(1), storage_writer=writer, async_stager=stager(in_background=True), **mode)
@@ -91,6 +99,8 @@ def save_in_torchs_process(rank: int, url: str, model: str, folder) -> None:
     fail_to_gather_on_one_rank(
         store, model, lambda state, **more: dcp.async_save(state, **mode, **more).result()
     )
+    # The ranks have agreed in the saving process, so this one owes no new id for the save that one missed.
+    dcp.save(at(6), checkpoint_id="last", storage_writer=CheckpointWriter(store, model))
     dist.destroy_process_group()
 
 
@@ -98,7 +108,7 @@ def test_torchs_saving_process_knows_the_order_the_shards_and_the_missed_saves(
     cluster, store, model, tmp_path
 ):
     torch.multiprocessing.spawn(save_in_torchs_process, (cluster.url, model, tmp_path), nprocs=2)
-    assert history(store, model) == [(1, ()), (4, ("new",)), (5, ("last",))]
+    assert history(store, model)[-3:] == [(4, ("new",)), (5, ()), (6, ("last",))]
     halves = [store.get(f"{model}-halves", name).tolist() for name in ("plain", "negated")]
     # To an older torch the attributes mean nothing.
     assert halves == [[1, 1, 2, 2], [-1, -1, -2, -2]] or not hasattr(dcp, "CheckpointableTensor")
@@ -125,6 +135,16 @@ def test_a_save_that_another_stager_is_still_copying_keeps_its_place(store, mode
         held.copy.set_result(at(1))
     dcp.save(at(3), checkpoint_id="last", storage_writer=writer)
     assert result(early).storage_data == 1 and history(store, model) == [(1, ()), (3, ("last",))]
+
+
+def test_a_save_has_the_meta_of_when_it_was_called(store, model):
+    held, meta = Held(), {"step": 1}
+    saving = dcp.async_save(
+        at(1), storage_writer=CheckpointWriter(store, model, meta=meta), async_stager=held
+    )
+    meta["step"] = 2
+    held.copy.set_result(at(1))
+    assert store.info(model, result(saving).storage_data).meta == {"step": 1}
 
 
 def test_a_copy_that_fails_holds_up_no_later_save(store, model):
@@ -188,3 +208,37 @@ def test_a_fallback_is_not_joined_to_a_late_ranks_first_choice(ranks, store, mod
     for step in (1, 2):
         dcp.save(at(step), storage_writer=CheckpointWriter(store, model))
     assert ranks.run(resume_with_one_rank_behind, model, why) == [1] * WORLD
+
+
+def stop_after_the_ranks_have_met(store, model: str, operation: str) -> None:
+    """One rank stops in its planner until the others have given up."""
+    signals, saves, stops = dist.new_group(), operation == "save", dist.get_rank() == ODD_ONE
+    call, base = (dcp.save, dcp.DefaultSavePlanner) if saves else (dcp.load, dcp.DefaultLoadPlanner)
+    meet = pairing.meet_before_each_step
+
+    def ends(timeout: float | None) -> dict:
+        if saves:
+            return {"storage_writer": CheckpointWriter(store, model, timeout=timeout)}
+        return {"storage_reader": CheckpointReader(store, model, timeout=timeout)}
+
+    def stopping(planner):
+        if stops:
+            dist.barrier(signals)
+        return base.create_local_plan(planner)
+
+    with pytest.MonkeyPatch.context() as patch, pytest.raises(reshard.Timeout):
+        # A timeout that is short from the start could end the first meeting, on a busy machine.
+        patch.setattr(pairing, "meet_before_each_step", lambda *given: meet(*given[:-1], 0))
+        call(at(2), planner=type("Stopping", (base,), {"create_local_plan": stopping})(), **ends(90))
+    if not stops:
+        dist.barrier(signals)
+    state = at(3)
+    call(state, **ends(None))
+    assert state["w"][0] == (3 if saves else 1)
+
+
+@pytest.mark.parametrize("operation", ["save", "load"])
+def test_a_timeout_holds_when_a_rank_stops_after_the_ranks_have_met(ranks, store, model, operation):
+    dcp.save(at(1), storage_writer=CheckpointWriter(store, model))
+    ranks.run(stop_after_the_ranks_have_met, model, operation)
+    assert [step for step, _ in history(store, model)] == ([1, 3] if operation == "save" else [1])

@@ -9,6 +9,7 @@ import torch
 import torch.distributed as dist
 import transformers
 from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import FullyShardedDataParallel
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 
 import reshard
@@ -171,3 +172,32 @@ def test_what_is_no_lora_is_refused(store, model, config, message):
     trainer = build("llama", 1) if config is None else peft.get_peft_model(build("llama", 1), config)
     with pytest.raises(reshard.InvalidArgument, match=message):
         Publisher(store, model, trainer, names="checkpoint", merge_lora=True)
+
+
+def with_a_weight_that_is(kind: str):
+    config = peft.LoraConfig(r=2, target_modules=["0"], init_lora_weights=False)
+    trainer = peft.get_peft_model(torch.nn.Sequential(torch.nn.Linear(4, 4, bias=False)), config)
+    if kind == "flat":
+        return FullyShardedDataParallel(trainer.requires_grad_(), device_id=torch.device("cpu"))
+    base = trainer.base_model.model[0].base_layer
+    base.register_buffer("weight", base._parameters.pop("weight").data)
+    return trainer
+
+
+def test_a_weight_that_is_a_buffer_is_merged_in_a_copy(store, model):
+    trainer, identity = with_a_weight_that_is("a buffer"), torch.eye(4)
+    before = trainer(identity)
+    with Publisher(store, model, trainer, merge_lora=True) as publisher:
+        for _ in range(2):
+            publisher.publish().wait()
+            assert torch.equal(trainer(identity), before)
+            torch.testing.assert_close(stored(store, model)["0.weight"], before.t())
+
+
+def merge_into_a_flat_parameter(store, model: str) -> None:
+    with pytest.raises(reshard.InvalidArgument, match="use_orig_params=True"):
+        Publisher(store, model, with_a_weight_that_is("flat"), merge_lora=True)
+
+
+def test_a_weight_in_fsdp1s_flat_parameter_is_refused(ranks, model):
+    ranks.run(merge_into_a_flat_parameter, model)

@@ -6,7 +6,10 @@ call has come further than it could have unseen, and refuses it.
 
 from __future__ import annotations
 
+import functools
 import os
+import sys
+from collections.abc import Callable
 from types import FrameType
 from typing import Any, NamedTuple, TypeVar
 
@@ -24,6 +27,8 @@ T = TypeVar("T")
 _PACKAGE = "torch.distributed.checkpoint."
 #: torch's functions that run one save or load.
 _DRIVERS = ("_save_state_dict", "_load_state_dict")
+#: The collectives through which they take each step together.
+_COLLECTIVES = ("gather_object", "scatter_object", "broadcast_object", "all_gather_object")
 
 
 class Entrance(NamedTuple):
@@ -39,6 +44,10 @@ class Entrance(NamedTuple):
     def checkpoint_id(self) -> str | None:
         given = self.arguments.get("checkpoint_id")
         return None if given is None else os.fspath(given)
+
+    @property
+    def is_in_a_process(self) -> bool:
+        return getattr(self.arguments.get("async_checkpointer_type"), "value", None) == "process"
 
     @property
     def team(self) -> Team:
@@ -76,6 +85,24 @@ def team_beginning_in(frame: FrameType) -> Team | None:
     if not ranks.use_dist:
         return Team(None)
     return Team(dist.group.WORLD if ranks.group is None else ranks.group)
+
+
+def meet_before_each_step(driver: FrameType, team: Team, name: str, timeout: float | None) -> None:
+    """Have this save or load enter each of torch's collectives only once all ranks have come to it."""
+    ranks = driver.f_locals["distW"]
+
+    def after_meeting(collective: Callable[..., T], *arguments: Any, **keywords: Any) -> T:
+        team.call(f"{collective.__name__} in the {name}", timeout).agree(lambda: None)
+        return collective(*arguments, **keywords)
+
+    for collective in _COLLECTIVES:
+        setattr(ranks, collective, functools.partial(after_meeting, getattr(ranks, collective)))
+
+
+def has_saving_process() -> bool:
+    """Until it has, an `async_save` in process mode makes a collective call to start one."""
+    executor = sys.modules.get(f"{_PACKAGE}_async_process_executor")
+    return getattr(executor, "_CHECKPOINT_PROCESS", None) is not None
 
 
 def had_an_entrance(driver: FrameType) -> bool:

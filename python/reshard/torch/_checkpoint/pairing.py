@@ -8,14 +8,19 @@ made, and those that never came to an agreement are the ones that it missed.
 from __future__ import annotations
 
 import secrets
+import threading
 from collections import defaultdict
 from collections.abc import Hashable
 from dataclasses import dataclass, field
+from types import FrameType
 from typing import NamedTuple
+
+import torch
 
 from reshard import InvalidArgument
 
 from .._team import Team
+from .calls import meet_before_each_step
 
 
 @dataclass
@@ -24,8 +29,22 @@ class _Ledger:
     settled: int = 0
     #: The ids of the calls since then.
     ids: list[str | None] = field(default_factory=list)
+    #: `settled` as torch's saving process has it, in memory that is shared with that.
+    elsewhere: torch.Tensor | None = None
+
+    def settle(self, made: int) -> None:
+        with _lock:
+            if made > self.settled:
+                del self.ids[: made - self.settled]
+                self.settled = made
+
+    def catch_up(self) -> None:
+        if self.elsewhere is not None:
+            self.settle(int(self.elsewhere))
 
 
+#: A saving thread settles a call while the caller's thread enters the next.
+_lock = threading.Lock()
 _ledgers: defaultdict[Hashable, _Ledger] = defaultdict(_Ledger)
 
 
@@ -35,31 +54,43 @@ class Entry:
     def __init__(self, kind: Hashable, members: tuple[int, ...], checkpoint_id: str | None) -> None:
         self._key, self.id = (kind, members), checkpoint_id
         ledger = _ledgers[self._key]
-        self._first, self._earlier = ledger.settled, list(ledger.ids)
-        if members:
-            ledger.ids.append(checkpoint_id)
+        self._shared: torch.Tensor | None = None
+        ledger.catch_up()
+        with _lock:
+            self._first, self._earlier = ledger.settled, list(ledger.ids)
+            if members:
+                ledger.ids.append(checkpoint_id)
 
     def missed(self) -> list[str | None]:
         """The ids of this rank's calls between the last one that the ranks agreed on and this one."""
-        return self._earlier[max(0, _ledgers[self._key].settled - self._first) :]
+        (ledger := _ledgers[self._key]).catch_up()
+        return self._earlier[max(0, ledger.settled - self._first) :]
+
+    def share(self) -> None:
+        """Let this process hear of it when the saving process settles this call."""
+        if (ledger := _ledgers[self._key]).elsewhere is None:
+            ledger.elsewhere = torch.zeros((), dtype=torch.int64, device="cpu")
+            ledger.elsewhere.share_memory_()  # type: ignore[no-untyped-call]
+        self._shared = ledger.elsewhere
 
     def settle(self) -> None:
-        ledger, made = _ledgers[self._key], self._first + len(self._earlier) + 1
-        if made > ledger.settled:
-            del ledger.ids[: made - ledger.settled]
-            ledger.settled = made
+        made = self._first + len(self._earlier) + 1
+        _ledgers[self._key].settle(made)
+        if self._shared is not None:
+            self._shared.fill_(made)
 
 
 class _Save(NamedTuple):
     id: str | None
     missed: list[str | None]
     run: str
+    has_timeout: bool
 
 
-def agree_on_save(team: Team, entry: Entry, name: str, timeout: float | None) -> str:
+def agree_on_save(driver: FrameType, team: Team, entry: Entry, name: str, timeout: float | None) -> str:
     """Wait for all ranks, and raise on all unless they are at the same save. It returns the run's name."""
     call = team.call(f"save of model {name!r}", timeout)
-    saves = call.agree(lambda: _Save(entry.id, entry.missed(), secrets.token_hex(8)))
+    saves = call.agree(lambda: _Save(entry.id, entry.missed(), secrets.token_hex(8), timeout is not None))
     ids = {save.id for save in saves}
     if len(ids - {None}) > 1:
         raise InvalidArgument(
@@ -74,16 +105,21 @@ def agree_on_save(team: Team, entry: Entry, name: str, timeout: float | None) ->
             "may be at different steps; give this save a new checkpoint_id, such as its step, on every rank"
         )
     entry.settle()
+    if any(save.has_timeout for save in saves):
+        meet_before_each_step(driver, team, f"save of model {name!r}", timeout)
     return saves[0].run
 
 
-def agree_on_load(team: Team, entry: Entry, request: str, timeout: float | None) -> None:
+def agree_on_load(driver: FrameType, team: Team, entry: Entry, request: str, timeout: float | None) -> None:
     """Wait for all ranks. They may ask for different checkpoints only if they are at the same load."""
-    loads = team.call("load of a checkpoint", timeout).agree(lambda: (request, len(entry.missed())))
-    requests, misses = map(set, zip(*loads, strict=True))
+    name = "load of a checkpoint"
+    loads = team.call(name, timeout).agree(lambda: (request, len(entry.missed()), timeout is not None))
+    requests, misses, has_timeout = map(set, zip(*loads, strict=True))
     if len(requests) > 1 and len(misses) > 1:
         raise InvalidArgument(
             "an earlier load failed on some ranks before the others reached it, and they now ask for "
             f"different checkpoints: {sorted(requests)}; load the same one on every rank"
         )
     entry.settle()
+    if any(has_timeout):
+        meet_before_each_step(driver, team, name, timeout)

@@ -124,7 +124,9 @@ class CheckpointReader(StorageReader):
             elif entry is None:
                 raise unknown_torch("the load was called unnoticed, so its ranks may be at different ones")
             wanted = "the newest" if self._wanted is None else repr(self._wanted)
-            pairing.agree_on_load(team, entry, f"{wanted} of model {self._name!r}", self._timeout)
+            pairing.agree_on_load(
+                sys._getframe(1), team, entry, f"{wanted} of model {self._name!r}", self._timeout
+            )
             self._loading = self._met = True
         return self._wanted if isinstance(self._wanted, str) else None
 

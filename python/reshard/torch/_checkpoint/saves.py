@@ -13,6 +13,7 @@ from torch.distributed.checkpoint.staging import AsyncStager
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 
 from .._team import Team
+from .calls import has_saving_process
 from .pairing import Entry
 from .staging import copy_sharding, is_plain_memory, sharding_of, snapshot, tensors_in
 from .turns import Turn
@@ -24,6 +25,8 @@ class Save:
     def __init__(self, model: Hashable, team: Team, pin: str | None, timeout: float | None) -> None:
         self.pin, self._timeout = pin, timeout
         self.entry = Entry(model, team.members, pin)
+        #: The writer's `meta` as it was when the save was called.
+        self.meta: Any = None
         self._model = model
         self._turn: Turn | None = None
 
@@ -41,6 +44,16 @@ class Save:
         """Wait for the earlier saves. In torch's saving process they have ended."""
         if self._turn is not None:
             self._turn.wait(Deadline(self._timeout, TRANSFER_TIMEOUT), for_all_models=for_all_models)
+
+    def prepare_for_process(self, team: Team) -> None:
+        """torch is about to send it to its saving process, and first starts that with a collective call."""
+        if team.size > 1:
+            self.entry.share()
+        if not has_saving_process():
+            # One of those may be starting it.
+            self.wait(for_all_models=True)
+        if not has_saving_process():
+            team.call("start of torch's saving process", self._timeout).agree(lambda: None)
 
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_turn": None}
@@ -72,9 +85,15 @@ def _unpickle(
 
 
 class Staging(AsyncStager):
-    """Stands in for the stager of one save, whether that is the writer or the caller's own."""
+    """Stands in for the stager of one save, whether that is the writer or the caller's own.
 
-    def __init__(self, save: Save, stager: AsyncStager, *, is_foreign: bool) -> None:
+    `in_a_process` has the save's ranks if it is in process mode.
+    """
+
+    def __init__(
+        self, save: Save, stager: AsyncStager, in_a_process: Team | None, *, is_foreign: bool
+    ) -> None:
+        self._in_a_process = in_a_process
         self._save, self._stager, self._is_foreign = save, stager, is_foreign
 
     @property
@@ -96,6 +115,8 @@ class Staging(AsyncStager):
             ours = {key: it for key, it in state_dict.items() if self._is_foreign and not is_plain_memory(it)}
             copies = snapshot(ours)
             theirs = self._stager.stage({key: it for key, it in state_dict.items() if key not in ours})
+            if self._in_a_process is not None:
+                self._save.prepare_for_process(self._in_a_process)
         except BaseException:
             turn.drop()
             raise

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import os
 import sys
 import threading
@@ -15,7 +16,7 @@ from torch.distributed.checkpoint.storage import StorageWriter, WriteResult
 from torch.futures import Future
 
 from reshard import Error, InvalidArgument, Shard, Store, Writer
-from reshard._writer import DrawnRun
+from reshard._writer import DrawnRun, encode_meta
 
 from .._team import Team, describe
 from . import pairing
@@ -33,6 +34,7 @@ class _Seat(NamedTuple):
     world_size: int
     run: str
     pin: str | None
+    meta: Any
 
 
 class _OfThisThread(threading.local):
@@ -60,7 +62,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     Args:
         store: From `reshard.connect`. A pickled writer connects anew, so its pickle has the credential.
         name: The model's name.
-        meta: Anything that JSON can hold, kept with the version.
+        meta: Anything that JSON can hold, kept with the version as it is when each save is called.
         timeout: Seconds for each wait: for an earlier save, for the other ranks, and for the commit.
 
     Attributes:
@@ -112,8 +114,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
             raise unknown_torch("the save was called unnoticed, so its ranks may be at different ones")
         # Saves on one process group would mix their collectives.
         save.wait(for_all_models=team.size > 1)
-        run = pairing.agree_on_save(team, save.entry, self._name, self._timeout)
-        here.agreed = _Seat(team.rank, team.size, run, save.pin)
+        run = pairing.agree_on_save(sys._getframe(1), team, save.entry, self._name, self._timeout)
+        here.agreed = _Seat(team.rank, team.size, run, save.pin, save.meta)
         return save.pin
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
@@ -142,7 +144,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
                 writer.abandon(describe(error))
             raise
         with self._open(shards, seat) as writer:
-            version = writer.publish(meta=self._meta, pin=seat.pin, move_pin=True).wait(self._timeout)
+            version = writer.publish(meta=seat.meta, pin=seat.pin, move_pin=True).wait(self._timeout)
         self.version = version
         written = zip(plan.items, shards, strict=False)
         return done([WriteResult(item.index, shard.array.nbytes, None) for item, shard in written])
@@ -158,7 +160,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
             save = self._new_save(entrance.team, entrance.checkpoint_id)
             stager = self if given is None else given
             is_foreign = not isinstance(stager, CheckpointWriter)
-            entrance.arguments["async_stager"] = Staging(save, stager, is_foreign=is_foreign)
+            in_a_process = entrance.team if entrance.is_in_a_process else None
+            entrance.arguments["async_stager"] = Staging(save, stager, in_a_process, is_foreign=is_foreign)
 
     def _enter_save(self, entrance: Entrance) -> None:
         here, state = self._here, entrance.arguments.get("state_dict")
@@ -174,7 +177,9 @@ class CheckpointWriter(StorageWriter, AsyncStager):
 
     def _new_save(self, team: Team, checkpoint_id: str | None) -> Save:
         pin, self._here.next_pin = self._here.next_pin, None
-        return Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, self._timeout)
+        save = Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, self._timeout)
+        save.meta = json.loads(encode_meta(self._meta) or "null")
+        return save
 
     def _blocking_save(self, team: Team, checkpoint_id: str | None) -> Save:
         save = self._new_save(team, checkpoint_id)
@@ -183,7 +188,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         return save
 
     def _open(self, shards: list[Shard], seat: _Seat) -> Writer:
-        rank, world_size, run, _ = seat
+        rank, world_size, run, *_ = seat
         writer = self._link.store().writer(
             self._name, shards, rank=rank, world_size=world_size, run=DrawnRun(run), timeout=self._timeout
         )
