@@ -10,19 +10,23 @@ import torch
 import torch.distributed as dist
 from torch.distributed.distributed_c10d import _get_object_coll_device
 
+#: A rank that leaves answers with its number.
+_STAYS = -1
 
-def have_all_stayed(group: dist.ProcessGroup) -> bool:
-    """Wait for every rank's answer."""
-    leavers = _answer(group, leaves=False)
-    dist.all_reduce(leavers, group=group)
-    return not leavers.item()
+
+def stay(group: dist.ProcessGroup) -> int | None:
+    """Wait for every rank's answer, and return a rank that has left, if any has."""
+    answer = _answer(group, _STAYS)
+    dist.all_reduce(answer, dist.ReduceOp.MAX, group)
+    return None if (leaver := int(answer)) == _STAYS else leaver
 
 
 def leave(group: dist.ProcessGroup) -> dist.Work:
     """Queue this rank's answer. The result ends once every rank has come."""
-    work: dist.Work = dist.all_reduce(_answer(group, leaves=True), group=group, async_op=True)
+    answer = _answer(group, dist.get_rank(group))
+    work: dist.Work = dist.all_reduce(answer, dist.ReduceOp.MAX, group, async_op=True)
     return work
 
 
-def _answer(group: dist.ProcessGroup, *, leaves: bool) -> torch.Tensor:
-    return torch.tensor([int(leaves)], device=_get_object_coll_device(group))
+def _answer(group: dist.ProcessGroup, value: int) -> torch.Tensor:
+    return torch.tensor([value], device=_get_object_coll_device(group))

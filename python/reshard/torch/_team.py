@@ -120,14 +120,14 @@ class Team:
             if interruption is not None:
                 standing.left_behind = _roll.leave(self.group)
                 standing.meetings.leave(standing.left_behind)
-            elif have_stayed := _roll.have_all_stayed(self.group):
+            elif (leaver := _roll.stay(self.group)) is None:
                 dist.all_gather_object(ballots, ballot, group=self.group)
         if interruption is not None:
             raise interruption
-        if not have_stayed:
+        if leaver is not None:
             raise reshard.Timeout(
-                f"a rank of the group gave up on this {ballot.call} before all had come, so none went on; "
-                "make the next call on every rank"
+                f"rank {leaver} of the group failed, so no rank went on: it gave up on this {ballot.call} "
+                "before all had come; make the next call on every rank"
             )
         if _are_of_one_vote(ballots):
             standing.missed_calls = 0
