@@ -228,7 +228,9 @@ def stop_after_the_ranks_have_met(store, model: str, operation: str) -> None:
 
     with pytest.MonkeyPatch.context() as patch, pytest.raises(reshard.Timeout):
         # A timeout that is short from the start could end the first meeting, on a busy machine.
-        patch.setattr(pairing, "meet_before_each_step", lambda *given: meet(*given[:-1], 0))
+        patch.setattr(
+            pairing, "meet_before_each_step", lambda *given: meet(*given[:-1], None if stops else 0)
+        )
         call(at(2), planner=type("Stopping", (base,), {"create_local_plan": stopping})(), **ends(90))
     if not stops:
         dist.barrier(signals)
