@@ -39,7 +39,7 @@ no lifeline, and its node then names none. That replaces the request by which a 
 `a_paused_reader_keeps_its_version_when_its_node_dies_or_stops` and `a_paused_reader_keeps_its_version_when_its_node_restarts_under_a_new_leader` in
 `crates/cli/tests/scenarios/readers.rs`, `a_reader_that_has_taken_a_hold_over_does_not_end_it_for_the_others_that_share_it` in
 `crates/proto/tests/proto/holds.rs`, `python/tests/faults/test_paused_readers.py`, and `test_its_node_gives_it_no_way_into_the_hosts_network`.
-The simulation's judge no longer excuses a node's death.
+The simulation's judge no longer excuses a node's death, but its default seeds miss this fault, so the mutant `restarted-node-forgets-claims` is caught by the scenario.
 
 ## Cost
 
