@@ -141,17 +141,37 @@ impl Scraps {
                 _ => open.push(at..at + 1),
             }
         }
-        let mut spare = (open.len() <= MAX_OPEN_PLACES).then(|| other.bytes.clone())?;
-        // In the order of a Gray code, each mixture differs from the one before in one place.
-        for mixture in 1..=1usize << open.len() {
-            if checksum(&delta) == sum {
-                return Some(delta);
-            }
-            let place = open.get(mixture.trailing_zeros() as usize)?;
-            delta[place.clone()].swap_with_slice(&mut spare[place.clone()]);
+        if let Some(found) = try_mixtures(delta.clone(), &other.bytes, &open, sum) {
+            return Some(found);
         }
-        None
+        // Blocks that were zeroed or cut off make many places, since right bytes are often zero too. So zeros are
+        // taken for the damage: first where one file has nothing else in a place, and then byte by byte.
+        let is_blank = |bytes: &[u8]| bytes.iter().all(|byte| *byte == 0);
+        open.retain(|place| {
+            let (ours, theirs) = (&mut delta[place.clone()], &other.bytes[place.clone()]);
+            let is_ours_blank = is_blank(ours);
+            is_ours_blank.then(|| ours.copy_from_slice(theirs));
+            !is_ours_blank && !is_blank(theirs)
+        });
+        try_mixtures(delta.clone(), &other.bytes, &open, sum).or_else(|| {
+            open.into_iter().flatten().for_each(|at| delta[at] |= other.bytes[at]);
+            (checksum(&delta) == sum).then_some(delta)
+        })
     }
+}
+
+/// Takes each of these places from either file, until the bytes have this checksum.
+fn try_mixtures(mut bytes: Vec<u8>, other: &[u8], open: &[Range<usize>], sum: u64) -> Option<Vec<u8>> {
+    let mut spare = (open.len() <= MAX_OPEN_PLACES).then(|| other.to_vec())?;
+    // In the order of a Gray code, each mixture differs from the one before in one place.
+    for mixture in 1..=1usize << open.len() {
+        if checksum(&bytes) == sum {
+            return Some(bytes);
+        }
+        let place = open.get(mixture.trailing_zeros() as usize)?;
+        bytes[place.clone()].swap_with_slice(&mut spare[place.clone()]);
+    }
+    None
 }
 
 /// Finds the bytes with this checksum, if they are spread over two of these files.
@@ -191,6 +211,23 @@ mod tests {
         ] {
             for files in [[first.clone(), second.clone()], [second, first]] {
                 assert_eq!(join_scraps(checksum(&delta), &files).as_ref(), survives.then_some(&delta));
+            }
+        }
+    }
+
+    #[test]
+    fn runs_of_zeros_are_mended_in_bytes_that_are_often_zero_themselves() {
+        let right =
+            Vec::from_iter((0..8000).map(|at| u8::from(at % 100 < 10 || at % 4000 > 3900 || at > 7000)));
+        let file = |runs: &[(Range<usize>, u8)]| {
+            let mut bytes = right.clone();
+            runs.iter().for_each(|(run, value)| bytes[run.clone()].fill(*value));
+            Scraps { doubtful: std::iter::once(0..8000).collect(), bytes }
+        };
+        let zeroed = file(&[(0..4000, 0)]);
+        for other in [file(&[(4000..8000, 0)]), file(&[(5000..6000, 9)])] {
+            for files in [[zeroed.clone(), other.clone()], [other, zeroed.clone()]] {
+                assert_eq!(join_scraps(checksum(&right), &files).as_ref(), Some(&right));
             }
         }
     }

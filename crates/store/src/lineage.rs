@@ -271,8 +271,8 @@ impl Store {
             Err(_) => {
                 let holders = rung.others.iter().filter(|(_, other)| other.link.is_some());
                 let holders = Vec::from_iter(holders.map(|(source, _)| *source));
-                if !sources.fetch_delta(holders.clone(), link, delta).await {
-                    let Some(pieced) = self.piece_delta_together(link, holders, sources).await? else {
+                if !sources.fetch_delta(holders, link, delta).await {
+                    let Some(pieced) = self.piece_delta_together(link, sources).await? else {
                         return Ok(false);
                     };
                     delta.copy_from_slice(&pieced);

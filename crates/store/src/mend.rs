@@ -112,15 +112,14 @@ impl Store {
         Ok((seal, arrival))
     }
 
-    /// Makes a delta from two damaged files, which may be this store's and those of the `holders`.
+    /// Makes a delta from two damaged files, of which one may be this store's, and one may have lost its header.
     pub(super) async fn piece_delta_together(
         self: &Arc<Self>,
         link: &Link,
-        holders: Vec<&str>,
         sources: &mut Sources<'_>,
     ) -> Result<Option<Vec<u8>>> {
         let (request, link) = (DataRequest::ReadScraps(link.clone()), link.clone());
-        let scraps = sources.fetch_scraps(holders, request, link.len as usize).await;
+        let scraps = sources.fetch_scraps(sources.answering(), request, link.len as usize).await;
         self.join_with_own(link.sum, scraps, move |store| store.find_scraps(&link)).await
     }
 

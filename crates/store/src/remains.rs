@@ -15,7 +15,7 @@ use reshard_proto::{
 };
 use reshard_session::serve::{Served, reply, working};
 
-use super::{ExtentCopy, Store, fault::Fault, file::chunk_len};
+use super::{ExtentCopy, Store, copy::Nameless, fault::Fault, file::chunk_len, header::DeltaFrame};
 
 impl Store {
     /// Sends what this store has of a state and its ancestors.
@@ -67,13 +67,33 @@ impl Store {
 
     pub(super) fn find_chunk_scraps(&self, seal: &Seal, chunk: usize) -> Result<Scraps, Fault> {
         let whole = self.index.lock().candidates(State::of(seal)).find(|copy| copy.link.is_none()).cloned();
-        let whole = whole.ok_or_else(|| self.absent(seal.id))?;
-        whole.with_file(&self.index, |file| file.read_chunk_scraps(seal, chunk))
+        match whole {
+            Some(whole) => whole.with_file(&self.index, |file| file.read_chunk_scraps(seal, chunk)),
+            None => self.likeliest_nameless(seal, seal.len as usize)?.file.read_chunk_scraps(seal, chunk),
+        }
     }
 
     pub(super) fn find_scraps(&self, link: &Link) -> Result<Scraps, Fault> {
-        let copy = self.copies_of_delta(link).into_iter().next().ok_or_else(|| self.absent(link.seal.id))?;
+        let Some(copy) = self.copies_of_delta(link).into_iter().next() else {
+            return self.likeliest_nameless(&link.seal, DeltaFrame::of(link).len())?.file.read_scraps(link);
+        };
         copy.with_file(&self.index, |file| file.read_scraps(copy.link.as_ref().expect("the copy is a delta")))
+    }
+
+    /// The file without a header that has most of the seal's chunks, or else a body of this length.
+    fn likeliest_nameless(&self, seal: &Seal, body_len: usize) -> Result<Arc<Nameless>, Fault> {
+        let likeness = |outline: &Outline| {
+            let chunks =
+                outline.sums.iter().zip(&seal.sums).filter(|(own, sum)| **own == Some(**sum)).count();
+            (chunks, outline.len as usize == body_len)
+        };
+        let (mut best, files) = (((0, false), None), self.index.lock().nameless());
+        for file in files {
+            if let Some(likeness) = file.outlines()?.iter().map(likeness).max().filter(|it| *it > best.0) {
+                best = (likeness, Some(file));
+            }
+        }
+        best.1.ok_or_else(|| self.absent(seal.id))
     }
 
     /// Sends what this store knows of an extent.

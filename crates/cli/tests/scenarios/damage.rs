@@ -68,6 +68,8 @@ const SURVIVABLE: &[[&[Harm]; 2]] = &[
     [&[ZeroHeader, ZeroSecondHeader], &[ZeroHeader, ZeroSecondHeader]],
     [&[ZeroHeader, ZeroSecondHeader, Chunk(0)], &[Chunk(1)]],
     [&[GROUP, ZeroSecondHeader, Chunk(0)], &[ZeroHeader, ZeroSecondHeader, Chunk(1)]],
+    [&[ZeroHeader, ZeroSecondHeader, Block(9), Block(25)], &[Block(50), Block(66)]],
+    [&[Block(50), Block(66)], &[ZeroHeader, ZeroSecondHeader, Block(9), Block(25)]],
     [&[Block(7)], &[Block(7)]],
     [&[Block(300), ZeroHeader], &[Truncate(0)]],
     [&[Block(515)], &[Unreadable]],

@@ -50,19 +50,20 @@ impl ExtentFile {
     /// Reads all that is left of a damaged delta, and mends its bad blocks from the file's parity.
     pub fn read_scraps(&self, link: &Link) -> Result<Scraps, Fault> {
         let frame = DeltaFrame::of(link);
-        self.scraps(0, frame.len(), frame.delta())
+        self.scraps(frame.len(), 0..frame.len(), frame.delta())
     }
 
     /// [`Self::read_scraps`] for one chunk of a whole extent.
     pub fn read_chunk_scraps(&self, seal: &Seal, chunk: usize) -> Result<Scraps, Fault> {
         let len = chunk_len(seal, chunk);
-        self.scraps(chunk * CHUNK_BYTES, len, 0..len)
+        self.scraps(seal.len as usize, chunk * CHUNK_BYTES..chunk * CHUNK_BYTES + len, 0..len)
     }
 
-    /// Reads `len` bytes of the body from `offset` on, and gives the `wanted` part of those.
-    fn scraps(&self, offset: usize, len: usize, wanted: Range<usize>) -> Result<Scraps, Fault> {
-        let mut bytes = vec![0; len];
-        let doubtful = self.with_reader(|file| salvage(file, self.slot().shape(), offset, &mut bytes))?;
+    /// Reads a `span` of a body of this length, and gives the `wanted` part of that.
+    fn scraps(&self, body_len: usize, span: Range<usize>, wanted: Range<usize>) -> Result<Scraps, Fault> {
+        // As in `read_mending`, a file that can't be named may have a tail all the same.
+        let (shape, mut bytes) = (Shape { body_len }, vec![0; span.len()]);
+        let doubtful = self.with_reader(|file| salvage(file, Some(shape), span.start, &mut bytes))?;
         let in_wanted = |at: usize| (at.clamp(wanted.start, wanted.end) - wanted.start) as u32;
         let doubtful = doubtful.into_iter().map(|Range { start, end }| in_wanted(start)..in_wanted(end));
         Ok(Scraps { doubtful: doubtful.collect(), bytes: bytes[wanted].to_vec() })
