@@ -15,26 +15,32 @@ An empty mount point looks like a new disk, on which a node must join by itself.
 
 ## Fix
 
-Partly fixed. A node refuses a new folder that lies at or below a mount point of `/etc/fstab` on which nothing is
-mounted. The systemd unit already waits for the mounts below its state folder, and Kubernetes mounts volumes first.
+| Case | What happens |
+|---|---|
+| `/etc/fstab` plans a disk there | The node refuses to start. A folder that is only bound onto itself doesn't count as that disk. |
+| The store at this address had a disk there | The catalog knows how each store's folder is mounted. The leader refuses a new id with the same folder on a higher mount point, or deeper in its file system, which also shows through a container's bind mount. A replaced disk is mounted as the old one was, and heals by itself. |
+| Only `extents/` had a disk | The id stays the same, so `node.json` remembers the mount, and the node refuses to start. |
+| The first disk comes while the store runs | The node still has the hidden folder open. It moves its files onto the disk, and starts again. |
 
-It is still open for a disk that a script or a person mounts after the node has taken commits, on both holders. The
-files are then hidden below the mounts and not lost: copy them into `extents/`, and restart.
+One case is open: two stores that never had a disk take commits, stop, and are then covered by their first disks. No fix is possible for that. Until they stop, they see
+exactly what stores see that are meant to use the root file system, and those must take commits. Afterwards they see exactly what they would after the loss of both disks, since only
+a privileged process can look below a mount. The files are hidden and not lost: copy them into `extents/`, and restart.
 
 ## What else was tried or weighed
 
 A node could refuse every empty folder unless it is told that the disk is new. A replaced disk would then no longer heal
-by itself, which the guide promises. The leader can't tell either: it sees the same new id at the same address in both
-cases.
+by itself, which the guide promises. I first thought that the leader couldn't tell either, since it sees a new id at the same address in both
+cases. That overlooked the mount table. A note outside the disk would do without the catalog, but a service or a container has no other place that lasts.
 
 The first check missed a line without options, a path through a symbolic link, and a disk for `extents/` alone. A tester
 found those, and they are covered now.
 
 ## Test
 
-`test_a_new_node_refuses_a_mount_point_whose_disk_is_planned_and_absent`, and the expected failure
-`test_a_version_outlasts_disks_that_are_mounted_after_its_commit`, in `python/tests/faults/test_absent_disks.py`.
+`test_a_new_node_refuses_a_mount_point_whose_disk_is_planned_and_absent`, `test_a_store_refuses_the_mount_point_of_its_absent_disk_and_takes_a_new_disk`,
+`test_a_version_outlasts_disks_that_are_mounted_over_running_stores`, and the expected failure `test_a_version_outlasts_first_disks_that_are_mounted_over_stopped_stores`, in
+`python/tests/faults/test_absent_disks.py`. The rule's cases, bind mounts among them, are in `crates/proto/src/site.rs`.
 
 ## Cost
 
-A stale line in `/etc/fstab` keeps a new node from starting below it. The error says so.
+A stale line in `/etc/fstab` keeps a new node from starting below it, and a store that gives up its disk for good needs another `--dir`. The errors say so.

@@ -1,5 +1,6 @@
 //! A node's folder: its identity, and a lock so that only one process uses it.
 
+mod hidden;
 mod mounts;
 mod record;
 mod watch;
@@ -17,7 +18,7 @@ use record::{FORMAT, Found, Record, is_garbled};
 use reshard_base::{Context, Error, NodeId, Result, random_u64};
 use reshard_net::FolderLock;
 use reshard_net::create_dir;
-use reshard_proto::catalog::Warrants;
+use reshard_proto::{Site, catalog::Warrants};
 use reshard_raft::{LogState, LogSummary};
 
 const CATALOG: &str = "catalog";
@@ -35,6 +36,10 @@ pub(crate) struct Folder {
     /// The log as it was found. Only a voter minds an error.
     log: Result<LogState>,
     lock: FolderLock,
+    /// Where its store's files are.
+    pub site: Option<Site>,
+    /// The folder and its extents, once it is a store's.
+    opened: [Option<hidden::Opened>; 2],
 }
 
 /// Where a voter stands in its group, as far as its settings tell.
@@ -75,7 +80,17 @@ impl Folder {
         // Raised before anything is written in this format, so that an earlier release refuses the folder. Its
         // older contents stay as they are, since this release reads them.
         record.format = FORMAT;
-        Ok(Self { id: record.id, dir: dir.to_owned(), record: record.into(), is_record_new, log, lock })
+        let (site, opened) = Default::default();
+        Ok(Self {
+            site,
+            opened,
+            id: record.id,
+            dir: dir.to_owned(),
+            record: record.into(),
+            is_record_new,
+            log,
+            lock,
+        })
     }
 
     pub fn catalog(&self) -> PathBuf {
@@ -112,6 +127,28 @@ impl Folder {
             )));
         }
         record.cluster = Some(cluster);
+        Ok(())
+    }
+
+    /// Makes the folder for a store's extents, unless they had a disk of their own that is absent.
+    pub fn prepare_extents(&mut self) -> Result<()> {
+        let (extents, record) = (self.extents(), self.record.get_mut());
+        create_dir(&extents).context(|| format!("the store's folder {extents:?}"))?;
+        self.site = mounts::site_of(&extents);
+        let is_absent = self
+            .site
+            .as_ref()
+            .zip(record.extents_disk.as_ref())
+            .is_some_and(|(now, then)| now.lacks_the_disk_of(then));
+        if is_absent && extents.read_dir().is_ok_and(|mut files| files.next().is_none()) {
+            return Err(Error::unavailable(format!(
+                "{extents:?} had a disk of its own, which isn't mounted. Mount that disk or a new one, or if there will \
+                 be none, remove `extents_disk` from node.json"
+            )));
+        }
+        let own_mount = mounts::site_of(&self.dir).map(|site| site.mount);
+        record.extents_disk = self.site.clone().filter(|site| Some(&site.mount) != own_mount.as_ref());
+        self.opened = [&self.dir, &extents].map(|dir| hidden::Opened::new(dir).ok());
         Ok(())
     }
 

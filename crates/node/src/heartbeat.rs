@@ -61,7 +61,7 @@ struct Sent {
     silences: BTreeMap<NodeId, Duration>,
 }
 
-/// Returns when the leader says that another process has this node's id.
+/// Returns when the leader says that another process has this node's id, or that its disk is absent.
 pub(crate) async fn run(node: Arc<Node>) -> Error {
     node.session.keep_renewing();
     let mut sent = Sent::default();
@@ -110,6 +110,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         inventory,
         standing: Standing {
             reported: sent.inventory.unwrap_or_default(),
+            site: node.site.clone(),
             silences: sent.silences.clone(),
             ..standing
         }

@@ -209,6 +209,9 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     }
     // Waited for, since that is what removes the socket's file.
     accepting.shutdown().await;
+    if let Err(error) = folder.move_hidden_files() {
+        tracing::error!("{error}");
+    }
     tracing::info!("the node has stopped");
     let result = result.or_else(|error| voter_failure::restart_if_damaged(&folder, error));
     let told_to_stop = terminate.recv().now_or_never().or_else(|| interrupt.recv().now_or_never()).is_some();
@@ -256,6 +259,7 @@ struct Node {
     session: Arc<Session>,
     stager: Stager,
     store: Option<Arc<Store>>,
+    site: Option<reshard_proto::Site>,
     catalog: Option<CatalogServer>,
     pulse: Pulse,
     vetted: data::Vetted,
@@ -289,6 +293,7 @@ impl Node {
             let is_alone = voters.iter().all(|voter| *voter == address);
             folder.prepare_log(&Seat { address: &address, is_alone, id: config.voter_id })?;
         }
+        config.store.then(|| folder.prepare_extents()).transpose()?;
         folder.save()?;
         let (peer, folder) = (Peer { id: config.url.scope().brand(folder.id), address }, Arc::new(folder));
         let host = host_id(&config)?;

@@ -52,6 +52,7 @@ impl Parts {
             session,
             stager,
             store,
+            site: folder.and_then(|folder| folder.site.clone()),
             catalog,
             pulse: Default::default(),
             vetted: Default::default(),

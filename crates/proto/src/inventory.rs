@@ -8,7 +8,7 @@ use std::{
 use reshard_base::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{ExtentId, PublishId};
+use crate::{ExtentId, PublishId, Site};
 
 /// How many repairs a [`Ledger`] remembers one by one.
 const REPAIRS_REMEMBERED: usize = 4096;
@@ -100,6 +100,8 @@ impl Inventory {
 pub struct Standing {
     /// Names the start of its process, as its [`Generation`] does.
     pub process: u64,
+    /// Where its files are, if it can tell.
+    pub site: Option<Site>,
     /// The last inventory that it has given to any leader, which may have been a deposed one.
     pub reported: Generation,
     /// How many of the files that it found at that start it has yet to read back.

@@ -23,6 +23,7 @@ mod public;
 pub mod pull;
 pub mod rejoin;
 pub mod salvage;
+mod site;
 pub mod sizing;
 
 pub use attempt::{Attempt, Rendezvous};
@@ -30,6 +31,7 @@ pub use ids::*;
 pub use inventory::*;
 pub use message::manifest::*;
 pub use public::*;
+pub use site::Site;
 
 /// Time since some fixed moment on a monotonic clock.
 pub type Time = std::time::Duration;

@@ -148,12 +148,12 @@ fn xor(sum: &mut [u8], block: &Block) {
 }
 
 /// Reads the body of a damaged file from `offset` on, which is the start of a block, and mends what can be mended.
-/// A file without a tail has no `shape`.
+/// In a file without a tail, no block has its checksum.
 ///
 /// Gives the ranges of `bytes` that may still be wrong. It fails only for errors that say nothing about the file.
 pub(super) fn salvage(
     file: &dyn FileReader,
-    shape: Option<Shape>,
+    shape: Shape,
     offset: usize,
     bytes: &mut [u8],
 ) -> io::Result<Vec<Range<usize>>> {
@@ -161,7 +161,7 @@ pub(super) fn salvage(
     for (start, bytes) in (0..).step_by(BLOCK_BYTES).zip(bytes.chunks_mut(BLOCK_BYTES)) {
         let (number, mut block) = ((offset + start) / BLOCK_BYTES, [0; BLOCK_BYTES]);
         read_or_zeros(file, &mut block[..bytes.len()], HEADER_BYTES + number * BLOCK_BYTES)?;
-        if !shape.map_or(Ok(false), |shape| make_right(file, shape, number, &mut block))? {
+        if !make_right(file, shape, number, &mut block)? {
             doubtful.push(start..start + bytes.len());
         }
         bytes.copy_from_slice(&block[..bytes.len()]);
@@ -213,7 +213,7 @@ mod tests {
         harms.iter().for_each(|harm| bytes[harm.start..harm.end.min(shape.file_len())].fill(0));
         let (file, mut read) = (tempfile::tempfile().unwrap(), vec![0; body.len()]);
         file.write_all_at(&bytes, 0).unwrap();
-        let doubtful = salvage(&file, Some(shape), 0, &mut read).unwrap();
+        let doubtful = salvage(&file, shape, 0, &mut read).unwrap();
         (read, doubtful)
     }
 

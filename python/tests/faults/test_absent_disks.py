@@ -67,27 +67,38 @@ def test_a_store_whose_disk_has_turned_read_only_is_named_and_is_not_ready(make_
     until(lambda: readiness(store) == 200, "the store to be ready again")
 
 
-@known_bug("stores-on-empty-mount-points")
-def test_a_version_outlasts_disks_that_are_mounted_after_its_commit(make_cluster):
-    cluster = make_cluster(["voter", "store", "store"])
-    stores = cluster.of("store")
+@pytest.mark.parametrize("place", ["", "/extents"], ids=["folder", "extents"])
+def test_a_store_refuses_the_mount_point_of_its_absent_disk_and_takes_a_new_disk(make_cluster, place):
+    cluster = make_cluster(["catalog", "store", "store"])
+    store = cluster.hosts[1]
+    point = f"{store.folder}{place}"
+    shell(f"mkdir -m 700 {store.folder} {store.folder}/extents; mount -t tmpfs -o mode=700 none {point}")
+    client = cluster.up().connect()
+    publish(client, "m", 1)
+    store.stop(signal.SIGTERM)
+    shell(f"umount {point}")
+    store.start()
+    assert store.node.wait(PATIENCE) != 0
+    assert "isn't mounted" in store.log.read_text()
 
-    def restart_after(command: str) -> None:
-        for store in stores:
-            store.stop(signal.SIGTERM)
-            shell(command.format(store.folder))
-            store.start()
+    shell(f"mount -t tmpfs -o mode=700 none {point}")
+    store.start()
+    assert publish(client, "m", 2) == 2
 
-    for store in stores:
-        shell(f"mkdir -m 700 {store.folder} {store.folder}.disk")
-        shell(f"mount --bind {store.folder}.disk {store.folder}")
-    cluster.up()
-    assert cluster.cli("drain", cluster.hosts[0].address).returncode == 0
-    restart_after("umount {0}")
+
+@pytest.mark.parametrize("place", ["", "/extents"], ids=["folder", "extents"])
+def test_a_version_outlasts_disks_that_are_mounted_over_running_stores(make_cluster, place):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
     client = cluster.connect()
     publish(client, "m", 1)
-    restart_after("mount --bind {0}.disk {0}")
-    assert client.get("m", "w", timeout=20)[0] == 1
+    for store in cluster.of("store"):
+        shell(f"mount -t tmpfs -o mode=700 none {store.folder}{place}")
+    for store in cluster.of("store"):
+        until(
+            lambda store=store: store.log.read_text().count("the node has started") > 1,
+            "the store to start again",
+        )
+    assert client.get("m", "w", timeout=PATIENCE)[0] == 1
 
 
 def test_a_store_runs_on_when_its_voter_cannot_write(make_cluster):
@@ -115,3 +126,16 @@ def test_a_store_runs_on_when_its_voter_cannot_write(make_cluster):
     (victim.folder / "filler").unlink()
     cluster.up([twin])
     assert publish(client, "m", 8) == 2
+
+
+@known_bug("stores-on-empty-mount-points")
+def test_a_version_outlasts_first_disks_that_are_mounted_over_stopped_stores(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    client = cluster.connect()
+    publish(client, "m", 1)
+    for store in cluster.of("store"):
+        store.stop(signal.SIGTERM)
+    for store in cluster.of("store"):
+        shell(f"mount -t tmpfs -o mode=700 none {store.folder}")
+        store.start()
+    assert client.get("m", "w", timeout=15)[0] == 1

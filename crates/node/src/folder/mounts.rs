@@ -8,17 +8,51 @@ use std::{
 };
 
 use reshard_base::{Context, Error, Result};
+use reshard_proto::Site;
 
 const PLANNED: &str = "/etc/fstab";
-const MOUNTED: &str = "/proc/self/mounts";
+const MOUNTED: &str = "/proc/self/mountinfo";
+
+/// One line of [`MOUNTED`].
+struct Mount {
+    /// The folder of its file system that it shows.
+    root: PathBuf,
+    point: PathBuf,
+}
+
+fn mounts() -> Result<Vec<Mount>> {
+    let table = fs::read(MOUNTED).context(|| format!("reading {MOUNTED}"))?;
+    let mount = |line: &str| {
+        let mut paths = line.split(' ').skip(3).map(unescape);
+        Some(Mount { root: paths.next()?, point: paths.next()? })
+    };
+    Ok(String::from_utf8_lossy(&table).lines().filter_map(mount).collect())
+}
+
+fn unescape(path: &str) -> PathBuf {
+    path.replace("\\040", " ").into()
+}
+
+/// Where a folder is, unless it or the table of mounts can't be found.
+pub(super) fn site_of(dir: &Path) -> Option<Site> {
+    let (folder, mounts) = (dir.canonicalize().ok()?, mounts().ok()?);
+    // Of several at one point, the last is on top.
+    let Mount { root, point } =
+        mounts.iter().filter(|it| folder.starts_with(&it.point)).max_by_key(|it| &it.point)?;
+    let within: PathBuf = root.components().chain(folder.strip_prefix(point).ok()?.components()).collect();
+    let [folder, mount, within] = [&folder, point, &within].map(|path| path.display().to_string());
+    Some(Site { folder, mount, within })
+}
 
 /// Refuses a folder that lies at or below a mount point of `/etc/fstab` on which nothing is mounted.
 pub(super) fn check_mounted(dir: &Path) -> Result<()> {
     // A container has no such table, and gets its volumes before it starts.
     let Ok(planned) = fs::read_to_string(PLANNED) else { return Ok(()) };
-    let mounted = fs::read(MOUNTED).context(|| format!("reading {MOUNTED}"))?;
+    // A service manager binds a folder onto itself to make it writable, which brings no disk.
+    let mounted = mounts()?.into_iter().filter(|it| it.root != it.point || it.point.parent().is_none());
+    let mounted = Vec::from_iter(mounted.map(|mount| mount.point));
     let real_dir = dir.canonicalize().context(|| format!("the folder {dir:?}"))?;
-    missing_mount(&real_dir, &planned, &String::from_utf8_lossy(&mounted)).map_or(Ok(()), |point| {
+    missing_mount(&real_dir, &planned, &mounted).map_or(Ok(()), |point| {
         Err(Error::unavailable(format!(
             "the folder {dir:?} is new, and {PLANNED} has a disk for {point:?} that isn't mounted. Mount it, or if \
              it is gone for good, remove its line"
@@ -26,8 +60,7 @@ pub(super) fn check_mounted(dir: &Path) -> Result<()> {
     })
 }
 
-fn missing_mount(dir: &Path, planned: &str, mounted: &str) -> Option<PathBuf> {
-    let mounted = Vec::from_iter(mount_points(mounted));
+fn missing_mount(dir: &Path, planned: &str, mounted: &[PathBuf]) -> Option<PathBuf> {
     // Only points that aren't mounted are resolved, since one whose server is gone would hang.
     let absent = mount_points(planned).filter(|point| point.is_absolute() && !mounted.contains(point));
     let resolved = absent.map(|point| point.canonicalize().unwrap_or(point));
@@ -36,13 +69,13 @@ fn missing_mount(dir: &Path, planned: &str, mounted: &str) -> Option<PathBuf> {
     (!mounted.iter().any(|it| it.starts_with(&point) && dir.starts_with(it))).then_some(point)
 }
 
-/// Both tables have the mount point as a line's second field, and any options as the fourth.
+/// A table like [`PLANNED`] has the mount point as a line's second field, and any options as the fourth.
 fn mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
     table.lines().filter_map(|line| {
         let mut fields = line.split_whitespace();
         let (device, point, options) = (fields.next()?, fields.next()?, fields.nth(1).unwrap_or_default());
         let is_meant = !device.starts_with('#') && !options.split(',').any(|option| option == "noauto");
-        is_meant.then(|| point.replace("\\040", " ").into())
+        is_meant.then(|| unescape(point))
     })
 }
 
@@ -69,7 +102,7 @@ mod tests {
             let found = missing_mount(
                 "/no-such/my disk/node".as_ref(),
                 &[root, planned].concat(),
-                &[root, mounted].concat(),
+                &Vec::from_iter(mount_points(&[root, mounted].concat())),
             );
             assert_eq!(found, missing.map(PathBuf::from), "{planned}");
         }

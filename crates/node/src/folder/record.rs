@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 /// The version of the folder's format, which covers the catalog's commands and state, and the extent files.
 pub(super) const FORMAT: u32 = 3;
-const FILE: &str = "node.json";
+pub(super) const FILE: &str = "node.json";
 /// Holds the record while [`FILE`] has a bad inode, and so can be neither read nor replaced.
 const SPARE: &str = "node.spare.json";
 const DRAFT: &str = "node.json.new";
@@ -32,6 +32,9 @@ pub(super) struct Record {
     /// Their warrants in Base64, by id in hexadecimal.
     #[serde(default)]
     pub warrants: BTreeMap<String, String>,
+    /// Where the extents were, if they have a disk of their own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub extents_disk: Option<reshard_proto::Site>,
 }
 
 /// The fields that every later format keeps.
@@ -66,7 +69,14 @@ pub(super) enum Found {
 
 impl Record {
     pub fn new(id: NodeId) -> Self {
-        Self { format: FORMAT, id, cluster: None, revoked: BTreeSet::new(), warrants: BTreeMap::new() }
+        Self {
+            format: FORMAT,
+            id,
+            cluster: None,
+            revoked: BTreeSet::new(),
+            warrants: BTreeMap::new(),
+            extents_disk: None,
+        }
     }
 
     /// An error says nothing about the record itself: the system kept it from being read, or a later release wrote it.

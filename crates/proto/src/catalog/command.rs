@@ -42,6 +42,8 @@ pub enum Command {
     Revoke { credential: u64, warrant: Bytes },
     /// Like `OpenGroup`, but the model's older groups are fenced only by this one's first commit.
     OpenStandby { group: NewGroup, layout: Bytes },
+    /// Records where a registered store keeps its files.
+    NoteSite { store: NodeId, site: crate::Site },
 }
 
 /// What users and operators change.

@@ -91,6 +91,8 @@ pub struct Catalog {
     pub holds: BTreeMap<HoldId, Hold>,
     /// Stores.
     pub stores: BTreeMap<NodeId, Store>,
+    /// Where they keep their files, as far as they have said.
+    pub sites: BTreeMap<NodeId, crate::Site>,
     /// The ids of revoked credentials.
     pub revoked: BTreeSet<u64>,
     /// The administrators' signatures on those. A revocation from before release 0.4 has none.
@@ -111,6 +113,9 @@ impl Catalog {
             Command::RegisterStore { peer, host } => {
                 let draining = self.stores.get(&peer.id).is_some_and(|store| store.draining);
                 self.stores.insert(peer.id, Store { address: peer.address, host, draining });
+            }
+            Command::NoteSite { store, site } => {
+                self.stores.contains_key(&store).then(|| self.sites.insert(store, site));
             }
             Command::OpenGroup { group, layout } => {
                 return self.open_group(group, layout, false).map(Outcome::Group);
@@ -464,6 +469,7 @@ impl Catalog {
                         "store {node} still holds {held} extents; drain it first"
                     )));
                 }
+                self.sites.remove(&node);
                 self.stores.remove(&node).ok_or_else(|| no_store(node))?;
             }
             Change::Revoke(credential) => _ = self.revoked.insert(credential),

@@ -127,6 +127,7 @@ impl Nodes {
 
     pub fn heartbeat(&mut self, step: &mut Step, mut beat: Heartbeat) -> Result<Guidance> {
         let catalog = step.catalog;
+        check_disk_is_there(step, &beat)?;
         self.note_earlier_silences(step, &beat);
         let silences = if beat.store { self.silences(step) } else { BTreeMap::new() };
         let known =
@@ -158,11 +159,13 @@ impl Nodes {
         let registered = catalog.stores.get(&beat.peer.id);
         let current =
             registered.is_some_and(|store| store.address == node.address && store.host == node.host);
-        if beat.store && !current && !std::mem::replace(&mut node.registering, true) {
-            step.propose(
-                Pending::Register(beat.peer.id),
-                Command::RegisterStore { peer: beat.peer.clone(), host: beat.host },
-            );
+        let store = beat.peer.id;
+        let new_site = node.standing.site.as_ref().filter(|site| catalog.sites.get(&store) != Some(site));
+        if beat.store && (!current || new_site.is_some()) && !std::mem::replace(&mut node.registering, true) {
+            let register =
+                (!current).then(|| Command::RegisterStore { peer: beat.peer.clone(), host: beat.host });
+            let note_site = new_site.map(|site| Command::NoteSite { store, site: site.clone() });
+            register.into_iter().chain(note_site).for_each(|it| step.propose(Pending::Register(store), it));
         }
         let publishes = node.inventory.as_ref().map(Inventory::publishes).unwrap_or_default();
         let is_open = |group: &u64| catalog.groups.get(group).is_some_and(|group| group.ended.is_none());
@@ -412,4 +415,21 @@ impl Nodes {
         });
         Stores(entries.collect())
     }
+}
+
+/// Refuses a new store that stands on the mount point of its predecessor's disk. That disk would hide its commits.
+fn check_disk_is_there(step: &Step, beat: &Heartbeat) -> Result<()> {
+    let catalog = step.catalog;
+    let Some(site) = beat.standing.site.as_ref().filter(|_| !catalog.stores.contains_key(&beat.peer.id))
+    else {
+        return Ok(());
+    };
+    let mut predecessors = catalog.sites.iter().filter(|(id, _)| catalog.address(**id) == beat.peer.address);
+    predecessors.find(|(_, earlier)| site.lacks_the_disk_of(earlier)).map_or(Ok(()), |(id, _)| {
+        Err(Error::conflict(format!(
+            "the folder {:?} is new, and the disk on which store {id} had it isn't mounted. Mount that disk or a new \
+             one in its place, or if there will be none, give this node another --dir",
+            site.folder
+        )))
+    })
 }

@@ -32,7 +32,7 @@ impl ExtentFile {
         // A file that can't be named may have a tail all the same. If it has none, nothing matches and nothing changes.
         let shape = Shape { body_len: seal.len as usize };
         self.with_reader(|file| {
-            salvage(file, Some(shape), first_chunk * CHUNK_BYTES, bytes)?;
+            salvage(file, shape, first_chunk * CHUNK_BYTES, bytes)?;
             check_chunks(seal, first_chunk, bytes)
         })
     }
@@ -63,7 +63,7 @@ impl ExtentFile {
     fn scraps(&self, body_len: usize, span: Range<usize>, wanted: Range<usize>) -> Result<Scraps, Fault> {
         // As in `read_mending`, a file that can't be named may have a tail all the same.
         let (shape, mut bytes) = (Shape { body_len }, vec![0; span.len()]);
-        let doubtful = self.with_reader(|file| salvage(file, Some(shape), span.start, &mut bytes))?;
+        let doubtful = self.with_reader(|file| salvage(file, shape, span.start, &mut bytes))?;
         let in_wanted = |at: usize| (at.clamp(wanted.start, wanted.end) - wanted.start) as u32;
         let doubtful = doubtful.into_iter().map(|Range { start, end }| in_wanted(start)..in_wanted(end));
         Ok(Scraps { doubtful: doubtful.collect(), bytes: bytes[wanted].to_vec() })

@@ -124,6 +124,7 @@ impl From<Catalog> for new::Catalog {
             layouts: catalog.layouts,
             holds: catalog.holds,
             stores: catalog.stores,
+            sites: BTreeMap::new(),
             revoked: catalog.revoked,
             warrants: BTreeMap::new(),
             published: catalog.published,

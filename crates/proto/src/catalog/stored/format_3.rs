@@ -33,6 +33,7 @@ stored_enum!(Command for catalog::Command {
     Refuse { request: RequestId, reason: Error },
     Revoke { credential: u64, warrant: Bytes },
     OpenStandby { group: NewGroup, layout: Bytes },
+    NoteSite { store: NodeId, site: Site },
 });
 
 stored_struct!(RequestId for catalog::RequestId { number: u64, after: Option<u64> });
@@ -119,6 +120,7 @@ stored_struct!(Catalog for catalog::Catalog {
     layouts: BTreeMap<Hash, Bytes>,
     holds: BTreeMap<HoldId, Hold>,
     stores: BTreeMap<NodeId, Store>,
+    sites: BTreeMap<NodeId, Site>,
     revoked: BTreeSet<u64>,
     warrants: BTreeMap<u64, Bytes>,
     published: BTreeMap<PublishId, (String, u64)>,
@@ -193,6 +195,8 @@ stored_struct!(Group for catalog::Group {
 stored_struct!(Hold for catalog::Hold { model: String, version: u64, by_node: bool });
 
 stored_struct!(Store for catalog::Store { address: String, host: String, draining: bool });
+
+stored_struct!(Site for crate::Site { folder: String, mount: String, within: String });
 
 stored_enum!(Outcome for catalog::Outcome {
     Done,
