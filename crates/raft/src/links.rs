@@ -2,10 +2,11 @@
 //!
 //! Heartbeats are small, so they also pass a link that loses large packets, as one with a wrong MTU does. A leader
 //! behind such a link can't send entries, or can't hear its clients, and nobody would replace it. So it has large
-//! messages echoed now and then, and gives way if only small ones come back.
+//! messages echoed now and then, and gives way if only small ones come back. Heartbeats also pass a firewall that lets
+//! nobody connect to the leader, so it has the others call it back as well.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
@@ -13,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use futures::{
     StreamExt,
-    future::{join_all, ready},
+    future::{join, join_all, ready},
     stream::FuturesUnordered,
 };
 use openraft::{Instant as _, LogIdOptionExt};
@@ -45,8 +46,8 @@ const SUCCESSOR_WAIT: Duration = Duration::from_secs(10);
 pub(crate) struct Links {
     /// Whether it has given way in vain, and so may lead until another does.
     is_last_resort: AtomicBool,
-    /// The members that answer small messages, and no large ones.
-    choked: Mutex<BTreeSet<Id>>,
+    /// The members that answer small messages, but no large ones or can't call back, each with its trouble.
+    choked: Mutex<BTreeMap<Id, &'static str>>,
     /// The members that lack entries, each with how many it has, and since when.
     waiting: Mutex<BTreeMap<Id, (u64, Instant)>>,
 }
@@ -70,8 +71,8 @@ impl Links {
         if id != metrics.id && heard.is_none_or(|heard| heard.elapsed() > RAFT_PATIENCE) {
             return Some("not answering the leader's Raft messages");
         }
-        if self.choked.lock().contains(&id) {
-            return Some("losing large packets to or from the leader, as with a wrong MTU");
+        if let Some(trouble) = self.choked.lock().get(&id) {
+            return Some(trouble);
         }
         let since = self.waiting.lock().get(&id)?.1;
         (since.elapsed() > RAFT_PATIENCE).then_some("slow to take new log entries, or its disk hangs")
@@ -79,7 +80,7 @@ impl Links {
 }
 
 impl Member {
-    /// Whether this voter's large messages reach no quorum, while the voters that they miss could form one without it.
+    /// Whether this voter's sound links reach no quorum, while the voters behind the others could form one without it.
     pub fn must_give_way(&self) -> bool {
         let choked = self.links.choked.lock().clone();
         if choked.is_empty() || self.links.is_last_resort.load(Relaxed) {
@@ -87,7 +88,7 @@ impl Member {
         }
         let stored = self.storage.contents().membership();
         let is_quorum = |are_choked: bool| {
-            let voters = stored.voter_ids().filter(|id| choked.contains(id) == are_choked);
+            let voters = stored.voter_ids().filter(|id| choked.contains_key(id) == are_choked);
             suffices(stored.membership(), &voters.map(|id| (id, Doubt::None)).collect())
         };
         is_quorum(true) && !is_quorum(false)
@@ -109,9 +110,10 @@ impl Member {
             }
             sleep(if is_well { RAFT_ECHO_EVERY } else { ECHO_AGAIN_AFTER }).await;
             let stored = self.storage.contents().membership();
-            self.links.choked.lock().retain(|id| stored.get_node(id).is_some());
-            let is_due =
-                |id: &Id| *id != self.peers.id && (raft.is_leader() || self.links.choked.lock().contains(id));
+            self.links.choked.lock().retain(|id, _| stored.get_node(id).is_some());
+            let is_due = |id: &Id| {
+                *id != self.peers.id && (raft.is_leader() || self.links.choked.lock().contains_key(id))
+            };
             let due = stored.nodes().filter(|(id, _)| is_due(id));
             join_all(due.map(|(id, listed)| self.try_link(*id, self.peers.locate(*id, listed)))).await;
         }
@@ -122,21 +124,45 @@ impl Member {
             let request = Request::Echo(vec![0; bytes].into());
             self.peers.call::<Bytes>(Some(id), &address, request).await.is_ok()
         };
-        // The tries overlap, each on its own connection, since TCP soon stops repeating a packet that is often lost.
-        let loses_only_large = async |number| {
-            sleep(TRIES_APART * number).await;
+        let loses_only_large = || async {
             // One full packet and no more: the kernel queues a longer write as a whole, and a busy link never has room.
             let Ok(full_bytes) = self.peers.transport.packet_bytes(&address).await else { return false };
             let large_bytes = full_bytes.unwrap_or(LARGE_BYTES).min(LARGE_BYTES);
             // A link that loses small messages too is busy or cut, and Raft sees the second by itself.
             !echoes(large_bytes).await && echoes(SMALL_BYTES.min(large_bytes / 2)).await
         };
-        if !(0..FAILURES_TO_BE_SURE).map(loses_only_large).collect::<FuturesUnordered<_>>().all(ready).await {
-            self.links.choked.lock().remove(&id);
-        } else if self.links.choked.lock().insert(id) {
-            tracing::warn!(
-                "large packets to or from the voter at {address:?} are lost; check both hosts' MTU"
-            );
+        let cannot_call_back =
+            || async { self.peers.call(Some(id), &address, Request::CallBack).await == Ok(false) };
+        let (trouble, warning) = match join(always(loses_only_large), always(cannot_call_back)).await {
+            (true, _) => (
+                "losing large packets to or from the leader, as with a wrong MTU",
+                format!("large packets to or from the voter at {address:?} are lost; check both hosts' MTU"),
+            ),
+            (_, true) => (
+                "unable to connect to the leader, as with a firewall on the leader's host",
+                format!(
+                    "the voter at {address:?} can't connect to {:?}; check the firewall and the name",
+                    self.peers.address
+                ),
+            ),
+            _ => {
+                self.links.choked.lock().remove(&id);
+                return;
+            }
+        };
+        if self.links.choked.lock().insert(id, trouble) != Some(trouble) {
+            tracing::warn!("{warning}");
         }
     }
+}
+
+/// Whether every try shows the fault. They overlap, each on its own connection, since TCP soon stops repeating a packet
+/// that is often lost.
+async fn always<F: Future<Output = bool>>(shows_fault: impl Fn() -> F) -> bool {
+    let shows_fault = &shows_fault;
+    let in_turn = |number| async move {
+        sleep(TRIES_APART * number).await;
+        shows_fault().await
+    };
+    (0..FAILURES_TO_BE_SURE).map(in_turn).collect::<FuturesUnordered<_>>().all(ready).await
 }

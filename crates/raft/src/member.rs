@@ -376,6 +376,9 @@ impl Member {
                 reply(self.account())
             }
             Request::Echo(bytes) => reply(bytes),
+            Request::CallBack => {
+                reply(self.peers.account_at(&from_address).await.is_ok_and(|it| it.id == from))
+            }
             Request::Join => reply(self.admit(from, from_address).await?),
             Request::Vote(request) => reply(self.answer_vote(request).await?),
             Request::Append { request, heard } => reply(self.answer_append(request, heard).await?),

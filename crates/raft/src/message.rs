@@ -58,6 +58,8 @@ pub(crate) enum Request {
     /// [`Account`], once the receiver has decided whether the sender's id counts at the sender's address from now on.
     /// Only a voter that runs no Raft sends it.
     Claim,
+    /// Whether the receiver gets an answer from the sender, at the sender's address.
+    CallBack,
 }
 
 impl Request {
@@ -167,6 +169,7 @@ mod tests {
             .message::<Result<TransferLeaderResponse<Types>>>("TransferLeaderResponse")
             .message::<Result<()>>("Joined")
             .message::<Result<Bytes>>("Echo")
+            .message::<Result<bool>>("CalledBack")
             .check_wire(reshard_net::PROTOCOL_VERSION);
     }
 }

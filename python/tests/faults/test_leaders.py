@@ -69,3 +69,15 @@ def test_a_reset_connection_ends_no_group_while_a_follower_is_silent(make_cluste
     # The group would have been ended by now.
     time.sleep(15)
     assert trainer("writer.publish().wait()") == "2"
+
+
+def test_a_leader_that_nobody_can_connect_to_is_replaced(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
+    publish(cluster.connect(), "m", 1)
+    old = cluster.leader()
+    old.run(
+        "nft -f -", "table ip wall { chain i { type filter hook input priority 0; tcp dport 7400 drop; }; }"
+    )
+    assert publish(cluster.connect(), "m", 2) == 2
+    old.run("nft delete table ip wall")
+    until(cluster.is_healthy, "all voters to follow")

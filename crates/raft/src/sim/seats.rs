@@ -100,3 +100,15 @@ fn a_leader_keeps_its_seat_on_links_whose_queues_drop_most_large_messages() {
         }
     });
 }
+
+#[test]
+fn a_leader_that_nobody_can_call_is_replaced() {
+    each_seed(async |cluster, [old, b, c]| {
+        cluster.net.lock().stall = Box::new(move |_, to, _| to == old);
+        let new = cluster.leader_among(&[b, c]).await;
+        sleep(ms(30_000)).await;
+        assert!(cluster.leads(new) && !cluster.leads(old) && cluster.write(new).await);
+        cluster.heal();
+        cluster.until("it may lead again", || !cluster.voter(old).unwrap().member.must_give_way()).await;
+    });
+}
