@@ -9,7 +9,7 @@ still used it were locked out, and the catalog had no majority.
 more gaps were in the same guard. A caller that hung up gave up its turn while its entry was on the way, so two revocations could each be checked without the
 other. And followers ran the guard too, with their own credential for the leader's.
 
-**Fix.** Only heartbeats of the present leadership count, and the caller asks again while the answer depends on a voter that hasn't been heard. Each turn
+**Fix.** Only heartbeats of the present leadership count, none of a voter that is stopping, and the caller asks again while the answer depends on a voter that hasn't been heard. Each turn
 begins with an empty entry, which comes after all earlier ones. Only the leader runs the guard.
 
 **Test.** `test_a_new_leader_does_not_revoke_the_credential_of_the_other_voters` and `test_a_revocation_whose_caller_has_hung_up_counts_for_the_next`, in

@@ -273,7 +273,7 @@ impl CatalogServer {
                 return refused(error);
             }
             self.routes.note(&beat.peer.address, through.as_deref());
-            self.note_credential(beat.peer.id, access.credential_id);
+            self.note_credential(beat, access.credential_id);
         }
         if let CatalogRequest::Open(opening) = &request
             && self.fences.is_stale(&*self.voter, opening, seen)

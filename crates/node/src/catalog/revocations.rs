@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result, Stamp};
 use reshard_proto::{
     catalog::{Command, Warrants},
-    message::CatalogResponse,
+    message::{CatalogResponse, Heartbeat},
 };
 use reshard_raft::{Leadership, VoterInfo};
 use reshard_session::fingerprint;
@@ -33,8 +33,12 @@ impl CatalogServer {
         })
     }
 
-    pub(super) fn note_credential(&self, node: NodeId, credential: u64) {
-        if self.voter.voters().iter().any(|voter| voter.id == node) {
+    /// A voter that is stopping may come back with another credential, or not at all.
+    pub(super) fn note_credential(&self, beat: &Heartbeat, credential: u64) {
+        let node = beat.peer.id;
+        if beat.condition.unready {
+            self.credentials.by_voter.lock().remove(&node);
+        } else if self.voter.voters().iter().any(|voter| voter.id == node) {
             let leadership = self.voter.leadership().borrow().clone();
             self.credentials.by_voter.lock().insert(node, (credential, leadership));
         }
