@@ -352,10 +352,11 @@ impl Nodes {
         self.heard.get(&id).is_some_and(|node| node.inventory.is_some())
     }
 
-    /// Whether the store lists this copy on a disk that fails. One that is only read-only still gives it.
+    /// Whether the store lists this copy on a disk that fails or hangs. One that is only read-only, or very slow, still
+    /// gives it.
     pub fn may_serve(&self, step: &Step, id: NodeId, extent: ExtentId) -> bool {
         self.is_alive(step, id)
-            && self.heard[&id].disk_fails()
+            && self.heard[&id].disk_trouble.as_ref().is_some_and(DiskTrouble::stops_the_store)
             && self.has_reported(id)
             && !self.lacks(id, extent)
     }

@@ -198,3 +198,14 @@ fn a_version_is_not_named_while_a_failing_disk_still_lists_it() {
         ("unknown", "DISK FAILS", vec![])
     );
 }
+
+#[test]
+fn a_version_is_not_named_while_a_disk_that_seems_to_hang_still_lists_it() {
+    let mut rig = healthy();
+    let CatalogRequest::Heartbeat(mut slow) = report(1, 1, &[FIRST]) else { unreachable!() };
+    let trouble = reshard_proto::DiskTrouble { folder: "extents".into(), hangs: true, failure: None };
+    slow.condition.disk_trouble = Some(trouble.into());
+    rig.pass(5, &[CatalogRequest::Heartbeat(slow)]);
+    let status = rig.status();
+    assert_eq!((status.health(), status.unreadable), ("unknown", vec![]));
+}
