@@ -38,7 +38,7 @@ A thread that changes torch's sharing strategy and then shares the tensor again,
 
 `test_a_shared_storage_cannot_be_freed_during_a_call`, `test_shared_memory_outlasts_a_move_to_another_kind_of_sharing` and
 `test_the_same_holds_with_a_torch_that_cannot_swap_storages`, in `python/tests/torch_sync/test_storages.py`. The last
-hides the method from a current torch.
+hides the method from a current torch. The file has also passed with torch 2.11, which lacks it.
 
 ## Cost
 

@@ -79,6 +79,8 @@ def match(scan: Scan, entries: Mapping[str, Entry], info: Info | None, offered: 
         first = by_memory.setdefault(entries[key].memory, name)
         if first == name:
             read[name] = entries[key]
+            if (transpose := by_memory.get(entries[key].transposed_memory(), name)) != name:
+                twins[name] = transpose
         elif info is not None and _tensor_of(info, name) != _tensor_of(info, first):
             read[name], twins[name] = entries[key], first
     filled = {key for key, entry in entries.items() if entry.memory in by_memory}

@@ -18,7 +18,7 @@ from torch.distributed.tensor._dtensor_spec import DTensorSpec
 
 from reshard import InvalidArgument
 
-from ._boxes import Box, Cut, cut_of, views
+from ._boxes import Box, Cut, cut_of, views, whole_cut
 from ._modules import plain_state_dict, state_dict_of
 from ._values import backing, identity, is_direct, is_packed, is_wrapper
 
@@ -63,6 +63,13 @@ class Entry(NamedTuple):
     locals: tuple[Local, ...]
     #: Equal for tied weights.
     memory: Hashable
+
+    def transposed_memory(self) -> Hashable:
+        """The `memory` of its transpose, if it is one whole matrix. PEFT ties a head's LoRA in that way."""
+        match self.memory:
+            case ((device, address, (rows, columns), dtype, Cut() as cut),) if cut == whole_cut(cut.shape):
+                return ((device, address, (columns, rows), dtype, whole_cut(cut.shape[::-1])),)
+        return None
 
 
 class Scan:

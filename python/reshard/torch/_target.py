@@ -167,11 +167,15 @@ class Target:
         if self._tied == (staged.version, self.keys.twins):
             return
         for names in self.keys.twins.items():
-            for position, cut in self.keys.read[names[0]].locals:
-                _, _, _, shape, _, dtype, _ = look.scan.fingerprint[position]
-                rooms = [torch.zeros(shape, dtype=dtype, device="cpu") for _ in names]
-                for name, room in zip(names, rooms, strict=True):
-                    staged.copy(shards_of(name, room, cut, self._options(name)), timeout)
+            twin, first = (self.keys.read[name] for name in names)
+            for locals_ in zip(twin.locals, first.locals, strict=True):
+                rooms = []
+                for name, (position, cut) in zip(names, locals_, strict=True):
+                    _, _, _, shape, _, dtype, _ = look.scan.fingerprint[position]
+                    rooms.append(torch.zeros(shape, dtype=dtype, device="cpu"))
+                    staged.copy(shards_of(name, rooms[-1], cut, self._options(name)), timeout)
+                if twin.memory != first.memory:
+                    rooms[0] = rooms[0].t().clone(memory_format=torch.contiguous_format)
                 if not torch.equal(*(room.view(-1).view(torch.uint8) for room in rooms)):
                     raise InvalidArgument(
                         f"tensors {names[1]!r} and {names[0]!r} are tied in the target, but differ in "

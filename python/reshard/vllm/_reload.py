@@ -16,6 +16,9 @@ from vllm.model_executor.model_loader.reload import direct, finish_reload, layer
 
 import reshard
 
+#: The parameter that holds a layer's weights, plain or quantised.
+WEIGHT = re.compile(r"[._]q?weight(_packed)?$")
+
 
 def is_direct(model: torch.nn.Module) -> bool:
     """Whether vLLM reloads this model in place, rather than by making each layer anew."""
@@ -75,14 +78,15 @@ def check_complete(model: torch.nn.Module, config: ModelConfig, loaded: set[str]
         _check_layers_complete(model, loaded or set())
     elif hasattr(direct, "_check_update_complete") and getattr(model, "_required_params", None) != set():
         direct._check_update_complete(model, config)
-    elif loaded is not None and config.quantization is None:
+    elif loaded is not None:
         # vLLM 0.34 has no such check, and later ones have none for the first update after a dummy start.
-        # A quantised model has scales that a checkpoint may lack.
         parameters = dict(model.named_parameters(remove_duplicate=False))
         covered = {parameters[name] for name in loaded if name in parameters}
         for name, parameter in parameters.items():
             preserved = any(fnmatchcase(name, it) for it in config.sleep_preserve_parameter_names or ())
-            if hasattr(parameter, "_ckpt") and parameter not in covered and not preserved:
+            # A quantised model has scales that a checkpoint may lack.
+            is_needed = hasattr(parameter, "_ckpt") and (config.quantization is None or WEIGHT.search(name))
+            if is_needed and parameter not in covered and not preserved:
                 raise reshard.InvalidArgument(f"the version has no tensor for the parameter {name!r}")
 
 

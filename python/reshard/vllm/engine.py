@@ -81,6 +81,9 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     #: The version that `finish_weight_update` loads, and its hold unless it was staged already.
     _pending: tuple[int, reshard.Held | None] | None = None
 
+    #: Whether the open update has lost its version, because the engine was told to read another model.
+    _was_dropped = False
+
     def init_transfer_engine(self, init_info: InitInfo) -> None:
         # This comes first, since what follows may fail on one rank alone.
         names = dict(sorted(of_all_ranks((dist.get_rank(), group_name()))))
@@ -101,8 +104,10 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
 
     def start_weight_update(self) -> None:
         """It can't fail on one rank alone, so the ranks are always all in an update, or none is."""
+        self._was_dropped = False
 
     def receive_weights(self, update_info: UpdateInfo) -> None:
+        self._was_dropped = False
         self._release()
         try:
             self._receive(natural("version", update_info.version), update_info.model)
@@ -120,6 +125,10 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
     @torch.no_grad()
     def finish_weight_update(self) -> None:
         if self._pending is None or self._load is None:
+            if self._was_dropped:
+                raise reshard.Conflict(
+                    "the engine was initialised anew during the update, so nothing was loaded"
+                )
             if self.torn:
                 raise reshard.InvalidArgument("the last load failed halfway, so this update needs a version")
             return
@@ -135,6 +144,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             self._release()
 
     def shutdown(self) -> None:
+        self._was_dropped |= self._pending is not None
         self._release()
         self._drop_load()
         session, self._session, self._listing, self._loaded = self._session, None, None, None

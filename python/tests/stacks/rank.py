@@ -167,6 +167,11 @@ def finish(rank: int) -> None:
         now.engine.finish_weight_update()
 
 
+def call_it_quantised(rank: int) -> None:
+    """Not every CPU can serve a model that is."""
+    now.engine.model_config.quantization = "awq"
+
+
 def process_id(rank: int) -> int:
     return os.getpid()
 

@@ -292,6 +292,20 @@ def test_the_first_version_after_a_dummy_start_must_be_whole_too(pair, model, pu
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
+def test_a_quantised_engine_needs_every_layers_weights_too(pair, model, publish, start):
+    pair.run(rank.boot, start, {"model": model}, load_format="dummy")
+    pair.run(rank.call_it_quantised)
+    assert errors(pair, publish(llama(1, num_hidden_layers=1))[0]) == [reshard.InvalidArgument] * 2
+    pair.run(rank.update, publish(llama(2))[0])
+
+
+def test_an_update_whose_engine_was_given_to_another_model_does_not_finish(pair, model, publish, start):
+    pair.run(rank.boot, start, {"model": model})
+    pair.run(rank.receive, publish(llama(1))[0])
+    pair.run(rank.initialise, {"model": f"{model}-other"})
+    assert [type(it.exception()) for it in pair.start(rank.finish)] == [reshard.Conflict] * 2
+
+
 def test_an_update_after_one_that_failed_in_a_fused_layer_is_whole(pair, model, publish, start):
     pair.run(rank.boot, start, {"model": model}, mode="layerwise", loader=rank.stumbling)
     version, folder = publish(llama(1))

@@ -201,3 +201,20 @@ def merge_into_a_flat_parameter(store, model: str) -> None:
 
 def test_a_weight_in_fsdp1s_flat_parameter_is_refused(ranks, model):
     ranks.run(merge_into_a_flat_parameter, model)
+
+
+def test_a_lora_that_the_head_shares_transposed_is_fetched_and_compared(store, model):
+    config = {"r": 3, "target_modules": ["embed_tokens"], "ensure_weight_tying": True}
+    trainer, worker = (
+        randomised(
+            peft.get_peft_model(build("llama", it, tie_word_embeddings=True), peft.LoraConfig(**config))
+        )
+        for it in (1, 2)
+    )
+    with Subscriber(store, model, worker) as subscriber:
+        subscriber.fetch(publish(store, model, trainer))
+        assert_same(wholes(worker), wholes(trainer))
+        apart = {name: it + ("lm_head.lora_B" in name) for name, it in wholes(trainer).items()}
+        with pytest.raises(reshard.InvalidArgument, match="tied in the target, but differ"):
+            subscriber.fetch(publish(store, model, apart))
+    assert_same(wholes(worker), wholes(trainer))
