@@ -44,6 +44,8 @@ pub enum Command {
     OpenStandby { group: NewGroup, layout: Bytes },
     /// Records where a registered store keeps its files.
     NoteSite { store: NodeId, site: crate::Site },
+    /// Notes that a known store is moving to these stores' address, and so is no successor of theirs.
+    Displace(Vec<NodeId>),
 }
 
 /// What users and operators change.

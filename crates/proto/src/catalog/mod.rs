@@ -93,6 +93,8 @@ pub struct Catalog {
     pub stores: BTreeMap<NodeId, Store>,
     /// Where they keep their files, as far as they have said.
     pub sites: BTreeMap<NodeId, crate::Site>,
+    /// The stores to whose address another, known store has moved. They may well be about to come back at another.
+    pub displaced: BTreeSet<NodeId>,
     /// The ids of revoked credentials.
     pub revoked: BTreeSet<u64>,
     /// The administrators' signatures on those. A revocation from before release 0.4 has none.
@@ -113,6 +115,10 @@ impl Catalog {
             Command::RegisterStore { peer, host } => {
                 let draining = self.stores.get(&peer.id).is_some_and(|store| store.draining);
                 self.stores.insert(peer.id, Store { address: peer.address, host, draining });
+                self.displaced.remove(&peer.id);
+            }
+            Command::Displace(ids) => {
+                self.displaced.extend(ids.into_iter().filter(|id| self.stores.contains_key(id)))
             }
             Command::NoteSite { store, site } => {
                 self.stores.contains_key(&store).then(|| self.sites.insert(store, site));
@@ -470,6 +476,7 @@ impl Catalog {
                     )));
                 }
                 self.sites.remove(&node);
+                self.displaced.remove(&node);
                 self.stores.remove(&node).ok_or_else(|| no_store(node))?;
             }
             Change::Revoke(credential) => _ = self.revoked.insert(credential),

@@ -162,6 +162,7 @@ impl Nodes {
         let store = beat.peer.id;
         let new_site = node.standing.site.as_ref().filter(|site| catalog.sites.get(&store) != Some(site));
         if beat.store && (!current || new_site.is_some()) && !std::mem::replace(&mut node.registering, true) {
+            note_move(step, &beat.peer);
             let register =
                 (!current).then(|| Command::RegisterStore { peer: beat.peer.clone(), host: beat.host });
             let note_site = new_site.map(|site| Command::NoteSite { store, site: site.clone() });
@@ -278,13 +279,17 @@ impl Nodes {
         self.heard.get(&id).is_some_and(|node| node.disk_trouble.is_some())
     }
 
-    /// Whether another store has taken this silent one's address, as after a wipe.
+    /// Whether another store has taken this silent one's address, as after a wipe. A store that has moved there from
+    /// elsewhere shows nothing of this one's disk.
     pub fn is_replaced(&self, step: &Step, id: NodeId) -> bool {
-        let stores = &step.catalog.stores;
+        let (stores, displaced) = (&step.catalog.stores, &step.catalog.displaced);
         let successor = |address: &str| {
-            stores.iter().any(|(other, store)| store.address == address && self.is_storing(step, *other))
+            let mut there =
+                stores.iter().filter(|(other, store)| store.address == address && !displaced.contains(other));
+            there.any(|(other, _)| self.is_storing(step, *other))
         };
         self.silence(step, id) > NODE_DEAD_AFTER
+            && !displaced.contains(&id)
             && stores.get(&id).is_some_and(|store| successor(&store.address))
     }
 
@@ -433,4 +438,15 @@ fn check_disk_is_there(step: &Step, beat: &Heartbeat) -> Result<()> {
             site.folder
         )))
     })
+}
+
+/// Comes before a store is registered again. If it has moved, it must not pass for the successor of the stores that were there.
+fn note_move(step: &mut Step, peer: &Peer) {
+    let catalog = step.catalog;
+    let Some(known) = catalog.stores.get(&peer.id) else { return };
+    let there = catalog.stores.iter().filter(|(id, store)| **id != peer.id && store.address == peer.address);
+    let others = Vec::from_iter(there.map(|(id, _)| *id));
+    if (known.address != peer.address || catalog.displaced.contains(&peer.id)) && !others.is_empty() {
+        step.propose(Pending::Nothing, Command::Displace(others));
+    }
 }

@@ -7,7 +7,7 @@ use reshard_proto::{
     message::{CatalogRequest, CatalogResponse, Guidance},
 };
 
-use crate::rig::{FIRST, Rig, heartbeat, placed};
+use crate::rig::{FIRST, Rig, heartbeat, peer, placed};
 
 /// The heartbeat of a store that has the first publish's extent, or nothing.
 pub fn report(store: u64, has_it: bool) -> CatalogRequest {
@@ -128,4 +128,26 @@ fn a_wiped_store_is_forgotten_once_its_successor_has_its_copies() {
     assert_holders(&rig, [4, 2]);
     let Ok(CatalogResponse::Status(status)) = rig.ask(CatalogRequest::Status) else { panic!("no status") };
     assert_eq!(status.nodes.iter().map(|node| node.id.0).collect::<Vec<_>>(), [2, 3, 4]);
+}
+
+#[test]
+fn stores_that_move_to_the_holders_addresses_are_not_their_successors() {
+    let mut rig = Rig::with_version();
+    let empty_at = |store, address| {
+        let CatalogRequest::Heartbeat(mut beat) = report(store, false) else { unreachable!() };
+        beat.peer.address = peer(address).address;
+        CatalogRequest::Heartbeat(beat)
+    };
+    rig.send(report(4, false));
+    let is_lost = CatalogRequest::IsLost(ExtentId { publish: FIRST, index: 0 });
+    for _ in 0..2 {
+        rig.pass(30, &[empty_at(3, 1), empty_at(4, 2)]);
+        assert_eq!(rig.ask(is_lost.clone()), Ok(CatalogResponse::Lost(false)));
+        rig.change_leader();
+    }
+
+    // Once the holders have been seen at other addresses, new stores there do succeed them.
+    rig.pass(1, &[empty_at(1, 3), empty_at(2, 4)]);
+    rig.pass(30, &[empty_at(3, 1), empty_at(4, 2), empty_at(5, 3), empty_at(6, 4)]);
+    assert_eq!(rig.ask(is_lost), Ok(CatalogResponse::Lost(true)));
 }

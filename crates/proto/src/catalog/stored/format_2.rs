@@ -125,6 +125,7 @@ impl From<Catalog> for new::Catalog {
             holds: catalog.holds,
             stores: catalog.stores,
             sites: BTreeMap::new(),
+            displaced: Default::default(),
             revoked: catalog.revoked,
             warrants: BTreeMap::new(),
             published: catalog.published,

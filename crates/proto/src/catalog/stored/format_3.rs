@@ -17,7 +17,7 @@ use crate::{
 };
 
 // Names are frozen themselves.
-stored_as_they_are!(Hash, NodeId, [NodeId; 2], PublishId, ExtentId, HoldId);
+stored_as_they_are!(Hash, NodeId, BTreeSet<NodeId>, [NodeId; 2], PublishId, ExtentId, HoldId);
 
 stored_enum!(Command for catalog::Command {
     RegisterStore { peer: Peer, host: String },
@@ -34,6 +34,7 @@ stored_enum!(Command for catalog::Command {
     Revoke { credential: u64, warrant: Bytes },
     OpenStandby { group: NewGroup, layout: Bytes },
     NoteSite { store: NodeId, site: Site },
+    Displace(stores: Vec<NodeId>),
 });
 
 stored_struct!(RequestId for catalog::RequestId { number: u64, after: Option<u64> });
@@ -121,6 +122,7 @@ stored_struct!(Catalog for catalog::Catalog {
     holds: BTreeMap<HoldId, Hold>,
     stores: BTreeMap<NodeId, Store>,
     sites: BTreeMap<NodeId, Site>,
+    displaced: BTreeSet<NodeId>,
     revoked: BTreeSet<u64>,
     warrants: BTreeMap<u64, Bytes>,
     published: BTreeMap<PublishId, (String, u64)>,
