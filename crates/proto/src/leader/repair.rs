@@ -152,8 +152,18 @@ impl Repair {
     pub fn is_beyond_repair(&self, step: &Step, nodes: &Nodes, extent: ExtentId) -> bool {
         let Some(placed) = placement(step, extent) else { return true };
         let sources = nodes.sources(step, extent, placed.holders);
-        let have_failed = self.losses.get(&extent).is_some_and(|loss| loss.sources == sources);
-        nodes.have_all_reported(step, placed.holders) && (sources.is_empty() || have_failed)
+        nodes.have_all_reported(step, placed.holders)
+            && (sources.is_empty() || self.has_failed(extent, &sources))
+    }
+
+    /// Whether a holder has damaged files of the extent that repair has yet to try. They may well give every byte.
+    pub fn may_mend(&self, step: &Step, nodes: &Nodes, extent: ExtentId, holders: [NodeId; 2]) -> bool {
+        let sources = nodes.sources(step, extent, holders);
+        sources.iter().any(|source| holders.contains(&source.store)) && !self.has_failed(extent, &sources)
+    }
+
+    fn has_failed(&self, extent: ExtentId, sources: &[Source]) -> bool {
+        self.losses.get(&extent).is_some_and(|loss| loss.sources == sources)
     }
 
     pub fn tick(&mut self, step: &mut Step, nodes: &Nodes) {

@@ -15,7 +15,7 @@ pub type Answers = BTreeMap<NodeId, u64>;
 struct Copies {
     /// Those with no, one and two copies within reach.
     counts: [u64; 3],
-    /// Those with no known copy, and a holder that has yet to report.
+    /// Those with no known copy, and a holder that has yet to report or whose damaged files may be mended.
     unreported: u64,
     /// The publishes of those with no copy.
     lost: BTreeSet<PublishId>,
@@ -44,7 +44,8 @@ impl State {
             let copies = if catalog.are_apart(placed.holders) { copies } else { copies.min(1) };
             let is_in_doubt =
                 |id| serves(&id) || nodes.is_awaited(step, *id) || nodes.may_serve(step, *id, extent);
-            if copies == 0 && placed.holders.iter().any(is_in_doubt) {
+            let may_be_mended = || self.repair.may_mend(step, nodes, extent, placed.holders);
+            if copies == 0 && (placed.holders.iter().any(is_in_doubt) || may_be_mended()) {
                 all.unreported += 1;
                 continue;
             }

@@ -31,7 +31,7 @@ pub struct ClusterStatus {
     pub extents_with_one_copy: u64,
     /// Those with none.
     pub extents_with_no_copy: u64,
-    /// Those with no known copy, and a store that has yet to say whether it has one.
+    /// Those with no known copy, and a store that has yet to say whether it has one, or to try mending one.
     pub extents_unreported: u64,
     /// The versions that have an extent with no copy, as (model, number).
     pub unreadable: Vec<(String, u64)>,

@@ -57,6 +57,19 @@ fn a_copy_on_a_disk_that_fails_is_made_again_and_is_a_source_for_that() {
 }
 
 #[test]
+fn a_version_with_two_damaged_copies_is_called_unreadable_only_once_repair_has_failed() {
+    let mut rig = Rig::with_version();
+    let has = Inventory { damaged: [EXTENT].into_iter().collect(), ..Default::default() };
+    let beats = [heartbeat(1, 1, Some(has.clone())), heartbeat(2, 2, Some(has)), report(3, false)];
+    rig.pass(3, &beats);
+    let status = rig.status();
+    assert_eq!((status.extents_unreported, status.unreadable.len(), rig.asked_stores()), (1, 0, vec![1]));
+    rig.answer(1, Err(Error::not_found("a chunk is in neither file")));
+    let status = rig.status();
+    assert_eq!((status.extents_unreported, status.unreadable.len()), (0, 1));
+}
+
+#[test]
 fn a_copy_in_memory_of_a_version_that_asks_for_a_disk_is_repaired() {
     let mut rig = Rig::with_version();
     let [sound, in_memory] = [(); 2].map(|()| [EXTENT].into_iter().collect());
