@@ -37,4 +37,5 @@ such a copy, and the mutant is `sim-confirm-reads-nothing-back`.
 ## Cost
 
 Large. Each sparse commit and each revert waits for every store to read its share of the model and its deltas. That is 9 GB in the real job, or about 45 s on the disks on which a
-sync took 2.5 s. This is worked out, since those machines were no longer to be had. Writes and the network are spared as before. `--trust-disk` gives the old speed, and the old gap.
+sync took 2.5 s. This is worked out, since those machines were no longer to be had. On one machine with 32 cores, the sync of `real-slice --link-mbit 2000` went from 0.46–0.49 s to 1.60–1.67 s,
+and that of `halvard --link-mbit 375` stayed at 6.6 to 6.7 s. Writes and the network are spared as before. `--trust-disk` gives the old speed, and the old gap.

@@ -37,7 +37,8 @@ impl ClusterStatus {
         if self.extents_unreported > 0 {
             let (count, all) = (self.extents_unreported, self.extents);
             problems.push(format!(
-                "{count} of {all} extents are only on stores that have yet to report, or whose disks fail or hang"
+                "{count} of {all} extents are only on stores that have yet to report, or whose disks fail or hang, \
+                 or in damaged files that repair has yet to try"
             ));
         }
         if self.repairs_overdue > 0 {
