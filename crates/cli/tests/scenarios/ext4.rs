@@ -134,9 +134,15 @@ async fn two_damaged_copies_on_full_disks_are_read_and_then_mended_once_there_is
     let was_pieced = |log| fs::read_to_string(rig.log(log)).unwrap().contains("pieced together");
     until("repair has tried", async || ["host1", "host2"].into_iter().any(was_pieced)).await;
     // Each store finds its damage in its own time, and tells the leader in its next heartbeat.
-    until("neither copy counts", async || rig.status().await.extents_with_no_copy == 1).await;
+    let neither_counts = async || {
+        let status = rig.status().await;
+        status.extents_unreported == 1
+            && status.nodes.iter().all(|it| it.alive && it.ready && it.unchecked_files == 0)
+    };
+    until("neither copy counts", neither_counts).await;
     rig.check(1, &model).await;
-    assert_eq!(rig.status().await.extents_with_no_copy, 1);
+    let status = rig.status().await;
+    assert_eq!((status.extents_unreported, status.unreadable), (1, vec![]));
     for host in [1, 2] {
         fs::remove_file(filler(host)).unwrap();
         until("the copy is back", async || files_of(&rig, host, &model).len() == 1).await;
