@@ -12,11 +12,11 @@ from typing import Any
 import torch
 from torch.nn import Module
 
-from reshard import _native
+from reshard import InvalidArgument, _native
 
 from ._fsdp import at_rest
 from ._loading import load_into
-from ._modules import has_load_code, state_dict_of
+from ._modules import has_load_code, plain_state_dict, state_dict_of
 from ._names import PARALLEL_CHILD, WRAPPED_CHILDREN, guesses
 from ._offloading import named
 from ._state import Scan
@@ -43,15 +43,35 @@ class Owner:
         def among(modules: list[Module]) -> Iterator[Module]:
             return (it for tree in trees for it in _having(tree, memory, modules))
 
-        found = list(among(self._alive())) or list(among(_all_modules())) or list(among(_frozen_modules()))
+        found = list(among(self._alive())) or list(among(_all_modules() + _frozen_modules()))
         # A wrapper that is newer than `gc.freeze()` is found without the module inside it.
-        self._known = [weakref.ref(it) for it in among(list(found[0].modules()))] if found else []
+        inside = among(list(_closest(found, memory).modules())) if found else ()
+        self._known = [weakref.ref(it) for it in inside]
 
     def with_load_code(self) -> Module | None:
-        return next((module for module in self._alive()[:1] if has_load_code(module)), None)
+        """The module, unless filling its state dict is all that loading would do."""
+        return next(filter(_needs_loading, self._alive()[:1]), None)
 
     def _alive(self) -> list[Module]:
         return [module for reference in self._known if (module := reference()) is not None]
+
+
+def _needs_loading(module: Module) -> bool:
+    return has_load_code(module) or plain_state_dict(at_rest(module)) is None
+
+
+def _closest(modules: list[Module], memory: set[torch.UntypedStorage]) -> Module:
+    """The one that has most of the memory. Models of one class may share their frozen layers."""
+    held = [(module, set().union(*map(storages, _tensors(module)))) for module in modules]
+    best, its = max(held, key=lambda it: len(it[1] & memory))
+    if any(other != its and len(other & memory) == len(its & memory) for _, other in held) and _needs_loading(
+        best
+    ):
+        raise InvalidArgument(
+            "the state dict could be that of several modules, which share its tensors and have code for "
+            "loading; pass the module itself, or dict(state) to run no such code"
+        )
+    return best
 
 
 def _below(root: str, paths: Iterable[str]) -> set[str]:
@@ -93,7 +113,7 @@ def reload(module: Module, target: Mapping[str, Any], written: Scan, filled: Col
     """
     memory = set().union(*(_starts(it) for name, it in named(written) if name in filled))
     shown, own = state_dict_of(module), set().union(*map(storages, _tensors(module)))
-    given = _by_modules_keys(target, filled)
+    given, has_code = _by_modules_keys(target, filled), has_load_code(module)
     state: Any = OrderedDict()
     with torch.no_grad():
         # A hook may change what it is given, or keep it.
@@ -101,11 +121,14 @@ def reload(module: Module, target: Mapping[str, Any], written: Scan, filled: Col
             if key in given and isinstance(value, torch.Tensor) and own.isdisjoint(storages(value)):
                 # The module shows a copy, so only the target's copy has the new values.
                 state[key] = _copy(given[key])
-            elif key in filled or (isinstance(value, torch.Tensor) and not memory.isdisjoint(_starts(value))):
+            elif has_code and (
+                key in filled or (isinstance(value, torch.Tensor) and not memory.isdisjoint(_starts(value)))
+            ):
                 state[key] = _copy(value)
     if hasattr(shown, "_metadata"):
         state._metadata = shown._metadata
-    load_into(module, state, strict=len(state) == len(shown))
+    if has_code or state:
+        load_into(module, state, strict=has_code and len(state) == len(shown))
 
 
 def _by_modules_keys(target: Mapping[str, Any], filled: Collection[str]) -> dict[str, torch.Tensor]:

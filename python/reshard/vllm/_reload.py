@@ -72,10 +72,12 @@ def finish(model: torch.nn.Module, config: ModelConfig, device: torch.device) ->
         config.word_embeddings_untied_by_checkpoint = was_untied
 
 
-def check_complete(model: torch.nn.Module, config: ModelConfig, loaded: set[str] | None) -> None:
+def check_complete(
+    model: torch.nn.Module, config: ModelConfig, loaded: set[str] | None, known: Iterable[str]
+) -> None:
     """Raise if the reload has left out a parameter, as `finish_reload` would when it is too late to undo."""
     if not is_direct(model):
-        _check_layers_complete(model, loaded or set())
+        _check_layers_complete(model, loaded or set(), known)
     elif hasattr(direct, "_check_update_complete") and getattr(model, "_required_params", None) != set():
         direct._check_update_complete(model, config)
     elif loaded is not None:
@@ -90,11 +92,13 @@ def check_complete(model: torch.nn.Module, config: ModelConfig, loaded: set[str]
                 raise reshard.InvalidArgument(f"the version has no tensor for the parameter {name!r}")
 
 
-def _check_layers_complete(model: torch.nn.Module, claimed: set[str]) -> None:
+def _check_layers_complete(model: torch.nn.Module, claimed: set[str], known: Iterable[str]) -> None:
     """A layerwise reload only warns of a layer that got nothing, and keeps its old weights.
 
     It also loses what a loader copies by itself. Such a loader has still `claimed` the parameter.
     """
+    # A trainer has none of a checkpoint's scales for caches.
+    kinds = {kind for name in known if "scale" not in (kind := name.rpartition(".")[2])}
     unloaded: dict[torch.Tensor, str] = {}
     loaded: set[torch.Tensor] = set()
     for path, layer in model.named_modules():
@@ -105,9 +109,10 @@ def _check_layers_complete(model: torch.nn.Module, claimed: set[str]) -> None:
         given, waiting = {own for own, _ in info.loaded_weights}, dict(layer.named_parameters(recurse=False))
         for own, parameter in waiting.items():
             name, kept = f"{path}.{own}", info.kernel_tensors[0].get(own, parameter)
+            is_needed = own in kinds or WEIGHT.search(name) or ("weight" in own and not info.load_numel)
             if own in given:
                 loaded.add(kept)
-            elif parameter.is_meta and (name in claimed or ("weight" in own and not info.load_numel)):
+            elif parameter.is_meta and (name in claimed or is_needed):
                 unloaded[kept] = name
     # A tied weight is loaded through one of its layers.
     names = [name for weight, name in unloaded.items() if weight not in loaded]

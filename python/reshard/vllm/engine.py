@@ -214,7 +214,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             keep, timeout = load.streamed.__contains__, self._connected()[1].timeout
             loaded = load.write(() if held is None else whole_tensors(held, keep, BATCH_BYTES, timeout))
             if not load.proven:
-                _reload.check_complete(self.model, self.model_config, loaded)
+                _reload.check_complete(self.model, self.model_config, loaded, self._known or ())
         self.torn = True
 
     def _list(self, version: int | None) -> None:

@@ -244,6 +244,12 @@ def test_a_layerwise_update_that_vllm_would_lose_in_part_raises(pair, model, pub
         assert isinstance(failure, reshard.InvalidArgument) and "VLLM_RELOAD_MODE=direct" in str(failure)
 
 
+def test_a_layerwise_update_that_has_only_a_layers_bias_raises(pair, store, model, publish):
+    pair.run(rank.boot, publish(phi(0))[1], {"model": model}, mode="layerwise")
+    half = {name: it for name, it in phi(1).state_dict().items() if "1.mlp.fc2.weight" not in name}
+    assert errors(pair, publish_source(store, model, half)) == [reshard.InvalidArgument] * 2
+
+
 def test_a_layerwise_update_of_experts_equals_a_cold_start(pair, model, publish):
     (_, first), (version, second) = publish(mixture(0)), publish(mixture(1))
     pair.run(rank.boot, first, {"model": model}, mode="layerwise")

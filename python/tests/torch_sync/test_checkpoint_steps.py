@@ -147,6 +147,18 @@ def test_a_save_has_the_meta_of_when_it_was_called(store, model):
     assert store.info(model, result(saving).storage_data).meta == {"step": 1}
 
 
+def save_with_bad_meta_on_one_rank(store, model: str) -> None:
+    meta = {"loss": float("nan")} if dist.get_rank() == ODD_ONE else None
+    with pytest.raises(dcp.CheckpointException, match="JSON"):
+        dcp.save(at(1), storage_writer=CheckpointWriter(store, model, meta=meta))
+    dcp.save(at(2), storage_writer=CheckpointWriter(store, model))
+
+
+def test_bad_meta_on_one_rank_raises_on_all(ranks, store, model):
+    ranks.run(save_with_bad_meta_on_one_rank, model)
+    assert history(store, model) == [(2, ())]
+
+
 def test_a_copy_that_fails_holds_up_no_later_save(store, model):
     held, writer = Held(), CheckpointWriter(store, model)
     failed = dcp.async_save(at(1), storage_writer=writer, async_stager=held)

@@ -213,6 +213,25 @@ def test_a_module_is_given_the_filled_copies_of_its_state_dict(store, model, wra
     assert worker.scale == 5.0 and same_bits(worker(X), trainer(X))
 
 
+def test_a_model_that_shares_a_layer_with_the_target_is_left_alone(store, model):
+    shared = traits.linear()
+    reference, policy = (nn.Sequential(shared, Scaled(1.0)) for _ in range(2))
+    state, version = policy.state_dict(), publish(store, model, nn.Sequential(shared, Scaled(5.0)))
+    Subscriber(store, model, state).fetch(version)
+    assert (policy[1].scale, reference[1].scale) == (5.0, 1.0)
+    del state["1.weight"], state["1.bias"]
+    with pytest.raises(reshard.InvalidArgument, match="several modules"):
+        Subscriber(store, model, state, strict=False)
+
+
+def test_a_module_that_only_saves_a_copy_is_given_it_too(store, model):
+    worker, trainer = layers(0), layers(1)
+    worker.register_state_dict_post_hook(lambda _, it, *__: it.update({"0.bias": it["0.bias"].clone()}))
+    state = worker.state_dict()
+    Subscriber(store, model, state).fetch(publish(store, model, trainer))
+    assert same_bits(worker(X), trainer(X))
+
+
 def test_a_target_that_is_tied_after_staging_takes_no_two_values(store, model, two_versions):
     worker = layers(0)
     with Subscriber(store, model, worker) as subscriber, subscriber.stage() as staged:

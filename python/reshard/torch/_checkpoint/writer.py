@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import json
 import os
 import sys
@@ -178,7 +179,11 @@ class CheckpointWriter(StorageWriter, AsyncStager):
     def _new_save(self, team: Team, checkpoint_id: str | None) -> Save:
         pin, self._here.next_pin = self._here.next_pin, None
         save = Save(self._model, team, pin if checkpoint_id is None else checkpoint_id, self._timeout)
-        save.meta = json.loads(encode_meta(self._meta) or "null")
+        try:
+            save.meta = json.loads(encode_meta(self._meta) or "null")
+        except InvalidArgument:
+            # The publish refuses it, when the other ranks can be told.
+            save.meta = copy.copy(self._meta)
         return save
 
     def _blocking_save(self, team: Team, checkpoint_id: str | None) -> Save:
