@@ -28,6 +28,16 @@ def is_stopped(pid: int) -> bool:
     return True
 
 
+def extent_sizes(folder: Path) -> dict[Path, int]:
+    """The files of extents and deltas below a folder. A store makes and deletes spares at any time."""
+    sizes = {}
+    for path in folder.glob("**/extents/*"):
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+            if file.read(15)[8:] in (b"RSHDEXT", b"RSHDDLT"):
+                sizes[path] = os.fstat(file.fileno()).st_size
+    return sizes
+
+
 class Cluster:
     """A running `reshard up`. `nodes` is the list that it printed."""
 
@@ -123,6 +133,13 @@ def cluster() -> Iterator[Cluster]:
 def own_cluster() -> Iterator[Cluster]:
     """For a test that kills or pauses nodes."""
     with running() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def two_stores() -> Iterator[Cluster]:
+    """For a test that counts bytes on disk. Copies have no third store to move to."""
+    with running(2) as cluster:
         yield cluster
 
 

@@ -53,15 +53,17 @@ def test_a_stager_runs_wherever_a_worker_can():
     assert all(it in PODS["DaemonSet"]["tolerations"] for it in WORKER["tolerations"])
 
 
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+def free_port(stack):
+    """It stays bound, without listening, so that no other process is given it while a node starts."""
+    reserved = stack.enter_context(socket.socket())
+    reserved.bind(("127.0.0.1", 0))
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    return reserved.getsockname()[1]
 
 
 @contextlib.contextmanager
-def started(container, folder, port):
-    """Run a container's command on loopback, with its volumes in `folder`. Yield its port for HTTP."""
-    http = free_port()
+def started(container, folder, port, http):
+    """Run a container's command on loopback, with its volumes in `folder`."""
     mounts = "|".join(it["mountPath"] for it in container["volumeMounts"])
     words = []
     for word in container["command"][1:] + container["args"]:
@@ -72,7 +74,7 @@ def started(container, folder, port):
     environment["RESHARD_RUNTIME_DIR"] = f"{folder}/own"
     with subprocess.Popen([*COMMAND, *words], env=environment) as node:
         try:
-            yield http
+            yield
         finally:
             node.kill()
 
@@ -91,7 +93,7 @@ def wait_for_success(url):
 def test_the_pods_pass_their_probes_with_the_certificate_that_prometheus_needs():
     (recipe,) = re.findall(r"```sh\n(openssl .*?)```", (ROOT / "docs/operations.md").read_text(), re.DOTALL)
     with tempfile.TemporaryDirectory(prefix="reshard-") as top, contextlib.ExitStack() as stack:
-        top, port = Path(top), free_port()
+        top, port = Path(top), free_port(stack)
         subprocess.run(recipe, shell=True, cwd=top, check=True)
         subprocess.run([*COMMAND, "init", "--dir", top / "urls", "--voters", f"127.0.0.1:{port}"], check=True)
         for kind, pod in PODS.items():
@@ -103,9 +105,8 @@ def test_the_pods_pass_their_probes_with_the_certificate_that_prometheus_needs()
             if kind == "StatefulSet":
                 (top / "urls/catalog").rename(top / kind / "data/catalog")
             (node,) = pod["containers"]
-            http = stack.enter_context(
-                started(node, top / kind, port if kind == "StatefulSet" else free_port())
-            )
+            listen, http = port if kind == "StatefulSet" else free_port(stack), free_port(stack)
+            stack.enter_context(started(node, top / kind, listen, http))
             probes = [value["httpGet"] for key, value in node.items() if key.endswith("Probe")]
             assert probes and "--http-cert" in flags(node)
             for probe in probes:

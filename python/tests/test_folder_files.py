@@ -13,6 +13,7 @@ import pytest
 import tokenizers
 import torch
 import transformers
+from conftest import extent_sizes
 from test_folders import INDEX, WHOLE, command, contents, edit_json, new_model, save_file
 from torch_sync.families import assert_same, build, logits, randomised
 from torch_sync.traits import publish
@@ -81,23 +82,16 @@ def test_a_published_model_loads_from_its_export(store, model, tmp_path, family)
     assert_same(loaded.state_dict(), trainer.bfloat16().state_dict())
 
 
-def test_a_file_that_stays_the_same_is_stored_once(own_cluster, model):
-    def on_disk() -> int:
-        folder = own_cluster.nodes[0]["command"][own_cluster.nodes[0]["command"].index("--dir") + 1]
-        found = os.walk(os.path.dirname(folder))
-        return sum(
-            os.path.getsize(f"{at}/{name}") for at, _, names in found for name in names if "extents" in at
-        )
-
+def test_a_file_that_stays_the_same_is_stored_once(two_stores, model):
     trainer, vocabulary = build("llama", 1), random.Random(0).randbytes(8 << 20)
-    with reshard.connect(own_cluster.url) as store:
+    with reshard.connect(two_stores.url) as store:
         files = {"tokenizer.model": vocabulary}
         with reshard.torch.Publisher(store, model, trainer, names="checkpoint", files=files) as publisher:
             for step in range(4):
                 randomised(trainer)
                 publisher.publish(step=step).wait()
         assert store.hold(model).files()["tokenizer.model"] == vocabulary
-    assert 2 * len(vocabulary) < on_disk() < 3 * len(vocabulary)
+    assert 2 * len(vocabulary) < sum(extent_sizes(two_stores.folder).values()) < 3 * len(vocabulary)
 
 
 @pytest.mark.filterwarnings("ignore::UserWarning:peft")

@@ -6,6 +6,7 @@ import threading
 
 import numpy as np
 import pytest
+from conftest import extent_sizes
 
 import reshard
 from reshard import Shard
@@ -226,13 +227,13 @@ def test_f32_masters_are_led_to_store_as(store, model, caplog, step):
         store.reader(model, [Shard("w", narrow)]).fetch()
 
 
-def test_a_version_tells_how_much_changed_and_what_it_takes(own_cluster, model):
-    random, store = np.random.default_rng(0), reshard.connect(own_cluster.url)
+def test_a_version_tells_how_much_changed_and_what_it_takes(two_stores, model):
+    random, store = np.random.default_rng(0), reshard.connect(two_stores.url)
     weights, count = random.integers(1 << 16, size=8 << 20, dtype=np.uint16), np.zeros(1, np.int32)
     shards = [Shard("w", weights), Shard("count", count)]
 
     def disk_bytes():
-        return sum(path.stat().st_size for path in own_cluster.folder.glob("**/extents/*"))
+        return sum(extent_sizes(two_stores.folder).values())
 
     def publish(writer):
         before, info = disk_bytes(), store.info(model, writer.publish().wait())

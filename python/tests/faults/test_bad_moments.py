@@ -2,14 +2,10 @@
 
 import select
 
-from .rig import Remote, publish, within
-
-#: Seconds for an answer. These tests are expected to fail, so none may wait long for it.
-LIMIT = 30
+from .rig import PATIENCE, Remote, publish, within
 
 READ_FOREVER = """
 import contextlib, threading
-store = reshard.connect(node=False)
 def read():
     while True:
         with contextlib.suppress(reshard.Error):
@@ -20,7 +16,7 @@ for _ in range(5):
 
 
 def answer(remote: Remote) -> str:
-    assert select.select([remote.process.stdout], [], [], LIMIT)[0], "the client gave no answer"
+    assert select.select([remote.process.stdout], [], [], PATIENCE)[0], "the client gave no answer"
     return remote.receive()
 
 
@@ -33,9 +29,13 @@ def test_readers_that_fill_the_links_depose_no_leader(make_cluster):
         return sum(it.log.read_text().count(words) for it in voters)
 
     elections = count("this voter leads")
+    readers = [Remote(cluster.hosts[3]) for _ in range(6)]
+    # All connect while the links are free.
+    for reader in readers:
+        reader.send(f"store = reshard.connect(node=False, timeout={PATIENCE})\n0")
+    assert {answer(it) for it in readers} == {"0"}
     for host in voters:
         host.run("tc qdisc add dev eth0 root tbf rate 8mbit burst 32k limit 60k")
-    readers = [Remote(cluster.hosts[3]) for _ in range(6)]
     for reader in readers:
         reader.send(READ_FOREVER)
     assert {answer(it) for it in readers} == {"0"}

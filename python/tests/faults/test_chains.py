@@ -6,6 +6,7 @@ import shutil
 import threading
 
 import numpy as np
+from conftest import extent_sizes
 
 import reshard
 
@@ -34,7 +35,7 @@ def test_a_version_that_follows_silent_damage_outlives_one_lost_disk(make_cluste
         for _ in range(3):
             values[::100] += 1
             writer.publish().wait(timeout=PATIENCE)
-        bases = [it for it in damaged.folder.glob("extents/*") if it.stat().st_size > MIB]
+        bases = [path for path, size in extent_sizes(damaged.folder).items() if size > MIB]
         assert bases
         for base in bases:
             rot(base)

@@ -108,7 +108,7 @@ def test_torchs_saving_process_knows_the_order_the_shards_and_the_missed_saves(
     cluster, store, model, tmp_path
 ):
     torch.multiprocessing.spawn(save_in_torchs_process, (cluster.url, model, tmp_path), nprocs=2)
-    assert history(store, model)[-3:] == [(4, ("new",)), (5, ()), (6, ("last",))]
+    assert history(store, model) == [(1, ()), (4, ("new",)), (5, ()), (6, ("last",))]
     halves = [store.get(f"{model}-halves", name).tolist() for name in ("plain", "negated")]
     # To an older torch the attributes mean nothing.
     assert halves == [[1, 1, 2, 2], [-1, -1, -2, -2]] or not hasattr(dcp, "CheckpointableTensor")
