@@ -1,6 +1,8 @@
 //! Holders that can't renew their holds for longer than a lease.
 
 use reshard_client::{Durability, ErrorKind, Held, Result, Selector};
+use reshard_net::{Endpoint, Url};
+use reshard_session::{Lease, Session};
 use tokio::{runtime::Runtime, sync::oneshot};
 
 use crate::{
@@ -38,24 +40,37 @@ async fn hold_latest(store: reshard_client::Store) -> Held {
     store.hold(MODEL, Selector::Latest, WAIT).await.unwrap()
 }
 
+/// A first hold waits only briefly for its lifeline, and a holder that has none can't be found dead.
+async fn hold_with_a_lifeline(url: &Url) -> Lease {
+    let session = Session::new(Endpoint::new(url).unwrap(), true, None);
+    let lease = Lease::take(&session, MODEL, Selector::Latest).await.unwrap();
+    session.keep_renewing().wait_for(|has_renewed| *has_renewed).await.unwrap();
+    lease
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_silent_holder_keeps_its_version_and_a_dead_one_does_not() {
     let rig = Rig::launch(&[BOTH, STORE, STAGER, STAGER], &[]).await;
     rig.configure(1, Durability::Disk).await;
     let mut holders = Vec::new();
-    for (version, host) in [(1, None), (2, Some(2)), (3, None), (4, Some(3))] {
+    for (version, host) in [(1, None), (2, Some(2))] {
         rig.publish(&weights(version)).await.unwrap();
         holders.push(rig.frozen_after(host, hold_latest).await);
     }
+    // So these two are last renewed before the next two are taken.
+    rig.pause(2);
+    rig.publish(&weights(3)).await.unwrap();
+    let url = rig.url().unwrap().clone();
+    let alone = rig.frozen_after(None, async move |_| hold_with_a_lifeline(&url).await).await;
+    rig.publish(&weights(4)).await.unwrap();
+    let by_node = rig.frozen_after(Some(3), hold_latest).await;
     rig.publish(&weights(5)).await.unwrap();
     rig.store.remove(MODEL, Some(2), WAIT).await.unwrap();
-    rig.pause(2);
     // The holders of 3 and 4 die without a release, and so does the node of 4.
     rig.kill(3);
-    for (runtime, held) in holders.split_off(2) {
-        runtime.shutdown_background();
-        drop(held);
-    }
+    alone.0.shutdown_background();
+    by_node.0.shutdown_background();
+    drop((alone.1, by_node.1));
     until("the dead holders' versions go", async || held_versions(&rig).await == [1, 2]).await;
     assert_eq!(silent_versions(&rig).await, [1, 2]);
 

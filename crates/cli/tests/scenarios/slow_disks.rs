@@ -3,11 +3,7 @@
 use reshard_client::Selector;
 use reshard_kit::{Cluster, ClusterSpec, DiskPace, Roles};
 
-use crate::{
-    chain_files::*,
-    common::{WAIT, assert_mentions},
-    rig::*,
-};
+use crate::{chain_files::*, common::WAIT, rig::*};
 
 async fn braked(roles: &[Roles]) -> Rig {
     let spec = ClusterSpec { braked_hosts: (0..roles.len()).collect(), ..spec(roles, &[]) };
@@ -22,11 +18,13 @@ async fn holders(rig: &Rig, hosts: usize) -> Vec<usize> {
         .collect()
 }
 
+/// Waits for a problem that names the host's disk, and ends with `trouble`.
 async fn until_named(rig: &Rig, host: usize, trouble: &str) {
-    let problem = async || rig.status().await.problems().into_iter().find(|it| it.ends_with(trouble));
-    until("the status names the disk", async || problem().await.is_some()).await;
     let folder = rig.data_dir(host).join("extents");
-    assert_mentions(&problem().await.unwrap(), &[folder.to_str().unwrap(), rig.address(host)]);
+    let words = [folder.to_str().unwrap(), rig.address(host)];
+    let names_it =
+        |problem: &String| problem.ends_with(trouble) && words.iter().all(|it| problem.contains(it));
+    until("the status names the disk", async || rig.status().await.problems().iter().any(names_it)).await;
 }
 
 async fn until_healthy(rig: &Rig) {
@@ -35,26 +33,28 @@ async fn until_healthy(rig: &Rig) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_chain_leaves_a_disk_that_is_slow_or_hangs() {
-    let leave = async |pace| {
+    let leave = async |pace, trouble| {
         let rig = braked(&[VOTER, STORE, STORE, STORE]).await;
         let mut trainer = Trainer::launch(&rig, 0).await;
         trainer.run_to(4).await;
         let sick = holders(&rig, 4).await[0];
         rig.pace_disk(sick, pace).unwrap();
         trainer.run_to(5).await;
-        until_named(&rig, sick, "is slow").await;
+        // A disk that hangs is called slow for its first few seconds.
+        until_named(&rig, sick, "").await;
         trainer.run_to(8).await;
         assert!(!holders(&rig, 4).await.contains(&sick));
         check(&rig, 5..=8).await;
+        until_named(&rig, sick, trouble).await;
         rig.pace_disk(sick, DiskPace::Full).unwrap();
         until_healthy(&rig).await;
     };
-    tokio::join!(leave(DiskPace::Slow), leave(DiskPace::Hung));
+    tokio::join!(leave(DiskPace::Slow, "is slow"), leave(DiskPace::Hung, "hangs"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn whole_versions_avoid_the_leaders_disk_while_it_is_slow_or_hangs() {
-    let avoid = async |pace| {
+    let avoid = async |pace, trouble| {
         let rig = braked(&[BOTH; 3]).await;
         let leader = rig.leader().await;
         // This rank would send one copy of everything to its own host.
@@ -66,9 +66,9 @@ async fn whole_versions_avoid_the_leaders_disk_while_it_is_slow_or_hangs() {
             assert!(version == 2 || !holders(&rig, 3).await.contains(&leader), "{version} at {pace:?}");
             rig.check(version, &weights(version)).await;
         }
-        until_named(&rig, leader, "is slow").await;
+        until_named(&rig, leader, trouble).await;
     };
-    tokio::join!(avoid(DiskPace::Slow), avoid(DiskPace::Hung));
+    tokio::join!(avoid(DiskPace::Slow, "is slow"), avoid(DiskPace::Hung, "hangs"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
