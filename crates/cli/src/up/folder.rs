@@ -2,14 +2,14 @@
 
 use std::{
     env, fs,
-    net::{Ipv4Addr, TcpListener},
     path::{Path, PathBuf},
 };
 
-use reshard_base::{Error, Result, random_u64};
+use reshard_base::{Error, Result};
 use reshard_net::{FolderLock, Role, Url};
 use serde::{Deserialize, Serialize};
 
+use super::ports::{self, Reserved, address};
 use crate::{
     files::{self, Draft, PRIVATE, path_error},
     init::{create_cluster, url_file},
@@ -18,8 +18,6 @@ use crate::{
 pub const MAX_VOTERS: usize = 3;
 const DEFAULT_NODES: usize = 3;
 const MAX_NODES: usize = 256;
-const LOWEST_PORT: u16 = 10_000;
-const MAX_PORT_TRIES: usize = 10_000;
 
 /// A cluster's folder, locked for as long as this lives.
 pub struct Folder {
@@ -27,6 +25,8 @@ pub struct Folder {
     pub admin: Url,
     /// One for each node.
     pub ports: Vec<u16>,
+    /// A new cluster's ports, from the moment when they were chosen.
+    _chosen: Vec<Reserved>,
     _lock: FolderLock,
 }
 
@@ -55,9 +55,10 @@ impl Folder {
         }
         let lock = lock(&path)?;
 
-        let record_path = path.join("up.json");
+        let (record_path, mut chosen) = (path.join("up.json"), Vec::new());
         if !record_path.exists() {
-            let ports = choose_ports(nodes.unwrap_or(DEFAULT_NODES), first_port)?;
+            chosen = ports::choose(nodes.unwrap_or(DEFAULT_NODES), first_port)?;
+            let ports = Vec::from_iter(chosen.iter().map(|reserved| reserved.port));
             let voters = ports.iter().take(MAX_VOTERS).copied().map(address).collect();
             create_cluster(&path, &node_dir(&path, 0), voters, false)?;
             let record = serde_json::to_vec(&Record { ports }).expect("numbers have an encoding");
@@ -80,12 +81,14 @@ impl Folder {
                 ports[0]
             )));
         }
-        Ok(Self { admin: files::read_url(&url_file(&path, Role::Admin))?, path, ports, _lock: lock })
+        Ok(Self {
+            admin: files::read_url(&url_file(&path, Role::Admin))?,
+            path,
+            ports,
+            _chosen: chosen,
+            _lock: lock,
+        })
     }
-}
-
-pub fn address(port: u16) -> String {
-    format!("{}:{port}", Ipv4Addr::LOCALHOST)
 }
 
 pub fn node_dir(folder: &Path, index: usize) -> PathBuf {
@@ -102,31 +105,4 @@ fn lock(folder: &Path) -> Result<FolderLock> {
     FolderLock::try_take(folder).map_err(|error| path_error("lock", folder, error))?.ok_or_else(|| {
         Error::conflict(format!("{folder:?} is in use by another `reshard up`; give another --dir"))
     })
-}
-
-fn choose_ports(count: usize, first: Option<u16>) -> Result<Vec<u16>> {
-    let bind = |port: u16| TcpListener::bind(address(port));
-    if let Some(first) = first {
-        let ports: Vec<u16> = (first..=u16::MAX).take(count).collect();
-        if first == 0 || ports.len() < count {
-            return Err(Error::invalid(format!("there are no {count} ports from {first} on")));
-        }
-        for &port in &ports {
-            bind(port).map_err(|error| Error::conflict(format!("cannot listen on port {port}: {error}")))?;
-        }
-        return Ok(ports);
-    }
-    // The kernel could lend a port of its own range to any outgoing connection while its node is down.
-    let kernel_range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
-    let kernel_lowest = kernel_range.split_whitespace().next().and_then(|port| port.parse::<u16>().ok());
-    let span = kernel_lowest.filter(|&port| port >= LOWEST_PORT + 5000).unwrap_or(32_768) - LOWEST_PORT;
-    let free: Vec<(u16, TcpListener)> = (0..MAX_PORT_TRIES)
-        .map(|_| LOWEST_PORT + (random_u64() % u64::from(span)) as u16)
-        .filter_map(|port| Some((port, bind(port).ok()?)))
-        .take(count)
-        .collect();
-    if free.len() < count {
-        return Err(Error::unavailable(format!("cannot find {count} free ports on loopback")));
-    }
-    Ok(free.into_iter().map(|(port, _)| port).collect())
 }

@@ -2,10 +2,11 @@
 
 mod announcement;
 mod folder;
+mod ports;
 mod process;
 mod seats;
 
-use std::{ffi::OsString, net::TcpListener, path::PathBuf, time::Duration};
+use std::{ffi::OsString, path::PathBuf, time::Duration};
 
 use futures::future::join_all;
 use reshard_base::{Error, Result};
@@ -23,8 +24,6 @@ use crate::{
 };
 
 const START_TIME: Duration = Duration::from_secs(120);
-/// The nodes of an `up` that has just been killed keep their ports until their last threads have exited.
-const PORT_WAIT: Duration = Duration::from_secs(5);
 /// The longest that one question to a starting cluster may hide a node's death.
 const PROBE_TIME: Duration = Duration::from_millis(500);
 const PROBE_PAUSE: Duration = Duration::from_millis(20);
@@ -56,7 +55,7 @@ pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
     runtime::block_on(async {
         let stop = runtime::stop_signal()?;
         let ids = seats::voter_ids(&folder)?;
-        check_ports(&folder).await?;
+        let _reserved = ports::reserve(&folder.ports).await?;
         let start = |index| {
             let http = args.http.as_deref().filter(|_| index == 0);
             Node::start(&folder, index, ids.get(index).copied().flatten(), program, http)
@@ -71,23 +70,6 @@ pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
         stop_all(&mut nodes).await?;
         outcome
     })
-}
-
-/// Fails if a port is taken. A copy of the folder has the same ports and credentials, so whoever answers there would pass
-/// for this cluster's node.
-async fn check_ports(folder: &Folder) -> Result<()> {
-    let deadline = Instant::now() + PORT_WAIT;
-    for address in folder.ports.iter().copied().map(folder::address) {
-        while let Err(error) = TcpListener::bind(&address) {
-            if Instant::now() >= deadline {
-                return Err(Error::unavailable(format!(
-                    "the cluster did not start: another program may be listening on {address} ({error})"
-                )));
-            }
-            sleep(PROBE_PAUSE).await;
-        }
-    }
-    Ok(())
 }
 
 /// Kills the nodes that haven't stopped by another signal, or by [`STOP_TIME`].

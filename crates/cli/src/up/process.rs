@@ -15,7 +15,10 @@ use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_pro
 use serde::Serialize;
 use tokio::process::{Child, Command};
 
-use super::folder::{Folder, MAX_VOTERS, address, node_dir};
+use super::{
+    folder::{Folder, MAX_VOTERS, node_dir},
+    ports::address,
+};
 use crate::{
     files::{PRIVATE, path_error},
     init::url_file,

@@ -6,7 +6,10 @@
 
 use reshard_base::{Context, NodeId, Result};
 
-use super::folder::{Folder, MAX_VOTERS, address, node_dir};
+use super::{
+    folder::{Folder, MAX_VOTERS, node_dir},
+    ports::address,
+};
 
 /// The id of each voter: the one that the newest log lists at its address, or else its folder's.
 ///

@@ -117,11 +117,22 @@ pub fn eventually(what: &str, mut happened: impl FnMut() -> bool) {
     }
 }
 
-/// Ports below the kernel's own range, which no outgoing connection takes meanwhile.
+/// Ports below the kernel's own range. Each stays bound, without listening, so that no other test is given it.
 pub fn free_addresses<const N: usize>() -> [String; N] {
-    let mut free = std::iter::repeat_with(|| format!("127.0.0.1:{}", fastrand::u16(5000..10_000)))
-        .filter_map(|address| std::net::TcpListener::bind(address).ok());
-    [(); N].map(|()| free.next().unwrap()).map(|listener| listener.local_addr().unwrap().to_string())
+    let drawn = std::iter::repeat_with(|| format!("127.0.0.1:{}", fastrand::u16(5000..10_000)));
+    let mut free = drawn.filter_map(|address| Some((bind_unused(&address).ok()?, address)));
+    [(); N].map(|()| free.next().unwrap()).map(|(socket, address)| {
+        socket.set_reuseaddr(true).unwrap();
+        std::mem::forget(socket);
+        address
+    })
+}
+
+/// Fails if any socket has the address, even one that doesn't listen.
+fn bind_unused(address: &str) -> std::io::Result<tokio::net::TcpSocket> {
+    let socket = tokio::net::TcpSocket::new_v4()?;
+    socket.bind(address.parse().unwrap())?;
+    Ok(socket)
 }
 
 /// Whether this user may mount in namespaces of their own. If not, the calling test is reported as skipped.
