@@ -16,7 +16,7 @@ A failed write of the log ends the Raft member, and a node didn't run without it
 ## Fix
 
 When the write failed for lack of room, only the voter stops. The store and the stager serve on, the node is unready, and `status` names it.
-Once 4 MiB are free, the node restarts in place. The store [doesn't fill the disk itself](bug-publish-fills-disk-and-stops-voter.md).
+Once its copies in memory [are saved](bug-restart-for-room-drops-memory-versions.md) and 4 MiB are free, the node restarts in place. The store [doesn't fill the disk itself](bug-publish-fills-disk-and-stops-voter.md).
 
 ## What else was tried or weighed
 

@@ -186,7 +186,8 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     accepting.spawn(revoked::keep(folder.clone(), node.session.clone()));
     let mut beating = JoinSet::new();
     beating.spawn_on(heartbeat::run(node.clone()), &lanes.catalog);
-    let voter_failed = async { Some(voter_failure::ending(voter.as_ref()?, &folder).await) };
+    let voter_failed =
+        async { Some(voter_failure::ending(voter.as_ref()?, &folder, node.store.as_ref()).await) };
     let result = tokio::select! {
         _ = terminate.recv() => Ok(Ending::Stopped),
         _ = interrupt.recv() => Ok(Ending::Stopped),

@@ -228,14 +228,20 @@ impl Store {
     /// cleanly loses no copy.
     pub async fn stop(self: &Arc<Self>) {
         self.stopping.store(true, Relaxed);
+        for (id, error) in self.save_all().await {
+            tracing::warn!(%error, "can't save {id}");
+        }
+    }
+
+    /// Writes the copies that are only in memory to the disk, and gives those that it couldn't.
+    pub async fn save_all(self: &Arc<Self>) -> Vec<(ExtentId, Error)> {
         self.blocking(|store| {
-            for copy in store.copies() {
-                if let Err(error) = copy.save(&store.files, file::HEADROOM_ONLY) {
-                    tracing::warn!(%error, "can't save {}", copy.seal.id);
-                }
-            }
+            let failure = |copy: Arc<ExtentCopy>| {
+                Some((copy.seal.id, copy.save(&store.files, file::HEADROOM_ONLY).err()?))
+            };
+            store.copies().into_iter().filter_map(failure).collect()
         })
-        .await;
+        .await
     }
 
     fn check_running(&self) -> Result<()> {

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 import shutil
 import signal
 from http.client import HTTPConnection
@@ -101,14 +102,7 @@ def test_a_version_outlasts_disks_that_are_mounted_over_running_stores(make_clus
     assert client.get("m", "w", timeout=PATIENCE)[0] == 1
 
 
-def test_a_store_runs_on_when_its_voter_cannot_write(make_cluster):
-    cluster = make_cluster(["voter", "catalog", "catalog", "store"], founders=[1, 2])
-    victim, twin = cluster.hosts[0], cluster.hosts[3]
-    shell(f"mkdir -p {victim.folder}; mount -t tmpfs -o size=64m,mode=700 none {victim.folder}")
-    client = cluster.up().connect()
-    until(lambda: [it["voting"] for it in cluster.status().get("voters", [])] == [True] * 3, "three voters")
-    until(cluster.is_healthy, "a healthy cluster")
-    publish(client, "m", 7)
+def fill_until_its_voter_fails(victim, client):
     pins = itertools.count()
 
     def has_failed():
@@ -118,6 +112,17 @@ def test_a_store_runs_on_when_its_voter_cannot_write(make_cluster):
         return "cannot write the Raft log" in victim.log.read_text()
 
     until(has_failed, "the voter to fail")
+
+
+def test_a_store_runs_on_when_its_voter_cannot_write(make_cluster):
+    cluster = make_cluster(["voter", "catalog", "catalog", "store"], founders=[1, 2])
+    victim, twin = cluster.hosts[0], cluster.hosts[3]
+    shell(f"mkdir -p {victim.folder}; mount -t tmpfs -o size=64m,mode=700 none {victim.folder}")
+    client = cluster.up().connect()
+    until(lambda: [it["voting"] for it in cluster.status().get("voters", [])] == [True] * 3, "three voters")
+    until(cluster.is_healthy, "a healthy cluster")
+    publish(client, "m", 7)
+    fill_until_its_voter_fails(victim, client)
     until(lambda: victim.address in str(cluster.status().get("problems")), "the status to name it")
     twin.stop()
     assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 7
@@ -126,6 +131,25 @@ def test_a_store_runs_on_when_its_voter_cannot_write(make_cluster):
     (victim.folder / "filler").unlink()
     cluster.up([twin])
     assert publish(client, "m", 8) == 2
+
+
+def test_a_node_restarts_for_room_only_once_its_versions_in_memory_are_saved(make_cluster):
+    cluster = make_cluster(["voter", "catalog", "catalog", "store"], founders=[1, 2])
+    victim, twin = cluster.hosts[0], cluster.hosts[3]
+    shell(f"mkdir -p {victim.folder}; mount -t tmpfs -o size=128m,mode=700 none {victim.folder}")
+    client = cluster.up().connect()
+    until(lambda: [it["voting"] for it in cluster.status().get("voters", [])] == [True] * 3, "three voters")
+    client.configure("m", durability="memory")
+    publish(client, "m", 7, size=4 << 20)
+    fill_until_its_voter_fails(victim, client)
+    twin.stop()
+
+    shell(f"truncate -s -8M {victim.folder}/filler")
+    until(lambda: re.search("waits for more room|has room, so", victim.log.read_text()), "its choice")
+    assert "has room, so" not in victim.log.read_text()
+    (victim.folder / "filler").unlink()
+    until(lambda: victim.log.read_text().count("the node has started") == 2, "the restart")
+    assert (client.get("m", "w", timeout=PATIENCE) == 7).all()
 
 
 @known_bug("stores-on-empty-mount-points")
