@@ -5,6 +5,7 @@
 mod access;
 mod agenda;
 mod answers;
+mod callbacks;
 mod census;
 mod consensus;
 mod direct_reads;
@@ -117,6 +118,7 @@ pub(crate) struct CatalogServer {
     fences: fencing::Fences,
     credentials: revocations::VoterCredentials,
     twins: twins::Twins,
+    callbacks: Arc<callbacks::Callbacks>,
     witness: witness::Witness,
 }
 
@@ -155,7 +157,9 @@ impl CatalogServer {
         let witness = witness::Witness::new(voter.clone(), routes.clone(), address.clone());
         let (census, environment) = (Arc::new(census::Copy::load(census_file)), session.environment.clone());
         let lead = lead::run(environment, voter.clone(), routes.clone(), census.clone(), receiver);
-        let lead = futures::future::join(lead, census.follow(session.clone())).map(drop);
+        let callbacks = Arc::new(callbacks::Callbacks::new(routes.clone()));
+        let lead =
+            futures::future::join3(lead, census.follow(session.clone()), callbacks.clone().run()).map(drop);
         let (calls, direct, answers, fences, credentials) = Default::default();
         (
             Self {
@@ -171,6 +175,7 @@ impl CatalogServer {
                 fences,
                 credentials,
                 twins,
+                callbacks,
                 witness,
             },
             lead,
@@ -274,6 +279,9 @@ impl CatalogServer {
             }
             self.routes.note(&beat.peer.address, through.as_deref());
             self.note_credential(beat, access.credential_id);
+            if let Err(error) = self.callbacks.check(beat) {
+                return refused(error);
+            }
         }
         if let CatalogRequest::Open(opening) = &request
             && self.fences.is_stale(&*self.voter, opening, seen)

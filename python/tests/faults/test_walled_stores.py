@@ -1,0 +1,26 @@
+"""A store that can call others, and that nobody can call."""
+
+from .rig import PATIENCE, publish, until
+
+WALL = (
+    "table ip wall { chain i { type filter hook input priority 0; tcp dport 7400 reject with tcp reset; }; }"
+)
+
+
+def test_the_copies_of_a_store_that_takes_no_connections_are_made_elsewhere(make_cluster):
+    cluster = make_cluster(["catalog"] + ["store"] * 3)
+    voter, walled, twin, spare = cluster.hosts
+    assert publish(cluster.up([voter, walled, twin]).connect(), "m", 7) == 1
+    walled.run("nft -f -", WALL)
+    spare.start()
+
+    def is_repaired():
+        problems = cluster.status().get("problems", [])
+        return len(problems) == 1 and f"{walled.address} is down" in problems[0]
+
+    until(is_repaired, "a second copy within reach")
+    assert "the leader can't connect to this store" in walled.log.read_text()
+    twin.stop()
+    assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 7
+    walled.run("nft delete table ip wall")
+    cluster.up([twin])
