@@ -23,3 +23,8 @@ The recipe trial `folders_on_data_disks_are_restored_twice_then_the_leader`.
 ## Cost
 
 The restore copies the replaced files, where it used to rename them.
+
+## A second find
+
+An independent tester of copies (a model) saw that the restore stopped at a dangling link or an unreadable file in the folder that it replaces, and that a
+failed backup left `packed.tar`. Setting that folder aside now skips what can't be read, and the same trial has such a link.

@@ -11,18 +11,18 @@ two voters, restoring every node and starting copies elsewhere all break that ru
 |---|---|
 | Wait for a store whenever all voters have restarted | It stops a cluster whose stores come and go with its jobs, and the stores may be restored too. |
 | Leap the numbers whenever all voters have restarted | Every power cut would break programs that count on the next number. |
-| Record the inode | ext4 gives a deleted file's number to the next, so `rm -r` and `cp` can bring it back. It is used only where there is no time of birth. |
+| Record the inode | ext4 gives a deleted file's number to the next, so `rm -r` and `cp` can bring it back. It is used only where there is neither a time of birth nor a [handle](bug-inode-reuse-hides-a-restore.md). |
 | Record the time of the last change of status | `chown -R` changes it, as Kubernetes does to a volume at each mount. All voters would pass for copies at once. |
 | Have copies leap by themselves | A copy beside its original would still acknowledge commits that the real cluster lacks, and a plain move would change every number. |
 | **Record when the file system made the files, and have a majority of copies wait** | Chosen. No program can set that time on Linux, and renaming keeps it. |
 
 ## The rules
 
-1. `catalog/log.origin` holds its own birth and the database's. A voter makes it anew when it starts and when it stops. So a backup also shows if it
+1. `catalog/log.origin` holds its own birth and the database's. A voter makes it anew when it starts, when it stops, and a second after a commit. So a backup also shows if it
    is written over the present files.
 2. A voter whose file doesn't match is a *copy* until it has caught up with a leader, or is forced. It stays one over restarts.
 3. Before it runs Raft, a copy counts no answer from another copy, or from a voter that has lost its log.
-4. An election needs a voter to spare for each copy that it counts, where all other suspects together need one.
+4. An election needs a voter to spare for each copy or [lost log](bug-lost-logs-of-five-elect-a-leader.md) that it counts, where all other suspects together need one.
 5. A copy never leads alone.
 
 Rule 3 alone looked enough. But two copies of five voters can each hear the other three, and then lose the one that shares their commit.
@@ -42,7 +42,8 @@ service managers keep no such place over a restart.
 These pass for originals too:
 
 - A backup from release 0.3, which has no such file.
-- A backup of a running voter that is written in place over the files of the same process, after that was killed.
+- A backup of a running voter that is written in place over the files of the same process, if that was killed [within a second](bug-live-backup-restored-after-a-crash.md) of its next commit.
+- Some copies on a file system with neither times of birth nor handles.
 - An original that is started again after its copy has taken over. One at a time is an old disk, and is allowed for.
 
 ## The simulation
@@ -53,5 +54,5 @@ wrong, and the group must go on unless most voters are copies. 300 seeds passed.
 ## Cost
 
 Two of three voters that are restored together now wait even if the third has everything, since it can't prove that. Moving most voters at once
-by copying takes one more step. So does each mount of a file system that has neither times of birth nor lasting inode numbers.
-A voter syncs one more small file when it starts and stops, and nothing more for a commit.
+by copying takes one more step. So does each mount of a file system that has no times of birth, handles or lasting inode numbers.
+A voter syncs one more small file when it starts and stops, and each second while it commits. No commit waits for that.

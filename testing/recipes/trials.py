@@ -414,6 +414,7 @@ def folders_on_data_disks_are_restored_twice_then_the_leader(site, load):
     load.advance()
     kept = list(load.pinned)
     site.shell(guide("Taking a backup")[0])
+    run("ssh trainer-5 ln -s nowhere /var/lib/reshard/dangling")
     for era in 1, 2:
         load.advance()
         site.shell(guide("Restoring every node")[0])

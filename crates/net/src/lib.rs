@@ -12,6 +12,7 @@ mod connection;
 mod create;
 mod credential;
 mod endpoint;
+mod file_handle;
 mod fork;
 mod handshake;
 mod host;
@@ -38,6 +39,7 @@ pub use address::{Address, Lane};
 pub use connection::{Connection, MAX_FRAME_BYTES};
 pub use create::create_dir;
 pub use endpoint::Endpoint;
+pub use file_handle::file_handle;
 pub use fork::SocketFd;
 pub use handshake::PROTOCOL_VERSION;
 pub use host::{

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     disk::{Change, Disk, Done, Records},
-    origin::{self, Origin},
+    origin::{Keeper, Origin},
     pieces::FIRST_PIECE_KEY,
     progress::Progress,
     tail::Tail,
@@ -101,13 +101,6 @@ impl Files {
         Ok((Self { dir: dir.into(), database, tail, watermark, commits, is_copy }, records))
     }
 
-    /// Makes the files the voter's own. If that fails, they stay what they were.
-    fn own(&self) {
-        if let Err(error) = origin::renew(&self.dir) {
-            tracing::warn!("cannot write {:?}: {error}", self.dir.join(origin::FILE));
-        }
-    }
-
     /// Returns once `changes`, and all before them, are synced in the database.
     pub fn commit(&mut self, changes: impl IntoIterator<Item = Change>) -> Result<()> {
         self.numbered(|files| files.fold(&Vec::from_iter(changes), false))
@@ -151,7 +144,7 @@ impl Files {
         Ok(())
     }
 
-    fn serve(mut self, writes: mpsc::Receiver<Write>) {
+    fn serve(mut self, writes: mpsc::Receiver<Write>, origin: Keeper) {
         // A copy's tail may have blocks from beyond its end, which later commits would lead up to.
         let mut outcome = if self.is_copy { self.commit([]) } else { Ok(()) };
         while let Ok(first) = writes.recv() {
@@ -170,9 +163,10 @@ impl Files {
             if !waiting.is_empty() {
                 // After a failed sync the kernel may have dropped the pages, so a later one proves nothing.
                 outcome = outcome.and_then(|()| self.append(changes));
+                origin.note_commit();
             }
             if is_owned && outcome.is_ok() {
-                self.own();
+                origin.own();
             }
             waiting.into_iter().for_each(|done| done(outcome.clone()));
         }
@@ -180,10 +174,7 @@ impl Files {
             // If this fails, the next start finds the same commits in the tail.
             _ = self.commit([]);
         }
-        // The folder may have been replaced by a backup meanwhile.
-        if Origin::of(&self.dir).is_ok_and(|origin| origin == Origin::Own) {
-            self.own();
-        }
+        origin.stop();
     }
 }
 
@@ -349,8 +340,9 @@ impl FileDisk {
         let (sender, writes) = mpsc::channel();
         let closed = CancellationToken::new();
         let (guard, is_copy) = (closed.clone().drop_guard(), files.is_copy);
+        let origin = Keeper::start(files.dir.clone())?;
         thread::Builder::new().name("raft-log".into()).spawn(move || {
-            files.serve(writes);
+            files.serve(writes, origin);
             drop(guard);
         })?;
         Ok(Self { writes: Mutex::new(Some(sender)), closed, is_copy })

@@ -13,7 +13,8 @@
 //! This keeps every acknowledged command while at most one voter at a time has an old disk. Three more rules limit what
 //! copies of disks can do:
 //!
-//! - A folder that was copied file by file knows it (`origin`), and any number of those may be old at once (`quorum`).
+//! - A folder that was copied file by file knows it (`origin`), and any number of those may be old at once, as may
+//!   voters that have lost their logs (`quorum`).
 //! - An id counts at one address, and moves only when no process answers for it there (`identity`).
 //! - Each leader names its entries, and stops if a store has seen entries that it lacks (`reigns`).
 

@@ -255,7 +255,8 @@ impl Member {
         // For a moment after a log has been dropped, the state is still that of the old one.
         let applied = applied.filter(|_| applied <= contents.last_log_id());
         let entries = contents.proven_count().max(applied.next_index());
-        let (vote, last_log_id, is_copy) = (contents.vote, contents.last_log_id(), contents.is_copy);
+        let (vote, last_log_id) = (contents.vote, contents.last_log_id());
+        let (is_copy, is_blank) = (contents.is_copy, contents.is_blank);
         drop(contents);
         Status {
             id: self.peers.id,
@@ -275,6 +276,7 @@ impl Member {
             lineage,
             suspect,
             is_copy,
+            is_blank,
             wants_election: self.runs_raft() && !self.silence.leader_works(),
             is_barred,
         }

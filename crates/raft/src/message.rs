@@ -123,6 +123,8 @@ pub(crate) struct Status {
     pub suspect: bool,
     /// It runs on a copy of its folder, and has not caught up since.
     pub is_copy: bool,
+    /// It has lost its log, and has not caught up since.
+    pub is_blank: bool,
     /// It runs Raft and knows of no working leader.
     pub wants_election: bool,
     /// It knows of a catalog that keeps it from leading.
@@ -133,6 +135,7 @@ impl Status {
     pub fn doubt(&self) -> Doubt {
         match (self.suspect, self.is_copy) {
             (false, _) => Doubt::None,
+            (true, false) if self.is_blank => Doubt::Blank,
             (true, false) => Doubt::Suspect,
             (true, true) => Doubt::Copy,
         }

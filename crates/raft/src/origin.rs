@@ -1,27 +1,33 @@
 //! Telling a voter's own folder from a copy of it.
 //!
 //! A copy may be old, and its original may still run, yet its bytes are those of a folder that was only restarted. What
-//! no copy keeps is the time at which the file system made each file. So a small file holds its own and the database's.
-//! It is made anew at each start and stop, so that a backup which is written over the present files shows too.
+//! no copy keeps is the time at which the file system made each file, and its handle. So a small file holds its own and the
+//! database's. It is made anew at each start and stop and after commits, so that a backup which is written over the
+//! present files shows too.
 //!
 //! A snapshot of a whole disk keeps those times, and passes for the original. So does a folder without the file.
 
 use std::{
-    fs::{self, File, Metadata},
+    fs::{self, File},
     io::{self, ErrorKind, Write},
     os::unix::fs::MetadataExt,
-    path::Path,
-    time::{Duration, SystemTime},
+    path::{Path, PathBuf},
+    sync::{Arc, mpsc},
+    thread::{self, JoinHandle},
+    time::{Duration, Instant, SystemTime},
 };
 
+use parking_lot::Mutex;
 use reshard_base::{checksum, decode, encode};
-use reshard_net::is_damaged_metadata;
+use reshard_net::{file_handle, is_damaged_metadata};
 use serde::{Deserialize, Serialize};
 
 use crate::file::DATABASE;
 
 pub(crate) const FILE: &str = "log.origin";
 const DRAFT: &str = "log.origin.new";
+/// How long after a commit the file is made anew. All commits of that time share the work.
+const RENEW_AFTER: Duration = Duration::from_secs(1);
 
 /// What an operator can do about copies that are too many to elect a leader. It follows a sentence that names them.
 pub(crate) const ADVICE_ON_COPIES: &str = "A copy may lack commits, and its original may still run. After restoring backups, run \
@@ -39,27 +45,33 @@ pub(crate) enum Origin {
 }
 
 /// What tells a file from its copies. This is a stored type.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Birth {
     /// Since 1970, if the file system says.
     time: Option<Duration>,
+    handle: Option<Vec<u8>>,
     inode: u64,
 }
 
 impl Birth {
-    fn of(file: Metadata) -> Self {
-        let time = file.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        Self { time: time.filter(|time| !time.is_zero()), inode: file.ino() }
+    fn of(file: &File) -> io::Result<Self> {
+        let status = file.metadata()?;
+        let time = status.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+        Ok(Self { time: time.filter(|time| !time.is_zero()), handle: file_handle(file), inode: status.ino() })
     }
 
-    /// Inode numbers are the last resort, since a file system gives them again, and a few change them at each mount.
-    fn is(self, other: Self) -> bool {
-        self.time.zip(other.time).map_or(self.inode == other.inode, |(own, other)| own == other)
+    /// A copy has neither the time nor the handle, so one is enough. Inode numbers are the last resort, since a file
+    /// system gives them again, and a few change them at each mount.
+    fn is(&self, other: &Self) -> bool {
+        let times = self.time.zip(other.time).map(|(own, other)| own == other);
+        let handles = self.handle.as_ref().zip(other.handle.as_ref()).map(|(own, other)| own == other);
+        times.max(handles).unwrap_or(self.inode == other.inode)
     }
 }
 
 fn births(dir: &Path, file: &str) -> io::Result<[Birth; 2]> {
-    Ok([fs::metadata(dir.join(file))?, fs::metadata(dir.join(DATABASE))?].map(Birth::of))
+    let birth = |name| Birth::of(&File::open(dir.join(name))?);
+    Ok([birth(file)?, birth(DATABASE)?])
 }
 
 impl Origin {
@@ -75,7 +87,7 @@ impl Origin {
         let Some(noted) = record.and_then(|(_, record)| decode::<[Birth; 2]>(record, FILE).ok()) else {
             return Ok(Self::Unknown);
         };
-        let is_own = births(dir, FILE)?.into_iter().zip(noted).all(|(found, noted)| found.is(noted));
+        let is_own = births(dir, FILE)?.iter().zip(&noted).all(|(found, noted)| found.is(noted));
         Ok(if is_own { Self::Own } else { Self::Copy })
     }
 }
@@ -96,6 +108,57 @@ pub(crate) fn renew(dir: &Path) -> io::Result<()> {
     }
 }
 
+/// Renews a running voter's file after its commits, on a thread that none of them waits for.
+pub(crate) struct Keeper {
+    /// Locked while the file is made.
+    dir: Arc<Mutex<PathBuf>>,
+    commits: mpsc::Sender<()>,
+    thread: JoinHandle<()>,
+}
+
+impl Keeper {
+    pub fn start(dir: PathBuf) -> io::Result<Self> {
+        let (dir, (commits, noted)) = (Arc::new(Mutex::new(dir)), mpsc::channel());
+        let kept = dir.clone();
+        let thread = thread::Builder::new().name("raft-origin".into()).spawn(move || {
+            while noted.recv().is_ok() {
+                let due = Instant::now() + RENEW_AFTER;
+                while due
+                    .checked_duration_since(Instant::now())
+                    .is_some_and(|it| noted.recv_timeout(it).is_ok())
+                {}
+                // A disk that fails is reported by the next commit.
+                _ = renew_if_own(&kept.lock());
+            }
+        })?;
+        Ok(Self { dir, commits, thread })
+    }
+
+    /// Makes the files the voter's own. If that fails, they stay what they were.
+    pub fn own(&self) {
+        let dir = self.dir.lock();
+        if let Err(error) = renew(&dir) {
+            tracing::warn!("cannot write {:?}: {error}", dir.join(FILE));
+        }
+    }
+
+    pub fn note_commit(&self) {
+        _ = self.commits.send(());
+    }
+
+    /// Renews the file a last time.
+    pub fn stop(self) {
+        self.note_commit();
+        drop(self.commits);
+        _ = self.thread.join();
+    }
+}
+
+/// A copy stays one, and the folder may have been replaced by a backup while the voter ran.
+fn renew_if_own(dir: &Path) -> io::Result<()> {
+    if Origin::of(dir)? == Origin::Own { renew(dir) } else { Ok(()) }
+}
+
 #[cfg(test)]
 pub(crate) mod tests {
     use tempfile::TempDir;
@@ -104,7 +167,7 @@ pub(crate) mod tests {
 
     /// Files that are made within one tick of the kernel's clock have the same birth.
     pub fn await_tick(dir: &Path) {
-        let now = || Birth::of(tempfile::tempfile_in(dir).unwrap().metadata().unwrap()).time;
+        let now = || Birth::of(&tempfile::tempfile_in(dir).unwrap()).unwrap().time;
         let began = now();
         while began.is_some() && now() == began {}
     }
@@ -146,6 +209,29 @@ pub(crate) mod tests {
         renew(own.path()).unwrap();
         copy(&backup, &own);
         assert_eq!(origin(&own), Origin::Copy);
+    }
+
+    #[test]
+    fn a_copy_stays_one_after_commits_and_a_stop() {
+        let (own, other) = (folder(), TempDir::new().unwrap());
+        copy(&own, &other);
+        let keeper = Keeper::start(other.path().into()).unwrap();
+        keeper.note_commit();
+        keeper.stop();
+        assert_eq!(origin(&other), Origin::Copy);
+    }
+
+    #[test]
+    fn a_time_or_a_handle_settles_it_before_an_inode_does() {
+        let birth = |time: Option<u64>, handle: Option<u8>, inode| Birth {
+            time: time.map(Duration::from_secs),
+            handle: handle.map(|byte| vec![byte]),
+            inode,
+        };
+        let own = birth(Some(1), Some(1), 1);
+        let same = [birth(Some(1), Some(2), 2), birth(Some(2), Some(1), 2), birth(None, None, 1)];
+        let others = [birth(None, Some(2), 1), birth(Some(2), None, 1), birth(None, None, 2)];
+        assert_eq!([same, others].map(|all| all.map(|it| own.is(&it))), [[true; 3], [false; 3]]);
     }
 
     #[test]

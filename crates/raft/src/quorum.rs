@@ -12,6 +12,8 @@ pub(crate) enum Doubt {
     None,
     /// It has started, and not yet caught up with a leader. At most one such voter has forgotten anything.
     Suspect,
+    /// It is a suspect that has lost its log. All such voters may have forgotten.
+    Blank,
     /// It is a suspect that runs on a copy of its folder. All such voters may have forgotten.
     Copy,
 }
@@ -19,14 +21,15 @@ pub(crate) enum Doubt {
 pub(crate) type Witnesses = BTreeMap<Id, Doubt>;
 
 /// Whether `witnesses` are a quorum that shares a voter with every other quorum, even after any one
-/// suspect, or every copy, is left out. A sole voter has nobody to check it, and is believed.
+/// suspect, or every copy and every voter that has lost its log, is left out.
+/// A sole voter has nobody to check it, and is believed.
 pub(crate) fn suffices(membership: &Membership, witnesses: &Witnesses) -> bool {
     let configs = membership.get_joint_config();
     !configs.is_empty()
         && configs.iter().all(|voters| {
             let majority = voters.len() / 2 + 1;
             let present: Vec<Doubt> = voters.iter().filter_map(|id| witnesses.get(id).copied()).collect();
-            let copies = present.iter().filter(|doubt| **doubt == Doubt::Copy).count();
+            let copies = present.iter().filter(|doubt| **doubt >= Doubt::Blank).count();
             let suspects = usize::from(present.contains(&Doubt::Suspect));
             let forgetful = if voters.len() > 1 { copies.max(suspects) } else { 0 };
             present.len() >= majority && voters.len() - present.len() + forgetful < majority

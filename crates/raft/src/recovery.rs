@@ -144,6 +144,10 @@ impl Member {
         if !heard_enough(&own, answers) || !alone && !self.confirm_claims(&own, answers).await {
             return Ok(Err(waiting_for(newest_membership(&own, answers), &own, answers)));
         }
+        let has_seat = newest_membership(&own, answers).voter_ids().any(|id| id == own.id);
+        if has_seat && own.vote.is_none() && may_well_have_forgotten(&own, &own, answers) {
+            self.storage.queue_blank();
+        }
         self.adopt_vote(&own, answers).await?;
         if alone {
             return self.enter_alone(&own, branch, Entrance::Alone).await;

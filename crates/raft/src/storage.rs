@@ -39,6 +39,8 @@ const PURGED_KEY: u64 = 3;
 /// The snapshot, or its description and then the keys of its pieces.
 const SNAPSHOT_KEY: u64 = 4;
 const STANDING_KEY: u64 = 5;
+/// Present from when a voter finds that it has lost its log until it has caught up.
+const BLANK_KEY: u64 = 6;
 const FIRST_ENTRY_KEY: u64 = 16;
 
 /// Appends wait while this much is queued for the disk.
@@ -79,6 +81,8 @@ pub(crate) struct Contents {
     pub founder: bool,
     /// Whether it comes from a copy of the voter's folder, which has not caught up with a leader yet.
     pub is_copy: bool,
+    /// Whether the voter has lost its log, and has not caught up with a leader yet.
+    pub is_blank: bool,
     owner: Option<Id>,
     pub standing: Standing,
     pub vote: Option<Vote>,
@@ -98,6 +102,7 @@ impl Contents {
         let mut contents = Self {
             founder: records.contains_key(&FOUNDER_KEY),
             is_copy: false,
+            is_blank: records.contains_key(&BLANK_KEY),
             owner: owner(&records)?,
             standing: field(&records, STANDING_KEY, "the lineage")?.unwrap_or_default(),
             vote: field(&records, VOTE_KEY, "the vote")?,
@@ -298,13 +303,24 @@ impl Storage {
         self.contents.lock()
     }
 
-    /// Ends the doubt about a copied folder, whose queued writes make it whole.
+    /// Notes that the voter has lost its log. It reaches the disk before any later write.
+    pub fn queue_blank(&self) {
+        let mut contents = self.contents();
+        self.write(vec![Change::Put(BLANK_KEY, Vec::new())], Box::new(drop));
+        contents.is_blank = true;
+    }
+
+    /// Ends the doubt about a copied folder or a lost log, whose queued writes make it whole.
     pub async fn own(&self) -> io::Result<()> {
         if self.contents().is_copy {
             self.disk.own();
         }
+        if self.contents().is_blank {
+            self.write(vec![Change::Remove(BLANK_KEY..=BLANK_KEY)], Box::new(drop));
+        }
         self.synced().await?;
-        self.contents().is_copy = false;
+        let mut contents = self.contents();
+        (contents.is_copy, contents.is_blank) = (false, false);
         Ok(())
     }
 

@@ -53,3 +53,23 @@ def test_restored_voters_give_no_old_latest_while_every_store_is_down(make_clust
         host.restore(host.folder.with_suffix(".backup"), as_snapshot=as_snapshot)
         host.start()
     assert latest(cluster) in (None, 2)
+
+
+@known_bug("two-old-disks-reuse-a-number")
+def test_a_copy_and_a_snapshot_give_no_old_latest_while_every_store_is_down(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
+    copied, imaged, behind = cluster.of("catalog")
+    assert publish(cluster.connect(), "m", 7) == 1
+    for host in copied, imaged, behind:
+        host.stop(signal.SIGTERM)
+        shutil.copytree(host.folder, host.folder.with_suffix(".backup"))
+    cluster.up([copied, imaged, behind])
+    behind.stop(signal.SIGTERM)
+    assert publish(cluster.connect(), "m", 8) == 2
+    for host in cluster.hosts:
+        host.stop(signal.SIGTERM)
+    for host in copied, imaged:
+        host.restore(host.folder.with_suffix(".backup"), as_snapshot=host is imaged)
+    for host in copied, imaged, behind:
+        host.start()
+    assert latest(cluster) in (None, 2)

@@ -1,12 +1,13 @@
 """Every node goes back to a backup at once."""
 
+import os
 import shutil
 import signal
 
 import pytest
 from known import known_bug
 
-from .rig import PATIENCE, publish, until, within
+from .rig import PATIENCE, publish, shell, until, within
 
 
 @pytest.mark.parametrize(
@@ -93,3 +94,79 @@ def test_a_backup_that_is_restored_twice_keeps_its_last_commit_and_gives_no_numb
         with cluster.connect() as store:
             assert store.get("m", "w", 1, timeout=PATIENCE)[0] == 7
             assert publish(store, "m", era) == era * 10**12 + 1
+
+
+def restore_in_place(cluster, hosts) -> None:
+    """Write their backups over their folders, and see that none of them passes for the original."""
+    for host in hosts:
+        shell(f"cp -a {host.folder.with_suffix('.backup')}/. {host.folder}")
+        host.log.write_text("")
+        host.start()
+
+    def has_refused():
+        return all("A copy may lack commits" in it.log.read_text() for it in hosts)
+
+    until(lambda: has_refused() or cluster.status(), "a refusal or an answer")
+    assert not cluster.status()
+
+
+def test_a_backup_of_a_running_voter_shows_after_a_crash(make_cluster):
+    cluster = make_cluster(["catalog"])
+    (host,) = cluster.hosts
+    host.start()
+    until(cluster.status, "a leader")
+    host.node.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, host.node.pid, os.WSTOPPED)
+    shell(f"cp -a {host.folder} {host.folder.with_suffix('.backup')}")
+    origin = host.folder / "catalog/log.origin"
+    backed_up = origin.read_bytes()
+    host.node.send_signal(signal.SIGCONT)
+    cluster.connect().configure("m", retain=7)
+    until(lambda: origin.read_bytes() != backed_up, "the voter to mark its folder anew")
+    host.stop()
+    restore_in_place(cluster, [host])
+
+
+def test_a_force_whose_clock_is_behind_an_earlier_one_is_told_to_force_again(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
+    first, second = cluster.hosts[:2]
+    assert publish(cluster.connect(), "m", 7) == 1
+    until(
+        lambda: all(it["behind"] == 0 for it in cluster.status().get("voters", [{"behind": 1}])), "all logs"
+    )
+    for host in cluster.of("catalog"):
+        host.stop(signal.SIGTERM)
+    # Forcing the second one first gives it the earlier time, as a clock that is behind would.
+    for host in second, first:
+        assert cluster.offline("force-majority", "--dir", host.folder).returncode == 0
+    assert publish(cluster.up([first]).connect(), "m", 8) == 10**12 + 1
+    first.stop()
+    second.start()
+    until(lambda: "can't go on" in second.log.read_text().rpartition("the node has started")[2], "a refusal")
+    assert "run `reshard force-majority` again" in second.log.read_text()
+    second.stop(signal.SIGTERM)
+    assert cluster.offline("force-majority", "--dir", second.folder).returncode == 0
+    assert publish(cluster.up([second]).connect(), "m", 9) == 2 * 10**12 + 1
+
+
+@pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="mounting an ext4 image needs root")
+def test_a_backup_shows_on_a_file_system_without_times_of_birth(make_cluster):
+    cluster = make_cluster(["catalog"])
+    (host,) = cluster.hosts
+    image, backup = cluster.folder / "disk.img", host.folder.with_suffix(".backup")
+    shell(f"truncate -s 64M {image}; mkfs.ext4 -q -I 128 -d {host.folder} {image}")
+    shell(f"mount -o loop {image} {host.folder}; chmod 700 {host.folder}")
+    host.start()
+    until(cluster.status, "a leader")
+    host.stop(signal.SIGTERM)
+    shell(f"cp -a {host.folder} {backup}")
+    origin = host.folder / "catalog/log.origin"
+    inode = origin.stat().st_ino
+
+    # ext4 gives the lowest free number, so one of a few new files gets that of the backup's.
+    origin.unlink()
+    fresh = [origin.with_name(f"fresh{it}") for it in range(32)]
+    for file in fresh:
+        file.touch()
+    next(it for it in fresh if it.stat().st_ino == inode).rename(origin)
+    restore_in_place(cluster, [host])

@@ -104,6 +104,40 @@ fn two_copies_of_five_voters_elect_nobody_without_the_one_that_shares_their_comm
 }
 
 #[test]
+fn a_lost_log_of_five_counts_as_a_copy_does() {
+    for is_other_a_copy in [true, false] {
+        each_seed(5, async |site| {
+            let leader = site.leader().await;
+            let [a, b, c, d] = [1, 2, 3, 4].map(|place| (leader + place) % 5);
+            let backup = site.copy(a);
+            site.isolate(&[c, d]);
+            assert!(site.write(leader).await);
+            site.all().for_each(|host| site.crash(host));
+            site.heal();
+            site.net.lock().stall =
+                Box::new(move |from, to, request| [from, to].contains(&leader) && !request.is_question());
+            match is_other_a_copy {
+                true => site.restore_files(a, &backup),
+                false => site.roll_back(a, Default::default()),
+            }
+            site.roll_back(b, Default::default());
+            site.start_all();
+            let both_run = || [a, b].map(|host| site.voter(host).unwrap().member.raft().is_ok()) == [true; 2];
+            site.until("both run Raft", both_run).await;
+            // They still know it after a restart.
+            [a, b].into_iter().for_each(|host| site.crash(host));
+            site.start_all();
+            site.until("both run Raft again", both_run).await;
+            site.crash(leader);
+            assert_none_leads(site, &[a, b, c, d]).await;
+            site.heal();
+            site.start(leader);
+            site.converge().await;
+        });
+    }
+}
+
+#[test]
 fn voters_that_are_copied_one_after_the_other_need_no_operator() {
     for size in [2, 3, 5] {
         each_seed(size, async |site| {
