@@ -413,6 +413,8 @@ def folders_on_data_disks_are_restored_twice_then_the_leader(site, load):
     run("ssh trainer-0 systemctl stop reshard")
     load.advance()
     kept = list(load.pinned)
+    # A store may happen to hold no extent, so this shows whether the backup follows its link.
+    run("ssh trainer-6 touch /var/lib/data/marker")
     site.shell(guide("Taking a backup")[0])
     run("ssh trainer-5 ln -s nowhere /var/lib/reshard/dangling")
     for era in 1, 2:
@@ -425,7 +427,7 @@ def folders_on_data_disks_are_restored_twice_then_the_leader(site, load):
                 read = store.get(MODEL, "w", version=version, timeout=WAIT_SECONDS)
                 assert (read == load.steps[version]).all()
     run("ssh trainer-5 test -L /var/lib/reshard; ssh trainer-6 test -L /var/lib/reshard/extents")
-    run("ssh trainer-6 tar -tf /var/lib/backup.tar | grep '[.]extent$' >/dev/null")
+    run("ssh trainer-6 tar -tf /var/lib/backup.tar | grep extents/marker >/dev/null")
     crash_leader(site, load)
 
 
