@@ -12,7 +12,7 @@ No run had a wrong byte or a failed read.
 
 ## Cause
 
-There are two.
+There are three.
 
 **The link.** It carries 1,270 MB in 10 s, and the busiest reader host wants 8,913 MB.
 
@@ -26,6 +26,9 @@ There are two.
 
 **The first step at a higher share is slow before its commit,** though its bytes may fit. That is the 13.2 s, and it is
 [not traced](sparse-deadline.md#the-misses).
+
+**Stores [read their chains back](bug-damage-beyond-parity-is-inherited.md) before each sparse commit,** which they didn't in those runs. Each has 9 GB, so a disk
+that reads under about 1.2 GB/s misses the 10 s even at 2%. This is worked out, not run. We kept it, since a lost version is worse than a late one.
 
 ## Fix
 
@@ -44,7 +47,7 @@ None. A first version needs links of 0.9 GB/s, and disks to match. Nothing has r
 
 `python/tests/test_deadline.py` reads no clock, so a busy machine can't fail it. It takes the host's demand from `reshard plan halvard-real`, and the share of it that
 must travel from a real reader of a small model with the same kind of steps. The cases of 2%, 10% and 30% pass. Those of 60%, of new weights and of a first version are
-expected to fail. A pass shows only that the link is not in the way, so no test shows the second cause.
+expected to fail. A pass shows only that the link is not in the way, so no test shows the other causes.
 
 ## Cost
 

@@ -30,8 +30,23 @@ A second comparison, made in the same way, had the fixes to the leader's loop to
 So a sync through `reshard.torch` takes about 0.07 s, or a quarter, longer there, and the trainer is blocked for 0.03 s more. The likely cause is that each
 tensor's storage is swapped out and back around a copy, so that no other thread can free it. We did not time that change alone.
 
+A third comparison set that code against the code with the later fixes, of which [the reading back](bug-damage-beyond-parity-is-inherited.md) and the
+[votes that outlive a rank](bug-rank-dies-in-the-vote.md) are on the sync's path.
+
+| | Before them, s | With them, s |
+|---|---|---|
+| `real-slice`, as above | 0.474, 0.457, 0.485 | 1.656, 1.604, 1.667 |
+| The same: worst sync | 0.486, 0.526, 0.501 | 1.827, 1.941, 1.968 |
+| `halvard`, as above | 6.59, 6.70, 6.67 | 6.58, 6.71, 6.63 |
+| `torch_sync.py`: sync | 0.296, 0.348, 0.327 | 0.327, 0.327, 0.343 |
+| The same: trainer blocked | 0.062, 0.063, 0.060 | 0.065, 0.061, 0.063 |
+
+So sparse syncs take three and a half times as long there, and the others are within each other's ranges. The second read of a spill file and
+`iter_weights`' temporary file were not timed.
+
 ## Availability
 
+- A majority of voters whose folders were copied waits for an operator.
 - A holder that falls silent keeps its version for an hour, even if publishes then get `Full`.
 - A cluster's only voter needs an answer from another node before it starts, and waits for a store to have seen each commit.
 - `status --check` fails until every store has reported to the present leader.
