@@ -11,7 +11,8 @@ from torch.nn import Module
 
 #: A module that replaces one of these decides for itself what is saved or loaded.
 LOAD_METHODS = frozenset({"load_state_dict", "_load_from_state_dict"})
-METHODS = LOAD_METHODS | {"state_dict", "_save_to_state_dict", "get_extra_state", "set_extra_state"}
+SAVE_METHODS = frozenset({"state_dict", "_save_to_state_dict"})
+METHODS = LOAD_METHODS | SAVE_METHODS | {"get_extra_state", "set_extra_state"}
 HOOK_TABLES = (
     "_state_dict_hooks",
     "_state_dict_pre_hooks",
@@ -38,7 +39,10 @@ def plain_state_dict(root: Module) -> Mapping[str, Any] | None:
         return None
     if not all(origin(hook).startswith(TRANSPARENT_CODE) for module in hooked for hook in _hooks(module)):
         return None
-    return state_dict_of(root) if hooked else state
+    if not hooked:
+        return state
+    with torch.no_grad():
+        return root.state_dict(keep_vars=True)
 
 
 def _gather(module: Module, prefix: str, state: dict[str, torch.Tensor], hooked: list[Module]) -> bool:
@@ -67,10 +71,27 @@ def _gather(module: Module, prefix: str, state: dict[str, torch.Tensor], hooked:
 
 def state_dict_of(module: Module) -> Mapping[str, Any]:
     with torch.no_grad():
-        if getattr(module.state_dict, "__func__", None) is not Module.state_dict:
+        is_replaced = getattr(module.state_dict, "__func__", None) is not Module.state_dict
+        if is_replaced or any(map(_may_change_entries, module.modules())):
             return module.state_dict()
         # Detaching a DTensor costs more than all the rest of a scan.
         return module.state_dict(keep_vars=True)
+
+
+def persistent_buffers(root: Module) -> dict[str, torch.Tensor]:
+    return {
+        name: buffer
+        for path, module in root.named_modules()
+        for name, buffer in module.named_buffers(path, recurse=False)
+        if name.rpartition(".")[2] not in module._non_persistent_buffers_set
+    }
+
+
+def _may_change_entries(module: Module) -> bool:
+    """Such code must not get the live tensors. FSDP1 casts a state dict's buffers by setting their `data`."""
+    if not SAVE_METHODS.isdisjoint({*_replaced_methods(type(module)), *vars(module)}):
+        return True
+    return not all(origin(it).startswith(TRANSPARENT_CODE) for it in module._state_dict_hooks.values())
 
 
 def may_take_other_keys(module: Module) -> bool:

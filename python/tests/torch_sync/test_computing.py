@@ -6,10 +6,16 @@ import pytest
 import torch
 import torch.distributed as dist
 from torch import nn
-from torch.distributed.fsdp import FullStateDictConfig, FullyShardedDataParallel, StateDictType, fully_shard
+from torch.distributed.fsdp import (
+    FullStateDictConfig,
+    FullyShardedDataParallel,
+    MixedPrecision,
+    StateDictType,
+    fully_shard,
+)
 
 import reshard
-from reshard.torch import Part, Subscriber
+from reshard.torch import Part, Publisher, Subscriber
 
 from . import traits
 from .ranks import mesh, same_bits
@@ -300,6 +306,29 @@ def fetch_into_a_kept_dict(store, model: str) -> None:
 @pytest.mark.parametrize("scenario", [fetch_with_rank0_only, fetch_into_ties, fetch_into_a_kept_dict])
 def test_fsdp1_computes_with_the_version_or_the_call_raises(ranks, model, two_versions, scenario):
     ranks.run(scenario, model)
+
+
+@torch.no_grad()
+def sync_with_narrow_buffers(store, model: str) -> None:
+    def narrow(seed: int) -> FullyShardedDataParallel:
+        (module := layers(seed)).register_buffer("positions", torch.full((4,), float(seed)))
+        policy = MixedPrecision(buffer_dtype=torch.bfloat16)
+        wrapper = FullyShardedDataParallel(module, device_id=torch.device("cpu"), mixed_precision=policy)
+        wrapper(X)
+        return wrapper
+
+    trainer, worker, expected = narrow(1), narrow(2), torch.ones(4, dtype=torch.bfloat16)
+    with Publisher(store, model, trainer) as publisher:
+        version = publisher.publish(step=1).wait()
+    assert trainer.positions.dtype == expected.dtype
+    with Subscriber(store, model, worker, group=dist.group.WORLD) as subscriber:
+        subscriber.fetch(version)
+    assert worker.positions.dtype == expected.dtype and torch.equal(worker.positions, expected)
+    assert same_bits(worker(X), trainer(X))
+
+
+def test_fsdp1s_buffers_keep_their_dtype(ranks, model):
+    ranks.run(sync_with_narrow_buffers, model)
 
 
 def halve_if_given(_module, state, prefix, *_) -> None:
