@@ -207,6 +207,40 @@ def test_overlapping_saves_in_torchs_saving_process(cluster, store, model, tmp_p
     assert store.get(model, "neg").tolist() == [-1]
 
 
+STARTING, MAY_START = threading.Event(), threading.Event()
+
+
+class SlowToStart(dcp.FileSystemWriter):
+    @property
+    def checkpoint_id(self):
+        """torch's saving thread asks for it just before it starts the saving process."""
+        if threading.current_thread() is not threading.main_thread():
+            STARTING.set()
+            assert MAY_START.wait(PATIENCE.total_seconds())
+        return super().checkpoint_id
+
+
+def save_after_another_writer(rank: int, url: str, model: str, folder) -> None:
+    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
+    dist.init_process_group("gloo", f"file://{folder}/world", timeout=PATIENCE, rank=rank, world_size=2)
+    store, mode = reshard.connect(url), {"async_checkpointer_type": AsyncCheckpointerType.PROCESS}
+    theirs = dcp.async_save(at(1), storage_writer=SlowToStart(folder / "files"), **mode)
+    try:
+        assert STARTING.wait(PATIENCE.total_seconds())
+        with pytest.raises(reshard.Timeout, match="an earlier asynchronous save"):
+            dcp.async_save(at(2), storage_writer=CheckpointWriter(store, model, timeout=1), **mode)
+    finally:
+        MAY_START.set()
+    ours = dcp.async_save(at(3), storage_writer=CheckpointWriter(store, model), **mode)
+    assert ours.result().storage_data == 1 != theirs.result().storage_data
+    dist.destroy_process_group()
+
+
+def test_a_save_waits_for_another_writers_in_torchs_saving_process(cluster, store, model, tmp_path):
+    torch.multiprocessing.spawn(save_after_another_writer, (cluster.url, model, tmp_path), nprocs=2)
+    assert history(store, model) == [(3, ())]
+
+
 @pytest.mark.filterwarnings("ignore:.*fork")
 def test_writers_and_readers_work_after_a_fork_or_a_pickle(store, model):
     writer, reader, state = CheckpointWriter(store, model), CheckpointReader(store, model), at(0)

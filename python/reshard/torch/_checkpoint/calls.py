@@ -9,6 +9,8 @@ from __future__ import annotations
 import functools
 import os
 import sys
+import threading
+import traceback
 from collections.abc import Callable
 from types import FrameType
 from typing import Any, NamedTuple, TypeVar
@@ -25,6 +27,7 @@ from .._team import Team
 T = TypeVar("T")
 
 _PACKAGE = "torch.distributed.checkpoint."
+_PROCESS_EXECUTOR = f"{_PACKAGE}_async_process_executor"
 #: torch's functions that run one save or load.
 _DRIVERS = ("_save_state_dict", "_load_state_dict")
 #: The collectives through which they take each step together.
@@ -101,8 +104,20 @@ def meet_before_each_step(driver: FrameType, team: Team, name: str, timeout: flo
 
 def has_saving_process() -> bool:
     """Until it has, an `async_save` in process mode makes a collective call to start one."""
-    executor = sys.modules.get(f"{_PACKAGE}_async_process_executor")
+    executor = sys.modules.get(_PROCESS_EXECUTOR)
     return getattr(executor, "_CHECKPOINT_PROCESS", None) is not None
+
+
+def threads_saving_in_a_process() -> list[threading.Thread]:
+    """The threads that are starting torch's saving process or waiting for it, with whatever writer."""
+    busy = {
+        ident
+        for ident, top in sys._current_frames().items()
+        for frame, _ in traceback.walk_stack(top)
+        if frame.f_globals.get("__name__") == _PROCESS_EXECUTOR
+        and frame.f_code.co_name == "_execute_save_impl"
+    }
+    return [it for it in threading.enumerate() if it.ident in busy]
 
 
 def had_an_entrance(driver: FrameType) -> bool:

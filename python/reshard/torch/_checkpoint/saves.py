@@ -13,7 +13,7 @@ from torch.distributed.checkpoint.staging import AsyncStager
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 
 from .._team import Team
-from .calls import has_saving_process
+from .calls import has_saving_process, threads_saving_in_a_process
 from .pairing import Entry
 from .staging import copy_sharding, is_plain_memory, sharding_of, snapshot, tensors_in
 from .turns import Turn
@@ -107,6 +107,10 @@ class Staging(AsyncStager):
         self._stager.close()
 
     def stage(self, state_dict: dict[str, Any]) -> Future[dict[str, Any]] | dict[str, Any]:
+        if self._in_a_process is not None:
+            # Another kind of writer's save takes no turn by itself, but shares the process and its pipe.
+            for thread in threads_saving_in_a_process():
+                Turn(None).take_up(thread)
         turn, order = self._save.queue(), list(state_dict)
         try:
             # A stager may also use the memory again that the earlier save is reading.

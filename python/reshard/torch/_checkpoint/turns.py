@@ -33,9 +33,9 @@ class Turn:
             self._earlier = list(_turns)
             _turns.append(self)
 
-    def take_up(self) -> None:
-        """Say that this thread runs the save, and will end with it."""
-        self._thread = threading.current_thread()
+    def take_up(self, thread: threading.Thread | None = None) -> None:
+        """Say that this thread, or the given one, runs the save and will end with it."""
+        self._thread = thread or threading.current_thread()
         self._settled.set()
 
     def drop(self) -> None:
