@@ -36,3 +36,7 @@ The `dlpack` cases of `test_a_numpy_view_of_a_tensor_that_has_moved_is_refused`,
 ## Cost
 
 A few calls into torch for each such view, in each copy.
+
+After `tensor.data = other`, a view of that tensor is refused even if something else keeps the old memory. The export leads only
+to the tensor, which has forgotten its old storage, so this can't be told from memory that was freed. A view of `tensor.detach()`
+keeps the storage itself (`test_a_view_of_a_detached_tensor_outlasts_new_data_for_the_original`).

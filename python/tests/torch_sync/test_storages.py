@@ -37,6 +37,17 @@ def test_a_numpy_view_of_a_tensor_that_has_moved_is_refused(store, model, view):
     assert store.versions(model) == [1]
 
 
+def test_a_view_of_a_detached_tensor_outlasts_new_data_for_the_original(store, model):
+    tensor = torch.ones(64)
+    of_original, of_detached = np.from_dlpack(tensor), np.from_dlpack(tensor.detach())
+    tensor.data = torch.zeros(64)
+    # Nothing leads from the first view to whatever keeps its memory.
+    with pytest.raises(reshard.InvalidArgument, match="freed or resized"):
+        store.writer(model, [Shard("w", of_original)])
+    store.writer(model, [Shard("w", of_detached)]).publish().wait(PATIENCE)
+    assert store.get(model, "w").tolist() == [1] * 64
+
+
 def test_a_view_through_the_older_dlpack_is_checked_too(store, model):
     tensor = torch.ones(64)
     older = types.SimpleNamespace(__dlpack__=lambda: tensor.__dlpack__())
