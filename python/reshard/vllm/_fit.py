@@ -20,6 +20,7 @@ from vllm.distributed.parallel_state import get_tp_group
 
 import reshard
 from reshard.torch._dtypes import dtype_of
+from reshard.torch._modules import persistent_buffers
 
 HEAD = ("lm_head", "weight")
 #: What all of a layer's experts have in common, which vLLM keeps in one or two parameters.
@@ -84,6 +85,19 @@ def check_forms(
                 f"version {info.version} has no tensor {name!r}, which the engine's layer computes with; "
                 "publish all of the layer, quantised as the engine's checkpoint is"
             )
+    _check_buffers(model, info, known)
+
+
+def _check_buffers(model: torch.nn.Module, info: reshard.Info, known: Mapping[str, Form]) -> None:
+    """A reload may keep or zero a buffer that the version lacks, such as the factor of a layer of Gemma 4."""
+    own, names = set(map(ending, persistent_buffers(model))), set(info.tensors)
+    endings, layers = set(map(ending, names)), {name.rpartition(".")[0] for name in names}
+    for name in sorted(known.keys() - names):
+        if ending(name) in own and (ending(name) not in endings or name.rpartition(".")[0] in layers):
+            raise reshard.InvalidArgument(
+                f"version {info.version} has no tensor {name!r}, which is a buffer that the engine computes "
+                "with; publish the module or its state dict, and not only its parameters"
+            )
 
 
 def _companions(model: torch.nn.Module, known: Mapping[str, Form]) -> set[str]:
@@ -92,7 +106,7 @@ def _companions(model: torch.nn.Module, known: Mapping[str, Form]) -> set[str]:
 
     def is_needed(name: str) -> bool:
         *_, part, kind = ["", *name.split(".")]
-        is_bias = kind == "bias" and not own.isdisjoint({(part, kind), (whole_of.get(part), kind)})
+        is_bias = kind.endswith("bias") and not own.isdisjoint({(part, kind), (whole_of.get(part), kind)})
         return is_bias or kind.startswith("weight_scale")
 
     return set(filter(is_needed, known))
@@ -146,9 +160,7 @@ class TiedHead:
     def of(model: torch.nn.Module, config: ModelConfig, info: reshard.Info) -> TiedHead | None:
         own = {ending(name) for name, _ in model.named_parameters()}
         head = next((it for it in info.tensors.values() if ending(it.name) == HEAD), None)
-        is_tied = any(
-            getattr(it, "tie_word_embeddings", 0) for it in (config.hf_config, config.hf_text_config)
-        )
+        is_tied = _says_tied(config)
         # vLLM unties the config of a checkpoint that stores its head, and ties the model again after loading.
         is_tied |= HEAD in {ending(name) for name, _ in model.named_parameters(remove_duplicate=False)}
         if head is None or HEAD in own or not is_tied or len(head.shape) != 2:
@@ -175,15 +187,29 @@ def head_from_embedding(
     """{head: embedding}, if the version ties them by leaving the head out, and the model has its own.
 
     vLLM unties a tied checkpoint that stores its head too, and can't tie it again across pipeline stages.
+    Some of its models, such as GLM4-MoE, never tie them.
     """
-    head = next((name for name in known if ending(name) == HEAD), None)
-    if head is None or not config.word_embeddings_untied_by_checkpoint:
+    head = next((name for name in known if ending(name) == HEAD), "")
+    if head and config.word_embeddings_untied_by_checkpoint:
+        shape = known[head].shape
+    elif _says_tied(config) and _is_unshared(model, head := ".".join(HEAD)):
+        shape = (config.get_vocab_size(), config.get_hidden_size())
+    else:
         return {}
     has_own = HEAD in {ending(name) for name, _ in model.named_parameters()}
     if not has_own or any(ending(name) == HEAD for name in info.tensors):
         return {}
-    embedding = _embedding(info, head, known[head].shape)
+    embedding = _embedding(info, head, shape)
     return {} if embedding is None else {head: embedding.name}
+
+
+def _says_tied(config: ModelConfig) -> bool:
+    return any(getattr(it, "tie_word_embeddings", 0) for it in (config.hf_config, config.hf_text_config))
+
+
+def _is_unshared(model: torch.nn.Module, name: str) -> bool:
+    parameters = dict(model.named_parameters(remove_duplicate=False))
+    return sum(it is parameters.get(name) for it in parameters.values()) == 1
 
 
 def _embedding(info: reshard.Info, head: str, shape: tuple[int, ...]) -> reshard.TensorInfo | None:

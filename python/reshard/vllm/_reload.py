@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import re
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from fnmatch import fnmatchcase
@@ -106,8 +107,11 @@ def _check_layers_complete(model: torch.nn.Module, claimed: set[str], known: Ite
         if info is None or info.kernel_tensors is None:
             loaded.update(layer.parameters(recurse=False))
             continue
-        given, waiting = {own for own, _ in info.loaded_weights}, dict(layer.named_parameters(recurse=False))
-        for own, parameter in waiting.items():
+        given = {own for own, _ in info.loaded_weights}
+        for own, buffer in layer.named_buffers(recurse=False):
+            if buffer.is_meta and own not in given and f"{path}.{own}" in claimed:
+                unloaded[buffer] = f"{path}.{own}"
+        for own, parameter in layer.named_parameters(recurse=False):
             name, kept = f"{path}.{own}", info.kernel_tensors[0].get(own, parameter)
             is_needed = own in kinds or WEIGHT.search(name) or ("weight" in own and not info.load_numel)
             if own in given:
@@ -123,6 +127,28 @@ def _check_layers_complete(model: torch.nn.Module, claimed: set[str], known: Ite
         )
     if names:
         raise reshard.InvalidArgument(f"the version has no tensor for the parameter {names[0]!r}")
+
+
+def keep_ties(model: torch.nn.Module) -> None:
+    """Give the tied weight back to a layer of which a layerwise reload has got only the rest, such as a bias.
+
+    vLLM would finish that layer with zeros for its weight, and copy those over the other layer's.
+    """
+    infos = {
+        layer: info
+        for layer in model.modules()
+        if (info := layerwise.LAYERWISE_INFO.get(layer)) is not None and info.kernel_tensors is not None
+    }
+    holders = Counter(
+        parameter
+        for layer in model.modules()
+        for parameter in (infos[layer].kernel_tensors[0] if layer in infos else layer._parameters).values()
+    )
+    for layer, info in infos.items():
+        given = {own for own, _ in info.loaded_weights}
+        for own, kept in info.kernel_tensors[0].items():
+            if given and own not in given and holders[kept] > 1:
+                layer._parameters[own] = kept
 
 
 @contextlib.contextmanager

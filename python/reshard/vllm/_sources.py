@@ -11,13 +11,14 @@ from vllm.distributed.weight_transfer.base import ModuleSource, ParamMeta, Shard
 
 from reshard.torch import Part
 from reshard.torch._fsdp import at_rest
+from reshard.torch._modules import persistent_buffers
 
 
 def publishable(source: Any, rank: int) -> Any:
     """This rank's boxes of a `WeightSource`. Any other source is one that a `Publisher` takes as it is."""
     if type(source) is ModuleSource:
         # Its own iterators gather, and reshard can read any DTensor where it lies.
-        return lambda: dict(at_rest(source._module).named_parameters())
+        return lambda: _parameters_and_buffers(at_rest(source._module))
     if not isinstance(source, WeightSource):
         return source
     metas = {meta.name: meta for meta in source.metadata}
@@ -37,6 +38,11 @@ def publishable(source: Any, rank: int) -> Any:
             )
 
     return boxes
+
+
+def _parameters_and_buffers(module: torch.nn.Module) -> dict[str, torch.Tensor]:
+    """`ModuleSource` itself gives no buffers, and an engine needs those that its checkpoint has."""
+    return {**dict(module.named_parameters()), **persistent_buffers(module)}
 
 
 def _offset(meta: ParamMeta, index: int) -> list[int]:

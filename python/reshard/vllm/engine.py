@@ -215,6 +215,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             loaded = load.write(() if held is None else whole_tensors(held, keep, BATCH_BYTES, timeout))
             if not load.proven:
                 _reload.check_complete(self.model, self.model_config, loaded, self._known or ())
+            _reload.keep_ties(self.model)
         self.torn = True
 
     def _list(self, version: int | None) -> None:

@@ -24,9 +24,26 @@ def gemma(seed: int) -> torch.nn.Module:
     return _random(transformers.Gemma2Config(**sizes), seed)
 
 
-def phi(seed: int) -> torch.nn.Module:
+def gemma4(seed: int) -> torch.nn.Module:
+    """Each of its layers has a factor in a buffer."""
+    sizes = {"intermediate_size": 512, "num_key_value_heads": 2, "head_dim": 64, "global_head_dim": 64}
+    inputs = {"vocab_size_per_layer_input": SIZES["vocab_size"], "hidden_size_per_layer_input": 32}
+    model = _random(transformers.Gemma4TextConfig(**SIZES, **sizes, **inputs), seed)
+    for layer in model.model.layers:
+        layer.layer_scalar.uniform_(0.5, 1.5)
+    return model
+
+
+def glm(seed: int, **changes) -> torch.nn.Module:
+    """vLLM's model has a head of its own, even if the config ties it. Its router's bias is a buffer."""
+    sizes = {"intermediate_size": 512, "num_key_value_heads": 2, "head_dim": 64}
+    experts = {"n_routed_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
+    return _random(transformers.Glm4MoeConfig(**SIZES, **sizes, **experts, **changes), seed)
+
+
+def phi(seed: int, **changes) -> torch.nn.Module:
     """Its head has a bias."""
-    return _random(transformers.PhiConfig(**SIZES, intermediate_size=512), seed)
+    return _random(transformers.PhiConfig(**SIZES, intermediate_size=512, **changes), seed)
 
 
 def gpt_oss(seed: int) -> torch.nn.Module:

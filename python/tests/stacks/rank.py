@@ -15,7 +15,7 @@ from vllm.distributed.weight_transfer.factory import WeightTransferEngineFactory
 from vllm.engine.arg_utils import EngineArgs
 from vllm.model_executor.model_loader import get_model
 from vllm.model_executor.model_loader import utils as loading
-from vllm.model_executor.model_loader.reload import weight_update_active
+from vllm.model_executor.model_loader.reload import lifecycle, weight_update_active
 from vllm.model_executor.model_loader.weight_utils import default_weight_loader
 
 import reshard.vllm
@@ -117,6 +117,8 @@ def boot(
     if now.engine:
         now.engine.shutdown()
     mock.patch.stopall()
+    # An earlier engine's failed update leaves this set for the whole process.
+    lifecycle._weight_update_active = False
     os.environ["VLLM_RELOAD_MODE"] = mode
     config = configure(checkpoint, **options)
     with set_current_vllm_config(config):

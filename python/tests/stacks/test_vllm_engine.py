@@ -8,12 +8,14 @@ import pytest
 import torch
 from conftest import listed
 from safetensors.torch import load_file, save_file
+from vllm.distributed.weight_transfer import ModuleSource
 
 import reshard
 from reshard.torch import Publisher
+from reshard.vllm._sources import publishable
 
 from . import rank
-from .models import gemma, gpt_oss, llama, mixture, nudge, phi
+from .models import gemma, gemma4, glm, gpt_oss, llama, mixture, nudge, phi
 from .pair import Pair
 
 
@@ -280,6 +282,43 @@ def test_a_heads_bias_is_left_alone_by_planning_and_loaded_by_each_update(pair, 
     for version, folder in later:
         pair.run(rank.update, version)
         assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_a_tied_head_with_a_bias_equals_a_cold_start(pair, model, publish, mode):
+    (_, first), *later = (publish(phi(seed, tie_word_embeddings=True)) for seed in range(3))
+    pair.run(rank.boot, first, {"model": model}, mode=mode)
+    for version, folder in later:
+        pair.run(rank.update, version)
+        assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_a_head_that_vllms_model_never_ties_takes_the_embedding(pair, model, publish, mode):
+    (_, first), (version, _) = (publish(glm(seed, tie_word_embeddings=True)) for seed in (0, 1))
+    pair.run(rank.boot, first, {"model": model}, mode=mode, load_format="dummy")
+    old = pair.run(rank.weights)
+    pair.run(rank.update, version)
+    for before, after in zip(old, pair.run(rank.weights), strict=True):
+        assert after["lm_head.weight"] == after["model.embed_tokens.weight"] != before["lm_head.weight"]
+
+
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+@pytest.mark.parametrize(("family", "lacks"), [(gemma4, "1.layer_scalar"), (glm, "e_score_correction_bias")])
+def test_a_version_without_a_buffer_is_refused(pair, store, model, publish, family, lacks, mode):
+    (_, first), (whole, folder) = publish(family(0)), publish(family(1))
+    pair.run(rank.boot, first, {"model": model}, mode=mode, load_format="dummy")
+    old, tensors = pair.run(rank.weights), load_file(folder / "model.safetensors")
+    version = publish_source(store, model, {name: it for name, it in tensors.items() if lacks not in name})
+    for failure in (it.exception() for it in pair.start(rank.update, version)):
+        assert isinstance(failure, reshard.InvalidArgument) and lacks in str(failure)
+    assert pair.run(rank.weights) == old
+    pair.run(rank.update, whole)
+
+
+def test_a_module_source_gives_the_buffers_that_a_checkpoint_has():
+    trainer = gemma4(0)
+    assert publishable(ModuleSource(trainer), 0)().keys() == trainer.state_dict().keys() - {"lm_head.weight"}
 
 
 def test_replicas_with_one_host_name_and_process_id_are_listed_apart(pair, model, start):
