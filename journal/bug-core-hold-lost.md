@@ -18,7 +18,7 @@ In the second case, a reader counted as unable to take a hold over only if it ha
 
 ## Fix
 
-The id follows from the host's id, the device and inode of the socket's folder, and the socket's name. So two processes share it only if they
+The id follows from the host's id, [its kernel and its address](bug-commits-vms-share-a-holder.md), the device and inode of the socket's folder, and the socket's name. So two processes share it only if they
 see each other's [claims](bug-paused-reader-whose-node-dies.md). Those also cover the second case, since no hold depends on its reader's network any more.
 
 The node's own id would not do: it changes with a new disk, and a cloned folder shares it.
@@ -29,4 +29,4 @@ The node's own id would not do: it changes with a new disk, and a cloned folder 
 
 ## Cost
 
-A host that reboots usually comes back as another holder, so the holds that it had then last their hour.
+A host that reboots comes back as another holder, so the holds that it had then last their hour.

@@ -23,6 +23,8 @@ use reshard_proto::HoldId;
 
 /// How long a renewal waits for the folder, whose disk may hang, before it goes by its last survey.
 pub(crate) const SURVEY_WITHIN: Duration = Duration::from_secs(1);
+/// How long a hold waits for its claim, before it does without.
+pub(crate) const CLAIM_WITHIN: Duration = Duration::from_secs(5);
 
 /// A lifeline's name, and its descriptor if readers can be given that.
 pub(crate) type SharedLifeline = (u64, Option<OwnedFd>);
@@ -96,7 +98,7 @@ impl Claims {
         Ok(survey)
     }
 
-    fn failure(&self, cause: &str) -> Error {
+    pub fn failure(&self, cause: &str) -> Error {
         Error::unavailable(format!("the node cannot note a hold in {:?}: {cause}", self.folder))
     }
 }

@@ -31,7 +31,7 @@ use tokio::{
 
 use crate::{
     Environment, Session,
-    claims::{Claims, SURVEY_WITHIN, Survey},
+    claims::{CLAIM_WITHIN, Claims, SURVEY_WITHIN, Survey},
     expect,
 };
 
@@ -57,6 +57,8 @@ pub(super) struct Leases {
     claimed: BTreeSet<HoldId>,
     /// Whether it has held for a reader that can't be given its lifeline.
     has_reader_apart: bool,
+    /// Whether the last claim could not be made.
+    claims_fail: bool,
 }
 
 impl Leases {
@@ -75,6 +77,7 @@ impl Leases {
             claims: own.map(|(_, socket)| Arc::new(Claims::beside(socket))),
             claimed: BTreeSet::new(),
             has_reader_apart: false,
+            claims_fail: false,
         }
     }
 
@@ -164,8 +167,12 @@ pub struct Lease {
 impl Lease {
     /// Resolves and holds in one step. [`Selector::After`] doesn't wait here.
     pub async fn take(session: &Arc<Session>, model: &str, selector: Selector) -> Result<Self> {
-        // Made first, so that a call that is cancelled still releases.
         let id = session.leases.lock().next_id(model);
+        Self::take_as(session, id, model, selector).await
+    }
+
+    async fn take_as(session: &Arc<Session>, id: HoldId, model: &str, selector: Selector) -> Result<Self> {
+        // Made first, so that a call that is cancelled still releases.
         let renewal = Renewal::new(session, id, true);
         let resolved = session.resolve(model, selector, id).await?;
         renewal.set_version(model, resolved.version.number);
@@ -175,6 +182,7 @@ impl Lease {
 
     /// Resolves a version under a hold that exists. That works for a removed version too, which takes no new hold.
     pub async fn under(renewal: Renewal, model: &str, number: u64) -> Result<Self> {
+        renewal.set_version(model, number);
         let resolved = renewal.session.resolve_again(model, number, renewal.hold.id).await?;
         Ok(Self { resolved, renewal })
     }
@@ -197,11 +205,22 @@ impl Lease {
     }
 }
 
+/// What keeps a reader's version after its node's death. The node keeps this until the reader is done.
+pub struct Claim {
+    /// For the reader.
+    pub descriptors: Vec<OwnedFd>,
+    /// Present where the socket's disk is full or hangs, so that there are no descriptors.
+    _stand_in: Option<Lease>,
+}
+
 impl Session {
-    /// Makes a node's id as a holder follow from `place`, and not from its address, which another host may have too. Only
-    /// processes that find each other's claims may give the same place. It comes before any hold.
+    /// Makes a node's id as a holder follow from `place`, its kernel and its address. It comes before any hold.
+    ///
+    /// Only processes that find each other's claims may have the same id, and none of the three shows that alone: hosts may
+    /// advertise one address, and machines of one image number their files alike.
     pub fn hold_from(&self, place: &impl serde::Serialize) {
-        self.leases.lock().holder = HolderId(checksum(&encode(place)) as u32);
+        let (kernel, address) = (reshard_net::default_host_id().ok(), self.own.as_ref().map(|own| &own.0));
+        self.leases.lock().holder = HolderId(checksum(&encode(&(place, kernel, address))) as u32);
     }
 
     /// Starts the renewals, unless they have begun. A node does so at its start, which tells the leader which
@@ -241,17 +260,41 @@ impl Session {
         leases.held.iter().filter(is_of_it).find_map(|hold| hold.loss.get().cloned()).map_or(Ok(()), Err)
     }
 
-    /// The descriptors with which a node's reader keeps a hold, whatever becomes of the node.
+    /// Lets a node's reader keep a hold, whatever becomes of the node.
     ///
     /// A reader in another network namespace gets no lifeline, since a socket would be its way into this one. The node then
     /// names none from now on, so its death counts as a silence.
-    pub async fn claim(&self, hold: HoldId, shares_network: bool) -> Result<Vec<OwnedFd>> {
+    pub async fn claim(self: &Arc<Self>, lease: &Lease, shares_network: bool) -> Result<Claim> {
         let claims = self.leases.lock().claims.clone().expect("only a node has readers");
         if !shares_network && !std::mem::replace(&mut self.leases.lock().has_reader_apart, true) {
             self.renew(None).await?;
         }
-        let serial = self.environment.random_u64();
-        self.environment.blocking(move || claims.make(hold, serial, shares_network)).await
+        let (hold, serial, maker) = (lease.id(), self.environment.random_u64(), claims.clone());
+        let made = self.environment.blocking(move || maker.make(hold, serial, shares_network));
+        let made = timeout(CLAIM_WITHIN, made).await.unwrap_or_else(|_| Err(claims.failure("it hangs")));
+        let has_failed_before = std::mem::replace(&mut self.leases.lock().claims_fail, made.is_err());
+        match made {
+            Ok(descriptors) => Ok(Claim { descriptors, _stand_in: None }),
+            Err(error) => {
+                if !has_failed_before {
+                    tracing::warn!("{error}; if the node dies, such holds last an hour");
+                }
+                Ok(Claim { descriptors: Vec::new(), _stand_in: self.hold_unowned(lease).await? })
+            }
+        }
+    }
+
+    /// Holds a version a second time, under the id of a holder that never speaks. So neither this node's death nor its next
+    /// process can end that hold early.
+    async fn hold_unowned(self: &Arc<Self>, lease: &Lease) -> Result<Option<Lease>> {
+        let (model, number) = lease.renewal.hold.version.get().expect("a lease knows its version");
+        match Lease::take_as(self, HoldId(self.environment.random_u64()), model, Selector::Number(*number))
+            .await
+        {
+            // A version that has just been removed takes no new hold.
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
+            taken => taken.map(Some),
+        }
     }
 
     /// Notes the holds that a node's readers claim, and tells whether the end of its lifeline would show that none is left.

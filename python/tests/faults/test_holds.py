@@ -1,8 +1,10 @@
 """What the leader takes for a holder's death."""
 
+import signal
 import time
+from types import SimpleNamespace
 
-from .rig import Remote, publish, until
+from .rig import Remote, publish, shell, until
 
 
 def test_a_holder_whose_connections_are_reset_keeps_its_version_and_a_dead_one_does_not(make_cluster):
@@ -27,23 +29,63 @@ def test_a_holder_whose_connections_are_reset_keeps_its_version_and_a_dead_one_d
     assert held() == {1: 1}
 
 
+def check_first_hold_outlasts(cluster, second_holder):
+    def held():
+        return {it["version"] for it in until(cluster.status, "a status")["holds"]}
+
+    # The second holder has its lifeline by then, and its hold ends later than the first would.
+    time.sleep(7)
+    second_holder.process.kill()
+    until(lambda: 2 not in held(), "the dead holder's hold to end")
+    assert 1 in held()
+
+
+def check_a_cut_ends_no_hold(cluster, cut_off, bare):
+    store, holders = cluster.connect(), [Remote(cut_off), Remote(bare)]
+    for version, holder in enumerate(holders, 1):
+        publish(store, "m", version)
+        assert holder("held = reshard.connect().hold('m')\nheld.version") == str(version)
+    cluster.cut([cut_off])
+    check_first_hold_outlasts(cluster, holders[1])
+
+
 def test_a_stager_does_not_end_the_holds_of_another_that_has_its_address(make_cluster):
     cluster = make_cluster(["voter", "store", "stager", "stager", "bare"])
     cut_off, twin, bare = cluster.hosts[2:]
     cut_off.address = twin.address = "127.0.0.1:7400"
     cluster.up()
     until(lambda: all("has started" in it.log.read_text() for it in (cut_off, twin)), "both stagers")
-    store, holders = cluster.connect(), [Remote(cut_off), Remote(bare)]
+    check_a_cut_ends_no_hold(cluster, cut_off, bare)
+
+
+def test_a_stager_does_not_end_the_holds_of_its_clone_on_the_same_machine(make_cluster):
+    cluster = make_cluster(["voter", "store", "stager", "stager", "bare"])
+    cut_off, twin, bare = cluster.hosts[2:]
+    cut_off.name = twin.name = "machine"
+    cut_off.socket, twin.socket = cluster.folder / "a/node.sock", cluster.folder / "b/node.sock"
+    cut_off.socket.parent.mkdir()
+    cluster.up(cluster.hosts[:3])
+    # Machines of one image give their own folders the same inode. Here the twin takes that folder over.
+    shell(f"cd {cluster.folder}; mv a b; mkdir a; mv b/* a")
+    cluster.up([twin])
+    check_a_cut_ends_no_hold(cluster, cut_off, bare)
+
+
+def test_a_node_whose_sockets_disk_is_full_serves_holds_and_they_outlast_its_restart(make_cluster):
+    cluster = make_cluster(["voter", "store", "stager", "bare"])
+    host, bare = cluster.hosts[2:]
+    disk = cluster.folder / "small"
+    shell(f"mkdir {disk}; mount -t tmpfs -o nr_inodes=16,mode=700 none {disk}")
+    host.socket = disk / "node.sock"
+    # With no network, this holder can't go round its node.
+    apart = SimpleNamespace(popen=lambda command, **how: host.popen(["unshare", "--net", *command], **how))
+    store, holders = cluster.up().connect(), [Remote(apart), Remote(bare)]
+    shell(f"cd {disk}; touch $(seq 16) || true")
     for version, holder in enumerate(holders, 1):
         publish(store, "m", version)
         assert holder("held = reshard.connect().hold('m')\nheld.version") == str(version)
-
-    def held():
-        return {it["version"] for it in until(cluster.status, "a status")["holds"]}
-
-    cluster.cut([cut_off])
-    # The second holder has its lifeline by then, and its hold ends later than the first would.
-    time.sleep(7)
-    holders[1].process.kill()
-    until(lambda: 2 not in held(), "the dead holder's hold to end")
-    assert 1 in held()
+    holders[0].process.send_signal(signal.SIGSTOP)
+    host.stop()
+    shell(f"cd {disk}; rm [0-9]*")
+    cluster.up([host])
+    check_first_hold_outlasts(cluster, holders[1])

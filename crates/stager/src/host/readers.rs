@@ -16,7 +16,7 @@ use reshard_proto::{
     message::{Basis, DataRequest, DataResponse, Waiter},
 };
 use reshard_session::{
-    Lease, Renewal,
+    Claim, Lease, Renewal,
     serve::{Failure, Served, reply, working},
 };
 use tokio::time::Instant;
@@ -172,16 +172,21 @@ impl Stager {
     }
 
     /// Tells a reader of its hold, and passes it the claim.
-    async fn grant(&self, connection: &mut Connection, lease: &Lease) -> Served {
-        let claim = self.session.claim(lease.id(), connection.peer_shares_network());
-        let claim = working(connection, Box::pin(claim)).await?;
+    async fn grant(&self, connection: &mut Connection, lease: &Lease) -> Result<Claim, Failure> {
+        let claim = self.session.claim(lease, connection.peer_shares_network());
+        let mut claim = working(connection, Box::pin(claim)).await?;
+        let descriptors = std::mem::take(&mut claim.descriptors);
         let version = lease.resolved.version.clone();
-        reply(connection, DataResponse::Held { hold: lease.id(), version, claim: claim.len() as u8 }, &[])
-            .await?;
-        for descriptor in claim {
+        reply(
+            connection,
+            DataResponse::Held { hold: lease.id(), version, claim: descriptors.len() as u8 },
+            &[],
+        )
+        .await?;
+        for descriptor in descriptors {
             connection.send_fd(descriptor.as_fd()).await.map_err(Failure::Broken)?;
         }
-        Ok(())
+        Ok(claim)
     }
 
     /// Grants a hold, and answers the requests that follow under it.
@@ -192,7 +197,7 @@ impl Stager {
         step: Arc<Step>,
         mut handover: Option<Handover>,
     ) -> Served {
-        self.grant(connection, &step.lease).await?;
+        let _claim = self.grant(connection, &step.lease).await?;
         let mut lent = Lent(None);
         while let Some(request) = connection.next_request().await.map_err(Failure::Broken)? {
             match request {
