@@ -34,7 +34,7 @@ impl Store {
         // A whole extent that this publish has just written and synced rests on nothing.
         chains.retain(|chain| !self.trusts_disk.load(Relaxed) && (!is_new || !chain.deltas.is_empty()));
         let states = Vec::from_iter(chains.into_iter().map(|chain| chain.head().state()));
-        let proofs = stream::iter(states).map(|state| self.prove(state, Check::Since(since)));
+        let proofs = stream::iter(states).map(|state| self.prove(state, Check::Since(since), occasion));
         proofs.buffer_unordered(CHAINS_AT_ONCE).try_collect::<()>().await?;
         self.vouch_for(publish, extents, durability).map(drop)
     }
@@ -63,11 +63,18 @@ impl Store {
     }
 
     /// Returns once the state has a chain that has passed, or has none left. What is wrong goes into quarantine.
-    async fn prove(self: &Arc<Self>, state: State, check: Check) -> Result<(), Fault> {
+    ///
+    /// A publish can go to another store when a read is stuck. A revert can't, so it waits unless the disk hangs.
+    async fn prove(self: &Arc<Self>, state: State, check: Check, occasion: Occasion) -> Result<(), Fault> {
         // A damaged base may give way to the longer chain that it had replaced.
         loop {
             let Some(chain) = self.index.lock().chain(state) else { return Ok(()) };
-            if self.on_disk(move |store| store.passes(&chain, check)).await? {
+            let passes = move |store: &Self| store.passes(&chain, check);
+            let has_passed = match occasion {
+                Occasion::Publish { .. } => self.on_disk(passes).await?,
+                Occasion::Revert => self.on_disk_unless(|disk| disk.hangs, passes).await?,
+            };
+            if has_passed {
                 return Ok(());
             }
         }

@@ -144,7 +144,7 @@ impl Store {
         self.on_disk_unless(|disk| if is_patient { disk.hangs } else { is_held_up(disk) }, timed).await
     }
 
-    async fn on_disk_unless<T: Send + 'static>(
+    pub(super) async fn on_disk_unless<T: Send + 'static>(
         self: &Arc<Self>,
         is_too_bad: impl FnMut(&Verdict) -> bool,
         work: impl FnOnce(&Self) -> Result<T, Fault> + Send + 'static,

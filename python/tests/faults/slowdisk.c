@@ -1,15 +1,18 @@
 // For LD_PRELOAD. A sync sleeps for the milliseconds in the file $SLOW_FILE, and a write for a 20th of them.
+// A large read sleeps for those in $SLOW_FILE.reads.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <unistd.h>
 
-static void nap(int share) {
+static void nap(const char *suffix, int share) {
     int saved = errno;
-    char text[16] = {0};
-    int fd = open(getenv("SLOW_FILE"), O_RDONLY | O_CLOEXEC);
+    char text[16] = {0}, path[4096];
+    snprintf(path, sizeof path, "%s%s", getenv("SLOW_FILE"), suffix);
+    int fd = open(path, O_RDONLY | O_CLOEXEC);
     if (fd >= 0) {
         if (read(fd, text, sizeof text - 1) > 0) usleep(atoi(text) * 1000L / share);
         close(fd);
@@ -18,16 +21,21 @@ static void nap(int share) {
 }
 
 int fsync(int fd) {
-    nap(1);
+    nap("", 1);
     return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(fd);
 }
 
 int fdatasync(int fd) {
-    nap(1);
+    nap("", 1);
     return ((int (*)(int))dlsym(RTLD_NEXT, "fdatasync"))(fd);
 }
 
 ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t offset) {
-    nap(20);
+    nap("", 20);
     return ((ssize_t(*)(int, const void *, size_t, off64_t))dlsym(RTLD_NEXT, "pwrite64"))(fd, bytes, count, offset);
+}
+
+ssize_t pread64(int fd, void *bytes, size_t count, off64_t offset) {
+    if (count > 65536) nap(".reads", 1);
+    return ((ssize_t(*)(int, void *, size_t, off64_t))dlsym(RTLD_NEXT, "pread64"))(fd, bytes, count, offset);
 }

@@ -1,16 +1,22 @@
 //! Asking both holders of every extent whether they have it. No commit is proposed before they all have said so.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use reshard_base::NodeId;
+use reshard_base::{NodeId, timing::PUT_SLOW_ON_A_CHAIN};
 
 use super::{Action, Pending, Step, Ticket};
-use crate::{Durability, Peer, Placed, PublishId, message::Occasion};
+use crate::{Durability, Peer, Placed, PublishId, Time, message::Occasion};
+
+/// How many times as long as all other holders one may take, beyond what it would cost to hand its chains over.
+const LAG_FACTOR: u32 = 4;
 
 /// One round of questions, with one for each holder.
 #[derive(Debug)]
 pub(super) struct Confirmation {
     awaited: BTreeMap<Ticket, NodeId>,
+    began: Time,
+    /// How many holders have answered, and how long the last of them took.
+    answered: (usize, Duration),
 }
 
 impl Confirmation {
@@ -34,12 +40,23 @@ impl Confirmation {
             let confirm = |ticket| Action::Confirm { ticket, store, publish, extents, durability, occasion };
             (step.start(pending(holder), confirm), holder)
         });
-        Self { awaited: asked.collect() }
+        Self { awaited: asked.collect(), began: step.now, answered: (0, Duration::ZERO) }
     }
 
     /// Notes an answer, and tells whether it belongs to this round.
-    pub fn note_answer(&mut self, ticket: Ticket) -> bool {
-        self.awaited.remove(&ticket).is_some()
+    pub fn note_answer(&mut self, ticket: Ticket, now: Time) -> bool {
+        let belongs = self.awaited.remove(&ticket).is_some();
+        if belongs {
+            self.answered = (self.answered.0 + 1, now.saturating_sub(self.began));
+        }
+        belongs
+    }
+
+    /// The one holder that is far behind two or more others. It is judged against them, since all disks may be slow.
+    pub fn laggard(&self, now: Time) -> Option<NodeId> {
+        let (others, took) = self.answered;
+        let is_late = now > self.began + PUT_SLOW_ON_A_CHAIN + took * LAG_FACTOR;
+        self.awaited().next().filter(|_| is_late && self.awaited.len() == 1 && others >= 2)
     }
 
     /// The holders that have yet to answer.

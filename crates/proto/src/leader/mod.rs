@@ -496,6 +496,7 @@ impl State {
         self.openings.tick(step, &self.nodes);
         self.presence.tick(step, &self.nodes, &self.publishes, &self.repair.levelling);
         self.watchers.answer(step, &self.publishes);
+        self.publishes.pass_laggards_by(step);
         self.holds.tick(step);
         self.fleets.tick(step, &self.holds);
         self.repair.tick(step, &self.nodes);

@@ -31,6 +31,8 @@ pub(super) struct OpenPublish {
     closed: Option<Time>,
     /// When the holders were last asked to confirm it.
     confirming_since: Time,
+    /// Whether a holder has been passed by for being slow to confirm.
+    has_passed_by: bool,
     pub extents: BTreeMap<u32, Placed>,
     /// Extents in the order of their first receipts.
     pub arrivals: Vec<(u32, Time)>,
@@ -260,10 +262,23 @@ impl Publishes {
         let (Phase::Confirming(round), Ok(group)) = (&mut publish.phase, step.catalog.group(id.group)) else {
             return;
         };
-        match (round.note_answer(ticket), result) {
+        match (round.note_answer(ticket, step.now), result) {
             (false, _) => {}
             (true, Ok(())) => publish.commit_if_confirmed(step, id),
             (true, Err(_)) => publish.redo(step, &group.sealed, Some(store)),
+        }
+    }
+
+    /// Sends ranks away from a holder whose disk is far slower than the others. That happens once in a publish, since they
+    /// may have nowhere else to go.
+    pub fn pass_laggards_by(&mut self, step: &mut Step) {
+        for (id, publish) in self.open.iter_mut().filter(|(_, publish)| !publish.has_passed_by) {
+            if let (Phase::Confirming(round), Ok(group)) = (&publish.phase, step.catalog.group(id.group))
+                && let Some(store) = round.laggard(step.now)
+            {
+                publish.has_passed_by = true;
+                publish.redo(step, &group.sealed, Some(store));
+            }
         }
     }
 

@@ -94,7 +94,7 @@ impl Reverts {
         (ticket, store, result): (Ticket, NodeId, Result<()>),
     ) {
         let Some((attempt, mut round)) = self.open.remove(&call) else { return };
-        round.note_answer(ticket);
+        round.note_answer(ticket, step.now);
         match result {
             Ok(()) => self.commit_if_confirmed(step, attempt, round),
             Err(error) => {
