@@ -7,9 +7,10 @@ ended with exit code 3 if it had no store.
 
 **Cause.** `drain` looked at nothing but the named store.
 
-**Fix.** The command refuses unless two other hosts have a store that isn't draining, and succeeds at once for a node without a store. The catalog's entry is
-as it was, so two drains that begin in the same moment can still both pass, and Rust's `Store::drain` doesn't check.
+**Fix.** The catalog refuses unless two other hosts have a store that isn't draining, and the command succeeds at once for a node without a store.
+At first the command checked by itself, so two drains in the same moment could both pass. The check is now part of a new entry, `DrainSpare`, since old
+logs have drains that must still apply.
 
-**Test.** `python/tests/faults/test_drains.py`.
+**Test.** `python/tests/faults/test_drains.py`, and `of_two_drains_at_once_that_would_leave_one_host_the_second_is_refused` in `crates/proto/tests/proto/commits.rs`.
 
 **Cost.** To replace one of two stores, add the new one first.

@@ -42,7 +42,6 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
         store.undrain(id, client.timeout()).await?;
         return client.format.announce(json, || format!("Node {id} takes extents again."));
     }
-    check_others_suffice(&store.status(client.timeout()).await?.nodes, id)?;
     match store.drain(id, client.timeout()).await {
         Err(error) if error.kind == ErrorKind::NotFound => {
             let json = json!({ "node": id.to_string(), "draining": false });
@@ -82,18 +81,6 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
     })??;
     drop(bar);
     client.format.announce(json, || format!("Node {id} is drained, and can be removed."))
-}
-
-/// Such a drain would stop every publish, and its copies would have nowhere to go.
-fn check_others_suffice(nodes: &[NodeStatus], id: NodeId) -> Result<()> {
-    let open = || nodes.iter().filter(|node| node.store && !node.draining);
-    let other_hosts: BTreeSet<_> = open().filter(|node| node.id != id).map(|node| &node.host).collect();
-    if other_hosts.len() < 2 && open().any(|node| node.id == id) {
-        return Err(Error::conflict(format!(
-            "without node {id}, fewer than two hosts would have a store that takes extents; add a store first"
-        )));
-    }
-    Ok(())
 }
 
 pub async fn remove_node(MemberArgs { node, client }: MemberArgs) -> Result<()> {

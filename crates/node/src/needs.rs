@@ -80,7 +80,9 @@ impl Needs {
             // A lower `retain` deletes versions, so a writer may set it only for models that it was given as its own.
             Configure { model, .. } if access.scope.is_limited() => needs(Role::Writer, [named(model)]),
             Configure { model, .. } | Remove { model, .. } => needs(Role::Admin, [named(model)]),
-            Drain { .. } | RemoveNode(_) | Revoke(_) => needs(Role::Admin, [Subject::Cluster]),
+            Drain { .. } | DrainSpare(_) | RemoveNode(_) | Revoke(_) => {
+                needs(Role::Admin, [Subject::Cluster])
+            }
         }
     }
 

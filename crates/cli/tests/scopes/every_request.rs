@@ -156,7 +156,7 @@ fn forged_reader() -> message::ReaderReport {
     message::ReaderReport { model, name, host, ranks: 1, version: Some(1), ..Default::default() }
 }
 
-fn changes(store: NodeId) -> [Change; 9] {
+fn changes(store: NodeId) -> [Change; 10] {
     let (model, name) = (|| OTHER.to_owned(), || "pin".to_owned());
     [
         Change::Pin { model: model(), version: 1, name: name() },
@@ -165,6 +165,7 @@ fn changes(store: NodeId) -> [Change; 9] {
         Change::Remove { model: model(), version: Some(1) },
         Change::Configure { model: model(), retain: Some(1), durability: None },
         Change::Drain { node: store, draining: true },
+        Change::DrainSpare(store),
         Change::RemoveNode(store),
         Change::Revoke(1),
         Change::MovePin { model: model(), version: 1, name: name() },

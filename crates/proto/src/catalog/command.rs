@@ -68,6 +68,8 @@ pub enum Change {
     Revoke(u64),
     /// Like `Pin`, but takes the name from the version that has it, if one does.
     MovePin { model: String, version: u64, name: String },
+    /// Starts a drain, unless that would leave fewer than two hosts whose stores take extents.
+    DrainSpare(NodeId),
 }
 
 /// What is fixed when a group is sealed.

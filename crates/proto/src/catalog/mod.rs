@@ -468,6 +468,7 @@ impl Catalog {
             Change::Drain { node, draining } => {
                 self.stores.get_mut(&node).ok_or_else(|| no_store(node))?.draining = draining;
             }
+            Change::DrainSpare(node) => self.drain_spare(node)?,
             Change::RemoveNode(node) => {
                 let held = self.extents().filter(|(_, placed)| placed.holders.contains(&node)).count();
                 if held > 0 {
@@ -482,6 +483,20 @@ impl Catalog {
             Change::Revoke(credential) => _ = self.revoked.insert(credential),
         }
         Ok(Outcome::Done)
+    }
+
+    /// With fewer than two hosts left, a drain would stop every publish, and its copies would have nowhere to go.
+    fn drain_spare(&mut self, node: NodeId) -> Result<()> {
+        let others = self.stores.iter().filter(|(id, store)| **id != node && !store.draining);
+        let other_hosts = BTreeSet::from_iter(others.map(|(_, store)| &store.host)).len();
+        let store = self.stores.get_mut(&node).ok_or_else(|| no_store(node))?;
+        if other_hosts < 2 && !store.draining {
+            return Err(Error::conflict(format!(
+                "without node {node}, fewer than two hosts would have a store that takes extents; add a store first"
+            )));
+        }
+        store.draining = true;
+        Ok(())
     }
 
     /// `edit` returns the versions that it may have let go.

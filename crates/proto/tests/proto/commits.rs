@@ -8,7 +8,7 @@ use reshard_proto::{
     message::{CatalogRequest, CatalogResponse, Receipt},
 };
 
-use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, placed, register};
+use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat, placed, register};
 
 const COMMITTED: Option<Result<CatalogResponse>> =
     Some(Ok(CatalogResponse::Committed { version: 1, is_unchanged: false, durability: Durability::Disk }));
@@ -173,4 +173,40 @@ fn nothing_is_read_without_a_quorum() {
     let resolved = CatalogResponse::Resolved(resolved);
     let expected = [numbers.clone(), numbers, resolved.clone(), resolved, models];
     assert_eq!(calls.map(|call| rig.reply(call).unwrap().unwrap()), expected);
+}
+
+#[test]
+fn a_holder_that_is_far_slower_to_confirm_than_the_others_is_passed_by_once() {
+    let mut rig = Rig::with_group(2);
+    let beats = [1, 2, 3].map(|store| heartbeat(store, store, None));
+    let calls = [rig.send(close(0, [1, 2])), rig.send(close(1, [2, 3]))];
+    rig.pass(1, &beats);
+    [1, 2].into_iter().for_each(|store| rig.answer(store, Ok(())));
+    rig.pass(7, &beats);
+    assert_eq!(calls.map(|call| rig.reply(call)), [None, None]);
+    rig.pass(2, &beats);
+    assert_eq!(calls.map(|call| rig.reply(call)), [None, redo(Some(3))]);
+    rig.answer(3, Ok(()));
+
+    let again = rig.send(close(1, [2, 3]));
+    [1, 2].into_iter().for_each(|store| rig.answer(store, Ok(())));
+    rig.pass(10, &beats);
+    rig.answer(3, Ok(()));
+    assert_eq!([rig.reply(calls[0]), rig.reply(again)], [COMMITTED, COMMITTED]);
+}
+
+#[test]
+fn of_two_drains_at_once_that_would_leave_one_host_the_second_is_refused() {
+    let mut rig = Rig::new();
+    let drain = |request: u64, store| CatalogRequest::Change {
+        request: request.into(),
+        change: Change::DrainSpare(NodeId(store)),
+    };
+    rig.stalled = true;
+    let (first, second) = (rig.send(drain(1, 1)), rig.send(drain(2, 2)));
+    rig.resume();
+    assert_eq!(rig.reply(first), Some(Ok(CatalogResponse::Done)));
+    assert_refused(rig.reply(second).unwrap(), Conflict, "add a store first");
+    assert_eq!(rig.ask(drain(3, 1)), Ok(CatalogResponse::Done));
+    assert_eq!(Vec::from_iter(rig.catalog.stores.values().map(|it| it.draining)), [true, false, false]);
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     format_3::{
-        self as new, Change, Durability, Error, Group, Hold, NewGroup, Numbering, Outcome, Peer, Placed,
+        self as new, Durability, Error, Group, Hold, NewGroup, Numbering, Outcome, Peer, Placed,
         PublishOptions, Settings, Store,
     },
     upgrade::upgrade_values,
@@ -27,6 +27,18 @@ pub(super) enum Command {
     Move { extent: ExtentId, from: NodeId, to: NodeId },
     Change { request: u64, change: Change },
     NoteLoss,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Change {
+    Pin { model: String, version: u64, name: String },
+    Unpin { model: String, name: String },
+    Remove { model: String, version: Option<u64> },
+    Configure { model: String, retain: Option<u32>, durability: Option<Durability> },
+    Drain { node: NodeId, draining: bool },
+    RemoveNode(NodeId),
+    Revoke(u64),
+    MovePin { model: String, version: u64, name: String },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,9 +120,10 @@ impl From<Command> for new::Command {
             }
             Command::Release(ids) => Self::Release(ids),
             Command::Move { extent, from, to } => Self::Move { extent, from, to },
-            Command::Change { request, change } => {
-                Self::Change { request: new::RequestId { number: request, after: None }, change }
-            }
+            Command::Change { request, change } => Self::Change {
+                request: new::RequestId { number: request, after: None },
+                change: change.into(),
+            },
             Command::NoteLoss => Self::NoteLoss,
         }
     }
@@ -172,6 +185,21 @@ impl From<Selector> for new::Selector {
             Selector::Number(number) => Self::Number(number),
             Selector::Pin(name) => Self::Pin(name),
             Selector::After(number) => Self::After(number),
+        }
+    }
+}
+
+impl From<Change> for new::Change {
+    fn from(change: Change) -> Self {
+        match change {
+            Change::Pin { model, version, name } => Self::Pin { model, version, name },
+            Change::Unpin { model, name } => Self::Unpin { model, name },
+            Change::Remove { model, version } => Self::Remove { model, version },
+            Change::Configure { model, retain, durability } => Self::Configure { model, retain, durability },
+            Change::Drain { node, draining } => Self::Drain { node, draining },
+            Change::RemoveNode(node) => Self::RemoveNode(node),
+            Change::Revoke(credential) => Self::Revoke(credential),
+            Change::MovePin { model, version, name } => Self::MovePin { model, version, name },
         }
     }
 }

@@ -48,6 +48,7 @@ stored_enum!(Change for catalog::Change {
     RemoveNode(node: NodeId),
     Revoke(credential: u64),
     MovePin { model: String, version: u64, name: String },
+    DrainSpare(node: NodeId),
 });
 
 stored_enum!(Selector for crate::Selector {

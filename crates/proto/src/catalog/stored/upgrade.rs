@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use super::{
     format_1 as old,
-    format_2::{Catalog, Command, Commit, Model, Selector, Version, VersionInfo},
-    format_3::{Change, Floor, Footing, Group, NewGroup, Numbering, Placed, PublishOptions},
+    format_2::{Catalog, Change, Command, Commit, Model, Selector, Version, VersionInfo},
+    format_3::{Floor, Footing, Group, NewGroup, Numbering, Placed, PublishOptions},
 };
 use crate::catalog::numbering::OUTLIER;
 
