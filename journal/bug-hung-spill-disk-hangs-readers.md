@@ -18,7 +18,8 @@ Nothing timed a spill file's calls, and the file was made on the node's own thre
 The folder counts its calls. If some are out and none has ended for 15 s, stagings there fail as `Unavailable` and no
 new one begins, so readers do without the node. The file is now made at its first use, on a thread that may block.
 
-The node logs this, but `status` doesn't name a stager's disk. A reader that is itself reading the file when the disk
+The node logs this, and `status` names the folder. On a store it calls that disk slow, since the extents may be on another,
+and a hang would have them copied elsewhere. A reader that is itself reading the file when the disk
 hangs waits for the disk.
 
 ## Tried and rejected
@@ -30,7 +31,7 @@ that long.
 
 `test_a_reader_does_without_a_node_whose_spill_disk_hangs` in `python/tests/faults/test_own_node.py`. Its first form
 passed without the fix, since the hang struck the making of the folder, and a node that stops altogether is left after 5
-s.
+s. `test_the_status_names_a_stagers_hung_spill_disk` is in the same file.
 
 ## Cost
 

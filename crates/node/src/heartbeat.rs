@@ -18,7 +18,7 @@ use reshard_base::{
     timing::{HEARTBEAT, NODE_READY_FOR},
 };
 use reshard_proto::{
-    Condition, Generation, Standing,
+    Condition, DiskTrouble, Generation, Standing,
     message::{CatalogRequest, CatalogResponse, Heartbeat},
 };
 use reshard_session::expect;
@@ -121,7 +121,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
             version: env!("CARGO_PKG_VERSION").into(),
             unready,
             scrub_overdue,
-            disk_trouble: node.store.as_ref().and_then(|store| store.disk_trouble()).map(Box::new),
+            disk_trouble: disk_trouble(node).map(Box::new),
             whole_reads: node.stager.whole_reads(),
             stagings: stagings.clone(),
         },
@@ -146,4 +146,16 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         store.follow(guidance.free, guidance.surplus, guidance.open_groups);
     }
     Ok(())
+}
+
+/// The store's trouble, or else that of the spill files. Those may have a disk of their own, so on a store their hang is
+/// told as slowness, which leaves its copies counted.
+fn disk_trouble(node: &Node) -> Option<DiskTrouble> {
+    node.store.as_ref().and_then(|store| store.disk_trouble()).or_else(|| {
+        Some(DiskTrouble {
+            folder: node.stager.hung_spill_folder()?,
+            hangs: node.store.is_none(),
+            failure: None,
+        })
+    })
 }

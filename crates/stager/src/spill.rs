@@ -9,7 +9,7 @@ use std::{
         fd::{AsFd, BorrowedFd, OwnedFd},
         unix::fs::{FileExt, OpenOptionsExt},
     },
-    path::PathBuf,
+    path::{Path, PathBuf},
     pin::pin,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -63,6 +63,11 @@ impl SpillFolder {
         self.time_left()?;
         self.budget.claim(len).map_err(|error| no_room(&no_memory, &error))?;
         Ok(SpillFile { id: unique, folder: self.clone(), len, no_memory, files: OnceLock::new() })
+    }
+
+    /// The folder, if its disk counts as hung.
+    pub(crate) fn hung_dir(&self) -> Option<&Path> {
+        self.time_left().is_err().then_some(&self.dir)
     }
 
     /// How long until the disk could count as hung. It fails if that is so already.

@@ -66,3 +66,20 @@ def test_a_reader_that_is_paused_while_it_gets_patches_keeps_its_hold(make_clust
     assert not within(2 * PEER_PATIENCE, lambda: 2 not in store.versions("m"))
     worker.process.send_signal(signal.SIGCONT)
     assert worker.receive() == str((2, int(array.sum())))
+
+
+def test_the_status_names_a_stagers_hung_spill_disk(make_cluster):
+    cluster = make_cluster(["voter", "store", "stager"], slow_disks=True)
+    host = cluster.hosts[2]
+    host.flags = ["--stage-memory", "1MiB"]
+    store, worker = cluster.up().connect(), open_reader(host, 1 << 20)
+    publish(store, "m", 7, 1 << 20)
+    (host.folder / "spill").mkdir()
+    host.slow_file.write_text(str(20 * 1000 * 2 * PATIENCE))
+    worker.send(f"reader.fetch(timeout={PATIENCE})")
+
+    def is_named():
+        ran = cluster.cli("status", "--check", timeout=5)
+        return ran.returncode and '/spill" on stager' in ran.stdout + ran.stderr
+
+    until(is_named, "the status to name the folder")

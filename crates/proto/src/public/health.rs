@@ -124,7 +124,8 @@ impl NodeStatus {
         let DiskTrouble { folder, hangs, failure } = self.disk_trouble.as_ref()?;
         let lateness = || if *hangs { "hangs" } else { "is slow" }.into();
         let what = failure.as_ref().map_or_else(lateness, |why| format!("fails: {why}"));
-        Some(format!("the disk of {folder:?} on store {} at {} {what}", self.id, self.address))
+        let role = if self.store { "store" } else { "stager" };
+        Some(format!("the disk of {folder:?} on {role} {} at {} {what}", self.id, self.address))
     }
 
     /// What is wrong with a store that runs.

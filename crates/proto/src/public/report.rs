@@ -126,10 +126,11 @@ pub struct NodeStatus {
     pub usage: Usage,
 }
 
-/// A store's disk that doesn't answer in time, or fails. Writers go to other stores meanwhile.
+/// A store's disk that doesn't answer in time, or fails. Writers go to other stores meanwhile. A disk of spill files that hangs is
+/// reported in the same way.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskTrouble {
-    /// The store's folder on that disk.
+    /// The node's folder on that disk.
     pub folder: String,
     /// Whether it doesn't answer at all, so that the store's copies don't count.
     pub hangs: bool,

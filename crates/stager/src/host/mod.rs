@@ -112,6 +112,11 @@ impl Stager {
         (self.models().iter().map(|(_, model)| model.views.lock().readers()).sum(), self.budget.used())
     }
 
+    /// The folder of spill files, if its disk hangs.
+    pub fn hung_spill_folder(&self) -> Option<String> {
+        Some(self.spill.as_ref()?.hung_dir()?.display().to_string())
+    }
+
     /// How many versions a reader has taken whole although it had an earlier one.
     pub fn whole_read_count(&self) -> u64 {
         self.whole_read_count.load(Relaxed)
