@@ -42,7 +42,7 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
         store.undrain(id, client.timeout()).await?;
         return client.format.announce(json, || format!("Node {id} takes extents again."));
     }
-    match store.drain(id, client.timeout()).await {
+    match store.drain_spare(id, client.timeout()).await {
         Err(error) if error.kind == ErrorKind::NotFound => {
             let json = json!({ "node": id.to_string(), "draining": false });
             return client

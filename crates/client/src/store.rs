@@ -374,9 +374,13 @@ impl Store {
         expect!(response, CatalogResponse::Settings(settings) => settings)
     }
 
-    /// Starts moving a store's extents to other stores. [`Self::status`] shows how many are left. It is a `Conflict`
-    /// unless two other hosts have stores that aren't draining.
+    /// Starts moving a store's extents to other stores. [`Self::status`] shows how many are left.
     pub async fn drain(&self, node: NodeId, timeout: Duration) -> Result<()> {
+        self.change(Change::Drain { node, draining: true }, timeout).await.map(drop)
+    }
+
+    /// Like [`Self::drain`], but a `Conflict` unless two other hosts have stores that aren't draining.
+    pub async fn drain_spare(&self, node: NodeId, timeout: Duration) -> Result<()> {
         self.change(Change::DrainSpare(node), timeout).await.map(drop)
     }
 
