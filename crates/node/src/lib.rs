@@ -235,13 +235,13 @@ fn stage_budget(limit: Option<u64>) -> Arc<Budget> {
     }
 }
 
-/// The failure domain. A store that took a container for a machine could put both copies on one.
 /// Names a socket by its folder's device and inode, since containers on one host may each have their own at one path.
 fn place_of(socket: &Path) -> Result<(u64, u64, Option<OsString>)> {
     let folder = fs::metadata(socket.with_file_name(".")).context(|| format!("cannot find {socket:?}"))?;
     Ok((folder.dev(), folder.ino(), socket.file_name().map(Into::into)))
 }
 
+/// The failure domain. A store that took a container for a machine could put both copies on one.
 fn host_id(config: &NodeConfig) -> Result<String> {
     match &config.host_id {
         Some(host) => Ok(host.clone()),
