@@ -19,7 +19,7 @@ def test_the_copies_of_a_store_that_takes_no_connections_are_made_elsewhere(make
         return len(problems) == 1 and f"{walled.address} is down" in problems[0]
 
     until(is_repaired, "a second copy within reach")
-    assert "the leader can't connect to this store" in walled.log.read_text()
+    until(lambda: "the leader can't connect to this store" in walled.log.read_text(), "the store to hear")
     twin.stop()
     assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 7
     walled.run("nft delete table ip wall")
