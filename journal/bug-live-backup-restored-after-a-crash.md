@@ -6,7 +6,7 @@
 
 **Cause.** Writing in place keeps a file's birth, and `log.origin` was made anew only at a start and at a clean stop.
 
-**Fix.** The voter also makes it anew 1 s after a commit, on a thread of its own. Before each acknowledgement would be tighter, but puts a second sync and a rename in every commit, and still
+**Fix.** The voter also makes it anew at a commit, at most once a second, on a thread of its own. Always waiting out the second first left the tester's case open. Before each acknowledgement would be tighter, but puts a second sync and a rename in every commit, and still
 misses a copy that is being read during the last one. The time of the last change of status would show the restore, but `chown -R` changes it too.
 
 **Test.** `test_a_backup_of_a_running_voter_shows_after_a_crash` in `python/tests/faults/test_full_restores.py`.

@@ -18,7 +18,7 @@ two voters, restoring every node and starting copies elsewhere all break that ru
 
 ## The rules
 
-1. `catalog/log.origin` holds its own birth and the database's. A voter makes it anew when it starts, when it stops, and a second after a commit. So a backup also shows if it
+1. `catalog/log.origin` holds its own birth and the database's. A voter makes it anew when it starts, when it stops, and within a second of each commit. So a backup also shows if it
    is written over the present files.
 2. A voter whose file doesn't match is a *copy* until it has caught up with a leader, or is forced. It stays one over restarts.
 3. Before it runs Raft, a copy counts no answer from another copy, or from a voter that has lost its log.

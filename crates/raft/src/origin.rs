@@ -26,8 +26,8 @@ use crate::file::DATABASE;
 
 pub(crate) const FILE: &str = "log.origin";
 const DRAFT: &str = "log.origin.new";
-/// How long after a commit the file is made anew. All commits of that time share the work.
-const RENEW_AFTER: Duration = Duration::from_secs(1);
+/// The least time between two renewals for commits. All commits of that time share the next.
+const RENEW_PAUSE: Duration = Duration::from_secs(1);
 
 /// What an operator can do about copies that are too many to elect a leader. It follows a sentence that names them.
 pub(crate) const ADVICE_ON_COPIES: &str = "A copy may lack commits, and its original may still run. After restoring backups, run \
@@ -121,14 +121,17 @@ impl Keeper {
         let (dir, (commits, noted)) = (Arc::new(Mutex::new(dir)), mpsc::channel());
         let kept = dir.clone();
         let thread = thread::Builder::new().name("raft-origin".into()).spawn(move || {
-            while noted.recv().is_ok() {
-                let due = Instant::now() + RENEW_AFTER;
-                while due
-                    .checked_duration_since(Instant::now())
-                    .is_some_and(|it| noted.recv_timeout(it).is_ok())
-                {}
+            let mut is_due = false;
+            while std::mem::take(&mut is_due) || noted.recv().is_ok() {
                 // A disk that fails is reported by the next commit.
                 _ = renew_if_own(&kept.lock());
+                let end = Instant::now() + RENEW_PAUSE;
+                while end
+                    .checked_duration_since(Instant::now())
+                    .is_some_and(|it| noted.recv_timeout(it).is_ok())
+                {
+                    is_due = true;
+                }
             }
         })?;
         Ok(Self { dir, commits, thread })
