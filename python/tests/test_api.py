@@ -113,7 +113,7 @@ def test_meta_that_pythons_parser_refuses_is_read_all_the_same(store, model, mon
     depth, rest = 100_000, [{'a\\"]': -1.5e-3, "": None, "é": {}}, [], True, "{,:"]
     text = "[" * depth + "1" + "0" * 5000 + "," + json.dumps(rest, indent=1) + "]" * depth
     # Only a writer in another language could make this text.
-    monkeypatch.setattr("reshard._writer._encode", lambda _: text)
+    monkeypatch.setattr("reshard._writer.encode_meta", lambda _: text)
     store.writer(model, [Shard("w", WHOLE)]).publish().wait()
     meta = store.info(model).meta
     for _ in range(depth - 1):
