@@ -18,7 +18,7 @@ An empty mount point looks like a new disk, on which a node must join by itself.
 | Case | What happens |
 |---|---|
 | `/etc/fstab` plans a disk there | The node refuses to start. A folder that is only bound onto itself doesn't count as that disk. |
-| The store at this address had a disk there | The catalog knows how each store's folder is mounted. The leader refuses a new id with the same folder on a higher mount point, or deeper in its file system, which also shows through a container's bind mount. A replaced disk is mounted as the old one was, and heals by itself. |
+| The store at this address had a disk there | The catalog knows how each store's folder is mounted. The leader refuses that store, or a new one at its address, with the same folder on a higher mount point, or deeper on the system's own disk, which also shows through a container's bind mount. A replaced disk is mounted as the old one was, and heals by itself. |
 | Only `extents/` had a disk | The id stays the same, so `node.json` remembers the mount, and the node refuses to start. |
 | The first disk comes while the store runs | The node still has the hidden folder open. It moves its files onto the disk, and starts again. |
 
@@ -43,4 +43,4 @@ found those, and they are covered now.
 
 ## Cost
 
-A stale line in `/etc/fstab` keeps a new node from starting below it, and a store that gives up its disk for good needs another `--dir`. The errors say so.
+A stale line in `/etc/fstab` keeps a new node from starting below it, and a store that gives up its disk for good needs its folder renamed and another `--dir`. The errors say so.

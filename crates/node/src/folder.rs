@@ -143,7 +143,7 @@ impl Folder {
         if is_absent && extents.read_dir().is_ok_and(|mut files| files.next().is_none()) {
             return Err(Error::unavailable(format!(
                 "{extents:?} had a disk of its own, which isn't mounted. Mount that disk or a new one, or if there will \
-                 be none, remove `extents_disk` from node.json"
+                 be none, rename this node's folder and change its --dir"
             )));
         }
         let own_mount = mounts::site_of(&self.dir).map(|site| site.mount);

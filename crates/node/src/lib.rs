@@ -210,12 +210,17 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     }
     // Waited for, since that is what removes the socket's file.
     accepting.shutdown().await;
-    if let Err(error) = folder.move_hidden_files() {
-        tracing::error!("{error}");
-    }
+    let mut told_to_stop = matches!(result, Ok(Ending::Stopped));
+    let give_up = async {
+        if !told_to_stop {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+            told_to_stop = true;
+        }
+    };
+    folder.bring_hidden_files(node.store.as_ref(), give_up).await;
     tracing::info!("the node has stopped");
     let result = result.or_else(|error| voter_failure::restart_if_damaged(&folder, error));
-    let told_to_stop = terminate.recv().now_or_never().or_else(|| interrupt.recv().now_or_never()).is_some();
+    told_to_stop |= terminate.recv().now_or_never().or_else(|| interrupt.recv().now_or_never()).is_some();
     result.map(|ending| if told_to_stop { Ending::Stopped } else { ending })
 }
 

@@ -108,6 +108,13 @@ pub(crate) fn renew(dir: &Path) -> io::Result<()> {
     }
 }
 
+/// Runs `delete`, which removes a stopped voter's files in `from`. Their copies in `to` are then what those were.
+pub fn finish_move(from: &Path, to: &Path, delete: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let was_own = Origin::of(from).is_ok_and(|origin| origin == Origin::Own);
+    delete()?;
+    if was_own { renew(to) } else { Ok(()) }
+}
+
 /// Renews a running voter's file after its commits, on a thread that none of them waits for.
 pub(crate) struct Keeper {
     /// Locked while the file is made.

@@ -94,12 +94,86 @@ def test_a_version_outlasts_disks_that_are_mounted_over_running_stores(make_clus
     publish(client, "m", 1)
     for store in cluster.of("store"):
         shell(f"mount -t tmpfs -o mode=700 none {store.folder}{place}")
-    for store in cluster.of("store"):
-        until(
-            lambda store=store: store.log.read_text().count("the node has started") > 1,
-            "the store to start again",
-        )
+    await_second_start(cluster.of("store"))
     assert client.get("m", "w", timeout=PATIENCE)[0] == 1
+
+
+def await_second_start(hosts):
+    until(lambda: all(it.log.read_text().count("the node has started") > 1 for it in hosts), "new starts")
+
+
+def test_a_version_in_memory_outlasts_disks_that_take_no_writes_at_first(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    client, stores = cluster.connect(), cluster.of("store")
+    client.configure("m", durability="memory")
+    publish(client, "m", 1)
+    for store in stores:
+        shell(f"mount -t tmpfs -o mode=700,ro none {store.folder}")
+    for store in stores:
+        until(lambda store=store: "cannot move the" in store.log.read_text(), "the move to fail")
+        shell(f"mount -o remount,rw {store.folder}")
+    await_second_start(stores)
+    assert client.get("m", "w", timeout=PATIENCE)[0] == 1
+
+
+def test_a_version_outlasts_disks_that_have_other_files_of_the_same_names(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    client, stores = cluster.connect(), cluster.of("store")
+    publish(client, "m", 1)
+    for store in stores:
+        disk = store.folder.with_suffix(".disk")
+        shell(f"mkdir {disk}; mount -t tmpfs -o mode=700 none {disk}")
+        for file in store.folder.glob("extents/*.extent"):
+            (disk / file.name).write_bytes(b"older")
+        shell(f"mount --bind {disk} {store.folder}/extents")
+    await_second_start(stores)
+    assert client.get("m", "w", timeout=PATIENCE)[0] == 1
+
+
+def test_the_only_voter_is_no_copy_once_it_has_moved_onto_its_disk(make_cluster):
+    cluster = make_cluster(["voter", "store"]).up()
+    voter = cluster.hosts[0]
+    publish(cluster.connect(), "m", 1)
+    shell(f"mount -t tmpfs -o mode=700 none {voter.folder}")
+    await_second_start([voter])
+    assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 1
+
+
+def test_a_store_refuses_its_old_folder_below_its_absent_disk(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    store, disk = cluster.hosts[1], cluster.folder / "disk"
+    store.stop(signal.SIGTERM)
+    shell(f"mkdir {disk}; mount -t tmpfs none {disk}; cp -a {store.folder}/. {disk}")
+    shell(f"mount --bind {disk} {store.folder}")
+    publish(cluster.up([store]).connect(), "m", 1)
+    until(cluster.is_healthy, "the store's heartbeats")
+    store.stop(signal.SIGTERM)
+    shell(f"umount {store.folder}")
+    store.start()
+    assert store.node.wait(PATIENCE) != 0
+    assert "isn't mounted" in store.log.read_text()
+
+
+@known_bug("refused-voter-takes-the-seat")
+def test_a_voter_that_is_refused_for_its_absent_disk_takes_no_seat(make_cluster):
+    cluster = make_cluster(["voter"] * 3)
+
+    def seats():
+        return {it["id"] for it in cluster.status().get("voters", ()) if it["voting"]}
+
+    for host in cluster.hosts:
+        disk = host.folder.with_suffix(".disk")
+        shell(f"mkdir -p -m 700 {host.folder} {disk}; mount -t tmpfs none {disk}")
+        shell(f"cp -a {host.folder}/. {disk}; rm -rf {host.folder}/* {disk}/catalog/log.origin")
+        shell(f"mount --bind {disk} {host.folder}")
+    publish(cluster.up().connect(), "m", 1)
+    until(lambda: len(seats()) == 3, "three voters")
+    before, leader = until(seats, "the seats"), cluster.leader()
+    leader.stop()
+    shell(f"umount {leader.folder}")
+    leader.start()
+    assert leader.node.wait(PATIENCE) != 0
+    assert until(seats, "the seats") == before
 
 
 def fill_until_its_voter_fails(victim, client):

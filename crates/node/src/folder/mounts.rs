@@ -12,9 +12,14 @@ use reshard_proto::Site;
 
 const PLANNED: &str = "/etc/fstab";
 const MOUNTED: &str = "/proc/self/mountinfo";
+/// Mount points of the system's own disk. A container gets the second from its host's.
+const OF_THE_SYSTEM: [&str; 2] = ["/", "/etc/hosts"];
 
 /// One line of [`MOUNTED`].
 struct Mount {
+    id: String,
+    parent: String,
+    device: String,
     /// The folder of its file system that it shows.
     root: PathBuf,
     point: PathBuf,
@@ -22,11 +27,23 @@ struct Mount {
 
 fn mounts() -> Result<Vec<Mount>> {
     let table = fs::read(MOUNTED).context(|| format!("reading {MOUNTED}"))?;
-    let mount = |line: &str| {
-        let mut paths = line.split(' ').skip(3).map(unescape);
-        Some(Mount { root: paths.next()?, point: paths.next()? })
-    };
-    Ok(String::from_utf8_lossy(&table).lines().filter_map(mount).collect())
+    Ok(String::from_utf8_lossy(&table).lines().filter_map(Mount::parse).collect())
+}
+
+impl Mount {
+    fn parse(line: &str) -> Option<Self> {
+        let [id, parent, device, root, point, ..] = Vec::from_iter(line.split(' '))[..] else { return None };
+        let [id, parent, device] = [id, parent, device].map(String::from);
+        Some(Self { id, parent, device, root: unescape(root), point: unescape(point) })
+    }
+
+    /// A service manager binds a folder onto itself to make it writable, which brings no disk.
+    fn is_bound_onto_itself(&self, all: &[Self]) -> bool {
+        let has_it = |below: &Self| below.device == self.device && below.root == below.point;
+        self.root == self.point
+            && self.point.parent().is_some()
+            && all.iter().any(|below| below.id == self.parent && has_it(below))
+    }
 }
 
 fn unescape(path: &str) -> PathBuf {
@@ -37,10 +54,12 @@ fn unescape(path: &str) -> PathBuf {
 pub(super) fn site_of(dir: &Path) -> Option<Site> {
     let (folder, mounts) = (dir.canonicalize().ok()?, mounts().ok()?);
     // Of several at one point, the last is on top.
-    let Mount { root, point } =
+    let Mount { root, point, device, .. } =
         mounts.iter().filter(|it| folder.starts_with(&it.point)).max_by_key(|it| &it.point)?;
     let within: PathBuf = root.components().chain(folder.strip_prefix(point).ok()?.components()).collect();
-    let [folder, mount, within] = [&folder, point, &within].map(|path| path.display().to_string());
+    let is_systems = |it: &Mount| it.device == *device && OF_THE_SYSTEM.map(Path::new).contains(&&*it.point);
+    let within = if mounts.iter().any(is_systems) { &within } else { within.strip_prefix("/").ok()? };
+    let [folder, mount, within] = [&*folder, point, within].map(|path| path.display().to_string());
     Some(Site { folder, mount, within })
 }
 
@@ -48,9 +67,9 @@ pub(super) fn site_of(dir: &Path) -> Option<Site> {
 pub(super) fn check_mounted(dir: &Path) -> Result<()> {
     // A container has no such table, and gets its volumes before it starts.
     let Ok(planned) = fs::read_to_string(PLANNED) else { return Ok(()) };
-    // A service manager binds a folder onto itself to make it writable, which brings no disk.
-    let mounted = mounts()?.into_iter().filter(|it| it.root != it.point || it.point.parent().is_none());
-    let mounted = Vec::from_iter(mounted.map(|mount| mount.point));
+    let mounts = mounts()?;
+    let disks = mounts.iter().filter(|it| !it.is_bound_onto_itself(&mounts));
+    let mounted = Vec::from_iter(disks.map(|mount| mount.point.clone()));
     let real_dir = dir.canonicalize().context(|| format!("the folder {dir:?}"))?;
     missing_mount(&real_dir, &planned, &mounted).map_or(Ok(()), |point| {
         Err(Error::unavailable(format!(
@@ -82,6 +101,18 @@ fn mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_subvolume_with_the_name_of_its_mount_point_is_a_disk() {
+        for (below, mount, is_no_disk) in [
+            ("1 0 8:1 / /", "2 1 8:1 /home /home", true),
+            ("1 0 8:1 / /", "2 1 8:2 /home /home", false),
+            ("1 0 0:35 /root /", "2 1 0:35 /home /home", false),
+        ] {
+            let all = [below, mount].map(|line| Mount::parse(line).unwrap());
+            assert_eq!(all[1].is_bound_onto_itself(&all), is_no_disk, "{mount} on {below}");
+        }
+    }
 
     #[test]
     fn only_a_disk_that_is_planned_above_the_folder_and_is_absent_is_missed() {

@@ -1,6 +1,9 @@
 //! Who is alive, what each store has, and who reads what.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use reshard_base::{
     Error, NodeId, Result, Scope,
@@ -157,8 +160,9 @@ impl Nodes {
         let outdated = node.inventory.is_none() || step.now > node.inventory_heard + INVENTORY_LASTS;
 
         let registered = catalog.stores.get(&beat.peer.id);
-        let current =
-            registered.is_some_and(|store| store.address == node.address && store.host == node.host);
+        let current = registered
+            .is_some_and(|store| store.address == node.address && store.host == node.host)
+            && !catalog.displaced.contains(&beat.peer.id);
         let store = beat.peer.id;
         let new_site = node.standing.site.as_ref().filter(|site| catalog.sites.get(&store) != Some(site));
         if beat.store && (!current || new_site.is_some()) && !std::mem::replace(&mut node.registering, true) {
@@ -248,11 +252,26 @@ impl Nodes {
         self.heard.retain(|_, node| step.now <= node.heard + FORGET_AFTER);
     }
 
-    /// A running store would register again at once.
+    /// A running store would register again at once, and a lost one takes no extents from one that drains.
     pub fn check_change(&self, step: &Step, change: &Change) -> Result<()> {
         match change {
             Change::RemoveNode(id) if self.is_storing(step, *id) => {
                 Err(Error::conflict(format!("store {id} was running a moment ago; stop it, then try again")))
+            }
+            Change::DrainSpare(id) => {
+                let open = step.catalog.stores.iter().filter(|(_, store)| !store.draining);
+                let (lost, up): (BTreeMap<_, _>, _) =
+                    open.partition(|(other, _)| self.is_lost(step, **other));
+                let hosts = up.iter().filter(|(other, _)| **other != id).map(|(_, store)| &store.host);
+                match lost.keys().next() {
+                    Some(lost) if up.contains_key(id) && BTreeSet::from_iter(hosts).len() < 2 => {
+                        Err(Error::conflict(format!(
+                            "store {lost} is down, so without node {id} fewer than two hosts would take extents; \
+                             start it or add a store first"
+                        )))
+                    }
+                    _ => Ok(()),
+                }
             }
             _ => Ok(()),
         }
@@ -423,18 +442,17 @@ impl Nodes {
     }
 }
 
-/// Refuses a new store that stands on the mount point of its predecessor's disk. That disk would hide its commits.
+/// Refuses a store that stands on the mount point of its own or its predecessor's disk. That disk would hide its commits.
 fn check_disk_is_there(step: &Step, beat: &Heartbeat) -> Result<()> {
-    let catalog = step.catalog;
-    let Some(site) = beat.standing.site.as_ref().filter(|_| !catalog.stores.contains_key(&beat.peer.id))
-    else {
-        return Ok(());
-    };
-    let mut predecessors = catalog.sites.iter().filter(|(id, _)| catalog.address(**id) == beat.peer.address);
-    predecessors.find(|(_, earlier)| site.lacks_the_disk_of(earlier)).map_or(Ok(()), |(id, _)| {
+    let (catalog, own) = (step.catalog, beat.peer.id);
+    let Some(site) = &beat.standing.site else { return Ok(()) };
+    let counts =
+        |id| catalog.address(id) == beat.peer.address && (id == own || !catalog.stores.contains_key(&own));
+    let mut sites = catalog.sites.iter().filter(|(id, _)| counts(**id));
+    sites.find(|(_, earlier)| site.lacks_the_disk_of(earlier)).map_or(Ok(()), |(id, _)| {
         Err(Error::conflict(format!(
-            "the folder {:?} is new, and the disk on which store {id} had it isn't mounted. Mount that disk or a new \
-             one in its place, or if there will be none, give this node another --dir",
+            "the disk on which store {id} had the folder {:?} isn't mounted. Mount that disk or a new one in its \
+             place, or if there will be none, rename this node's folder and change its --dir",
             site.folder
         )))
     })

@@ -210,3 +210,16 @@ fn of_two_drains_at_once_that_would_leave_one_host_the_second_is_refused() {
     assert_eq!(rig.ask(drain(3, 1)), Ok(CatalogResponse::Done));
     assert_eq!(Vec::from_iter(rig.catalog.stores.values().map(|it| it.draining)), [true, false, false]);
 }
+
+#[test]
+fn a_drain_does_not_count_on_a_store_that_is_lost() {
+    let mut rig = Rig::new();
+    let drain = |request: u64| CatalogRequest::Change {
+        request: request.into(),
+        change: Change::DrainSpare(NodeId(1)),
+    };
+    rig.pass(30, &[heartbeat(1, 1, None), heartbeat(2, 2, None)]);
+    assert_refused(rig.ask(drain(1)), Conflict, "is down");
+    rig.pass(1, &[1, 2, 3].map(|store| heartbeat(store, store, None)));
+    assert_eq!(rig.ask(drain(2)), Ok(CatalogResponse::Done));
+}

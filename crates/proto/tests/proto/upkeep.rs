@@ -151,3 +151,14 @@ fn stores_that_move_to_the_holders_addresses_are_not_their_successors() {
     rig.pass(30, &[empty_at(3, 1), empty_at(4, 2), empty_at(5, 3), empty_at(6, 4)]);
     assert_eq!(rig.ask(is_lost), Ok(CatalogResponse::Lost(true)));
 }
+
+#[test]
+fn a_displaced_store_that_returns_to_its_own_address_loses_the_mark() {
+    let mut rig = Rig::with_version();
+    let CatalogRequest::Heartbeat(mut moved) = report(3, false) else { unreachable!() };
+    moved.peer.address = peer(1).address;
+    rig.pass(2, &[CatalogRequest::Heartbeat(moved)]);
+    assert!(rig.catalog.displaced.contains(&peer(1).id));
+    rig.pass(2, &[report(3, false), report(1, true)]);
+    assert!(rig.catalog.displaced.is_empty());
+}

@@ -1,0 +1,13 @@
+# A mounted subvolume counted as absent
+
+**Found by** an independent tester of disks and mount points (a model).
+
+**How it showed.** No new node started below btrfs `subvol=home` at `/home`.
+
+**Cause.** Every mount whose root had the name of its mount point was taken for a folder bound onto itself.
+
+**Fix.** It must also be that very folder of the mount below it.
+
+**Test.** `a_subvolume_with_the_name_of_its_mount_point_is_a_disk`, in `crates/node/src/folder/mounts.rs`.
+
+**Cost.** None.
