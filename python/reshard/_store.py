@@ -233,12 +233,12 @@ class Store(ClosingAfterCommits):
         """Commit an earlier version's contents under a new number, and return that number.
 
         It copies no bytes, and writers stay open. Readers that wait with `after=` take it like any other.
-        Like any commit, it waits until two stores have confirmed each part. After a `Timeout` it may still
-        commit.
+        Like any commit, it waits until two stores have confirmed each part, which they read back from their
+        disks. After a `Timeout` it may still commit.
         """
         if version is None:
             raise InvalidArgument("give the number or the pin of the version to go back to")
-        return self._native.revert(_model(model), selector(version), seconds(timeout, ASK_TIMEOUT))
+        return self._native.revert(_model(model), selector(version), seconds(timeout, TRANSFER_TIMEOUT))
 
     def unpin(self, model: str, name: str, *, timeout: float | None = None) -> None:
         """Remove a pin."""

@@ -20,7 +20,7 @@ pub struct Client {
     /// A file that holds the cluster's URL
     #[arg(long, value_name = "FILE", conflicts_with = "url")]
     url_file: Option<PathBuf>,
-    /// The longest wait for any one step [default: 15; 1800 to move a model's bytes]
+    /// The longest wait for any one step [default: 15; 1800 to move or read back a model's bytes]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
     #[command(flatten)]

@@ -96,7 +96,7 @@ pub struct RevertArgs {
 pub async fn revert(RevertArgs { model, version, client }: RevertArgs) -> Result<()> {
     let store = client.connect().await?;
     let old = number(&store, &model, version, &client).await?;
-    let version = store.revert(&model, Selector::Number(old), client.timeout()).await?;
+    let version = store.revert(&model, Selector::Number(old), client.bulk_timeout()).await?;
     let json = json!({ "model": model, "version": version, "reverted_to": old });
     client
         .format
