@@ -16,8 +16,8 @@ And only files with a name were asked for their scraps.
 
 ## Fix
 
-If the places don't give the checksum, zeros are taken for the damage. A store with no named file offers the nameless one that has most of the extent's chunks, or else
-the right length. Among several of one length with no right chunk it may pick the wrong one, which costs the mending and never gives wrong bytes.
+If the places don't give the checksum, zeros are taken for the damage. A store with no named file offers its nameless ones,
+[one after another](bug-mending-picks-the-wrong-nameless-file.md).
 
 ## Test
 

@@ -79,10 +79,10 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         ReadExtent { id, digest } => store(node, None)?.send_extent(connection, id, digest).await,
         Lineage(state) => store(node, None)?.send_lineage(connection, state).await,
         ReadDelta(link) => store(node, None)?.send_delta(connection, link).await,
-        ReadChunkScraps { seal, chunk } => {
-            store(node, None)?.send_chunk_scraps(connection, seal, chunk).await
+        ReadChunkScraps { seal, chunk, skip } => {
+            store(node, None)?.send_chunk_scraps(connection, seal, chunk, skip).await
         }
-        ReadScraps(link) => store(node, None)?.send_scraps(connection, link).await,
+        ReadScraps { link, skip } => store(node, None)?.send_scraps(connection, link, skip).await,
         Survey { id, digest } => store(node, None)?.send_remains(connection, id, digest).await,
         ReadChunk { seal, chunk } => store(node, None)?.send_chunk(connection, seal, chunk).await,
         CountHops { base, states } => {

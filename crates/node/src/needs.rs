@@ -127,9 +127,11 @@ impl Needs {
             Confirm { .. } | Witness | Repair { .. } | Survey { .. } | Lineage(_) => {
                 needs(Node, [Subject::Cluster])
             }
-            ReadExtent { .. } | ReadChunk { .. } | ReadChunkScraps { .. } | ReadDelta(_) | ReadScraps(_) => {
-                needs(Node, [Subject::Cluster])
-            }
+            ReadExtent { .. }
+            | ReadChunk { .. }
+            | ReadChunkScraps { .. }
+            | ReadDelta(_)
+            | ReadScraps { .. } => needs(Node, [Subject::Cluster]),
         }
     }
 }

@@ -174,10 +174,11 @@ fn try_mixtures(mut bytes: Vec<u8>, other: &[u8], open: &[Range<usize>], sum: u6
     None
 }
 
-/// Finds the bytes with this checksum, if they are spread over two of these files.
-pub fn join_scraps(sum: u64, files: &[Scraps]) -> Option<Vec<u8>> {
-    let mut firsts = files.iter().enumerate();
-    firsts.find_map(|(place, first)| files[place + 1..].iter().find_map(|second| first.join(second, sum)))
+/// Finds the bytes with this checksum, if they are spread over two files. Pairs of `tried` files aren't tried again.
+pub fn join_scraps(sum: u64, tried: &[Scraps], files: &[Scraps]) -> Option<Vec<u8>> {
+    files.iter().enumerate().find_map(|(place, second)| {
+        tried.iter().chain(&files[..place]).find_map(|first| first.join(second, sum))
+    })
 }
 
 #[cfg(test)]
@@ -210,7 +211,7 @@ mod tests {
             (file(&[5, 900], &all), file(&[900], &all), false),
         ] {
             for files in [[first.clone(), second.clone()], [second, first]] {
-                assert_eq!(join_scraps(checksum(&delta), &files).as_ref(), survives.then_some(&delta));
+                assert_eq!(join_scraps(checksum(&delta), &[], &files).as_ref(), survives.then_some(&delta));
             }
         }
     }
@@ -227,7 +228,7 @@ mod tests {
         let zeroed = file(&[(0..4000, 0)]);
         for other in [file(&[(4000..8000, 0)]), file(&[(5000..6000, 9)])] {
             for files in [[zeroed.clone(), other.clone()], [other, zeroed.clone()]] {
-                assert_eq!(join_scraps(checksum(&right), &files).as_ref(), Some(&right));
+                assert_eq!(join_scraps(checksum(&right), &[], &files).as_ref(), Some(&right));
             }
         }
     }

@@ -28,6 +28,8 @@ use super::{
 
 /// How often the store tries again to replace the files in quarantine whose sound copies are only in memory.
 const REPLACE_EVERY: Duration = Duration::from_secs(5);
+/// The most files of one store that are tried for one chunk or delta.
+const MAX_SCRAP_FILES: u32 = 4096;
 
 impl Store {
     /// Gets a state whole. `own` is what this store has of it. Of a damaged file, only the bad chunks are fetched.
@@ -118,9 +120,9 @@ impl Store {
         link: &Link,
         sources: &mut Sources<'_>,
     ) -> Result<Option<Vec<u8>>> {
-        let (request, link) = (DataRequest::ReadScraps(link.clone()), link.clone());
-        let scraps = sources.fetch_scraps(sources.answering(), request, link.len as usize).await;
-        self.join_with_own(link.sum, scraps, move |store| store.find_scraps(&link)).await
+        let (request, own) = (|skip| DataRequest::ReadScraps { link: link.clone(), skip }, link.clone());
+        let find_own = move |store: &Self, skip| store.find_scraps(&own, skip);
+        self.join_files(link.sum, link.len as usize, sources, request, find_own).await
     }
 
     /// Makes a chunk that is wrong in every file from two of them.
@@ -130,27 +132,50 @@ impl Store {
         chunk: usize,
         sources: &mut Sources<'_>,
     ) -> Result<Option<Vec<u8>>> {
-        let (request, seal) =
-            (DataRequest::ReadChunkScraps { seal: seal.clone(), chunk: chunk as u32 }, seal.clone());
-        let scraps = sources.fetch_scraps(sources.answering(), request, chunk_len(&seal, chunk)).await;
-        self.join_with_own(seal.sums[chunk], scraps, move |store| store.find_chunk_scraps(&seal, chunk)).await
+        let request = |skip| DataRequest::ReadChunkScraps { seal: seal.clone(), chunk: chunk as u32, skip };
+        let own = seal.clone();
+        let find_own = move |store: &Self, skip| store.find_chunk_scraps(&own, chunk, skip);
+        self.join_files(seal.sums[chunk], chunk_len(seal, chunk), sources, request, find_own).await
     }
 
-    /// Finds the bytes with this checksum in other stores' scraps, and in those that `find_own` gives.
-    async fn join_with_own(
+    /// Finds the `len` bytes with this checksum in the scraps that other stores give for `request`, and `find_own` here.
+    ///
+    /// A store can't tell which of its nameless files is the right one, so each is tried in turn. Only every store's first
+    /// answer is kept for that: where both files are nameless, nothing would have told the checksum.
+    async fn join_files(
         self: &Arc<Self>,
         sum: u64,
-        mut scraps: Vec<Scraps>,
-        find_own: impl FnOnce(&Self) -> Result<Scraps, Fault> + Send + 'static,
+        len: usize,
+        sources: &mut Sources<'_>,
+        request: impl Fn(u32) -> DataRequest,
+        find_own: impl FnOnce(&Self, u32) -> Result<Scraps, Fault> + Clone + Send + 'static,
     ) -> Result<Option<Vec<u8>>> {
-        let piece = move |store: &Self| {
-            match find_own(store) {
-                Err(failed @ Fault::Failed(_)) => return Err(failed),
+        let (mut firsts, mut holders) = (Arc::<[Scraps]>::default(), sources.answering());
+        for skip in 0..MAX_SCRAP_FILES {
+            let mut scraps;
+            (holders, scraps) = sources
+                .fetch_scraps(holders, request(skip), len)
+                .await
+                .into_iter()
+                .unzip::<_, _, _, Vec<_>>();
+            let find_own = find_own.clone();
+            match self.on_disk(move |store| find_own(store, skip)).await {
+                Err(Fault::Failed(error)) => return Err(error),
                 own => scraps.extend(own),
             }
-            Ok(join_scraps(sum, &scraps))
-        };
-        Ok(self.on_disk(piece).await?)
+            if scraps.is_empty() {
+                break;
+            }
+            let (scraps, known) = (Arc::<[Scraps]>::from(scraps), firsts.clone());
+            if skip == 0 {
+                firsts = scraps.clone();
+            }
+            let join = move |_: &Self| join_scraps(sum, &known, &scraps);
+            if let Some(found) = self.blocking(join).await {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
     }
 
     /// Keeps a copy that repair or a hand-over has made. `is_pieced` tells that no store may have it sound.

@@ -1,7 +1,7 @@
 //! Giving repair what is left of an extent: its ancestors, its seal, and deltas and single chunks from any file
 //! that still has them.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use bytes::Bytes;
 use futures::TryFutureExt;
@@ -50,8 +50,8 @@ impl Store {
     }
 
     /// Sends what is left of a delta that this store has only damaged.
-    pub async fn send_scraps(self: &Arc<Self>, connection: &mut Connection, link: Link) -> Served {
-        reply_with_scraps(connection, self.on_disk(move |store| store.find_scraps(&link))).await
+    pub async fn send_scraps(self: &Arc<Self>, connection: &mut Connection, link: Link, skip: u32) -> Served {
+        reply_with_scraps(connection, self.on_disk(move |store| store.find_scraps(&link, skip))).await
     }
 
     /// Sends what is left of a chunk that this store has only damaged.
@@ -60,40 +60,51 @@ impl Store {
         connection: &mut Connection,
         seal: Seal,
         chunk: u32,
+        skip: u32,
     ) -> Served {
         let chunk = check_chunk(&seal, chunk)?;
-        reply_with_scraps(connection, self.on_disk(move |store| store.find_chunk_scraps(&seal, chunk))).await
+        reply_with_scraps(connection, self.on_disk(move |store| store.find_chunk_scraps(&seal, chunk, skip)))
+            .await
     }
 
-    pub(super) fn find_chunk_scraps(&self, seal: &Seal, chunk: usize) -> Result<Scraps, Fault> {
+    pub(super) fn find_chunk_scraps(&self, seal: &Seal, chunk: usize, skip: u32) -> Result<Scraps, Fault> {
         let whole = self.index.lock().candidates(State::of(seal)).find(|copy| copy.link.is_none()).cloned();
-        match whole {
-            Some(whole) => whole.with_file(&self.index, |file| file.read_chunk_scraps(seal, chunk)),
-            None => self.likeliest_nameless(seal, seal.len as usize)?.file.read_chunk_scraps(seal, chunk),
+        match (whole, skip) {
+            (Some(whole), 0) => whole.with_file(&self.index, |file| file.read_chunk_scraps(seal, chunk)),
+            (Some(_), _) => Err(self.absent(seal.id)),
+            (None, _) => {
+                self.likely_nameless(seal, seal.len as usize, skip)?.file.read_chunk_scraps(seal, chunk)
+            }
         }
     }
 
-    pub(super) fn find_scraps(&self, link: &Link) -> Result<Scraps, Fault> {
-        let Some(copy) = self.copies_of_delta(link).into_iter().next() else {
-            return self.likeliest_nameless(&link.seal, DeltaFrame::of(link).len())?.file.read_scraps(link);
-        };
+    pub(super) fn find_scraps(&self, link: &Link, skip: u32) -> Result<Scraps, Fault> {
+        let copies = self.copies_of_delta(link);
+        if copies.is_empty() {
+            return self
+                .likely_nameless(&link.seal, DeltaFrame::of(link).len(), skip)?
+                .file
+                .read_scraps(link);
+        }
+        let copy = copies.get(skip as usize).ok_or_else(|| self.absent(link.seal.id))?;
         copy.with_file(&self.index, |file| file.read_scraps(copy.link.as_ref().expect("the copy is a delta")))
     }
 
-    /// The file without a header that has most of the seal's chunks, or else a body of this length.
-    fn likeliest_nameless(&self, seal: &Seal, body_len: usize) -> Result<Arc<Nameless>, Fault> {
+    /// A file without a header, after `skip` likelier ones. First come those that claim the seal, then those with most of
+    /// its chunks, and then those with a body of this length. None is ruled out, since the right one may be cut short.
+    fn likely_nameless(&self, seal: &Seal, body_len: usize, skip: u32) -> Result<Arc<Nameless>, Fault> {
         let likeness = |outline: &Outline| {
             let chunks =
                 outline.sums.iter().zip(&seal.sums).filter(|(own, sum)| **own == Some(**sum)).count();
             (chunks, outline.len as usize == body_len)
         };
-        let (mut best, files) = (((0, false), None), self.index.lock().nameless());
+        let (mut ranked, files) = (Vec::new(), self.index.lock().nameless());
         for file in files {
-            if let Some(likeness) = file.outlines()?.iter().map(likeness).max().filter(|it| *it > best.0) {
-                best = (likeness, Some(file));
-            }
+            let rank = (file.claim.as_ref() == Some(seal), file.outlines()?.iter().map(likeness).max());
+            ranked.push((rank, file));
         }
-        best.1.ok_or_else(|| self.absent(seal.id))
+        ranked.sort_by_key(|(rank, _)| Reverse(*rank));
+        ranked.into_iter().nth(skip as usize).map(|(_, file)| file).ok_or_else(|| self.absent(seal.id))
     }
 
     /// Sends what this store knows of an extent.
@@ -127,7 +138,7 @@ impl Store {
             outlines.extend(found);
         }
         // Short files are the least likely to help, since an extent of one chunk can't be pieced together.
-        outlines.sort_by_key(|outline| std::cmp::Reverse(outline.len));
+        outlines.sort_by_key(|outline| Reverse(outline.len));
         outlines.truncate(MAX_OUTLINES);
         Ok(Remains::Nameless(outlines))
     }

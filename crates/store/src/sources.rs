@@ -152,10 +152,10 @@ impl<'a> Sources<'a> {
     /// What is left on each of the holders of the `len` bytes that the request names.
     pub async fn fetch_scraps(
         &mut self,
-        mut holders: Vec<&str>,
+        mut holders: Vec<&'a str>,
         request: DataRequest,
         len: usize,
-    ) -> Vec<Scraps> {
+    ) -> Vec<(&'a str, Scraps)> {
         holders.retain(|holder| self.answering.contains(holder));
         let mut found = Vec::new();
         for source in holders {
@@ -169,7 +169,7 @@ impl<'a> Sources<'a> {
                 Ok(Scraps { doubtful, bytes })
             };
             match read.await {
-                Ok(scraps) => found.push(scraps),
+                Ok(scraps) => found.push((source, scraps)),
                 Err(Fault::Absent(_)) => {}
                 Err(fault) => self.drop_source(source, fault),
             }

@@ -198,6 +198,23 @@ async fn two_copies_that_are_damaged_in_different_places_mend_each_other() {
     until("the cluster is healthy", async || rig.status().await.problems().is_empty()).await;
 }
 
+/// Nothing tells these files apart: they have no header and no right chunk, and one length, or else a wrong one.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_right_one_is_found_among_nameless_files_that_look_alike() {
+    const NAMED: &[Harm] = &[Bit(5000), Bit(CHUNK_BYTES + 5000)];
+    const NAMELESS: &[Harm] = &[Chunk(0), Chunk(1), ZeroHeader, ZeroSecondHeader];
+    const SHORT: &[Harm] = &[Chunk(0), Chunk(1), ZeroHeader, Truncate(HEADER_BYTES + EXTENT_BYTES - 9)];
+    let rig = with_versions(4, &[]).await;
+    let harms = [[NAMELESS, NAMED], [NAMELESS, NAMED], [NAMELESS, NAMED], [SHORT, NAMED]];
+    let originals = Vec::from_iter((1..).zip(harms).map(|(version, harms)| harm(&rig, version, harms)));
+    restart_stores(&rig);
+    for (version, [(_, original), _]) in (1..).zip(&originals) {
+        until_mended(&rig, version, original).await;
+        rig.check(version, &model(version)).await;
+    }
+    until_files(&rig, 4).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn quarantine_outlasts_crashes_while_the_other_copy_is_away() {
     let rig = with_versions(2, &[]).await;

@@ -79,7 +79,7 @@ fn from_node(request: &DataRequest) -> Gets {
     match request {
         Stats | Voters | Stage { .. } | Ping | Release => Gets::Answer,
         Layout(_) | Answer(_) => Gets::Absence,
-        Put { .. } | Confirm { .. } | Repair { .. } | Lineage(_) | ReadDelta(_) | ReadScraps(_) => {
+        Put { .. } | Confirm { .. } | Repair { .. } | Lineage(_) | ReadDelta(_) | ReadScraps { .. } => {
             Gets::Refusal
         }
         Witness
@@ -212,10 +212,10 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
         Repair { store, order },
         Lineage(state),
         ReadDelta(link()),
-        ReadScraps(link()),
+        ReadScraps { link: link(), skip: 0 },
         Survey { id, digest },
         ReadChunk { seal: seal(), chunk: 0 },
-        ReadChunkScraps { seal: seal(), chunk: 0 },
+        ReadChunkScraps { seal: seal(), chunk: 0, skip: 0 },
         ReadExtent { id, digest },
         CountHops { base: own, states: vec![State { id: ExtentId { publish: own, ..id }, digest }, state] },
         Expect(Notice { model: OTHER.into(), layout, asker: 1, stencils: vec![] }),

@@ -63,14 +63,15 @@ pub enum DataRequest {
     Lineage(State),
     /// Answered with `Done`, then the delta, from any file that has it right.
     ReadDelta(Link),
-    /// Answered with `Scraps`, then what a damaged file gives in the delta's place.
-    ReadScraps(Link),
+    /// Answered with `Scraps`, then what a damaged file gives in the delta's place. A file that has lost its name may be
+    /// any extent's, so `skip` passes over that many likelier files. `NotFound` means that no file is left.
+    ReadScraps { link: Link, skip: u32 },
     /// Answered with `Remains`.
     Survey { id: ExtentId, digest: Hash },
     /// Answered with `Done`, then one chunk of the extent, from any file that has it right.
     ReadChunk { seal: Seal, chunk: u32 },
-    /// Answered with `Scraps`, then what a damaged file gives in that chunk's place.
-    ReadChunkScraps { seal: Seal, chunk: u32 },
+    /// Like `ReadScraps`, for one chunk of a whole extent.
+    ReadChunkScraps { seal: Seal, chunk: u32, skip: u32 },
     /// Answered with `Extent`, then its bytes.
     ReadExtent { id: ExtentId, digest: Hash },
     /// Answered with `Hops`: how many deltas lead to each of these states from `base`, if the store has them all.
