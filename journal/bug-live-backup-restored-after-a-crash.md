@@ -13,4 +13,7 @@ misses a copy that is being read during the last one. The time of the last chang
 
 **Cost.** A voter that commits syncs one more small file each second, and no commit waits for it.
 
-**What is left.** If the voter crashes within about a second of the first commit that the backup lacks, the backup is as a [snapshot of its disk](bug-restoring-every-node-reuses-numbers.md).
+**Still open.** If the voter crashes within about a second of the first commit that the backup lacks, the backup is as a [snapshot of its disk](bug-restoring-every-node-reuses-numbers.md).
+So it is if the disk has had no free inodes since the backup, even after a clean stop, since the file can't be made anew. The expected failures
+`test_a_backup_of_a_running_voter_shows_after_a_crash_that_follows_at_once` and `test_a_backup_of_a_running_voter_shows_on_a_disk_without_free_inodes`,
+in `python/tests/faults/test_open_voters.py`, show both.

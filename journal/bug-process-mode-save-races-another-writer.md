@@ -19,6 +19,7 @@ A save in process mode first gives a turn to each thread that is inside torch's 
 
 A thread that torch has started and that has yet to enter that function isn't seen, and another writer's later save doesn't wait
 for ours. torch has the same races between two of its own writers, so the docs say to wait for the result in between.
+That is [still open](bug-later-writer-shares-the-saving-process.md).
 
 ## Test
 

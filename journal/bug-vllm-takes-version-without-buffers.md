@@ -21,7 +21,7 @@ model, or any kind of bias of a layer that the version has. A layerwise reload a
 was never given its values. vLLM's `ModuleSource` gives only parameters, so the trainer's engine adds the persistent buffers.
 
 As with shapes, only the checkpoint's names tell what is needed. Under other names, a buffer is missed only if the version has
-another whose name ends in the same two parts.
+another whose name ends in the same two parts. That is [still open](bug-vllm-misses-a-buffer-under-other-names.md).
 
 ## Test
 

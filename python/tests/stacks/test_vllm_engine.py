@@ -7,6 +7,7 @@ import socket
 import pytest
 import torch
 from conftest import listed
+from known import known_bug
 from safetensors.torch import load_file, save_file
 from vllm.distributed.weight_transfer import ModuleSource
 
@@ -314,6 +315,20 @@ def test_a_version_without_a_buffer_is_refused(pair, store, model, publish, fami
         assert isinstance(failure, reshard.InvalidArgument) and lacks in str(failure)
     assert pair.run(rank.weights) == old
     pair.run(rank.update, whole)
+
+
+@known_bug("vllm-misses-a-buffer-under-other-names")
+def test_a_version_without_a_buffer_is_refused_under_other_names(pair, store, model, publish):
+    (_, first), (_, folder) = (publish(glm(seed, first_k_dense_replace=0)) for seed in (0, 1))
+    # The engine's checkpoint has the names of a multimodal model, and the version those of its text model.
+    start = load_file(first / "model.safetensors")
+    start = {name.replace("model.", "model.language_model.", 1): it for name, it in start.items()}
+    save_file(start, first / "model.safetensors", {"format": "pt"})
+    pair.run(rank.boot, first, {"model": model}, mode="layerwise", load_format="dummy")
+    tensors = load_file(folder / "model.safetensors")
+    del tensors["model.layers.1.mlp.gate.e_score_correction_bias"]
+    for failure in [it.exception() for it in pair.start(rank.update, publish_source(store, model, tensors))]:
+        assert isinstance(failure, reshard.InvalidArgument) and "e_score_correction_bias" in str(failure)
 
 
 def test_a_module_source_gives_the_buffers_that_a_checkpoint_has():

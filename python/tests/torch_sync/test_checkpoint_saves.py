@@ -10,6 +10,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
+from known import known_bug
 from torch.distributed.checkpoint.staging import DefaultStager, StagingOptions
 from torch.distributed.checkpoint.state_dict_saver import AsyncCheckpointerType
 from torch.distributed.tensor import Shard, distribute_tensor, init_device_mesh
@@ -239,6 +240,28 @@ def save_after_another_writer(rank: int, url: str, model: str, folder) -> None:
 def test_a_save_waits_for_another_writers_in_torchs_saving_process(cluster, store, model, tmp_path):
     torch.multiprocessing.spawn(save_after_another_writer, (cluster.url, model, tmp_path), nprocs=2)
     assert history(store, model) == [(3, ())]
+
+
+def save_before_another_writer(rank: int, url: str, model: str, folder) -> None:
+    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
+    dist.init_process_group("gloo", f"file://{folder}/world", timeout=PATIENCE, rank=rank, world_size=1)
+    store, mode = reshard.connect(url), {"async_checkpointer_type": AsyncCheckpointerType.PROCESS}
+    try:
+        dcp.async_save(at(1), storage_writer=CheckpointWriter(store, model), **mode).result()
+        for step in range(2, 20):
+            ours = dcp.async_save(at(step), storage_writer=CheckpointWriter(store, model), **mode)
+            theirs = dcp.async_save(at(step), checkpoint_id=folder / str(step), **mode)
+            results = [it.result(10).storage_data for it in (ours, theirs)]
+            assert results[0] == step != results[1], results
+    finally:
+        # A thread whose answer another has read would wait for ever.
+        for child in multiprocessing.active_children():
+            child.kill()
+
+
+@known_bug("later-writer-shares-the-saving-process")
+def test_a_save_gets_its_own_result_when_another_writers_follows(cluster, model, tmp_path):
+    torch.multiprocessing.spawn(save_before_another_writer, (cluster.url, model, tmp_path), nprocs=1)
 
 
 @pytest.mark.filterwarnings("ignore:.*fork")

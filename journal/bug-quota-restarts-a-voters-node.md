@@ -1,0 +1,25 @@
+# A voter that a quota keeps from writing restarts its node again and again
+
+## Found by
+
+An independent tester of copies and restores (a model), as a lead.
+
+## How it showed
+
+With a limit on the size of its files, a voter failed to write its log. Its node restarted in place every 2 s, and so did its store.
+That limit stood in for a quota, whose error is treated the same. No real quota was tried.
+
+The lead was that the node exits, also on a disk without free inodes. Neither showed. On a tmpfs without inodes the node ran on, and came back
+from a restart, but it [couldn't mark its folder anew](bug-live-backup-restored-after-a-crash.md) or save its file `seen`.
+
+## Cause
+
+The node takes 4 MiB of free space in `statvfs` for room, and that knows nothing of such limits.
+
+## Fix
+
+Open. None has been tried. The node could restart only after a test write has succeeded, and wait longer after each restart that didn't help.
+
+## Test
+
+The expected failure `test_a_node_runs_on_while_a_limit_keeps_its_voter_from_writing`, in `python/tests/faults/test_open_voters.py`.
