@@ -13,7 +13,7 @@ from known import known_bug
 
 import reshard
 
-from .rig import PATIENCE, Host, publish, shell, until
+from .rig import PATIENCE, Host, publish, shell, until, within
 
 
 def readiness(host: Host) -> int | None:
@@ -152,6 +152,36 @@ def test_a_store_refuses_its_old_folder_below_its_absent_disk(make_cluster):
     store.start()
     assert store.node.wait(PATIENCE) != 0
     assert "isn't mounted" in store.log.read_text()
+
+
+@known_bug("volume-on-a-third-file-system")
+def test_a_version_outlasts_absent_disks_whose_mount_points_are_on_a_third_file_system(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"])
+    stores, third = cluster.of("store"), cluster.folder / "third"
+    shell(f"mkdir {third}; mount -t tmpfs none {third}")
+    for store in stores:
+        shell(f"mkdir {store.folder} {store.folder}.disk; mount -t tmpfs none {store.folder}.disk")
+
+    def start_on(store, point):
+        """Bind a folder below the host's mount point, as a container gets its volume."""
+        store.stop(signal.SIGTERM)
+        shell(f"umount -q {store.folder}; mkdir -p {point}; mkdir -p -m 700 {point}/volume")
+        shell(f"mount --bind {point}/volume {store.folder}")
+        store.start()
+
+    for store in stores:
+        start_on(store, f"{store.folder}.disk")
+    client = cluster.up(cluster.of("catalog")).connect()
+    publish(client, "m", 1)
+    for store in stores:
+        start_on(store, third / store.name)
+    # Refusing to start would be right.
+    if within(5, lambda: any(it.node.poll() is not None for it in stores)):
+        return
+    version = publish(client, "m", 2)
+    for store in stores:
+        start_on(store, f"{store.folder}.disk")
+    assert client.get("m", "w", version, timeout=15)[0] == 2
 
 
 @known_bug("refused-voter-takes-the-seat")

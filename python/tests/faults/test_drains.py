@@ -3,6 +3,8 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+from known import known_bug
+
 from .rig import PATIENCE, publish, until
 
 
@@ -25,3 +27,11 @@ def test_a_drain_that_is_undone_meanwhile_does_not_say_drained(make_cluster):
         until(lambda: any(it["draining"] for it in cluster.status().get("nodes", ())), "the drain to begin")
         assert cluster.cli("drain", "h1", "--undo", timeout=PATIENCE).returncode == 0
         assert drain.result().returncode == 4, drain.result()
+
+
+@known_bug("drain-counts-a-dead-store")
+def test_a_drain_does_not_count_on_a_store_that_was_just_killed(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"]).up()
+    cluster.hosts[3].stop()
+    cluster.cli("drain", "h1", timeout=5)
+    assert not any(it["draining"] for it in until(cluster.status, "a status")["nodes"])
