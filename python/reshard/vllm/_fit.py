@@ -88,9 +88,15 @@ def check_forms(
     _check_buffers(model, info, known)
 
 
+def constants(model: torch.nn.Module) -> set[str]:
+    """The buffers that older checkpoints store, and that no version needs, since no state dict has them."""
+    return {name for name in persistent_buffers(model) if name.endswith(".position_ids")}
+
+
 def _check_buffers(model: torch.nn.Module, info: reshard.Info, known: Mapping[str, Form]) -> None:
     """A reload may keep or zero a buffer that the version lacks, such as the factor of a layer of Gemma 4."""
-    own, names = set(map(ending, persistent_buffers(model))), set(info.tensors)
+    own = set(map(ending, persistent_buffers(model).keys() - constants(model)))
+    names = set(info.tensors)
     endings, layers = set(map(ending, names)), {name.rpartition(".")[0] for name in names}
     for name in sorted(known.keys() - names):
         if ending(name) in own and (ending(name) not in endings or name.rpartition(".")[0] in layers):

@@ -19,7 +19,7 @@ from reshard.torch._mirrors import Mirrors
 
 from . import _reload
 from ._copies import Copies
-from ._fit import Form, TiedHead, ending, forms_of, head_from_embedding
+from ._fit import Form, TiedHead, constants, ending, forms_of, head_from_embedding
 from ._follower import logger
 
 #: A rank keeps whole tensors only within this share of its host's memory, so that eight ranks leave half.
@@ -59,7 +59,7 @@ class Load:
         self._streamed_as: dict[str, list[str]] = {}
         self.proven = False
         self.forms = forms_of(info)
-        #: The parameters that the planned boxes are in.
+        #: The parameters that the planned boxes are in, and the tensors that need nothing written.
         self._written: set[str] = set()
         #: The host buffers of tensors whose loaders do more than copy.
         self._whole: dict[str, torch.Tensor] = {}
@@ -80,6 +80,8 @@ class Load:
         planned = {it.name: it for it in metas if plan is not None and plan.get_dest(it.name) is not None}
         self._copies = self._add_boxes(plan, addresses, planned.values(), device)
         self._add_whole([it for it in metas if it.name not in planned])
+        if _reload.is_direct(model):
+            self._written |= constants(model) | _without_rows(model)
         self.shards += self._head.shards if self._head else []
 
     def fits(self, info: reshard.Info) -> bool:
@@ -200,6 +202,15 @@ def _of_checkpoint(model: torch.nn.Module, info: reshard.Info) -> list[reshard.T
     own, tensors = {ending(name) for name, _ in model.named_parameters()}, info.tensors.values()
     found = {it.alias_of or it.name for it in tensors if ending(it.name) in own}
     return [it for it in tensors if ending(it.name) in own or (it.alias_of or it.name) not in found]
+
+
+def _without_rows(model: torch.nn.Module) -> set[str]:
+    """The embeddings that are so small that this rank has only padding, such as BERT's types of tokens."""
+    return {
+        f"{name}.weight"
+        for name, module in model.named_modules()
+        if hasattr(module, "shard_indices") and not module.shard_indices.num_org_elements
+    }
 
 
 def _forms(info: reshard.Info) -> dict[str, tuple[str, tuple[int, ...], str | None]]:

@@ -13,6 +13,10 @@ def llama(seed: int, **changes) -> torch.nn.Module:
     return _random(transformers.LlamaConfig(**{**sizes, **changes}), seed)
 
 
+def bert(seed: int) -> torch.nn.Module:
+    return _random(transformers.BertConfig(**SIZES, intermediate_size=512), seed, transformers.AutoModel)
+
+
 def mixture(seed: int) -> torch.nn.Module:
     experts = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
     return _random(transformers.Qwen3MoeConfig(**SIZES, **experts, num_key_value_heads=2, head_dim=64), seed)
@@ -52,9 +56,9 @@ def gpt_oss(seed: int) -> torch.nn.Module:
     return _random(transformers.GptOssConfig(**SIZES, **sizes, num_experts_per_tok=2), seed)
 
 
-def _random(config, seed: int) -> torch.nn.Module:
+def _random(config, seed: int, kind=transformers.AutoModelForCausalLM) -> torch.nn.Module:
     torch.manual_seed(seed)
-    model = transformers.AutoModelForCausalLM.from_config(config)
+    model = kind.from_config(config)
     for parameter in model.parameters():
         torch.nn.init.normal_(parameter, mean=1 if parameter.ndim == 1 else 0, std=0.05)
     return model

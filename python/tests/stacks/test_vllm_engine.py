@@ -16,7 +16,7 @@ from reshard.torch import Publisher
 from reshard.vllm._sources import publishable
 
 from . import rank
-from .models import gemma, gemma4, glm, gpt_oss, llama, mixture, nudge, phi
+from .models import bert, gemma, gemma4, glm, gpt_oss, llama, mixture, nudge, phi
 from .pair import Pair
 
 
@@ -329,6 +329,17 @@ def test_a_version_without_a_buffer_is_refused_under_other_names(pair, store, mo
     del tensors["model.layers.1.mlp.gate.e_score_correction_bias"]
     for failure in [it.exception() for it in pair.start(rank.update, publish_source(store, model, tensors))]:
         assert isinstance(failure, reshard.InvalidArgument) and "e_score_correction_bias" in str(failure)
+
+
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_a_version_needs_no_constant_that_only_older_checkpoints_store(pair, model, publish, mode):
+    (_, first), *later = (publish(bert(seed)) for seed in range(3))
+    file, positions = first / "model.safetensors", torch.arange(bert(0).config.max_position_embeddings)[None]
+    save_file({**load_file(file), "embeddings.position_ids": positions}, file, {"format": "pt"})
+    pair.run(rank.boot, first, {"model": model}, mode=mode)
+    for version, folder in later:
+        pair.run(rank.update, version)
+        assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
 def test_a_module_source_gives_the_buffers_that_a_checkpoint_has():
