@@ -14,3 +14,13 @@ In one run of the tester's script, on a development build, the first commit on t
 
 **Cost.** `status` doesn't name a disk that is evenly slow, and levelling may bring chains back to it, which then leave again. With only two stores, or two such disks, commits wait.
 A store without `--trust-disk` among stores that have it looks slow in the same way.
+
+Where the slow store's chains have nowhere else to go, every sparse commit takes about 1.4 to 1.7 times as long as before this fix. A later tester (a model) measured it on a busy machine, with one disk at 16 MB/s:
+
+| Cluster | Model | Before | After |
+|---|---|---|---|
+| Three stores on two hosts, the lone one slow | 128 MB | 17 to 22 s | 27 to 35 s |
+| The same | 256 MB | 37 to 43 s | 67 to 69 s |
+| Three hosts with `--disk 240MB` | 256 MB | 24 to 30 s | 34 to 41 s |
+
+By the code, `pass_laggards_by` redoes the publish without asking whether another host could take the chains, so the rank returns to the same store, which reads them again. No remedy was tried, for lack of time.

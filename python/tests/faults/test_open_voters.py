@@ -5,7 +5,10 @@ import json
 import resource
 import signal
 
+import numpy as np
 from known import known_bug
+
+import reshard
 
 from .rig import PATIENCE, Host, publish, shell, until, within
 from .test_full_restores import restore_in_place
@@ -115,3 +118,20 @@ def test_the_status_names_the_full_disk_of_a_voter(make_cluster):
         return [it for it in cluster.status().get("problems", ()) if victim.address in it]
 
     assert within(10, lambda: any("disk" in it for it in problems())), problems()
+
+
+@known_bug("voters-wait-for-room-for-ever")
+def test_a_voter_returns_although_its_versions_in_memory_exceed_its_disk(make_cluster):
+    cluster = make_cluster(["voter", "catalog", "catalog", "store"], founders=[1, 2])
+    victim = cluster.hosts[0]
+    shell(f"mkdir -p {victim.folder}; mount -t tmpfs -o size=64m,mode=700 none {victim.folder}")
+    client = cluster.up().connect()
+    until(lambda: [it["voting"] for it in cluster.status().get("voters", [])] == [True] * 3, "three voters")
+    client.configure("large", durability="memory")
+    values = np.random.default_rng(1).integers(0, 1 << 31, 20 << 20, dtype=np.int32)
+    with client.writer("large", [reshard.Shard("w", values)], timeout=PATIENCE) as writer:
+        writer.publish().wait(timeout=PATIENCE)
+    write_until_its_voter_fails(cluster, victim, lambda: shell(f"! cat /dev/zero >>{victim.folder}/filler"))
+    until(lambda: victim.address in str(cluster.status().get("problems")), "the status to name it")
+    (victim.folder / "filler").unlink()
+    assert within(15, cluster.is_healthy), victim.log.read_text()

@@ -347,6 +347,17 @@ def test_a_module_source_gives_the_buffers_that_a_checkpoint_has():
     assert publishable(ModuleSource(trainer), 0)().keys() == trainer.state_dict().keys() - {"lm_head.weight"}
 
 
+@known_bug("vllm-module-source-sends-trainers-buffers")
+def test_a_buffer_of_the_trainers_own_is_no_obstacle(pair, store, model, publish, start):
+    trainer = llama(1)
+    _, folder = publish(trainer)
+    trainer.register_buffer("tokens_seen", torch.zeros(1))
+    pair.run(rank.boot, start, {"model": model})
+    version = publish_source(store, model, publishable(ModuleSource(trainer), 0))
+    assert [it.exception() for it in pair.start(rank.update, version)] == [None, None]
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
 def test_replicas_with_one_host_name_and_process_id_are_listed_apart(pair, model, start):
     names = set()
     for _ in range(2):
