@@ -4,6 +4,7 @@ import functools
 import math
 import multiprocessing
 import os
+import socket
 import traceback
 from collections.abc import Callable
 from datetime import timedelta
@@ -13,6 +14,7 @@ from typing import Any
 
 import torch
 import torch.distributed as dist
+from torch.distributed.checkpoint import _async_process_executor
 from torch.distributed.tensor import DeviceMesh
 
 import reshard
@@ -74,6 +76,21 @@ class Ranks:
             self._processes[-1].start()
             self._pipes.append(ours)
             theirs.close()
+
+
+def join_for_process_mode(rank: int, world_size: int, folder: Path) -> None:
+    """Join a world of one's own, which can start torch's saving processes.
+
+    torch draws a port for those and frees it seconds before they listen, so any other test could get it.
+    This one stays bound, without listening.
+    """
+    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
+    reserved = socket.socket()
+    reserved.bind(("", 0))
+    reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    _async_process_executor.get_free_port = lambda: reserved.getsockname()[1]
+    meeting = f"file://{folder}/world"
+    dist.init_process_group("gloo", meeting, timeout=PATIENCE, rank=rank, world_size=world_size)
 
 
 def _serve(rank: int, url: str, meeting: Path, pipe: Connection) -> None:

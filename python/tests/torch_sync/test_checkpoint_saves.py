@@ -18,7 +18,7 @@ from torch.distributed.tensor import Shard, distribute_tensor, init_device_mesh
 import reshard
 from reshard.torch import CheckpointReader, CheckpointWriter
 
-from .ranks import PATIENCE, WORLD
+from .ranks import PATIENCE, WORLD, join_for_process_mode
 from .test_checkpoint_against_files import Boxed
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
@@ -186,8 +186,8 @@ def test_one_ranks_next_save_is_not_joined_to_the_others_current_one(ranks, stor
 
 def save_in_torchs_process(rank: int, url: str, model: str, folder) -> None:
     # The saving process must get the URL from the writer.
-    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo", RESHARD_URL="reshard://wrong")
-    dist.init_process_group("gloo", f"file://{folder}/world", timeout=PATIENCE, rank=rank, world_size=2)
+    os.environ["RESHARD_URL"] = "reshard://wrong"
+    join_for_process_mode(rank, 2, folder)
     grid, writer = init_device_mesh("cpu", (2,)), CheckpointWriter(reshard.connect(url), model)
     saves = [
         dcp.async_save(
@@ -222,8 +222,7 @@ class SlowToStart(dcp.FileSystemWriter):
 
 
 def save_after_another_writer(rank: int, url: str, model: str, folder) -> None:
-    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
-    dist.init_process_group("gloo", f"file://{folder}/world", timeout=PATIENCE, rank=rank, world_size=2)
+    join_for_process_mode(rank, 2, folder)
     store, mode = reshard.connect(url), {"async_checkpointer_type": AsyncCheckpointerType.PROCESS}
     theirs = dcp.async_save(at(1), storage_writer=SlowToStart(folder / "files"), **mode)
     try:
@@ -243,8 +242,7 @@ def test_a_save_waits_for_another_writers_in_torchs_saving_process(cluster, stor
 
 
 def save_before_another_writer(rank: int, url: str, model: str, folder) -> None:
-    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
-    dist.init_process_group("gloo", f"file://{folder}/world", timeout=PATIENCE, rank=rank, world_size=1)
+    join_for_process_mode(rank, 1, folder)
     store, mode = reshard.connect(url), {"async_checkpointer_type": AsyncCheckpointerType.PROCESS}
     try:
         dcp.async_save(at(1), storage_writer=CheckpointWriter(store, model), **mode).result()

@@ -1,6 +1,5 @@
 """A checkpoint is one step's values, whichever call fails on whichever rank, and whoever copies them."""
 
-import os
 import threading
 from concurrent.futures import Future
 
@@ -15,7 +14,7 @@ import reshard
 from reshard.torch import CheckpointReader, CheckpointWriter
 from reshard.torch._checkpoint import pairing
 
-from .ranks import PATIENCE, WORLD
+from .ranks import WORLD, join_for_process_mode
 from .test_checkpoint_against_files import Boxed
 from .test_checkpoint_saves import at, history
 
@@ -77,8 +76,7 @@ def half(tensor: torch.Tensor, rank: int) -> torch.Tensor:
 
 
 def save_in_torchs_process(rank: int, url: str, model: str, folder) -> None:
-    os.environ.update(MASTER_ADDR="127.0.0.1", GLOO_SOCKET_IFNAME="lo")
-    dist.init_process_group("gloo", f"file://{folder}/world", timeout=PATIENCE, rank=rank, world_size=2)
+    join_for_process_mode(rank, 2, folder)
     store, mode = reshard.connect(url), {"async_checkpointer_type": AsyncCheckpointerType.PROCESS}
 
     if rank == 0:
