@@ -12,8 +12,9 @@ def one_thread() -> None:
     torch.set_num_threads(1)
 
 
-@pytest.fixture(scope="package")
+@pytest.fixture(scope="module")
 def ranks(cluster, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Ranks]:
+    """Ranks remember the saves and loads that they missed, and files run in any order. Each gets new ones."""
     ranks = Ranks(cluster.url, tmp_path_factory.mktemp("ranks"))
     yield ranks
     ranks.stop()
