@@ -14,8 +14,7 @@ The saving thread encoded the dict, after the trainer had gone on.
 
 ## Fix
 
-Each save takes a copy when it is called. At first a `meta` that isn't JSON raised there, on one rank alone, and a tester
-of the fix (a model) saw the others wait. The publish refuses it again, on all ranks (`test_bad_meta_on_one_rank_raises_on_all`).
+Each save takes a copy when it is called. The first version of that [let one rank raise alone](bug-bad-meta-on-one-rank-stalls-save.md).
 
 ## Test
 

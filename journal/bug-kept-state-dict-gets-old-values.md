@@ -17,8 +17,7 @@ reading of the code had left.
 | A target that was tied between `stage` and `apply` took two values for one tensor. | Only staging compared them. | `apply` compares them too, unless the same were compared already. |
 | `apply` blamed its version for the keys of one that was staged later. | The keys were those that were matched last. | `apply` matches its own version again. |
 
-A tester of the fix (a model) found two more. Of two models that share a frozen layer, the wrong one was loaded. Now the one
-with most of the dict's memory is, and a tie is refused (`test_a_model_that_shares_a_layer_with_the_target_is_left_alone`). And a
+A tester of the fix (a model) found two more. [The wrong one of two models was loaded](bug-kept-dict-finds-wrong-module.md). And a
 module with a hook only for saving wasn't given its copies (`test_a_module_that_only_saves_a_copy_is_given_it_too`).
 
 ## Tried and rejected

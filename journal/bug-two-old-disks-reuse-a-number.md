@@ -39,6 +39,4 @@ Voters that go back to snapshots give a new client their old `latest` while ever
 [can't be told](knowing-a-copy.md#what-cant-be-known) from voters that have restarted, and waiting for a store would stop a cluster whose
 stores come and go with its jobs. The same test with `as_snapshot` is expected to fail.
 
-One snapshot is enough if another voter is a copy or has lost its log, as an independent tester of copies (a model) showed. Three voters then see one copy and two
-restarts, just as when a voter is restored or moved while the cluster is stopped. Allowing for the copy and a snapshot together would leave no quorum in that case, although
-the guide promises one. `test_a_copy_and_a_snapshot_give_no_old_latest_while_every_store_is_down` is expected to fail.
+[One snapshot is enough](bug-copies-one-copy-and-one-snapshot.md) if another voter is a copy or has lost its log.

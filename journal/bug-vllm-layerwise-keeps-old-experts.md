@@ -19,9 +19,7 @@ The check covers every parameter that a loader claims to have loaded, and every 
 nothing. The update raises, and says to reload directly. Giving such layers real memory first would load them, but takes
 a second copy of all experts on the device.
 
-A tester of the fix (a model) then got in a version with only a layer's bias. So a layer's weight is always needed, and so is
-each kind of parameter that the checkpoint has, except scales (`test_a_layerwise_update_that_has_only_a_layers_bias_raises`).
-Buffers are not checked.
+A tester of the fix (a model) then got in [a version with only a layer's bias](bug-vllm-layerwise-takes-half-a-layer.md).
 
 ## Test
 
