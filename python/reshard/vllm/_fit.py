@@ -22,6 +22,8 @@ import reshard
 from reshard.torch._dtypes import dtype_of
 from reshard.torch._modules import persistent_buffers
 
+from ._prefixes import renamed
+
 HEAD = ("lm_head", "weight")
 #: What all of a layer's experts have in common, which vLLM keeps in one or two parameters.
 EXPERT = re.compile(r"(.*\.experts)\.\d+\.")
@@ -61,8 +63,9 @@ def forms_at_start(config: ModelConfig) -> dict[str, Form]:
 def check_forms(
     model: torch.nn.Module, config: ModelConfig, info: reshard.Info, known: Mapping[str, Form]
 ) -> None:
-    """Compare a version with tensors that are known to be the model's. Only equal names say anything."""
+    """Compare a version with tensors that are known to be the model's."""
     forms = forms_of(info)
+    known = renamed(known, forms)
     for name in sorted(forms.keys() & known.keys()):
         ours, theirs = known[name], forms[name]
         if ours.is_unpacked == theirs.is_unpacked and _squeezed(ours.shape) != _squeezed(theirs.shape):

@@ -17,7 +17,7 @@ import reshard
 from reshard.torch._dtypes import dtype_of
 from reshard.torch._mirrors import Mirrors
 
-from . import _reload
+from . import _buffers, _reload
 from ._copies import Copies
 from ._fit import Form, TiedHead, constants, ending, forms_of, head_from_embedding
 from ._follower import logger
@@ -58,7 +58,9 @@ class Load:
         #: The names under which the model is given those.
         self._streamed_as: dict[str, list[str]] = {}
         self.proven = False
-        self.forms = forms_of(info)
+        #: Buffers that may be the trainer's own, which the loader gets one by one, and may refuse.
+        self._offered = _buffers.unfamiliar(model, info, known)
+        self.forms = {name: it for name, it in forms_of(info).items() if name not in self._offered}
         #: The parameters that the planned boxes are in, and the tensors that need nothing written.
         self._written: set[str] = set()
         #: The host buffers of tensors whose loaders do more than copy.
@@ -76,8 +78,9 @@ class Load:
         self._stand_ins = head_from_embedding(model, config, info, known)
         for name, stored in self._stand_ins.items():
             metas.append(ParamMeta(name, dtype_of(info.tensors[stored]), info.tensors[stored].shape))
-        plan, addresses = _plan(model, metas)
-        planned = {it.name: it for it in metas if plan is not None and plan.get_dest(it.name) is not None}
+        needed = [it for it in metas if it.name not in self._offered]
+        plan, addresses = _plan(model, needed)
+        planned = {it.name: it for it in needed if plan is not None and plan.get_dest(it.name) is not None}
         self._copies = self._add_boxes(plan, addresses, planned.values(), device)
         self._add_whole([it for it in metas if it.name not in planned])
         if _reload.is_direct(model):
@@ -110,8 +113,18 @@ class Load:
         # A loader may keep or change what it is given.
         copies = ((name, it.clone()) for name, it in self._whole.items())
         whole = self._renamed(streamed) if self.streamed else copies
-        loaded = self._model.load_weights(whole)  # type: ignore[operator]
-        return None if loaded is None else self._written.union(loaded)
+        offered: list[tuple[str, torch.Tensor]] = []
+
+        def needed() -> Iterator[tuple[str, torch.Tensor]]:
+            for name, tensor in whole:
+                if name in self._offered:
+                    offered.append((name, tensor))
+                else:
+                    yield name, tensor
+
+        loaded = self._model.load_weights(needed())  # type: ignore[operator]
+        taken = [name for it in offered for name in _buffers.offer(self._model, *it)]
+        return None if loaded is None else self._written.union(loaded, taken)
 
     def _stored(self, name: str) -> str:
         return self._stand_ins.get(name, name)

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any
 
 import torch
+from torch.distributed.tensor import DTensor
 from vllm.distributed.weight_transfer.base import ModuleSource, ParamMeta, Shard, WeightSource
 
 from reshard.torch import Part
@@ -14,11 +15,26 @@ from reshard.torch._fsdp import at_rest
 from reshard.torch._modules import persistent_buffers
 
 
-def publishable(source: Any, rank: int) -> Any:
-    """This rank's boxes of a `WeightSource`. Any other source is one that a `Publisher` takes as it is."""
+def module_of(source: Any) -> torch.nn.Module | None:
+    """The module whose buffers are published with this source, if any."""
+    found = source._module if type(source) is ModuleSource else source
+    return found if isinstance(found, torch.nn.Module) else None
+
+
+def whole_buffers(source: Any) -> set[str]:
+    """A `ModuleSource`'s buffers that aren't sharded. Ranks may differ in them, as they do under DDP."""
+    buffers = persistent_buffers(source._module) if type(source) is ModuleSource else {}
+    return {name for name, it in buffers.items() if not isinstance(it, DTensor)}
+
+
+def publishable(source: Any, rank: int, of_others: Collection[str] = ()) -> Any:
+    """This rank's boxes of a `WeightSource`. Any other source is one that a `Publisher` takes as it is.
+
+    `of_others` are the buffers of a `ModuleSource` that another rank publishes.
+    """
     if type(source) is ModuleSource:
         # Its own iterators gather, and reshard can read any DTensor where it lies.
-        return lambda: _parameters_and_buffers(at_rest(source._module))
+        return lambda: _parameters_and_buffers(at_rest(source._module), of_others)
     if not isinstance(source, WeightSource):
         return source
     metas = {meta.name: meta for meta in source.metadata}
@@ -40,9 +56,10 @@ def publishable(source: Any, rank: int) -> Any:
     return boxes
 
 
-def _parameters_and_buffers(module: torch.nn.Module) -> dict[str, torch.Tensor]:
+def _parameters_and_buffers(module: torch.nn.Module, left_out: Collection[str]) -> dict[str, torch.Tensor]:
     """`ModuleSource` itself gives no buffers, and an engine needs those that its checkpoint has."""
-    return {**dict(module.named_parameters()), **persistent_buffers(module)}
+    buffers = {name: it for name, it in persistent_buffers(module).items() if name not in left_out}
+    return {**dict(module.named_parameters()), **buffers}
 
 
 def _offset(meta: ParamMeta, index: int) -> list[int]:

@@ -23,7 +23,8 @@ from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard.torch import Publisher
 from reshard.torch._team import Call, Team
 
-from ._sources import publishable
+from . import _buffers
+from ._sources import module_of, publishable, whole_buffers
 
 #: The pause between two questions to the workers is this share of the time waited, within these bounds.
 POLL_SHARE, POLL_MIN_S, POLL_MAX_S = 0.05, 0.001, 0.1
@@ -63,6 +64,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._init = init
         self._team = Team(dist.group.WORLD if init.group is None and dist.is_initialized() else init.group)
         self._publisher: Publisher | None = None
+        self._meta: dict[str, list[str]] | None = None
         self._sends = 0
         self._staged: int | None = None
         #: Whether the workers have planned for this publisher's tensors, as far as the sender knows.
@@ -129,7 +131,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
             publisher, timeout = self._publisher or self._open(), self._init.timeout
             step = self._sends if step is None else step
             return self._call("publish").agree(
-                lambda: publisher.publish(step=step, timeout=timeout).wait(timeout)
+                lambda: publisher.publish(step=step, meta=self._meta, timeout=timeout).wait(timeout)
             )[0]
         except BaseException:
             self._drop_publisher()
@@ -139,7 +141,13 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         """The publisher holds votes of its own, so it is made only once all ranks are known to come."""
         init, sources = self._init, []
         self._prepared = False
-        self._call("first publish").agree(lambda: sources.append(publishable(self.source, self._team.rank)))
+        call, rank, module = self._call("first publish"), self._team.rank, module_of(self.source)
+        buffers = call.agree(
+            lambda: (whole_buffers(self.source), set() if module is None else _buffers.endings_of(module))
+        )
+        self._meta = _buffers.meta_for({it for _, endings in buffers for it in endings})
+        of_others = {name for whole, _ in buffers[:rank] for name in whole}
+        call.agree(lambda: sources.append(publishable(self.source, rank, of_others)))
 
         def make() -> None:
             self._publisher = Publisher(

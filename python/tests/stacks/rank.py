@@ -48,6 +48,10 @@ def combining(model, weights, load):
     return load(model, weights.items()) | {first, second}
 
 
+def renaming(model, weights, load):
+    return load(model, (("model.norm.weight" if name == "last_gain" else name, it) for name, it in weights))
+
+
 def stumbling(model, weights, load):
     """Like DeepSeek's loader, it looks its parameters up once. After `stumble`, it fails in a fused layer."""
     parameters, loaded = dict(model.named_parameters()), set()

@@ -3,17 +3,18 @@
 import functools
 import re
 import socket
+from unittest import mock
 
 import pytest
 import torch
 from conftest import listed
-from known import known_bug
 from safetensors.torch import load_file, save_file
 from vllm.distributed.weight_transfer import ModuleSource
 
 import reshard
 from reshard.torch import Publisher
 from reshard.vllm._sources import publishable
+from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
 
 from . import rank
 from .models import bert, gemma, gemma4, glm, gpt_oss, llama, mixture, nudge, phi
@@ -317,7 +318,6 @@ def test_a_version_without_a_buffer_is_refused(pair, store, model, publish, fami
     pair.run(rank.update, whole)
 
 
-@known_bug("vllm-misses-a-buffer-under-other-names")
 def test_a_version_without_a_buffer_is_refused_under_other_names(pair, store, model, publish):
     (_, first), (_, folder) = (publish(glm(seed, first_k_dense_replace=0)) for seed in (0, 1))
     # The engine's checkpoint has the names of a multimodal model, and the version those of its text model.
@@ -329,6 +329,7 @@ def test_a_version_without_a_buffer_is_refused_under_other_names(pair, store, mo
     del tensors["model.layers.1.mlp.gate.e_score_correction_bias"]
     for failure in [it.exception() for it in pair.start(rank.update, publish_source(store, model, tensors))]:
         assert isinstance(failure, reshard.InvalidArgument) and "e_score_correction_bias" in str(failure)
+    pair.run(rank.update, publish(glm(2, first_k_dense_replace=0))[0])
 
 
 @pytest.mark.parametrize("mode", ["direct", "layerwise"])
@@ -347,14 +348,39 @@ def test_a_module_source_gives_the_buffers_that_a_checkpoint_has():
     assert publishable(ModuleSource(trainer), 0)().keys() == trainer.state_dict().keys() - {"lm_head.weight"}
 
 
-@known_bug("vllm-module-source-sends-trainers-buffers")
-def test_a_buffer_of_the_trainers_own_is_no_obstacle(pair, store, model, publish, start):
+def sent(model: str, source) -> int:
+    """The version that a trainer's engine publishes. The test makes the calls to the workers itself."""
+    engine = TrainerEngine(ReshardTrainerInitInfo(model, rank=0), mock.Mock(), source)
+    try:
+        return engine.send_weights()
+    finally:
+        engine.shutdown()
+
+
+@pytest.mark.parametrize("way", ["planned", "layerwise", "no room"])
+def test_a_buffer_of_the_trainers_own_is_no_obstacle(pair, model, publish, start, way):
     trainer = llama(1)
     _, folder = publish(trainer)
     trainer.register_buffer("tokens_seen", torch.zeros(1))
-    pair.run(rank.boot, start, {"model": model})
-    version = publish_source(store, model, publishable(ModuleSource(trainer), 0))
-    assert [it.exception() for it in pair.start(rank.update, version)] == [None, None]
+    trainer.model.layers[1].mlp.up_proj.register_buffer("largest_input", torch.zeros(3))
+    trainer.average = torch.nn.Module()
+    trainer.average.register_buffer("weight", torch.zeros(2))
+    pair.run(rank.boot, start, {"model": model}, **WAYS[way][0])
+    for source in (ModuleSource(trainer), trainer):
+        assert [it.exception() for it in pair.start(rank.update, sent(model, source))] == [None, None]
+        assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+    trainer.gain = torch.nn.Parameter(torch.ones(1))
+    assert type(None) not in errors(pair, sent(model, ModuleSource(trainer)))
+
+
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_a_buffer_that_only_the_loader_knows_is_loaded(pair, model, publish, start, mode):
+    trainer = llama(1)
+    _, folder = publish(trainer)
+    trainer.register_buffer("last_gain", trainer.model.norm.weight.detach())
+    del trainer.model.norm.weight
+    pair.run(rank.boot, start, {"model": model}, mode=mode, loader=rank.renaming)
+    pair.run(rank.update, sent(model, ModuleSource(trainer)))
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 

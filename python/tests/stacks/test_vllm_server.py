@@ -197,6 +197,13 @@ def test_two_ranks_send_any_source_without_gathering(server, pair, model, source
         assert (server.checksums() == server.cold_start) == (seed == 0)
 
 
+def test_a_buffer_in_which_the_ranks_differ_is_the_first_ranks(server, pair, store, model):
+    for seed in (1, 0):
+        pair.run(trainers.send, server.url, model, trainers.counting, seed)
+        assert (server.checksums() == server.cold_start) == (seed == 0)
+    assert store.get(model, "tokens_seen") == 100
+
+
 def test_an_fsdp2_module_is_sent_after_a_forward_pass(server, pair, model):
     pair.run(trainers.send_after_a_forward_pass, server.url, model, 0)
     assert server.version() == "2" and server.checksums() == server.cold_start

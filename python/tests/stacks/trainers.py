@@ -23,6 +23,13 @@ def sharded(rank: int, seed: int) -> ModuleSource:
     return ModuleSource(fully_shard(llama(seed), mesh=init_device_mesh("cpu", (2,))))
 
 
+def counting(rank: int, seed: int) -> ModuleSource:
+    """It has a buffer that vLLM's model lacks, and in which the ranks differ."""
+    module = llama(seed)
+    module.register_buffer("tokens_seen", torch.tensor(100 + rank))
+    return ModuleSource(module)
+
+
 class Whole(WeightSource):
     """Every rank has every tensor."""
 
