@@ -10,7 +10,6 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from known import known_bug
 from torch.distributed.checkpoint.staging import DefaultStager, StagingOptions
 from torch.distributed.checkpoint.state_dict_saver import AsyncCheckpointerType
 from torch.distributed.tensor import Shard, distribute_tensor, init_device_mesh
@@ -249,7 +248,7 @@ def save_before_another_writer(rank: int, url: str, model: str, folder) -> None:
         for step in range(2, 20):
             ours = dcp.async_save(at(step), storage_writer=CheckpointWriter(store, model), **mode)
             theirs = dcp.async_save(at(step), checkpoint_id=folder / str(step), **mode)
-            results = [it.result(10).storage_data for it in (ours, theirs)]
+            results = [it.result(PATIENCE.total_seconds()).storage_data for it in (ours, theirs)]
             assert results[0] == step != results[1], results
     finally:
         # A thread whose answer another has read would wait for ever.
@@ -257,9 +256,26 @@ def save_before_another_writer(rank: int, url: str, model: str, folder) -> None:
             child.kill()
 
 
-@known_bug("later-writer-shares-the-saving-process")
 def test_a_save_gets_its_own_result_when_another_writers_follows(cluster, model, tmp_path):
     torch.multiprocessing.spawn(save_before_another_writer, (cluster.url, model, tmp_path), nprocs=1)
+
+
+def save_by_turns(rank: int, url: str, model: str, folder) -> None:
+    join_for_process_mode(rank, 2, folder)
+    store, mode = reshard.connect(url), {"async_checkpointer_type": AsyncCheckpointerType.PROCESS}
+    ours, theirs = [], []
+    for step in range(1, 5):
+        ours.append(dcp.async_save(at(step), storage_writer=CheckpointWriter(store, model), **mode))
+        theirs.append(dcp.async_save(at(-step), checkpoint_id=folder / str(step), **mode))
+    assert [it.result(PATIENCE.total_seconds()).storage_data for it in ours] == [1, 2, 3, 4]
+    for step, future in enumerate(theirs, 1):
+        assert future.result(PATIENCE.total_seconds()).storage_meta.checkpoint_id == folder / str(step)
+    dist.destroy_process_group()
+
+
+def test_two_kinds_of_writer_take_turns_from_the_start_of_the_saving_process(cluster, store, model, tmp_path):
+    torch.multiprocessing.spawn(save_by_turns, (cluster.url, model, tmp_path), nprocs=2)
+    assert history(store, model) == [(step, ()) for step in range(1, 5)]
 
 
 @pytest.mark.filterwarnings("ignore:.*fork")

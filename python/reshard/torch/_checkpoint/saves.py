@@ -13,7 +13,8 @@ from torch.distributed.checkpoint.staging import AsyncStager
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 
 from .._team import Team
-from .calls import has_saving_process, threads_saving_in_a_process
+from . import pipe
+from .calls import has_saving_process
 from .pairing import Entry
 from .staging import copy_sharding, is_plain_memory, sharding_of, snapshot, tensors_in
 from .turns import Turn
@@ -30,9 +31,9 @@ class Save:
         self._model = model
         self._turn: Turn | None = None
 
-    def queue(self) -> Turn:
+    def queue(self, *, in_a_process: bool = False) -> Turn:
         """Take a place behind this process's earlier saves, which lasts until it is dropped."""
-        self._turn = Turn(self._model)
+        self._turn = Turn(self._model, in_a_process=in_a_process)
         return self._turn
 
     def take_up(self) -> None:
@@ -107,11 +108,7 @@ class Staging(AsyncStager):
         self._stager.close()
 
     def stage(self, state_dict: dict[str, Any]) -> Future[dict[str, Any]] | dict[str, Any]:
-        if self._in_a_process is not None:
-            # Another kind of writer's save takes no turn by itself, but shares the process and its pipe.
-            for thread in threads_saving_in_a_process():
-                Turn(None).take_up(thread)
-        turn, order = self._save.queue(), list(state_dict)
+        turn, order = self._save.queue(in_a_process=self._in_a_process is not None), list(state_dict)
         try:
             # A stager may also use the memory again that the earlier save is reading.
             self._save.wait(for_all_models=False)
@@ -121,6 +118,7 @@ class Staging(AsyncStager):
             theirs = self._stager.stage({key: it for key, it in state_dict.items() if key not in ours})
             if self._in_a_process is not None:
                 self._save.prepare_for_process(self._in_a_process)
+                pipe.announce(turn)
         except BaseException:
             turn.drop()
             raise

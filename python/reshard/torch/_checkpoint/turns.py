@@ -2,6 +2,7 @@
 
 torch gives each asynchronous save a thread of its own, and nothing orders those threads. Saves of one model
 would fence each other or commit backwards, and saves on one process group would mix their collectives.
+Saves in process mode would take each other's answers from the one pipe to torch's saving process.
 """
 
 from __future__ import annotations
@@ -21,16 +22,17 @@ class Turn:
     """A save's place in the order.
 
     It lasts until the save's thread ends, since no hook runs after the last collective or a planner's error.
+    `model` is None for another kind of writer's save, which matters only to those in process mode.
     """
 
-    def __init__(self, model: Hashable) -> None:
-        self._model = model
+    def __init__(self, model: Hashable, *, in_a_process: bool) -> None:
+        self._model, self._in_a_process = model, in_a_process
         self._thread: threading.Thread | None = None
         #: Set once the save has reached its thread, or never will.
         self._settled = threading.Event()
         with _lock:
             _turns[:] = [turn for turn in _turns if not turn._is_over()]
-            self._earlier = list(_turns)
+            self._earlier = list(filter(self._follows, _turns))
             _turns.append(self)
 
     def take_up(self, thread: threading.Thread | None = None) -> None:
@@ -53,13 +55,17 @@ class Turn:
         # Otherwise each turn would keep all those before it alive.
         self._earlier = [turn for turn in self._earlier if not turn._is_over()]
 
+    def _follows(self, earlier: Turn) -> bool:
+        # A future's callback runs on the thread of the save that has just ended.
+        if earlier._thread is threading.current_thread():
+            return False
+        share_the_pipe = self._in_a_process and earlier._in_a_process
+        return share_the_pipe or None not in (self._model, earlier._model)
+
     def _is_over(self) -> bool:
         return self._settled.is_set() and not (self._thread and self._thread.is_alive())
 
     def _ends_within(self, deadline: Deadline) -> bool:
-        # A future's callback runs on the thread of the save that has just ended.
-        if self._thread is threading.current_thread():
-            return True
         if self._settled.wait(_limit(deadline)) and self._thread:
             self._thread.join(_limit(deadline))
         return self._is_over()
