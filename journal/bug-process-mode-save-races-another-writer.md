@@ -17,9 +17,8 @@ Only our own saves took turns.
 
 A save in process mode first gives a turn to each thread that is inside torch's process executor, and so waits for it.
 
-A thread that torch has started and that has yet to enter that function isn't seen, and another writer's later save doesn't wait
-for ours. torch has the same races between two of its own writers, so the docs say to wait for the result in between.
-That is [still open](bug-later-writer-shares-the-saving-process.md).
+That missed a thread that had yet to enter the function, and another writer's later save. [A further fix](bug-later-writer-shares-the-saving-process.md)
+gives every save a turn, and looks at the stacks only once.
 
 ## Test
 

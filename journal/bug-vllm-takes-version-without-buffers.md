@@ -20,8 +20,7 @@ Before the model is touched, a version must have each tensor of the engine's che
 model, or any kind of bias of a layer that the version has. A layerwise reload also raises if a loader claims a buffer that
 was never given its values. vLLM's `ModuleSource` gives only parameters, so the trainer's engine adds the persistent buffers.
 
-As with shapes, only the checkpoint's names tell what is needed. Under other names, a buffer is missed only if the version has
-another whose name ends in the same two parts. That is [still open](bug-vllm-misses-a-buffer-under-other-names.md).
+As with shapes, only the checkpoint's names tell what is needed. Other names took [a further fix](bug-vllm-misses-a-buffer-under-other-names.md).
 
 ## Test
 
