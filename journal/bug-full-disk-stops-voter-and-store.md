@@ -16,13 +16,13 @@ A failed write of the log ends the Raft member, and a node didn't run without it
 ## Fix
 
 When the write failed for lack of room, only the voter stops. The store and the stager serve on, the node is unready, and `status` names it.
-Once its copies in memory [are saved](bug-restart-for-room-drops-memory-versions.md) and 4 MiB are free, the node restarts in place. The store [doesn't fill the disk itself](bug-publish-fills-disk-and-stops-voter.md).
+Once 4 MiB are free, the node [opens the log again](bug-voters-wait-for-room-for-ever.md). The store [doesn't fill the disk itself](bug-publish-fills-disk-and-stops-voter.md).
 
 ## What else was tried or weighed
 
 This was first rejected, since a service manager would no longer see the failure. But a restart frees no space, and a node that is down turns one
-full disk and one crash into an unreadable version. Opening the log again within the process would spare the restart, but every part of the node
-holds the voter, and a start is the path that is tested most.
+full disk and one crash into an unreadable version. At first the whole node restarted, since every part of it
+holds the voter, and a start is the path that is tested most. That [lost versions in memory](bug-restart-for-room-drops-memory-versions.md).
 
 ## Test
 

@@ -22,9 +22,7 @@ already waits until they are done, and then asks again.
 Refusing such a file at once is simpler, but counts half-written files twice, and would refuse a publish that fits by up
 to 64 extents.
 
-A voter still exits if another program fills its disk, and its store goes down with it until there is room. That is one
-node's failure, which loses nothing. Running on without the voter would need a Raft member that can be started again
-inside a live node, and that was not built.
+Another program can still fill the disk. The node then [runs on without its voter](bug-full-disk-stops-voter-and-store.md).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# A voter that a quota keeps from writing restarts its node again and again
+# A voter that a quota kept from writing restarted its node again and again
 
 ## Found by
 
@@ -14,12 +14,18 @@ from a restart, but it [couldn't mark its folder anew](bug-live-backup-restored-
 
 ## Cause
 
-The node takes 4 MiB of free space in `statvfs` for room, and that knows nothing of such limits.
+The node took 4 MiB of free space in `statvfs` for room, and that knows nothing of such limits.
 
 ## Fix
 
-Open. None has been tried. The node could restart only after a test write has succeeded, and wait longer after each restart that didn't help.
+The node no longer restarts for room. It [opens only the log again](bug-voters-wait-for-room-for-ever.md), and the pause before that doubles from 2 s to 16 s while the voter keeps failing.
+
+A test write was weighed, but can't tell either: a limit on the size of files stops a large log and lets a small new file pass.
 
 ## Test
 
-The expected failure `test_a_node_runs_on_while_a_limit_keeps_its_voter_from_writing`, in `python/tests/faults/test_open_voters.py`.
+`test_a_node_runs_on_while_a_limit_keeps_its_voter_from_writing`, in `python/tests/faults/test_full_voters.py`.
+
+## Cost
+
+After a quota is raised, the voter may take 16 s to return.

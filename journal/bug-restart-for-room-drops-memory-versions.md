@@ -6,8 +6,9 @@
 
 **Cause.** A node whose voter [had met a full disk](bug-full-disk-stops-voter-and-store.md) restarted at 4 MiB free. Its store needed more than that to save its copies.
 
-**Fix.** The store saves them first, and the node restarts only if none lacked room. Its log says what it waits for.
+**Fix.** The node no longer restarts, and only its voter does. The first fix had the store save its copies before the restart, and voters then
+[waited for ever](bug-voters-wait-for-room-for-ever.md) if those didn't fit.
 
-**Test.** `test_a_node_restarts_for_room_only_once_its_versions_in_memory_are_saved` in `python/tests/faults/test_absent_disks.py`.
+**Test.** `test_a_voter_returns_with_little_room_and_its_node_keeps_its_versions_in_memory` in `python/tests/faults/test_absent_disks.py`.
 
-**Cost.** The voter stays out until those copies fit, on the disk and in `--disk`, or an operator restarts the node.
+**Cost.** None.

@@ -20,6 +20,7 @@ use reshard_net::FolderLock;
 use reshard_net::create_dir;
 use reshard_proto::{Site, catalog::Warrants};
 use reshard_raft::{LogState, LogSummary};
+pub(crate) use watch::LogFiles;
 
 const CATALOG: &str = "catalog";
 const EXTENTS: &str = "extents";

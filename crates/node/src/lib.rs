@@ -27,7 +27,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use catalog::{CatalogServer, Replicated};
+use catalog::{CatalogServer, CurrentVoter, Replicated};
 use folder::{Folder, Seat};
 use futures::{FutureExt, future::OptionFuture};
 use heartbeat::Pulse;
@@ -126,7 +126,7 @@ pub fn survey(dir: &Path) -> Result<Survey> {
 pub enum Ending {
     /// It got SIGTERM or SIGINT.
     Stopped,
-    /// Its folder was lost, or its log was damaged or lacked room. A new process with the same settings mends that.
+    /// Its folder was lost, or its log was damaged. A new process with the same settings mends that.
     NeedsRestart,
 }
 
@@ -186,12 +186,14 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     accepting.spawn(revoked::keep(folder.clone(), node.session.clone()));
     let mut beating = JoinSet::new();
     beating.spawn_on(heartbeat::run(node.clone()), &lanes.catalog);
-    let voter_failed =
-        async { Some(voter_failure::ending(voter.as_ref()?, &folder, node.store.as_ref()).await) };
+    let voter_failed = async {
+        let config = voter_config(&folder, &node.peer, &node.session);
+        Some(voter_failure::keep_open(voter.as_ref()?, config, &lanes.raft).await)
+    };
     let result = tokio::select! {
         _ = terminate.recv() => Ok(Ending::Stopped),
         _ = interrupt.recv() => Ok(Ending::Stopped),
-        Some(ending) = voter_failed => ending,
+        Some(error) = voter_failed => Err(error),
         Some(Ok(error)) = beating.join_next() => Err(error),
         path = folder_lost => {
             tracing::error!("{path:?} was deleted or replaced, so the node starts again");
@@ -206,7 +208,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
         store.stop().await;
     }
     if let Some(voter) = &voter {
-        voter.shutdown().await;
+        voter.get().shutdown().await;
     }
     // Waited for, since that is what removes the socket's file.
     accepting.shutdown().await;
@@ -275,7 +277,7 @@ struct Node {
 struct Started {
     node: Arc<Node>,
     folder: Arc<Folder>,
-    voter: Option<Voter<Replicated>>,
+    voter: Option<Arc<CurrentVoter>>,
     listeners: [Listener; 2],
 }
 
@@ -322,10 +324,10 @@ impl Node {
         let store = store.transpose()?;
         store.iter().filter(|_| config.trust_disk).for_each(|store| store.trust_disk());
         let voter = match config.voter {
-            true => Some(start_voter(folder.catalog(), &peer, &session, lanes).await?),
+            true => Some(start_voter(voter_config(&folder, &peer, &session), lanes).await?),
             false => None,
         };
-        let consensus = voter.clone().map(|voter| Arc::new(voter) as _);
+        let consensus = voter.clone().map(|voter| voter as _);
         let parts = Parts { peer, host, session, stage_budget, spill, relay: config.relay, store, consensus };
         let (node, lead) = parts.assemble(Some(folder.clone()));
         lanes.catalog.spawn(lead);
@@ -374,21 +376,20 @@ impl Node {
     }
 }
 
-async fn start_voter(
-    dir: PathBuf,
-    peer: &Peer,
-    session: &Session,
-    lanes: &Lanes,
-) -> Result<Voter<Replicated>> {
+fn voter_config(folder: &Folder, peer: &Peer, session: &Session) -> VoterConfig {
     let seen = session.sighting();
-    let config = VoterConfig {
-        dir,
+    VoterConfig {
+        dir: folder.catalog(),
         id: peer.id,
         address: peer.address.clone(),
         endpoint: session.endpoint.clone(),
         own_sighting: Arc::new(move || seen.borrow().clone()),
-    };
-    lanes.raft.spawn(Voter::start(config)).await.expect("starting doesn't panic")
+    }
+}
+
+async fn start_voter(config: VoterConfig, lanes: &Lanes) -> Result<Arc<CurrentVoter>> {
+    let voter = lanes.raft.spawn(Voter::start(config)).await.expect("starting doesn't panic")?;
+    Ok(Arc::new(CurrentVoter::new(voter)))
 }
 
 /// A second node of the cluster on one machine leaves the default socket to the first.

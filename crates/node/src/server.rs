@@ -5,11 +5,10 @@ use std::{sync::Arc, time::Duration};
 use reshard_base::{Error, Result};
 use reshard_net::{Connection, Greeted, Lane, Listener};
 use reshard_proto::message::CatalogResponse;
-use reshard_raft::Voter;
 use reshard_session::{CatalogCall, CatalogReply};
 use tokio::runtime::Handle;
 
-use crate::{Node, catalog::Replicated, crowd::Crowd, data, reserve};
+use crate::{Node, catalog::CurrentVoter, crowd::Crowd, data, reserve};
 
 /// The pause after accepting has failed.
 pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -24,7 +23,7 @@ pub(crate) struct Lanes {
 
 pub(crate) async fn accept(
     node: Arc<Node>,
-    voter: Option<Voter<Replicated>>,
+    voter: Option<Arc<CurrentVoter>>,
     listener: Listener,
     lanes: Lanes,
 ) {
@@ -65,7 +64,7 @@ fn log(error: &Error) {
 
 async fn serve(
     node: &Node,
-    voter: Option<Voter<Replicated>>,
+    voter: Option<Arc<CurrentVoter>>,
     greeted: Greeted,
     files_in_use: f64,
 ) -> Result<()> {
@@ -74,7 +73,7 @@ async fn serve(
         return reserve::turn_away(connection, &node.peer.address).await;
     }
     match (connection.lane(), voter) {
-        (Lane::Raft, Some(voter)) => voter.serve(connection).await,
+        (Lane::Raft, Some(voter)) => voter.get().serve(connection).await,
         _ => serve_lane(node, connection).await?,
     }
     Ok(())

@@ -1,55 +1,62 @@
 //! What a node does once its voter can't write its log.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
-use futures::future::OptionFuture;
 use reshard_base::{Error, ErrorKind, Result};
-use reshard_raft::{LogState, Voter};
-use reshard_store::Store;
-use tokio::{task::spawn_blocking, time::sleep};
+use reshard_raft::{LogState, VoterConfig};
+use tokio::{
+    runtime::Handle,
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
 
-use crate::{Ending, catalog::Replicated, folder::Folder};
+use crate::{
+    Ending,
+    catalog::CurrentVoter,
+    folder::{Folder, LogFiles},
+};
 
 /// The free space at which a voter is tried again: several times what opening its log takes.
 const ROOM_BYTES: u64 = 4 << 20;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// Free space says nothing of a quota, or of what the next write needs. So the pause doubles after each try that fails.
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 
-/// Resolves when the voter's failure ends the node. On a full disk, the store and the stager serve until there is room.
-pub(crate) async fn ending(
-    voter: &Voter<Replicated>,
-    folder: &Folder,
-    store: Option<&Arc<Store>>,
-) -> Result<Ending> {
-    let error = voter.failed().await;
-    if error.kind != ErrorKind::Full {
-        return Err(error);
-    }
-    tracing::error!("{error}; the node runs on without its voter, and starts again once the disk has room");
-    let mut has_complained = false;
+/// Opens the log again whenever it has lacked room, and resolves with any other failure. The rest of the node runs on,
+/// since a restart would lose the copies that are only in its memory.
+pub(crate) async fn keep_open(voter: &Arc<CurrentVoter>, config: VoterConfig, lane: &Handle) -> Error {
+    let (mut pause, log) = (LOOK_EVERY, Arc::new(LogFiles::in_folder(&config.dir)));
     loop {
-        sleep(LOOK_EVERY).await;
-        if !has_room(folder).await {
-            continue;
+        let opened = Instant::now();
+        let error = voter.get().failed().await;
+        if error.kind != ErrorKind::Full {
+            return error;
         }
-        // A restart would lose these copies, and the other holder's disk may be the same one.
-        let unsaved = OptionFuture::from(store.map(Store::save_all)).await.unwrap_or_default();
-        match unsaved.iter().find(|(_, error)| error.kind == ErrorKind::Full) {
-            Some((id, error)) if !std::mem::replace(&mut has_complained, true) => {
-                tracing::error!("the node waits for more room, since {id} is only in its memory: {error}")
-            }
-            None if has_room(folder).await => {
-                tracing::warn!("the disk has room, so the node starts again");
-                return Ok(Ending::NeedsRestart);
-            }
-            _ => {}
+        tracing::error!("{error}; the node runs on without its voter, which returns once there is room");
+        if opened.elapsed() > LONGEST_PAUSE {
+            pause = LOOK_EVERY;
         }
+        loop {
+            sleep(pause).await;
+            let (dir, log) = (config.dir.clone(), log.clone());
+            // A folder that has been replaced makes the node start again, and must get no new log before that.
+            let can_open = spawn_blocking(move || has_room(&dir) && log.are_in_place());
+            if !can_open.await.expect("looking doesn't panic") {
+                continue;
+            }
+            pause = LONGEST_PAUSE.min(2 * pause);
+            match lane.spawn(voter.clone().reopen(config.clone())).await.expect("opening doesn't panic") {
+                Ok(()) => break,
+                Err(error) if error.kind == ErrorKind::Full => tracing::debug!("{error}"),
+                Err(error) => return error,
+            }
+        }
+        tracing::warn!("the disk has room, so the voter starts again");
     }
 }
 
-async fn has_room(folder: &Folder) -> bool {
-    let dir = folder.catalog();
-    let disk = spawn_blocking(move || rustix::fs::statvfs(dir)).await.expect("measuring doesn't panic");
-    disk.is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) >= ROOM_BYTES)
+fn has_room(dir: &Path) -> bool {
+    rustix::fs::statvfs(dir).is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) >= ROOM_BYTES)
 }
 
 /// The next start sets a damaged log aside. Any other failure would only happen again.

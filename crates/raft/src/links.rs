@@ -6,7 +6,7 @@
 //! nobody connect to the leader, so it has the others call it back as well.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
@@ -19,7 +19,10 @@ use futures::{
 };
 use openraft::{Instant as _, LogIdOptionExt};
 use parking_lot::Mutex;
-use reshard_base::timing::{RAFT_ECHO_EVERY, RAFT_PATIENCE};
+use reshard_base::{
+    Error, ErrorKind,
+    timing::{RAFT_ECHO_EVERY, RAFT_PATIENCE},
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -50,6 +53,8 @@ pub(crate) struct Links {
     choked: Mutex<BTreeMap<Id, &'static str>>,
     /// The members that lack entries, each with how many it has, and since when.
     waiting: Mutex<BTreeMap<Id, (u64, Instant)>>,
+    /// The members that have said that their logs have no room, and have answered no append since.
+    full: Mutex<BTreeSet<Id>>,
 }
 
 impl Links {
@@ -65,9 +70,21 @@ impl Links {
         *waiting = behind.map(since).collect();
     }
 
+    /// Takes the outcome of each append.
+    pub fn note_answer(&self, id: Id, error: Option<&Error>) {
+        match error.map(|error| error.kind) {
+            None => _ = self.full.lock().remove(&id),
+            Some(ErrorKind::Full) => _ = self.full.lock().insert(id),
+            Some(_) => {}
+        }
+    }
+
     /// Why a leader can't count on this member for its next commit. It completes "the voter is ...".
     pub fn trouble(&self, id: Id, metrics: &Metrics) -> Option<&'static str> {
         let heard = metrics.heartbeat.as_ref()?.get(&id).copied().flatten();
+        if self.full.lock().contains(&id) {
+            return Some("unable to write its log, since its disk or its quota is full");
+        }
         if id != metrics.id && heard.is_none_or(|heard| heard.elapsed() > RAFT_PATIENCE) {
             return Some("not answering the leader's Raft messages");
         }

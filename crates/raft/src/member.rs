@@ -17,7 +17,7 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use reshard_base::{
-    Error, NodeId, Result, Sighting, Stamp, decode, encode,
+    Error, ErrorKind, NodeId, Result, Sighting, Stamp, decode, encode,
     timing::{RAFT_DEADLINE, RAFT_HEARTBEAT, RAFT_LEASE, RAFT_START_WAIT},
 };
 use tokio::{
@@ -94,6 +94,7 @@ impl Member {
         storage: Storage,
         applier: Applier,
         compaction: Compaction,
+        leadership: watch::Sender<Leadership>,
         seed: u64,
     ) -> Arc<Self> {
         let (proposals, queue) = mpsc::channel(MAX_QUEUED_PROPOSALS);
@@ -111,7 +112,7 @@ impl Member {
             campaign: Mutex::default(),
             changing_members: tokio::sync::Mutex::default(),
             proposals,
-            leadership: watch::Sender::new(Leadership::Following { leader: None }),
+            leadership,
             wanted: Notify::new(),
             stop: CancellationToken::new(),
             raft: watch::Sender::new(None),
@@ -342,8 +343,15 @@ impl Member {
         let envelope = decode(&message, "a voter's request");
         drop(message);
         let reply = async { self.dispatch(envelope?).await };
-        let reply = self.stop.run_until_cancelled(reply).await.unwrap_or_else(|| Err(stopped()));
+        let reply = self.stop.run_until_cancelled(reply).await.unwrap_or_else(|| Err(self.why_stopped()));
         reply.unwrap_or_else(|error| encode(&Err::<(), _>(error)))
+    }
+
+    fn why_stopped(&self) -> Error {
+        match self.storage.failed().now_or_never() {
+            Some(error) if error.kind == ErrorKind::Full => error,
+            _ => stopped(),
+        }
     }
 
     async fn dispatch(

@@ -65,8 +65,9 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let heard = self.member().map_err(unreachable)?.silence.leader_works();
-        let appended: Appended = self.call(Request::Append { request, heard }).await.map_err(unreachable)?;
-        Ok(appended.map_err(|rejection| rejection.0))
+        let appended: Result<Appended> = self.call(Request::Append { request, heard }).await;
+        self.member().map_err(unreachable)?.links.note_answer(self.target, appended.as_ref().err());
+        Ok(appended.map_err(unreachable)?.map_err(|rejection| rejection.0))
     }
 
     async fn vote(

@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use reshard_base::{Context, Era, Error, NodeId, Result, Sighting, Stamp, decode, random_u64};
 use reshard_net::{Connection, Endpoint};
 use tokio::sync::watch;
-use tokio_util::sync::DropGuard;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     Saved,
@@ -29,6 +29,7 @@ use crate::{
 };
 
 /// What a voter needs to start.
+#[derive(Clone)]
 pub struct VoterConfig {
     /// A folder that nothing else uses.
     pub dir: PathBuf,
@@ -111,46 +112,78 @@ pub fn force_majority<M: Machine>(dir: &Path, id: NodeId, seen: Era) -> Result<(
 pub struct Voter<M> {
     pub(crate) member: Arc<Member>,
     state: Arc<RwLock<M>>,
+    /// Ends its connections. One that has failed keeps them until then, to tell the others why.
+    closed: CancellationToken,
     _stop: Arc<DropGuard>,
 }
 
 impl<M> Clone for Voter<M> {
     fn clone(&self) -> Self {
-        Self { member: self.member.clone(), state: self.state.clone(), _stop: self._stop.clone() }
+        let Self { member, state, closed, _stop } = self;
+        Self { member: member.clone(), state: state.clone(), closed: closed.clone(), _stop: _stop.clone() }
     }
 }
 
 impl<M: Machine> Voter<M> {
     /// Reads and checks the folder. Founding, joining and recovery go on in the background, and need
     /// the caller to pass connections to [`Self::serve`].
-    pub async fn start(
+    pub async fn start(config: VoterConfig) -> Result<Self> {
+        Self::open(config).await?(watch::Sender::new(Leadership::Following { leader: None }))
+    }
+
+    /// Stops the `current` voter, and puts in its place another on the same folder. That one knows only what the disk
+    /// holds, as a new process would, and goes on to inform those who follow the first one's [`Self::leadership`].
+    pub async fn reopen(current: &RwLock<Self>, config: VoterConfig) -> Result<()> {
+        let old = current.read().clone();
+        old.member.shutdown().await;
+        let start = Self::open(config).await?;
+        // Locked first, so that whoever hears that the new voter leads can't get the old one's state.
+        let mut current = current.write();
+        *current = start(old.member.leadership.clone())?;
+        old.closed.cancel();
+        Ok(())
+    }
+
+    /// Reads the folder, and gives the function that starts its voter.
+    async fn open(
         VoterConfig { dir, id, address, endpoint, own_sighting }: VoterConfig,
-    ) -> Result<Self> {
+    ) -> Result<impl FnOnce(watch::Sender<Leadership>) -> Result<Self>> {
         let opened = dir.clone();
         let (files, records) =
             tokio::task::spawn_blocking(move || Files::open(&opened)).await.map_err(unavailable)??;
         let seeds = endpoint.url().addresses().to_vec();
         let peers = Peers::new(id.0, address, random_u64(), seeds, own_sighting, Arc::new(Tcp(endpoint)));
-        Storage::new(Arc::new(FileDisk::start(files)?), records, id.0)
-            .and_then(|storage| Self::assemble(peers, storage, Compaction::DEFAULT, random_u64()))
-            .context(|| format!("cannot use the Raft log in {dir:?}"))
+        let storage = Storage::new(Arc::new(FileDisk::start(files)?), records, id.0);
+        Ok(move |leadership| {
+            storage
+                .and_then(|storage| {
+                    Self::assemble(peers, storage, Compaction::DEFAULT, leadership, random_u64())
+                })
+                .context(|| format!("cannot use the Raft log in {dir:?}"))
+        })
     }
 
     pub(crate) fn assemble(
         peers: Peers,
         storage: Storage,
         compaction: Compaction,
+        leadership: watch::Sender<Leadership>,
         seed: u64,
     ) -> Result<Self> {
         let state = Arc::new(RwLock::new(M::default()));
         let applier = Applier::new(state.clone(), storage.clone())?;
-        let member = Member::spawn(peers, storage, applier, compaction, seed);
-        Ok(Self { _stop: Arc::new(member.stop.clone().drop_guard()), member, state })
+        let member = Member::spawn(peers, storage, applier, compaction, leadership, seed);
+        Ok(Self {
+            _stop: Arc::new(member.stop.clone().drop_guard()),
+            member,
+            state,
+            closed: CancellationToken::new(),
+        })
     }
 
     /// Answers another voter on a connection of the Raft lane, until it closes.
     pub async fn serve(&self, connection: Connection) {
-        let served = self.member.stop.run_until_cancelled(tcp::serve(&self.member, connection)).await;
+        let served = self.closed.run_until_cancelled(tcp::serve(&self.member, connection)).await;
         if let Some(Err(error)) = served {
             tracing::debug!(%error, "a Raft connection ended");
         }
@@ -270,5 +303,6 @@ impl<M: Machine> Voter<M> {
     /// Hands the leadership over, stops, and lets go of the folder.
     pub async fn shutdown(&self) {
         self.member.shutdown().await;
+        self.closed.cancel();
     }
 }

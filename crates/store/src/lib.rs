@@ -234,7 +234,7 @@ impl Store {
     }
 
     /// Writes the copies that are only in memory to the disk, and gives those that it couldn't.
-    pub async fn save_all(self: &Arc<Self>) -> Vec<(ExtentId, Error)> {
+    async fn save_all(self: &Arc<Self>) -> Vec<(ExtentId, Error)> {
         self.blocking(|store| {
             let failure = |copy: Arc<ExtentCopy>| {
                 Some((copy.seal.id, copy.save(&store.files, file::HEADROOM_ONLY).err()?))

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import re
 import shutil
 import signal
 from http.client import HTTPConnection
@@ -237,7 +236,7 @@ def test_a_store_runs_on_when_its_voter_cannot_write(make_cluster):
     assert publish(client, "m", 8) == 2
 
 
-def test_a_node_restarts_for_room_only_once_its_versions_in_memory_are_saved(make_cluster):
+def test_a_voter_returns_with_little_room_and_its_node_keeps_its_versions_in_memory(make_cluster):
     cluster = make_cluster(["voter", "catalog", "catalog", "store"], founders=[1, 2])
     victim, twin = cluster.hosts[0], cluster.hosts[3]
     shell(f"mkdir -p {victim.folder}; mount -t tmpfs -o size=128m,mode=700 none {victim.folder}")
@@ -249,10 +248,12 @@ def test_a_node_restarts_for_room_only_once_its_versions_in_memory_are_saved(mak
     twin.stop()
 
     shell(f"truncate -s -8M {victim.folder}/filler")
-    until(lambda: re.search("waits for more room|has room, so", victim.log.read_text()), "its choice")
-    assert "has room, so" not in victim.log.read_text()
-    (victim.folder / "filler").unlink()
-    until(lambda: victim.log.read_text().count("the node has started") == 2, "the restart")
+    until(lambda: "has room, so" in victim.log.read_text(), "the voter to start")
+    assert (client.get("m", "w", timeout=PATIENCE) == 7).all()
+    # The catalog now needs the voter that has returned.
+    cluster.hosts[1].stop()
+    client.pin("m", 1, "last", timeout=PATIENCE)
+    assert victim.log.read_text().count("the node has started") == 1
     assert (client.get("m", "w", timeout=PATIENCE) == 7).all()
 
 

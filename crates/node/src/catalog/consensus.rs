@@ -1,12 +1,15 @@
 //! What the catalog's server needs of a replicated log. A node has Raft's, and the simulation a model of it.
 
+use std::sync::Arc;
+
 use futures::{FutureExt, future::BoxFuture};
+use parking_lot::RwLock;
 use reshard_base::{Error, NodeId, Result, Sighting, Stamp};
 use reshard_proto::{
     catalog::{Catalog, Command, Outcome},
     leader::{Action, Clock, Event, Leader, SealJob, Ticket},
 };
-use reshard_raft::{Leadership, Voter, VoterInfo};
+use reshard_raft::{Leadership, Voter, VoterConfig, VoterInfo};
 use tokio::sync::watch;
 
 use super::{Logged, Replicated};
@@ -43,13 +46,30 @@ impl dyn Consensus + '_ {
     }
 }
 
-impl Consensus for Voter<Replicated> {
+/// A node's present voter. Another takes its place when the log is opened again.
+pub(crate) struct CurrentVoter(RwLock<Voter<Replicated>>);
+
+impl CurrentVoter {
+    pub fn new(voter: Voter<Replicated>) -> Self {
+        Self(RwLock::new(voter))
+    }
+
+    pub fn get(&self) -> Voter<Replicated> {
+        self.0.read().clone()
+    }
+
+    pub async fn reopen(self: Arc<Self>, config: VoterConfig) -> Result<()> {
+        Voter::reopen(&self.0, config).await
+    }
+}
+
+impl Consensus for CurrentVoter {
     fn look(&self, look: &mut dyn FnMut(&Catalog)) {
-        self.read(|catalog| look(&catalog.0));
+        self.get().read(|catalog| look(&catalog.0));
     }
 
     fn decide(&self, leader: &mut Leader, clock: Clock, event: Event) -> Vec<Action> {
-        self.read(|catalog| leader.handle(clock, &catalog.0, event))
+        self.get().read(|catalog| leader.handle(clock, &catalog.0, event))
     }
 
     #[expect(clippy::disallowed_methods, reason = "the simulation has its own")]
@@ -61,50 +81,50 @@ impl Consensus for Voter<Replicated> {
     }
 
     fn propose(&self, command: Command) -> BoxFuture<'_, Result<Result<Outcome>>> {
-        Voter::propose(self, Logged(command)).boxed()
+        async move { self.get().propose(Logged(command)).await }.boxed()
     }
 
     fn read_barrier(&self) -> BoxFuture<'_, Result<()>> {
-        Voter::read_barrier(self).boxed()
+        async move { self.get().read_barrier().await }.boxed()
     }
 
     fn remove_voter(&self, id: NodeId) -> BoxFuture<'_, Result<()>> {
-        Voter::remove_voter(self, id).boxed()
+        async move { self.get().remove_voter(id).await }.boxed()
     }
 
     fn leadership(&self) -> watch::Receiver<Leadership> {
-        Voter::leadership(self)
+        self.get().leadership()
     }
 
     fn has_recovered(&self) -> bool {
-        Voter::has_recovered(self)
+        self.get().has_recovered()
     }
 
     fn sighting(&self, seen: Stamp) -> Sighting {
-        Voter::sighting(self, seen)
+        self.get().sighting(seen)
     }
 
     fn covers(&self, stamp: Stamp) -> bool {
-        Voter::covers(self, stamp)
+        self.get().covers(stamp)
     }
 
     fn hear_node(&self, address: &str, seen: Stamp) -> bool {
-        Voter::hear_node(self, address, seen)
+        self.get().hear_node(address, seen)
     }
 
     fn outweighs(&self, stamp: Stamp) -> bool {
-        Voter::outweighs(self, stamp)
+        self.get().outweighs(stamp)
     }
 
     fn voters(&self) -> Vec<VoterInfo> {
-        Voter::voters(self)
+        self.get().voters()
     }
 
     fn traffic(&self) -> (u64, u64) {
-        Voter::traffic(self)
+        self.get().traffic()
     }
 
     fn log_entries(&self) -> u64 {
-        Voter::log_entries(self)
+        self.get().log_entries()
     }
 }

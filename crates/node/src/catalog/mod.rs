@@ -30,6 +30,7 @@ use std::{
 use access::Asked;
 use agenda::Input;
 pub use consensus::Consensus;
+pub(crate) use consensus::CurrentVoter;
 use futures::FutureExt;
 use reshard_base::{
     Error, ErrorKind, NodeId, Result, Stamp, decode,

@@ -42,6 +42,19 @@ impl Watched {
     }
 }
 
+/// The files of a running voter's log.
+pub(crate) struct LogFiles([Watched; 2]);
+
+impl LogFiles {
+    pub fn in_folder(catalog: &Path) -> Self {
+        Self(reshard_raft::log_files(catalog).map(Watched::open_file))
+    }
+
+    pub fn are_in_place(&self) -> bool {
+        !self.0.iter().any(Watched::is_lost)
+    }
+}
+
 enum Look {
     Whole,
     /// Only the record is gone or damaged, and the node has it in memory.
@@ -63,9 +76,7 @@ impl Folder {
     /// Resolves, with its path, once something is gone that a node with these roles can't run without.
     pub fn lost(self: &Arc<Self>, voter: bool, store: bool) -> impl Future<Output = PathBuf> + use<> {
         let mut watched = vec![Watched::open_file(self.dir.join(FolderLock::FILE))];
-        watched.extend(
-            reshard_raft::log_files(&self.catalog()).into_iter().filter(|_| voter).map(Watched::open_file),
-        );
+        watched.extend(voter.then(|| LogFiles::in_folder(&self.catalog()).0).into_iter().flatten());
         watched.extend(store.then(|| Watched::open_file(self.extents())));
         self.clone().watch(watched.into())
     }

@@ -65,7 +65,9 @@ impl ClusterStatus {
             let lags = !voter.voting || voter.behind.is_some_and(|behind| behind > MAX_LAG_ENTRIES);
             let node = self.nodes.iter().find(|node| node.id == voter.id);
             let trouble = node.map_or(Some("down, or yet to report"), NodeStatus::trouble);
-            let trouble = trouble.or(voter.trouble.as_deref()).or(lags.then_some("catching up"));
+            // A node is also unready while its voter is out, and Raft knows more of why that is.
+            let cause = voter.trouble.as_deref().filter(|_| node.is_some_and(|it| it.alive && !it.awaited));
+            let trouble = cause.or(trouble).or(lags.then_some("catching up"));
             problems.extend(trouble.map(|what| format!("voter {} at {} is {what}", voter.id, voter.address)));
         }
         problems

@@ -137,7 +137,9 @@ impl Cluster {
             Arc::new(move || seen.lock().clone()),
             transport,
         );
-        let voter = Voter::assemble(peers, storage, COMPACTION, self.random.lock().u64(..)).unwrap();
+        let leadership = tokio::sync::watch::Sender::new(crate::Leadership::Following { leader: None });
+        let voter =
+            Voter::assemble(peers, storage, COMPACTION, leadership, self.random.lock().u64(..)).unwrap();
         process.member = Some(voter.member.clone());
         self.net.lock().listening.insert(host.address.clone(), process);
         host.voter = Some(voter);
