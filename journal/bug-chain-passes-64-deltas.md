@@ -1,16 +1,17 @@
-# A chain grows past 64 deltas
-
-**Open.** No fix was tried, for lack of time.
+# A chain grew past 64 deltas
 
 **Found by** an independent tester of the latest changes (a model).
 
-**How it showed.** Under load, while a store's writes of new bases failed with `ENOSPC`, a chain had 123 deltas, where [the limit](../docs/limits.md#the-cluster) is 64. No read was wrong.
-It showed in three runs of three, and only during that fault. The fault failed only some kinds of write, unlike a disk that is really full.
+**How it showed.** Under load, while a store's writes of new bases failed with `ENOSPC` and those of deltas didn't, a chain had 123 deltas, where [the limit](../docs/limits.md#the-cluster) is 64. No read was wrong.
 
-**Cause.** Not established. The sick store logged "can't compact", but the record doesn't say which store had the chain. A publish is held to the limit, so the suspects are repair and levelling,
-which add deltas to whatever they find and leave the folding for later (`note_repair` in `crates/store/src/compact.rs`).
+**Cause.** A writer's delta is refused at the limit, and the chain moves to another store. Repair, drains and levelling prefer a store that has most of a chain, so they brought it back.
+They start from a newer base only if one lies among the missing states. Otherwise they added the missing deltas and left the folding for later, where it failed again.
 
-**A fix would take** confirming that, and then having them send the extent whole, or choose another store, when the chain is at its limit.
+**Fix.** Every new delta, a writer's or a copied one, first has a full chain folded (`fold_if_full`). If that fails the copy is refused, and the leader turns to another store. A damaged delta is still replaced wherever it lies.
 
-**Test.** None yet, since short tests did not reproduce it. They refused one store's large files through `RLIMIT_FSIZE`, and its chain stopped at 64 deltas.
-With two stores the next publish raised `Full`. With three, publishing went on, and killing the other holder added nothing to that chain.
+**What failed first.** Earlier tests refused a store's large files, published on, killed the other holder, and saw nothing. Most likely the new holder had a newer base by then. It shows if repair comes within a few versions of the refusal.
+
+**Test.** `repair_adds_no_delta_to_a_full_chain_that_cannot_be_compacted` in `crates/cli/tests/scenarios/chains.rs`.
+
+**Cost.** A repair or a hand-over may wait for one fold. A store that can't write bases no longer takes copies onto a full chain.
+A store whose newest base is damaged still reads through the older deltas that it has, however many that makes.

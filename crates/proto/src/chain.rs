@@ -34,7 +34,8 @@ pub struct Link {
     pub seal: Seal,
     /// The state that it is applied to.
     pub parent: State,
-    /// How many deltas there have been since a writer sent the extent whole, this one included.
+    /// How many deltas there have been since a writer sent the extent whole, this one included. Holders may differ
+    /// in it, and take it modulo 128.
     pub count: u32,
     /// The delta's length.
     pub len: u32,

@@ -10,7 +10,7 @@ use reshard_memory::Buffer;
 use reshard_plan::{CHUNK_BYTES, Delta};
 use reshard_proto::Durability;
 
-use super::{copy::ExtentCopy, fault::Fault, file::Files, index::Index};
+use super::{copy::ExtentCopy, fault::Fault, file::Files, header::COUNT_MODULUS, index::Index};
 
 /// A whole copy and the deltas after it, oldest first. Its files aren't reused while it lives.
 #[derive(Clone)]
@@ -28,7 +28,8 @@ impl Chain {
     /// The [`count`](reshard_proto::chain::Link::count) of the next delta.
     pub fn next_count(&self, index: &Index) -> u32 {
         let delta = index.delta(self.head().state());
-        delta.and_then(|delta| delta.link.as_ref()).map_or(0, |link| link.count).wrapping_add(1)
+        let last = delta.and_then(|delta| delta.link.as_ref()).map_or(0, |link| link.count);
+        last.wrapping_add(1) % COUNT_MODULUS
     }
 
     /// Oldest first.

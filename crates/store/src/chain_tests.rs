@@ -272,6 +272,26 @@ async fn a_chain_at_the_hard_limit_is_folded_before_it_takes_a_delta() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_scrub_shortens_the_counts_in_an_earlier_releases_deltas() {
+    let last = u64::from(header::COUNT_MODULUS) + 1;
+    let rig = Rig::with_chain(last).await;
+    let count = |rig: &Rig| rig.store.index.lock().delta(state(last)).unwrap().link.as_ref().unwrap().count;
+    // The old file stays unless the new one is right.
+    for fault in [&rig.is_full, &rig.lies] {
+        fault.store(true, Relaxed);
+        rig.store.shorten_count(rig.store.find_readable(state(last).id, state(last).digest).unwrap()).await;
+        assert_eq!(u64::from(count(&rig)), last);
+        fault.store(false, Relaxed);
+    }
+    sleep(Duration::from_secs(600)).await;
+    rig.store.files.keep_spares(|_, _| false);
+    let rig = rig.restart();
+    assert_eq!(count(&rig), 1);
+    assert_eq!(rig.store.index.lock().damage_found(), 0);
+    assert_eq!(rig.read(last).await, Some(bytes(last)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_chain_of_any_length_is_read_and_is_folded_after_a_repair() {
     let last = 2 * compact::MAX_CHAIN_LENGTH as u64 + 5;
     let rig = Rig::with_chain(last).await;

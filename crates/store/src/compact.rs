@@ -54,7 +54,7 @@ impl Compaction {
         }
     }
 
-    /// Repair puts the missing deltas on whatever it finds, and no later delta may come to have that folded.
+    /// An earlier release may have left a chain that is too long, and no later delta may come to have that folded.
     pub fn note_repair(&self, chain: &Chain) {
         if chain.deltas.len() > MAX_CHAIN_LENGTH {
             self.note_due(chain);
@@ -113,6 +113,15 @@ impl Store {
     fn waits_for_frees(&self, head: State) -> bool {
         let index = self.index.lock();
         index.is_tight() && index.is_listed(head.id)
+    }
+
+    /// Comes before any new delta on `head`. It fails if the chain is at its limit and can't be folded.
+    pub(super) async fn fold_if_full(self: &Arc<Self>, head: State) -> Result<(), Fault> {
+        let length = self.index.lock().chain(head).map_or(0, |chain| chain.deltas.len());
+        if length < MAX_CHAIN_LENGTH {
+            return Ok(());
+        }
+        self.compact(head).await
     }
 
     /// Folds the chain that ends in `head`, if it is due.

@@ -40,14 +40,11 @@ impl Store {
     ) -> Result<Option<Chain>> {
         let find = async {
             self.look_at_chain(link.parent).await?;
-            let chain = match self.settle(link.parent, durability, Check::Unchecked).await {
+            match self.settle(link.parent, durability, Check::Unchecked).await {
                 Err(Fault::Absent(_)) => self.take_over(session, link.parent, holders, durability).await?,
                 chain => chain?,
             };
-            if chain.deltas.len() < MAX_CHAIN_LENGTH {
-                return Ok(chain);
-            }
-            self.compact(link.parent).await?;
+            self.fold_if_full(link.parent).await?;
             self.settle(link.parent, durability, Check::Unchecked).await
         };
         match find.await {

@@ -25,6 +25,10 @@ const FORMAT_WITHOUT_TAIL: u8 = 1;
 /// All of a header after this many bytes is zeros. The longest link has 410.
 pub(super) const HEADER_START_BYTES: usize = 512;
 
+/// A new link's count is taken modulo this, so that it always has one byte. Two holders may count differently. If one's
+/// link were longer, the blocks of its delta would end a byte sooner, and bad blocks that are neighbours would share a byte.
+pub(super) const COUNT_MODULUS: u32 = 128;
+
 /// Aligned, so that the disk can take it straight from memory.
 #[repr(align(4096))]
 pub(super) struct Header(pub [u8; HEADER_BYTES]);

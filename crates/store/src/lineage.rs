@@ -230,6 +230,10 @@ impl Store {
     ) -> Result<Chain, Fault> {
         let (mut has_parent, mut failure) = (ladder.ground.is_some(), None);
         for rung in ladder.rungs.iter().rev() {
+            // A damaged delta is replaced wherever it lies, but a new one is held to the limit as a writer's is.
+            if let Some(link) = rung.link().filter(|_| has_parent && rung.own.delta == Condition::Missing) {
+                self.fold_if_full(link.parent).await?;
+            }
             if has_parent && self.copy_delta(goal, rung, sources).await? {
                 continue;
             }

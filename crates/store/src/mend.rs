@@ -214,6 +214,11 @@ impl Store {
         if self.index.lock().damage_found() == 0 {
             return Ok(());
         }
+        self.read_back_or_free(copy)
+    }
+
+    /// Checks a file that has just been written, and isn't in the index yet.
+    pub(super) fn read_back_or_free(&self, copy: &Arc<ExtentCopy>) -> Result<()> {
         self.verify(copy).map_err(|fault| {
             copy.free();
             let why = Error::from(fault).message;

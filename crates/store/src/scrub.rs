@@ -161,14 +161,21 @@ impl Store {
         // The cluster isn't healthy until the files that were found at the start are checked, so those aren't paced.
         let (read, is_paced) = (copy.clone(), copy.checked.load(Relaxed));
         // Damage is counted and logged where it is found.
-        if let Err(Fault::Failed(error)) = self.blocking(move |store| store.verify(&read)).await {
-            return Err(error);
-        }
+        let is_sound = match self.blocking(move |store| store.verify(&read)).await {
+            Err(Fault::Failed(error)) => return Err(error),
+            verified => verified.is_ok(),
+        };
         copy.scrub.lock().advance();
         let len = copy.link.as_ref().map_or(copy.seal.len, |link| link.len);
         let pause = Duration::from_secs_f64(f64::from(len) / bytes_per_s);
-        drop(copy);
-        self.scrub_deadline.extend(ALLOWANCE_PER_COPY + pause * (SHARE_ONE_IN + 1));
+        let allowance = ALLOWANCE_PER_COPY + pause * (SHARE_ONE_IN + 1);
+        self.scrub_deadline.extend(allowance);
+        let to_upgrade = (is_paced && is_sound).then_some(copy);
+        if let Some(copy) = to_upgrade
+            && self.shorten_count(copy).await
+        {
+            self.scrub_deadline.extend(2 * allowance);
+        }
         if is_paced {
             sleep(pause).await;
         }

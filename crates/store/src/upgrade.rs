@@ -1,14 +1,15 @@
-//! Giving parity to the files of earlier releases, before anything new rests on them.
+//! Writing the files of earlier releases again, where they are harder to mend than new ones.
 
 use std::sync::Arc;
 
-use reshard_proto::chain::State;
+use reshard_proto::chain::{Link, State};
 
 use super::{
     ExtentCopy, Store,
     chain::Chain,
     fault::Fault,
-    header::{DeltaFrame, Header},
+    file::{ExtentFile, HEADROOM_ONLY},
+    header::{COUNT_MODULUS, DeltaFrame, Header},
 };
 
 impl Store {
@@ -32,17 +33,32 @@ impl Store {
         Ok(())
     }
 
+    /// Writes a sound delta again if its link has a long count, so that its blocks line up with the other holder's.
+    /// Tells whether it had one. If that fails the old file stays, and the next scrub tries again.
+    pub(super) async fn shorten_count(self: &Arc<Self>, copy: Arc<ExtentCopy>) -> bool {
+        let is_long = copy.link.as_ref().is_some_and(|link| link.count >= COUNT_MODULUS);
+        if is_long && let Err(Fault::Failed(error)) = self.blocking(move |store| store.rewrite(&copy)).await {
+            tracing::debug!(%error, "can't write an earlier release's delta again");
+        }
+        is_long
+    }
+
     fn rewrite(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
-        let (seal, link) = (copy.seal.clone(), copy.link.clone());
+        let seal = copy.seal.clone();
+        let link = copy.link.clone().map(|link| Link { count: link.count % COUNT_MODULUS, ..link });
         // A disk that was sized for the earlier release may have no room for parity, and must take deltas all the same.
-        let credit_bytes = self.files.used();
-        let file = match &link {
-            Some(link) => {
+        let credit_bytes = if copy.file.get().is_some_and(ExtentFile::has_parity) {
+            HEADROOM_ONLY
+        } else {
+            self.files.used()
+        };
+        let file = match link.as_ref().zip(copy.link.as_ref()) {
+            Some((link, old_link)) => {
                 let frame = DeltaFrame::of(link);
                 let mut body = vec![0; frame.len()];
                 frame.surround(&mut body);
                 body[frame.delta()]
-                    .copy_from_slice(&copy.with_file(&self.index, |old| old.read_delta(link))?);
+                    .copy_from_slice(&copy.with_file(&self.index, |old| old.read_delta(old_link))?);
                 self.files
                     .write(&Header::of_delta(link), &body, credit_bytes)
                     .inspect(|file| file.never_reuse())?
@@ -54,6 +70,9 @@ impl Store {
                 self.files.write(&Header::of_extent(&seal), bytes, credit_bytes)?
             }
         };
-        Ok(self.index.lock().insert(ExtentCopy::of_file(seal, link, file, true))?)
+        // The old file goes on the new one's word.
+        let new = ExtentCopy::of_file(seal, link, file, true);
+        self.read_back_or_free(&new)?;
+        Ok(self.index.lock().insert(new)?)
     }
 }

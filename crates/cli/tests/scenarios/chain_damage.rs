@@ -68,6 +68,37 @@ async fn one_delta_that_is_damaged_twice_is_mended_wherever_the_damage_is() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn holders_that_have_counted_differently_mend_each_others_deltas() {
+    // A count above 127 would take a second byte in the files.
+    const LONG_RUN: u64 = 130;
+    let rig = Rig::launch(&[VOTER, STORE, STORE], &[]).await;
+    let mut trainer = Trainer::launch(&rig, 0).await;
+    trainer.run_to(LONG_RUN).await;
+    // A store that can't take the chain over gets the extent whole, and counts from there.
+    rig.kill(1);
+    rig.wipe(2).unwrap();
+    rig.start(2).unwrap();
+    tokio::join!(trainer.run_to(LONG_RUN + 1), async {
+        until("the extent comes whole", async || rig.counters(2).await.stored_bytes >= BYTES).await;
+        rig.start(1).unwrap();
+    });
+    trainer.run_to(LONG_RUN + 3).await;
+    STORES.into_iter().for_each(|host| rig.kill(host));
+
+    // In the second delta one file is also left without a name.
+    for (version, bad_blocks) in [(LONG_RUN + 2, [2..4, 1..2]), (LONG_RUN + 3, [2..4, 0..2])] {
+        let deltas = STORES.map(|host| {
+            files(&rig, host).into_iter().find(|file| file.version() == version && file.link.is_some())
+        });
+        for (delta, blocks) in deltas.into_iter().zip(bad_blocks) {
+            delta.unwrap().spoil_blocks(blocks);
+        }
+    }
+    STORES.into_iter().for_each(|host| rig.start(host).unwrap());
+    check(&rig, [LONG_RUN + 2, LONG_RUN + 3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_same_block_of_every_file_is_mended_on_both_stores() {
     survives(|first, second| first.iter().chain(second).for_each(|file| file.rot(1))).await;
 }

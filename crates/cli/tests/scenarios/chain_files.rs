@@ -109,6 +109,17 @@ impl File {
         });
     }
 
+    /// Inverts these blocks of the file, and spoils its parity. The header's copy goes with the header, which is block 0.
+    pub fn spoil_blocks(&self, blocks: Range<usize>) {
+        self.rewrite(|bytes| {
+            let end = bytes.len();
+            let second_header = if blocks.start == 0 { end - 512..end } else { 0..0 };
+            let places = (blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES).chain(second_header);
+            places.for_each(|at| bytes[at] ^= 0xff);
+            spoil_parity(bytes, self.contents().end - HEADER_BYTES);
+        });
+    }
+
     /// Zeroes one block, as a disk would: nothing that the file system knows of the file changes.
     pub fn rot(&self, block: usize) {
         let file = fs::File::options().write(true).open(&self.path).unwrap();

@@ -3,12 +3,15 @@
 use std::fs;
 
 use reshard_client::{Durability, ErrorKind};
+use reshard_kit::Cluster;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::{
     chain_files::*,
     common::{WAIT, tensors::Model},
     damage::extent_files,
     rig::*,
+    surplus::set_draining,
 };
 
 async fn two_stores(durability: Durability, node_args: &[&str]) -> (Rig, Trainer) {
@@ -123,6 +126,30 @@ async fn a_disk_that_is_full_refuses_a_delta_and_loses_nothing() {
     assert_eq!((refusal.kind, last > 2), (ErrorKind::Full, true), "{refusal}");
     crash(&rig, &STORES);
     check_each_store(&rig, STORES, &[1, last]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_adds_no_delta_to_a_full_chain_that_cannot_be_compacted() {
+    /// The version with a chain's 64th delta.
+    const FULL: u64 = 65;
+    let mut spec = spec(&[VOTER, STORE, STORE, STORE, STORE], &[]);
+    spec.program.splice(..0, ["sh", "-c", r#"trap '' XFSZ; exec "$0" "$@""#].map(Into::into));
+    let rig = Rig::on(Cluster::launch(spec, WAIT).await.unwrap(), 5).await;
+    let mut trainer = Trainer::launch(&rig, 0).await;
+    trainer.run_to(1).await;
+    let holders = Vec::from_iter((1..=4).filter(|host| !files(&rig, *host).is_empty()));
+    let (sick, drained) = (holders[0], holders[1]);
+    // Deltas fit and bases don't, so the chain fills up and then moves to another store.
+    let limit = Rlimit { current: Some(BYTES / 2), maximum: Some(BYTES / 2) };
+    prlimit(Pid::from_raw(rig.pid(sick).unwrap() as i32), Resource::Fsize, limit).unwrap();
+    trainer.run_to(FULL + 2).await;
+
+    // Repair turns first to a store that has most of the chain.
+    set_draining(&rig, drained, true).await;
+    until("the store is drained", async || files(&rig, drained).is_empty()).await;
+    let (_, deltas) = versions_on(&rig, sick);
+    assert!(deltas.iter().all(|delta| *delta <= FULL), "{deltas:?}");
+    check(&rig, FULL..=FULL + 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -19,8 +19,8 @@ use crate::{chain::Chain, compact::MAX_CHAIN_LENGTH, copy::ExtentCopy};
 
 /// How many deltas stay behind an open group's newest state, even if a base has replaced them, for readers that skip.
 const DELTAS_KEPT_FOR_READERS: usize = 24;
-/// The most states that are described to a peer at once, or sent to a reader as deltas. A chain may be longer: repair
-/// adds to what it finds, and earlier releases never compacted that.
+/// The most states that are described to a peer at once, or sent to a reader as deltas. A chain of an earlier release
+/// may be longer.
 const MAX_ANCESTORS: usize = 2 * MAX_CHAIN_LENGTH;
 
 /// Keeps an extent's chain from being freed, until it is dropped.
