@@ -19,18 +19,27 @@ The first rank to get past the last vote writes *go* or *stop* in the group's ke
 whose collective failed applies on *go*, since that shows that every rank had the version. A rank whose collective ended
 raises on *stop*. The key names the launch and the vote, so a store that outlives a restart misleads nobody.
 
+The store dies with rank 0 if no launcher hosts it. So the last rank hosts a referee, to which each rank then proposes the store's answer, or its own if the
+store is gone. If the referee lives, all get its answer. If the store lives, all propose the same, and a referee that is dead or out of reach does no harm.
+
 ## What is still open
 
-If the store dies too, as it does with rank 0 when no launcher hosts it, each rank goes by its own collective. The survivors
-then have no way to reach each other. One that ended its vote can't tell this from a run in which all did, and one that
-failed can't tell it from a run in which none did. Stopping whenever the store is silent only moves the gap to between two
-ranks' questions. The cluster could decide in its place, but a reader's credential can't write to it.
+The survivors can differ if some lose both the store and the referee during one vote: the first and the last rank die together, or the network parts the ranks.
+A referee on every rank would cover more deaths, for a round trip to each. Nothing covers a partition. A rank that is cut off after the vote's last message
+can't tell whether the others have got theirs, so it could only apply, refuse, or wait for ever, and each of the first two is wrong in one of those runs.
+
+## Rejected
+
+Stopping whenever the store is silent only moves the gap to between two ranks' questions. The cluster can't be the referee, since a reader's credential can't
+write to it, and `apply` works without it. A second `TCPStore` has no timeout for its answers, so a paused last rank would hold up the others for ever.
 
 ## Test
 
-`test_the_survivors_of_a_death_in_the_vote_hold_one_version`, and `test_they_do_so_even_if_the_groups_store_has_died_too`,
-which is expected to fail, in `python/tests/torch_sync/test_halfway.py`.
+In `python/tests/torch_sync/test_halfway.py`: `test_the_survivors_of_a_death_in_the_vote_hold_one_version`, `test_they_do_so_even_if_the_groups_store_has_died_too`,
+and `test_a_survivor_follows_what_the_store_decided_before_it_died`, in which the store's process really exits.
+The case of `test_they_do_so_without_the_referee` that also loses the store is expected to fail.
 
 ## Cost
 
-One round trip to the group's store in each `fetch` and `apply` of a group, and two on its first rank.
+In each `fetch` and `apply` of a group, one round trip to the group's store, two on its first rank, and one connection to the last rank. A group's first has two more votes.
+The last rank listens on a port. A rank that a firewall keeps from it waits 10 s, once.

@@ -103,13 +103,8 @@ class Meetings:
 
     def come_back(self, collective: dist.Work, timeout: float | None) -> None:
         """Wait until all ranks have come to the collective that this rank has left."""
-        began = time.monotonic()
-        while not collective.is_completed():
-            waited = time.monotonic() - began
-            if timeout is not None and waited >= max(timeout, MIN_WAIT_S):
-                raise reshard.Timeout("a rank of the group has still not made an earlier call; call again")
-            if interruption := _sleep(_pause(waited)):
-                raise interruption
+        if interruption := wait_for(collective, timeout, "has still not made an earlier call"):
+            raise interruption
         self._all_have_come = True
 
     def decide(self, vote: int, proposal: str, *, tidies: bool) -> str:
@@ -193,6 +188,18 @@ class Meetings:
     def _decode(self, number: int) -> _Count:
         rest, arrived = divmod(number, self._size + 1)
         return _Count(*divmod(rest, self._size + 1), arrived)
+
+
+def wait_for(collective: dist.Work, timeout: float | None, lapse: str) -> BaseException | None:
+    """It returns what ended the wait early, if anything. A timeout says `lapse` of the missing rank."""
+    began = time.monotonic()
+    while not collective.is_completed():
+        waited = time.monotonic() - began
+        if timeout is not None and waited >= max(timeout, MIN_WAIT_S):
+            return reshard.Timeout(f"a rank of the group {lapse}; call again")
+        if interruption := _sleep(_pause(waited)):
+            return interruption
+    return None
 
 
 def _sleep(seconds: float) -> BaseException | None:

@@ -22,7 +22,8 @@ import reshard
 from reshard._arguments import Deadline
 
 from . import _roll
-from ._meeting import Meetings
+from ._meeting import Meetings, wait_for
+from ._referee import Referee
 from ._signals import deferred, interruptible
 
 T = TypeVar("T")
@@ -62,6 +63,8 @@ class _Standing:
     votes: int = 0
     #: The vote that this rank has left before all had come.
     left_behind: dist.Work | None = None
+    #: All ranks get one in the same call, before their first write.
+    referee: Referee | None = None
 
 
 _standings: weakref.WeakKeyDictionary[dist.ProcessGroup, _Standing] = weakref.WeakKeyDictionary()
@@ -117,10 +120,13 @@ class Team:
         left = None if deadline is None else deadline.left()
         with standing.meetings.meet(left) as interruption, self._collectives(standing):
             standing.votes += 1
+            arrival = _roll.arrive(self.group)
+            if interruption is None and left is not None:
+                interruption = wait_for(arrival, left, "has stopped while it waited for the others")
             if interruption is not None:
                 standing.left_behind = _roll.leave(self.group)
                 standing.meetings.leave(standing.left_behind)
-            elif (leaver := _roll.stay(self.group)) is None:
+            elif (leaver := _roll.stay(self.group, arrival)) is None:
                 dist.all_gather_object(ballots, ballot, group=self.group)
         if interruption is not None:
             raise interruption
@@ -192,22 +198,37 @@ class Call:
         """Hold the votes that come before a write, and return their answer on all ranks or on none.
 
         If a rank dies, the last of them can end on some ranks and fail on others. So the first rank to get
-        past it writes down how it went, in the group's store, and all go by that.
+        past it writes down how it went, in the group's store and with the referee, and all go by that.
         """
         if (standing := self._team._standing) is None:
             return votes()
         before, failure = standing.votes, None
         try:
             proposal = str(votes())
+            if standing.referee is None:
+                self._appoint_referee(standing)
         except reshard.Unavailable as error:
             if not standing.has_lost_touch or standing.votes == before:
                 raise
             proposal, failure = _STOP, error
         tidies = failure is None and self._team.rank == 0
-        if (decision := standing.meetings.decide(standing.votes, proposal, tidies=tidies)) == _STOP:
+        decision = standing.meetings.decide(standing.votes, proposal, tidies=tidies)
+        if standing.referee is not None:
+            decision = standing.referee.decide(standing.votes, decision)
+        if decision == _STOP:
             standing.has_lost_touch = True
             raise failure or reshard.Unavailable(LOST_TOUCH)
         return decision == str(True)
+
+    def _appoint_referee(self, standing: _Standing) -> None:
+        """The last rank hosts it, since the store is with the first."""
+        team, referee = self._team, Referee()
+        assert team.group is not None
+        store = _get_process_group_store(team.group)
+        referee.use(self.agree(lambda: referee.host(store) if team.rank == team.size - 1 else None)[-1])
+        standing.referee = referee
+        # If this vote ends on any rank, all know the referee.
+        self.agree(lambda: None)
 
     def _deadline(self) -> Deadline | None:
         """After the first vote all ranks are known to be in the call, so none is given up on."""

@@ -1,9 +1,11 @@
 """Ranks act only when they are in the same call."""
 
 import asyncio
+import os
 import signal
 import threading
 import time
+from pathlib import Path
 
 import pytest
 import torch
@@ -105,6 +107,38 @@ def give_up_beside_ranks_without_a_timeout(store, model: str, has_met: bool) -> 
 @pytest.mark.parametrize("has_met", [False, True])
 def test_a_rank_keeps_its_timeout_beside_one_that_has_none(ranks, model, two_versions, has_met):
     ranks.run(give_up_beside_ranks_without_a_timeout, model, has_met)
+
+
+def pause_a_rank_that_waits(store, model: str) -> None:
+    """One rank comes first, and is stopped once it has been counted. It goes on when all others have left."""
+    replica, processes, sleep = Replica(store, model), [0] * dist.get_world_size(), _meeting._sleep
+    dist.all_gather_object(processes, os.getpid())
+    staged = replica.subscriber.stage(2)
+    others = dist.new_group([it for it in range(len(processes)) if it != ODD_ONE])
+
+    def stop_once(_seconds: float) -> None:
+        _meeting._sleep = sleep
+        signal.raise_signal(signal.SIGSTOP)
+
+    if is_odd_one():
+        _meeting._sleep = stop_once
+    else:
+        while "\nState:\tT" not in Path(f"/proc/{processes[ODD_ONE]}/status").read_text():
+            time.sleep(0.01)
+        dist.barrier(others)
+    with pytest.raises(reshard.Timeout):
+        staged.apply(timeout=PATIENT_S if is_odd_one() else 0)
+    if not is_odd_one():
+        dist.barrier(others)
+        os.kill(processes[ODD_ONE], signal.SIGCONT)
+    dist.barrier()
+    assert replica.holds(1)
+    with staged:
+        assert staged.apply() == 2 and replica.holds(2)
+
+
+def test_a_rank_that_is_paused_while_it_waits_holds_up_no_call_with_a_timeout(ranks, model, two_versions):
+    ranks.run(pause_a_rank_that_waits, model)
 
 
 def poll_two_subscribers(store, first: str, second: str) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import socket
 from pathlib import Path
 
 import pytest
@@ -13,7 +14,7 @@ from known import known_bug
 import reshard
 from reshard.torch import Subscriber, _meeting, _spool, iter_weights
 
-from .ranks import same_bits
+from .ranks import PATIENCE, same_bits
 from .traits import publish
 
 
@@ -69,9 +70,60 @@ def test_the_survivors_of_a_death_in_the_vote_hold_one_version(
     assert set(ranks.run(lose_the_last_message_of_a_vote, model, first, call)) == {(version, version)}
 
 
-@known_bug("rank-dies-in-the-vote", certain=True)
 def test_they_do_so_even_if_the_groups_store_has_died_too(ranks, model, two_versions):
     assert len(set(ranks.run(lose_the_last_message_of_a_vote, model, "the store's host", "fetch"))) == 1
+
+
+def lose_the_referee_too(store, model: str, first: str) -> tuple[int | None, float]:
+    def refuse(*_arguments) -> None:
+        raise ConnectionRefusedError
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(socket, "create_connection", refuse)
+        return lose_the_last_message_of_a_vote(store, model, first, "fetch")
+
+
+@pytest.mark.parametrize(
+    "first",
+    ["the failure", pytest.param("the store's host", marks=known_bug("rank-dies-in-the-vote", certain=True))],
+)
+def test_they_do_so_without_the_referee(ranks, model, two_versions, first):
+    assert len(set(ranks.run(lose_the_referee_too, model, first))) == 1
+
+
+def outlive_the_stores_host(rank: int, url: str, model: str, folder: Path) -> None:
+    """Rank 0 hosts the store, and dies in a vote, which ends on rank 1 and fails on rank 2."""
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    marks, weights = dist.FileStore(str(folder / "marks"), -1), torch.zeros(2)
+    marks.set_timeout(PATIENCE)
+    port = int(marks.get("port")) if rank else 0
+    shared = dist.TCPStore("127.0.0.1", port, 3, rank == 0, PATIENCE, wait_for_workers=False)
+    marks.set("port", str(shared.port))
+    dist.init_process_group("gloo", store=shared, timeout=PATIENCE, rank=rank, world_size=3)
+    gather = dist.all_gather_object
+
+    def gather_and_part(*arguments, **keywords) -> None:
+        gather(*arguments, **keywords)
+        marks.set(f"gathered {rank}", "yes")
+        if rank == 0:
+            marks.wait(["gathered 1", "gathered 2", "ended 1"])
+            os._exit(0)
+        if rank == 2:
+            with contextlib.suppress(dist.DistError):
+                shared.wait(["never"])
+            raise RuntimeError("Connection closed by peer")
+
+    with reshard.connect(url) as store:
+        subscriber = Subscriber(store, model, {"w": weights}, group=dist.group.WORLD)
+        subscriber.fetch(1)
+        dist.all_gather_object = gather_and_part
+        subscriber.fetch(2)
+        marks.set(f"ended {rank}", "yes")
+        assert weights.eq(2).all()
+
+
+def test_a_survivor_follows_what_the_store_decided_before_it_died(cluster, model, two_versions, tmp_path):
+    torch.multiprocessing.spawn(outlive_the_stores_host, (cluster.url, model, tmp_path), nprocs=3)
 
 
 @pytest.fixture
