@@ -42,6 +42,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
                 f"engine_kwargs.reshard has no setting {min(self.trainer_kwargs)!r}"
             )
         self._settings = model, url, timeout
+        self._is_dtype_given = "rollout_dtype" in options
 
     async def send_weights(self, engine: Any, global_steps: int | None = None) -> dict[str, float] | None:
         start = time.perf_counter()
@@ -60,7 +61,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
                 *self._settings, rank=dist.get_rank() if dist.is_initialized() else 0
             )
             chunks = engine.module if isinstance(engine.module, list) else [engine.module]
-            precision = Precision(torch.nn.ModuleList(chunks), self.rollout_dtype)
+            precision = Precision(torch.nn.ModuleList(chunks), self._served_dtype())
             if _has_plain_shards(engine):
                 source = engine.module
                 options = {"merge_lora": hasattr(source, "peft_config"), "store_as": precision.store_as()}
@@ -74,6 +75,22 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
 
             self._trainer_engine = TrainerEngine(init, self._client, source)
         return self._trainer_engine
+
+    def _served_dtype(self) -> torch.dtype:
+        """verl doesn't pass `rollout.dtype` on to a checkpoint engine, so rank 0 asks the replicas."""
+        from vllm.distributed.weight_transfer.clients import RayVLLMWeightSyncClient
+
+        from reshard.torch._team import Team
+        from reshard.vllm._questions import served_dtype
+
+        dtype: torch.dtype = self.rollout_dtype
+        if self._is_dtype_given:
+            return dtype
+        team = Team(dist.group.WORLD if dist.is_initialized() else None)
+        handles = getattr(self._client, "server_handles", None)
+        client = self._client if handles is None else RayVLLMWeightSyncClient(handles)
+        call = team.call("question for the replicas' dtype", self._settings[2])
+        return call.agree(lambda: dtype if team.rank else served_dtype(client))[0]
 
 
 def _has_plain_shards(engine: Any) -> bool:

@@ -49,6 +49,7 @@ def extend_worker(engine: type) -> None:
     replace("finish_weight_update", _failing_last)
     replace("update_weights", functools.partial(_failing_last, fails_on_all=True))
     Worker.reshard_staging = _staging
+    Worker.reshard_dtype = _dtype
 
 
 def _failing_last(worker: Worker, call: Callable[[], None], *, fails_on_all: bool = False) -> None:
@@ -74,3 +75,8 @@ def _failing_last(worker: Worker, call: Callable[[], None], *, fails_on_all: boo
 def _staging(worker: Worker, version: int | str) -> Any:
     """For `collective_rpc`, which over HTTP takes only strings, and returns only dicts and lists intact."""
     return worker.weight_transfer_engine.progress(int(version))
+
+
+def _dtype(worker: Worker) -> dict[str, str]:
+    """For `collective_rpc` too."""
+    return {"dtype": str(worker.model_config.dtype).removeprefix("torch.")}

@@ -8,14 +8,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, ClassVar, Self
 
-import requests
 import torch.distributed as dist
 from vllm.distributed.weight_transfer.base import (
     TrainerInitInfo,
     TrainerWeightTransferEngine,
     VLLMWeightSyncClient,
 )
-from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient, RayVLLMWeightSyncClient
 from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactory
 
 import reshard
@@ -23,7 +21,7 @@ from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard.torch import Publisher
 from reshard.torch._team import Call, Team
 
-from . import _buffers
+from . import _buffers, _questions
 from ._sources import module_of, publishable, whole_buffers
 
 #: The pause between two questions to the workers is this share of the time waited, within these bounds.
@@ -169,18 +167,18 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
 
     def _stage(self, version: int) -> None:
         start, deadline = time.monotonic(), Deadline(self._init.timeout, TRANSFER_TIMEOUT)
-        workers = _ask_workers(self.client, version)
+        workers = _questions.progress(self.client, version)
         # A server that has restarted, or that another trainer has used, reads no model or another.
         if not self._prepared or any(it["model"] != self._init.model for it in workers):
             self.client.init_weight_transfer_engine({**self._workers, "version": version})
-            self._prepared, workers = True, _ask_workers(self.client, version)
+            self._prepared, workers = True, _questions.progress(self.client, version)
         while any(it["staging"] for it in workers):
             if not deadline.left():
                 raise reshard.Timeout(
                     f"vLLM's workers haven't staged version {version}, and keep their weights"
                 )
             time.sleep(min(max(POLL_MIN_S, POLL_SHARE * (time.monotonic() - start)), POLL_MAX_S))
-            workers = _ask_workers(self.client, version)
+            workers = _questions.progress(self.client, version)
 
     def _update(self, version: int) -> None:
         update = {"version": version, "model": self._init.model}
@@ -200,26 +198,6 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
             # Every commit has been waited for, so a failure here was raised already.
             with contextlib.suppress(reshard.Error):
                 publisher.close(timeout=0)
-
-
-def _ask_workers(client: VLLMWeightSyncClient, version: int) -> list[dict[str, Any]]:
-    """For each worker, the model that it has planned for, and whether it is still pulling the version.
-
-    The four calls that every client has return nothing. So with a client other than these, the update itself
-    waits for the rest of the pull.
-    """
-    call = {"method": "reshard_staging", "args": [str(version)]}
-    if isinstance(client, HTTPVLLMWeightSyncClient):
-        response = requests.post(f"{client.base_url}/collective_rpc", json=call, timeout=client.timeout)
-        response.raise_for_status()
-        replicas = [response.json()["results"]]
-    elif isinstance(client, RayVLLMWeightSyncClient):
-        import ray
-
-        replicas = ray.get([handle.collective_rpc.remote(**call) for handle in client.handles])
-    else:
-        return []
-    return [worker for workers in replicas for worker in workers]
 
 
 WeightTransferTrainerFactory.register_engine("reshard", TrainerEngine)

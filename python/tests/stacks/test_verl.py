@@ -1,10 +1,13 @@
 """verl's own workers and servers, and vLLM's client for Ray."""
 
+import asyncio
 import json
 import re
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -52,6 +55,23 @@ def test_one_line_has_a_replica_follow_the_trainer(tmp_path, settings, name):
         # The server also computes with them. One token's error can pass this bound by bf16's noise alone, so
         # these are mean errors.
         assert sync["after"] < 0.03 < sync["before"]
+
+
+@pytest.mark.parametrize(
+    ("served", "stored"), [(["float16"], "f16"), (["float32"], "f32"), (["float16", "bfloat16"], "f32")]
+)
+def test_matrices_are_stored_in_the_dtype_that_the_replicas_name(store, model, served, stored):
+    from reshard.verl.engine import CheckpointEngine
+
+    replicas = [mock.Mock(**{"collective_rpc.remote.return_value": [{"dtype": it}]}) for it in served]
+    trainer = SimpleNamespace(module=llama(0), engine_config=SimpleNamespace(strategy="fsdp2"))
+    engine = CheckpointEngine(1, model)
+    engine.configure_targets(replicas, [1] * len(replicas))
+    # Ray doesn't run, so each answer stands for itself.
+    with mock.patch("ray.get", lambda answers: answers):
+        asyncio.run(engine.send_weights(trainer))
+        engine._shutdown_trainer_engine()
+    assert {it.dtype for it in store.info(model).tensors.values() if len(it.shape) > 1} == {stored}
 
 
 def test_vllms_client_for_ray_drives_an_actor(tmp_path):

@@ -1,0 +1,39 @@
+"""What a trainer asks vLLM's workers, since the four calls that every client has return nothing."""
+
+from __future__ import annotations
+
+from typing import Any
+
+import requests
+import torch
+from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient, RayVLLMWeightSyncClient
+
+
+def progress(client: object, version: int) -> list[dict[str, Any]]:
+    """For each worker, the model that it has planned for, and whether it is still pulling the version.
+
+    With a client that can't ask, the update itself waits for the rest of the pull.
+    """
+    return _ask(client, "reshard_staging", str(version))
+
+
+def served_dtype(client: object) -> torch.dtype:
+    """The workers' dtype. If they differ or can't be asked, it is f32, which loses nothing."""
+    names = {it["dtype"] for it in _ask(client, "reshard_dtype")}
+    dtype: torch.dtype = getattr(torch, names.pop()) if len(names) == 1 else torch.float32
+    return dtype
+
+
+def _ask(client: object, method: str, *arguments: str) -> list[dict[str, Any]]:
+    call = {"method": method, "args": list(arguments)}
+    if isinstance(client, HTTPVLLMWeightSyncClient):
+        response = requests.post(f"{client.base_url}/collective_rpc", json=call, timeout=client.timeout)
+        response.raise_for_status()
+        replicas = [response.json()["results"]]
+    elif isinstance(client, RayVLLMWeightSyncClient):
+        import ray
+
+        replicas = ray.get([handle.collective_rpc.remote(**call) for handle in client.handles])
+    else:
+        return []
+    return [worker for workers in replicas for worker in workers]
