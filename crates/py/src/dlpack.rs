@@ -11,7 +11,7 @@ use crate::error::invalid;
 
 /// What NumPy calls its capsule for each of DLPack's two records, and the word of the record at which its context
 /// lies. The deleter is the next word.
-const RECORDS: [(&CStr, usize); 2] = [(c"numpy_dltensor_versioned", 1), (c"numpy_dltensor", 6)];
+pub const RECORDS: [(&CStr, usize); 2] = [(c"numpy_dltensor_versioned", 1), (c"numpy_dltensor", 6)];
 
 /// Has NumPy import an object in each of the two ways. An exporter without keywords gets the older.
 const IMPORTS: &CStr = c"
@@ -81,14 +81,8 @@ pub fn exported<'py>(
     if !made(OF_TORCH.get_or_try_init(py, || torchs_deleters(torch))?)? {
         return Ok(None);
     }
-    // SAFETY: torch made the export, and `base` keeps it alive, with its tensor. The new capsule owns nothing, and
-    // goes before `base` does.
-    let tensor = unsafe {
-        let capsule = ffi::PyCapsule_New(export.tensor() as *mut c_void, std::ptr::null(), None);
-        Bound::from_owned_ptr_or_err(py, capsule)?.cast_into::<PyCapsule>()?
-    };
-    let wrap = torch.getattr(intern!(py, "_C"))?.getattr(intern!(py, "_wrap_tensor_impl"))?;
-    match wrap.call1((tensor,)) {
+    // SAFETY: torch made the export, and `base` keeps it alive, with its tensor.
+    match unsafe { wrap_tensor(torch, export.tensor()) } {
         // torch refuses a tensor that has elements and no memory.
         Err(error) if error.is_instance_of::<PyRuntimeError>(py) => {
             Err(invalid("its memory was freed or resized"))
@@ -97,14 +91,33 @@ pub fn exported<'py>(
     }
 }
 
+/// The Python object for a `TensorImpl`.
+///
+/// # Safety
+///
+/// A live one must be at `address`.
+pub unsafe fn wrap_tensor<'py>(torch: &Bound<'py, PyAny>, address: usize) -> PyResult<Bound<'py, PyAny>> {
+    let py = torch.py();
+    // SAFETY: the GIL is held. The capsule owns nothing, and goes before this returns.
+    let tensor = unsafe {
+        let capsule = ffi::PyCapsule_New(address as *mut c_void, std::ptr::null(), None);
+        Bound::from_owned_ptr_or_err(py, capsule)?.cast_into::<PyCapsule>()?
+    };
+    torch.getattr(intern!(py, "_C"))?.getattr(intern!(py, "_wrap_tensor_impl"))?.call1((tensor,))
+}
+
+/// A tensor in host memory to try exports on, whatever torch's default device is.
+pub fn own_tensor<'py>(torch: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    torch.call_method1("from_numpy", (torch.py().import("numpy")?.call_method1("zeros", (2,))?,))
+}
+
 fn numpys_deleters(py: Python<'_>) -> PyResult<Deleters> {
     let array = py.import("numpy")?.call_method1("zeros", (2,))?;
     deleters(&array, |export| export.context == array.as_ptr().addr())
 }
 
 fn torchs_deleters(torch: &Bound<'_, PyAny>) -> PyResult<Deleters> {
-    let tensor =
-        torch.call_method1("from_numpy", (torch.py().import("numpy")?.call_method1("zeros", (2,))?,))?;
+    let tensor = own_tensor(torch)?;
     let address: usize = tensor.getattr("_cdata")?.extract()?;
     // SAFETY: torch made the export, and `deleters` keeps its capsule.
     deleters(&tensor, |export| export.context != 0 && unsafe { export.tensor() } == address)

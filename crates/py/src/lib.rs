@@ -9,6 +9,7 @@ mod handle;
 mod listing;
 mod logs;
 mod memory;
+mod origins;
 mod process;
 mod reader;
 mod storage_fields;

@@ -15,7 +15,7 @@ use pyo3::{
 };
 use smallvec::SmallVec;
 
-use crate::{dlpack, error::invalid, storages::Loan};
+use crate::{dlpack, error::invalid, origins, storages::Loan};
 
 type Dims<T> = SmallVec<[T; 4]>;
 
@@ -151,6 +151,9 @@ fn is_tensor(object: &Bound<'_, PyAny>, torch: &Bound<'_, PyAny>) -> bool {
 
 fn storage_of<'py>(tensor: &Bound<'py, PyAny>) -> PyResult<(Owner<'py>, Range<usize>)> {
     let storage = tensor.call_method0(intern!(tensor.py(), "untyped_storage"))?;
+    if let Some(torch) = torch(tensor.py())? {
+        origins::check(&storage, &torch)?;
+    }
     let (allocation, loan) = Loan::take(&storage)?;
     Ok((Owner::Storage(storage, loan), allocation))
 }

@@ -17,6 +17,9 @@ struct Head {
     is_resizable: u8,
 }
 
+/// Where a `StorageImpl` is expected to have the function that frees its memory, and then that function's argument.
+pub const OWNER_OFFSET: usize = std::mem::offset_of!(Head, owner);
+
 /// Proves that this torch's storages begin with a [`Head`].
 #[derive(Clone, Copy)]
 pub struct Fields(());

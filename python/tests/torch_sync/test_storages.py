@@ -21,6 +21,8 @@ VIEWS = {
     "as_strided": lambda tensor: np.lib.stride_tricks.as_strided(tensor.numpy()),
     "dlpack": lambda tensor: np.from_dlpack(tensor[1:])[1:],
     "dlpack of numpy": lambda tensor: np.from_dlpack(tensor.numpy()),
+    "torch's dlpack": lambda tensor: torch.from_dlpack(tensor[1:])[1:],
+    "torch's older dlpack": lambda tensor: torch.from_dlpack(tensor.__dlpack__()).numpy(),
 }
 
 
@@ -46,6 +48,18 @@ def test_a_view_of_a_detached_tensor_outlasts_new_data_for_the_original(store, m
         store.writer(model, [Shard("w", of_original)])
     store.writer(model, [Shard("w", of_detached)]).publish().wait(PATIENCE)
     assert store.get(model, "w").tolist() == [1] * 64
+
+
+def test_an_imported_tensor_is_taken_for_as_long_as_its_memory_lives(store, model):
+    array, tensors = np.ones(64, np.float32), [torch.ones(64) for _ in range(2)]
+    over_the_array, kept = torch.from_numpy(array), tensors[0].detach()
+    views = [torch.from_dlpack(it) for it in (*tensors, over_the_array, array, torch.ones(64))]
+    tensors[0].data = torch.zeros(64)
+    writer = store.writer(model, [Shard(str(index), it) for index, it in enumerate(views)])
+    tensors[1].data = torch.zeros(64)
+    over_the_array.share_memory_()
+    writer.publish().wait(PATIENCE)
+    assert all(store.get(model, str(it)).tolist() == kept.tolist() for it in range(len(views)))
 
 
 def test_a_view_through_the_older_dlpack_is_checked_too(store, model):
