@@ -18,8 +18,8 @@ two voters, restoring every node and starting copies elsewhere all break that ru
 
 ## The rules
 
-1. `catalog/log.origin` holds its own birth and the database's. A voter makes it anew when it starts, when it stops, and within a second of each commit. So a backup also shows if it
-   is written over the present files.
+1. `catalog/log.origin` holds its own birth and the database's. An empty file in `catalog/count/` is renamed at each commit, so a backup
+   [also shows](bug-live-backup-restored-after-a-crash.md) if it is written over the present files.
 2. A voter whose file doesn't match is a *copy* until it has caught up with a leader, or is forced. It stays one over restarts.
 3. Before it runs Raft, a copy counts no answer from another copy, or from a voter that has lost its log.
 4. An election needs a voter to spare for each copy or [lost log](bug-lost-logs-of-five-elect-a-leader.md) that it counts, where all other suspects together need one.
@@ -42,7 +42,6 @@ service managers keep no such place over a restart.
 These pass for originals too:
 
 - A backup from release 0.3, which has no such file.
-- A backup of a running voter that is written in place over the files of the same process, if that was killed [within a second](bug-live-backup-restored-after-a-crash.md) of its next commit.
 - Some copies on a file system with neither times of birth nor handles.
 - An original that is started again after its copy has taken over. One at a time is an old disk, and is allowed for.
 
@@ -55,4 +54,4 @@ wrong, and the group must go on unless most voters are copies. 300 seeds passed.
 
 Two of three voters that are restored together now wait even if the third has everything, since it can't prove that. Moving most voters at once
 by copying takes one more step. So does each mount of a file system that has no times of birth, handles or lasting inode numbers.
-A voter syncs one more small file when it starts and stops, and each second while it commits. No commit waits for that.
+Each commit also renames a file and syncs its folder.

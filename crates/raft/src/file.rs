@@ -1,6 +1,6 @@
 //! Records in a redb file, written in batches by one thread. Small batches go to the [`Tail`] first.
 //!
-//! A commit costs one sync. redb takes a damaged last commit for a torn one and goes back to the one
+//! A commit costs one sync, and another for its [`Count`]. redb takes a damaged last commit for a torn one and goes back to the one
 //! before, unless every commit is synced twice. So each commit is numbered instead, and its number is
 //! then written to a second file with no sync. That file may lag but never leads, so a database that
 //! is behind it has lost a commit.
@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     disk::{Change, Disk, Done, Records},
-    origin::{Keeper, Origin},
+    origin::{Count, Origin},
     pieces::FIRST_PIECE_KEY,
     progress::Progress,
     tail::Tail,
@@ -59,6 +59,8 @@ pub(crate) struct Files {
     tail: Tail,
     watermark: File,
     commits: u64,
+    /// Missing in a copy, and until a voter first runs on these files.
+    count: Option<Count>,
     /// Whether they were copies when they were opened.
     pub is_copy: bool,
 }
@@ -82,7 +84,8 @@ impl Files {
             }
             create(dir)?;
         }
-        let is_copy = Origin::of(dir)? == Origin::Copy;
+        let origin = Origin::of(dir)?;
+        let mut is_copy = origin == Origin::Copy;
         let database = Database::builder()
             .set_cache_size(CACHE_BYTES)
             .set_check_integrity_on_open(true)
@@ -98,7 +101,16 @@ impl Files {
             )));
         }
         let watermark = File::options().create(true).write(true).truncate(false).open(dir.join(WATERMARK))?;
-        Ok((Self { dir: dir.into(), database, tail, watermark, commits, is_copy }, records))
+        let mut count = match origin {
+            Origin::Own(Some(counted)) => Some(Count::resume(dir, counted)?),
+            _ => None,
+        };
+        if let Some(found) = &count
+            && found.exposes(commits)?
+        {
+            (count, is_copy) = (None, true);
+        }
+        Ok((Self { dir: dir.into(), database, tail, watermark, commits, count, is_copy }, records))
     }
 
     /// Returns once `changes`, and all before them, are synced in the database.
@@ -129,7 +141,8 @@ impl Files {
         without_panic(|| {
             sync(self)?;
             let mark = [self.commits.to_le_bytes(), record_sum(self.commits, &[]).to_le_bytes()];
-            Ok(self.watermark.write_all_at(mark.as_flattened(), 0)?)
+            self.watermark.write_all_at(mark.as_flattened(), 0)?;
+            Ok(self.count.as_mut().map_or(Ok(()), |count| count.advance(self.commits))?)
         })
         .context(|| format!("cannot write the Raft log in {:?}", self.dir))
     }
@@ -144,11 +157,12 @@ impl Files {
         Ok(())
     }
 
-    fn serve(mut self, writes: mpsc::Receiver<Write>, origin: Keeper) {
+    fn serve(mut self, writes: mpsc::Receiver<Write>) {
         // A copy's tail may have blocks from beyond its end, which later commits would lead up to.
         let mut outcome = if self.is_copy { self.commit([]) } else { Ok(()) };
+        let (mut is_owned, mut has_warned) = (false, false);
         while let Ok(first) = writes.recv() {
-            let (mut changes, mut waiting, mut is_owned) = (Vec::new(), Vec::new(), false);
+            let (mut changes, mut waiting) = (Vec::new(), Vec::new());
             for write in [first].into_iter().chain(writes.try_iter()) {
                 match write {
                     Write::Synced(more, done) => {
@@ -163,10 +177,14 @@ impl Files {
             if !waiting.is_empty() {
                 // After a failed sync the kernel may have dropped the pages, so a later one proves nothing.
                 outcome = outcome.and_then(|()| self.append(changes));
-                origin.note_commit();
             }
-            if is_owned && outcome.is_ok() {
-                origin.own();
+            // Without a free inode the files stay what they were, and the next write tries again.
+            if is_owned && outcome.is_ok() && self.count.is_none() {
+                match Count::start(&self.dir, self.commits) {
+                    Ok(count) => self.count = Some(count),
+                    Err(_) if std::mem::replace(&mut has_warned, true) => {}
+                    Err(error) => tracing::warn!("cannot mark {:?} as this voter's own: {error}", self.dir),
+                }
             }
             waiting.into_iter().for_each(|done| done(outcome.clone()));
         }
@@ -174,7 +192,6 @@ impl Files {
             // If this fails, the next start finds the same commits in the tail.
             _ = self.commit([]);
         }
-        origin.stop();
     }
 }
 
@@ -340,9 +357,8 @@ impl FileDisk {
         let (sender, writes) = mpsc::channel();
         let closed = CancellationToken::new();
         let (guard, is_copy) = (closed.clone().drop_guard(), files.is_copy);
-        let origin = Keeper::start(files.dir.clone())?;
         thread::Builder::new().name("raft-log".into()).spawn(move || {
-            files.serve(writes, origin);
+            files.serve(writes);
             drop(guard);
         })?;
         Ok(Self { writes: Mutex::new(Some(sender)), closed, is_copy })

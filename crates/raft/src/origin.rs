@@ -2,8 +2,11 @@
 //!
 //! A copy may be old, and its original may still run, yet its bytes are those of a folder that was only restarted. What
 //! no copy keeps is the time at which the file system made each file, and its handle. So a small file holds its own and the
-//! database's. It is made anew at each start and stop and after commits, so that a backup which is written over the
-//! present files shows too.
+//! database's.
+//!
+//! A backup that is written over the present files keeps their births, but it can't take a name back. So an empty file is
+//! renamed to the number of each commit before that is acknowledged. Restoring an earlier state then leaves two such
+//! files, or one with another birth, or one that is ahead of the log.
 //!
 //! A snapshot of a whole disk keeps those times, and passes for the original. So does a folder without the file.
 
@@ -12,22 +15,23 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
-    thread::{self, JoinHandle},
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
-use parking_lot::Mutex;
 use reshard_base::{checksum, decode, encode};
 use reshard_net::{file_handle, is_damaged_metadata};
+use rustix::{
+    fs::{AtFlags, renameat, unlinkat},
+    io::Errno,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::file::DATABASE;
 
 pub(crate) const FILE: &str = "log.origin";
 const DRAFT: &str = "log.origin.new";
-/// The least time between two renewals for commits. All commits of that time share the next.
-const RENEW_PAUSE: Duration = Duration::from_secs(1);
+/// The file that counts the commits has a folder to itself, so that a backup reads it right after it has listed it.
+const COUNT_FOLDER: &str = "count";
 
 /// What an operator can do about copies that are too many to elect a leader. It follows a sentence that names them.
 pub(crate) const ADVICE_ON_COPIES: &str = "A copy may lack commits, and its original may still run. After restoring backups, run \
@@ -37,8 +41,8 @@ pub(crate) const ADVICE_ON_COPIES: &str = "A copy may lack commits, and its orig
 /// What a folder's files say of themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Origin {
-    /// The voter made these very files.
-    Own,
+    /// The voter made these very files, and they had this many commits, if it has counted them.
+    Own(Option<u64>),
     Copy,
     /// An earlier release wrote the folder, an operator has vouched for it, or the file is damaged.
     Unknown,
@@ -69,104 +73,131 @@ impl Birth {
     }
 }
 
-fn births(dir: &Path, file: &str) -> io::Result<[Birth; 2]> {
-    let birth = |name| Birth::of(&File::open(dir.join(name))?);
-    Ok([birth(file)?, birth(DATABASE)?])
+/// The births of `file`, of the database, and of the file that has the name `count`.
+fn births(dir: &Path, file: &str, count: Option<u64>) -> io::Result<Vec<Birth>> {
+    let paths = [dir.join(file), dir.join(DATABASE)].into_iter().chain(count.map(|it| count_path(dir, it)));
+    paths.map(|path| Birth::of(&File::open(path)?)).collect()
+}
+
+fn count_path(dir: &Path, count: u64) -> PathBuf {
+    dir.join(COUNT_FOLDER).join(count.to_string())
+}
+
+/// The numbers that name files in the folder of the count.
+fn counts(dir: &Path) -> io::Result<Vec<u64>> {
+    let entries = match fs::read_dir(dir.join(COUNT_FOLDER)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
+}
+
+/// The births in the file, unless it is damaged. The third is missing until a voter has run there and counted.
+fn noted_births(dir: &Path) -> io::Result<Option<Vec<Birth>>> {
+    let bytes = fs::read(dir.join(FILE))?;
+    let record = decode(&bytes, FILE).ok().filter(|(sum, record): &(u64, &[u8])| checksum(record) == *sum);
+    Ok(record.and_then(|(_, record)| {
+        let three = decode::<[Birth; 3]>(record, FILE).map(Vec::from);
+        three.or_else(|_| decode::<[Birth; 2]>(record, FILE).map(Vec::from)).ok()
+    }))
 }
 
 impl Origin {
     pub fn of(dir: &Path) -> io::Result<Self> {
-        let bytes = match fs::read(dir.join(FILE)) {
-            Err(error) if error.kind() == ErrorKind::NotFound || is_damaged_metadata(&error) => {
-                return Ok(Self::Unknown);
-            }
-            read => read?,
+        match Self::read(dir) {
+            Err(error) if is_damaged_metadata(&error) => Ok(Self::Unknown),
+            read => read,
+        }
+    }
+
+    fn read(dir: &Path) -> io::Result<Self> {
+        let noted = match noted_births(dir) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            noted => noted?,
         };
-        let record =
-            decode(&bytes, FILE).ok().filter(|(sum, record): &(u64, &[u8])| checksum(record) == *sum);
-        let Some(noted) = record.and_then(|(_, record)| decode::<[Birth; 2]>(record, FILE).ok()) else {
-            return Ok(Self::Unknown);
+        let Some(noted) = noted else { return Ok(Self::Unknown) };
+        let count = match noted.len() {
+            2 => None,
+            _ => match counts(dir)?[..] {
+                [count] => Some(count),
+                _ => return Ok(Self::Copy),
+            },
         };
-        let is_own = births(dir, FILE)?.iter().zip(&noted).all(|(found, noted)| found.is(noted));
-        Ok(if is_own { Self::Own } else { Self::Copy })
+        let is_own = births(dir, FILE, count)?.iter().zip(&noted).all(|(found, noted)| found.is(noted));
+        Ok(if is_own { Self::Own(count) } else { Self::Copy })
     }
 }
 
-/// Makes the files in `dir` the voter's own. A loss of power may leave them what they were.
+/// Makes the files in `dir` a stopped voter's own. A loss of power may leave them what they were.
 pub(crate) fn renew(dir: &Path) -> io::Result<()> {
+    note_births(dir, None)
+}
+
+fn note_births(dir: &Path, count: Option<u64>) -> io::Result<()> {
     let draft = dir.join(DRAFT);
     _ = fs::remove_file(&draft);
     let mut file = File::create_new(&draft)?;
-    let record = encode(&births(dir, DRAFT)?);
+    let record = Vec::from_iter(births(dir, DRAFT, count)?.iter().flat_map(encode));
     file.write_all(&encode(&(checksum(&record), &record[..])))?;
     file.sync_all()?;
     fs::rename(draft, dir.join(FILE))?;
     // A file system on which a rename changes a file's birth can't tell copies, and must not see them everywhere.
     match Origin::of(dir)? {
         Origin::Copy => fs::remove_file(dir.join(FILE)),
-        Origin::Own | Origin::Unknown => Ok(()),
+        Origin::Own(_) | Origin::Unknown => Ok(()),
     }
 }
 
 /// Runs `delete`, which removes a stopped voter's files in `from`. Their copies in `to` are then what those were.
 pub fn finish_move(from: &Path, to: &Path, delete: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-    let was_own = Origin::of(from).is_ok_and(|origin| origin == Origin::Own);
+    let was_own = Origin::of(from).is_ok_and(|origin| matches!(origin, Origin::Own(_)));
     delete()?;
     if was_own { renew(to) } else { Ok(()) }
 }
 
-/// Renews a running voter's file after its commits, on a thread that none of them waits for.
-pub(crate) struct Keeper {
-    /// Locked while the file is made.
-    dir: Arc<Mutex<PathBuf>>,
-    commits: mpsc::Sender<()>,
-    thread: JoinHandle<()>,
+/// The file whose name is the number of a voter's last commit. It may lag the log by a commit that was never acknowledged.
+pub(crate) struct Count {
+    folder: File,
+    commits: u64,
 }
 
-impl Keeper {
-    pub fn start(dir: PathBuf) -> io::Result<Self> {
-        let (dir, (commits, noted)) = (Arc::new(Mutex::new(dir)), mpsc::channel());
-        let kept = dir.clone();
-        let thread = thread::Builder::new().name("raft-origin".into()).spawn(move || {
-            let mut is_due = false;
-            while std::mem::take(&mut is_due) || noted.recv().is_ok() {
-                // A disk that fails is reported by the next commit.
-                _ = renew_if_own(&kept.lock());
-                let end = Instant::now() + RENEW_PAUSE;
-                while end
-                    .checked_duration_since(Instant::now())
-                    .is_some_and(|it| noted.recv_timeout(it).is_ok())
-                {
-                    is_due = true;
-                }
-            }
-        })?;
-        Ok(Self { dir, commits, thread })
+impl Count {
+    /// Goes on with the file that [`Origin::Own`] has found.
+    pub fn resume(dir: &Path, commits: u64) -> io::Result<Self> {
+        Ok(Self { folder: File::open(dir.join(COUNT_FOLDER))?, commits })
     }
 
-    /// Makes the files the voter's own. If that fails, they stay what they were.
-    pub fn own(&self) {
-        let dir = self.dir.lock();
-        if let Err(error) = renew(&dir) {
-            tracing::warn!("cannot write {:?}: {error}", dir.join(FILE));
+    /// Makes the files in `dir` the voter's own, with this many commits.
+    pub fn start(dir: &Path, commits: u64) -> io::Result<Self> {
+        fs::create_dir_all(dir.join(COUNT_FOLDER))?;
+        counts(dir)?.into_iter().try_for_each(|earlier| fs::remove_file(count_path(dir, earlier)))?;
+        File::create_new(count_path(dir, commits))?;
+        let count = Self::resume(dir, commits)?;
+        count.folder.sync_all()?;
+        note_births(dir, Some(commits))?;
+        File::open(dir)?.sync_all()?;
+        Ok(count)
+    }
+
+    /// Follows a commit that has been synced. It takes no new inode, so it works on a disk that has none left.
+    pub fn advance(&mut self, commits: u64) -> io::Result<()> {
+        match renameat(&self.folder, self.commits.to_string(), &self.folder, commits.to_string()) {
+            // A folder that has lost the file is a copy at its next start.
+            Err(Errno::NOENT) => return Ok(()),
+            renamed => renamed?,
         }
+        self.commits = commits;
+        self.folder.sync_all()
     }
 
-    pub fn note_commit(&self) {
-        _ = self.commits.send(());
+    /// Whether a log with this many commits has gone back. The folder then stays a copy, however long the log grows.
+    pub fn exposes(&self, commits: u64) -> io::Result<bool> {
+        if commits < self.commits {
+            unlinkat(&self.folder, self.commits.to_string(), AtFlags::empty())?;
+            self.folder.sync_all()?;
+        }
+        Ok(commits < self.commits)
     }
-
-    /// Renews the file a last time.
-    pub fn stop(self) {
-        self.note_commit();
-        drop(self.commits);
-        _ = self.thread.join();
-    }
-}
-
-/// A copy stays one, and the folder may have been replaced by a backup while the voter ran.
-fn renew_if_own(dir: &Path) -> io::Result<()> {
-    if Origin::of(dir)? == Origin::Own { renew(dir) } else { Ok(()) }
 }
 
 #[cfg(test)]
@@ -174,6 +205,11 @@ pub(crate) mod tests {
     use tempfile::TempDir;
 
     use super::*;
+    use crate::{
+        disk::{Change, Disk},
+        file::{FileDisk, Files, WATERMARK},
+        tail,
+    };
 
     /// Files that are made within one tick of the kernel's clock have the same birth.
     pub fn await_tick(dir: &Path) {
@@ -204,12 +240,12 @@ pub(crate) mod tests {
     fn a_copy_shows_until_it_is_renewed_and_a_renamed_folder_is_no_copy() {
         let (own, other) = (folder(), TempDir::new().unwrap());
         copy(&own, &other);
-        assert_eq!([&own, &other].map(origin), [Origin::Own, Origin::Copy]);
+        assert_eq!([&own, &other].map(origin), [Origin::Own(None), Origin::Copy]);
         renew(other.path()).unwrap();
-        assert_eq!(origin(&other), Origin::Own);
+        assert_eq!(origin(&other), Origin::Own(None));
         let renamed = other.path().join("renamed");
         fs::rename(own.path(), &renamed).unwrap();
-        assert_eq!(Origin::of(&renamed).unwrap(), Origin::Own);
+        assert_eq!(Origin::of(&renamed).unwrap(), Origin::Own(None));
     }
 
     #[test]
@@ -221,14 +257,49 @@ pub(crate) mod tests {
         assert_eq!(origin(&own), Origin::Copy);
     }
 
-    #[test]
-    fn a_copy_stays_one_after_commits_and_a_stop() {
-        let (own, other) = (folder(), TempDir::new().unwrap());
-        copy(&own, &other);
-        let keeper = Keeper::start(other.path().into()).unwrap();
-        keeper.note_commit();
-        keeper.stop();
-        assert_eq!(origin(&other), Origin::Copy);
+    /// Runs a voter's disk in `dir` until it has made one more commit. Says whether the folder was a copy.
+    async fn run(dir: &TempDir) -> bool {
+        let disk = FileDisk::start(Files::open(dir.path()).unwrap().0).unwrap();
+        if !disk.is_copy() {
+            disk.own();
+        }
+        disk.write(vec![Change::Put(1, vec![])], Box::new(Result::unwrap));
+        disk.close().await;
+        disk.is_copy()
+    }
+
+    #[tokio::test]
+    async fn a_backup_that_lacks_only_the_last_commit_is_a_copy_however_it_is_put_back_and_stays_one() {
+        // The count is left alone, gets the backup's beside it, is replaced by that, or is missing from the backup.
+        for (adds_old, removes_new) in [(false, false), (true, false), (true, true), (false, true)] {
+            let dir = TempDir::new().unwrap();
+            assert_eq!([run(&dir).await, run(&dir).await], [false; 2]);
+            let names = [FILE, DATABASE, WATERMARK, tail::FILE].map(|name| dir.path().join(name));
+            let backup = names.each_ref().map(|path| fs::read(path).unwrap());
+            let old = counts(dir.path()).unwrap()[0];
+            Files::open(dir.path()).unwrap().0.append(vec![Change::Put(2, vec![])]).unwrap();
+
+            await_tick(dir.path());
+            names.iter().zip(backup).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+            if removes_new {
+                fs::remove_file(count_path(dir.path(), old + 1)).unwrap();
+            }
+            if adds_old {
+                File::create_new(count_path(dir.path(), old)).unwrap();
+            }
+            assert_eq!([run(&dir).await, run(&dir).await], [true; 2], "{adds_old} {removes_new}");
+            fs::remove_file(dir.path().join(FILE)).unwrap();
+            assert_eq!([run(&dir).await, run(&dir).await], [false; 2]);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_crash_between_a_commit_and_its_count_makes_no_copy() {
+        let dir = TempDir::new().unwrap();
+        run(&dir).await;
+        let last = counts(dir.path()).unwrap()[0];
+        fs::rename(count_path(dir.path(), last), count_path(dir.path(), last - 1)).unwrap();
+        assert_eq!([run(&dir).await, run(&dir).await], [false; 2]);
     }
 
     #[test]

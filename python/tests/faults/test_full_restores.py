@@ -110,20 +110,43 @@ def restore_in_place(cluster, hosts) -> None:
     assert not cluster.status()
 
 
-def test_a_backup_of_a_running_voter_shows_after_a_crash(make_cluster):
+def back_up_while_it_runs(host) -> None:
+    host.node.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, host.node.pid, os.WSTOPPED)
+    shell(f"cp -a {host.folder} {host.folder.with_suffix('.backup')}")
+    host.node.send_signal(signal.SIGCONT)
+
+
+def test_a_backup_of_a_running_voter_shows_after_a_crash_that_follows_at_once(make_cluster):
     cluster = make_cluster(["catalog"])
     (host,) = cluster.hosts
     host.start()
     until(cluster.status, "a leader")
-    host.node.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, host.node.pid, os.WSTOPPED)
-    shell(f"cp -a {host.folder} {host.folder.with_suffix('.backup')}")
-    origin = host.folder / "catalog/log.origin"
-    backed_up = origin.read_bytes()
-    host.node.send_signal(signal.SIGCONT)
-    cluster.connect().configure("m", retain=7)
-    until(lambda: origin.read_bytes() != backed_up, "the voter to mark its folder anew")
+    client = cluster.connect()
+    client.configure("m", retain=6)
+    back_up_while_it_runs(host)
+    client.configure("m", retain=7)
     host.stop()
+    restore_in_place(cluster, [host])
+
+
+def test_a_backup_of_a_running_voter_shows_on_a_disk_without_free_inodes(make_cluster):
+    cluster = make_cluster(["catalog"])
+    (host,) = cluster.hosts
+    founded = host.folder.rename(cluster.folder / "founded")
+    shell(f"mkdir {host.folder}; mount -t tmpfs -o nr_inodes=64,mode=700 none {host.folder}")
+    shell(f"cp -a {founded}/. {host.folder}; rm {host.folder}/catalog/log.origin -f")
+    host.start()
+    until(cluster.status, "a leader")
+    # The second time takes the inodes of any draft that the voter had open.
+    for _ in range(2):
+        shell(f"cd {host.folder}; ! touch $(seq 64) 2>/dev/null")
+        cluster.connect().configure("m", retain=6)
+    back_up_while_it_runs(host)
+    cluster.connect().configure("m", retain=7)
+    host.stop(signal.SIGTERM)
+    # The restore needs an inode itself.
+    shell(f"rm {host.folder}/[0-9]* {host.folder.with_suffix('.backup')}/[0-9]*")
     restore_in_place(cluster, [host])
 
 
