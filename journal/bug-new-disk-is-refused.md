@@ -10,4 +10,4 @@
 
 **Test.** The cases in `crates/proto/src/site.rs`.
 
-**Cost.** A volume whose host-side mount point lies on a third file system [isn't recognised](bug-volume-on-a-third-file-system.md) when its disk is absent.
+**Cost.** A volume whose host-side mount point lies on a third file system [isn't always recognised](bug-volume-on-a-third-file-system.md) when its disk is absent.

@@ -168,10 +168,17 @@ fn parse_mode(text: &str) -> Result<u32> {
     mode.ok_or_else(|| Error::invalid(format!("--socket-mode takes three octal digits, not {text:?}")))
 }
 
+/// A relative path would go on leading below a disk that is mounted over the working folder. It stays relative only if this
+/// user can't reach the folder by its full path.
+fn anchored(dir: PathBuf) -> PathBuf {
+    std::path::absolute(&dir).ok().filter(|full| full.try_exists().is_ok()).unwrap_or(dir)
+}
+
 fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
     let Some(dir) = given.dir.clone().or(file.dir.clone()) else {
         return Err(Error::invalid("a node needs a folder: give --dir, $RESHARD_DIR or `dir` in --config"));
     };
+    let dir = anchored(dir);
     let url = given.url().or_else(Url::from_environment).or_else(|| file.url()).unwrap_or_else(|| {
         files::read_url(&url_file(&dir, Role::Node))
             .context(|| "a node needs the cluster's URL in --url-file, $RESHARD_URL or its folder")

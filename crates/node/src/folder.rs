@@ -39,8 +39,8 @@ pub(crate) struct Folder {
     lock: FolderLock,
     /// Where its store's files are.
     pub site: Option<Site>,
-    /// The folder and its extents, once it is a store's.
-    opened: [Option<hidden::Opened>; 2],
+    /// The folder, its extents and its catalog, once it is a store's or a voter's.
+    opened: [Option<hidden::Opened>; 3],
 }
 
 /// Where a voter stands in its group, as far as its settings tell.
@@ -70,7 +70,7 @@ impl Folder {
         let is_empty = extents.read_dir().is_ok_and(|mut files| files.next().is_none());
         is_empty.then(|| mounts::check_mounted(&extents)).transpose()?;
         let mut record = match (found, &log) {
-            (Found::Sound(record), _) => record,
+            (Found::Sound(record), _) => *record,
             (_, Err(error)) => return Err(error.clone()),
             (_, Ok(_)) => Record::new(owner.unwrap_or_else(|| NodeId(random_u64()))),
         };
@@ -133,24 +133,25 @@ impl Folder {
 
     /// Makes the folder for a store's extents, unless they had a disk of their own that is absent.
     pub fn prepare_extents(&mut self) -> Result<()> {
-        let (extents, record) = (self.extents(), self.record.get_mut());
+        let extents = self.extents();
         create_dir(&extents).context(|| format!("the store's folder {extents:?}"))?;
         self.site = mounts::site_of(&extents);
-        let is_absent = self
-            .site
-            .as_ref()
-            .zip(record.extents_disk.as_ref())
-            .is_some_and(|(now, then)| now.lacks_the_disk_of(then));
-        if is_absent && extents.read_dir().is_ok_and(|mut files| files.next().is_none()) {
-            return Err(Error::unavailable(format!(
-                "{extents:?} had a disk of its own, which isn't mounted. Mount that disk or a new one, or if there will \
-                 be none, rename this node's folder and change its --dir"
-            )));
-        }
-        let own_mount = mounts::site_of(&self.dir).map(|site| site.mount);
-        record.extents_disk = self.site.clone().filter(|site| Some(&site.mount) != own_mount.as_ref());
-        self.opened = [&self.dir, &extents].map(|dir| hidden::Opened::new(dir).ok());
+        note_own_disk(&self.dir, &extents, &mut self.record.get_mut().extents_disk)?;
+        self.hold_open();
         Ok(())
+    }
+
+    /// Makes the folder for a voter's log, unless that had a disk of its own that is absent.
+    pub fn prepare_catalog(&mut self) -> Result<()> {
+        let catalog = self.catalog();
+        create_dir(&catalog).context(|| format!("the voter's folder {catalog:?}"))?;
+        note_own_disk(&self.dir, &catalog, &mut self.record.get_mut().catalog_disk)?;
+        self.hold_open();
+        Ok(())
+    }
+
+    fn hold_open(&mut self) {
+        self.opened = [&self.dir, &self.extents(), &self.catalog()].map(|dir| hidden::Opened::new(dir).ok());
     }
 
     /// Leaves a log that the voter can start from, or none. The extents stay as they are.
@@ -225,6 +226,22 @@ impl Folder {
         };
         self.record.lock().save(&self.dir, check)
     }
+}
+
+/// Keeps in `disk` where a part of the folder is, if it has a disk of its own. Fails if it is empty, and has lost that.
+fn note_own_disk(dir: &Path, part: &Path, disk: &mut Option<Site>) -> Result<()> {
+    let site = mounts::site_of(part);
+    let is_absent =
+        site.as_ref().zip(disk.as_ref()).is_some_and(|(now, then)| now.lacks_the_disk_of(then, true));
+    if is_absent && part.read_dir().is_ok_and(|mut files| files.next().is_none()) {
+        return Err(Error::unavailable(format!(
+            "{part:?} had a disk of its own, which isn't mounted. Mount that disk or a new one, or if there will be none, \
+             rename this node's folder and change its --dir"
+        )));
+    }
+    let own_mount = mounts::site_of(dir).map(|site| site.mount);
+    *disk = site.filter(|site| Some(&site.mount) != own_mount.as_ref());
+    Ok(())
 }
 
 fn lock(dir: &Path) -> Result<FolderLock> {

@@ -300,6 +300,7 @@ impl Node {
             let voters = if seen.is_empty() { config.url.addresses() } else { &seen };
             let is_alone = voters.iter().all(|voter| *voter == address);
             folder.prepare_log(&Seat { address: &address, is_alone, id: config.voter_id })?;
+            folder.prepare_catalog()?;
         }
         config.store.then(|| folder.prepare_extents()).transpose()?;
         folder.save()?;

@@ -18,13 +18,33 @@ pub struct Site {
 
 impl Site {
     /// Whether this is the same folder as `earlier`, on the file system that that one's disk was mounted on.
-    pub fn lacks_the_disk_of(&self, earlier: &Self) -> bool {
+    /// `is_new` says that the folder lacks the earlier store's identity, so that its files were not moved here.
+    pub fn lacks_the_disk_of(&self, earlier: &Self, is_new: bool) -> bool {
         let is_mounted_higher =
             self.mount != earlier.mount && Path::new(&earlier.mount).starts_with(&self.mount);
-        let [now, then] = [self, earlier].map(|site| Path::new(site.within.trim_start_matches('/')));
-        // On any other disk, a deeper folder is a new disk that is bound here.
-        let lies_deeper = self.within.starts_with('/') && now.ends_with(then);
+        let (now, then) = (self.path(), earlier.path());
+        // A folder with the store's own files, which never had a disk, was moved on purpose.
+        let may_have_had_one = is_new || !earlier.is_on_the_systems_disk();
+        // On any other disk, a deeper folder may be a new disk that is bound here.
+        let lies_deeper = self.is_on_the_systems_disk() && now.ends_with(then) && may_have_had_one;
         self.folder == earlier.folder && now != then && (is_mounted_higher || lies_deeper)
+    }
+
+    /// Whether this is the same folder as `earlier`, deeper in a file system or newly on the system's. In a container, that is how the mount point of an
+    /// absent disk looks, and also a folder of a new disk.
+    pub fn may_lack_the_disk_of(&self, earlier: &Self) -> bool {
+        let [now, then] = [self, earlier].map(|site| site.path().components().count());
+        let has_left_its_disk = self.is_on_the_systems_disk() && !earlier.is_on_the_systems_disk();
+        let is_same_place = self.folder == earlier.folder && self.mount == earlier.mount;
+        is_same_place && self.path() != earlier.path() && (now > then || has_left_its_disk)
+    }
+
+    fn path(&self) -> &Path {
+        Path::new(self.within.trim_start_matches('/'))
+    }
+
+    fn is_on_the_systems_disk(&self) -> bool {
+        self.within.starts_with('/')
     }
 }
 
@@ -54,7 +74,25 @@ mod tests {
             (&bound("/claim-2/e"), &bound("/claim-1/e"), false),
             (&site("/other/n/e", "/", "/other/n/e"), &disk, false),
         ] {
-            assert_eq!(now.lacks_the_disk_of(earlier), lacks_it, "{now:?} after {earlier:?}");
+            for is_new in [false, true] {
+                assert_eq!(now.lacks_the_disk_of(earlier, is_new), lacks_it, "{now:?} after {earlier:?}");
+            }
+        }
+        let is_refused = |is_new| bound("/big/v/e").lacks_the_disk_of(&bound("/v/e"), is_new);
+        assert_eq!([false, true].map(is_refused), [false, true], "a volume is moved with its files");
+        for (now, earlier, may_lack_it) in [
+            ("disk/e", "e", true),
+            ("mnt/disk/v/e", "subvolume/v/e", true),
+            ("/mnt/e", "a/subvolume/e", true),
+            ("/claim-2/e", "/claim-1/e", false),
+            ("claim-2/e", "claim-1/e", false),
+            ("e", "subvolume/e", false),
+        ] {
+            assert_eq!(
+                bound(now).may_lack_the_disk_of(&bound(earlier)),
+                may_lack_it,
+                "{now:?} after {earlier:?}"
+            );
         }
     }
 }

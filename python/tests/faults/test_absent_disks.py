@@ -12,7 +12,7 @@ from known import known_bug
 
 import reshard
 
-from .rig import PATIENCE, Host, publish, shell, until, within
+from .rig import PATIENCE, Host, publish, shell, until
 
 
 def readiness(host: Host) -> int | None:
@@ -153,32 +153,72 @@ def test_a_store_refuses_its_old_folder_below_its_absent_disk(make_cluster):
     assert "isn't mounted" in store.log.read_text()
 
 
-@known_bug("volume-on-a-third-file-system")
-def test_a_version_outlasts_absent_disks_whose_mount_points_are_on_a_third_file_system(make_cluster):
+def start_on(store, point):
+    """Bind a folder below the host's mount point, as a container gets its volume."""
+    store.stop(signal.SIGTERM)
+    shell(f"umount -q {store.folder}; mkdir -p {point}; mkdir -p -m 700 {point}/volume")
+    shell(f"mount --bind {point}/volume {store.folder}")
+    store.start()
+
+
+def with_volumes(make_cluster):
+    """A cluster with one version, whose stores have disks. It comes with a third file system."""
     cluster = make_cluster(["catalog", "store", "store"])
-    stores, third = cluster.of("store"), cluster.folder / "third"
+    third = cluster.folder / "third"
     shell(f"mkdir {third}; mount -t tmpfs none {third}")
-    for store in stores:
+    for store in cluster.of("store"):
         shell(f"mkdir {store.folder} {store.folder}.disk; mount -t tmpfs none {store.folder}.disk")
-
-    def start_on(store, point):
-        """Bind a folder below the host's mount point, as a container gets its volume."""
-        store.stop(signal.SIGTERM)
-        shell(f"umount -q {store.folder}; mkdir -p {point}; mkdir -p -m 700 {point}/volume")
-        shell(f"mount --bind {point}/volume {store.folder}")
-        store.start()
-
-    for store in stores:
         start_on(store, f"{store.folder}.disk")
-    client = cluster.up(cluster.of("catalog")).connect()
-    publish(client, "m", 1)
+    publish(cluster.up(cluster.of("catalog")).connect(), "m", 1)
+    return cluster, third
+
+
+def replace_in_turn(cluster, third):
+    for store in cluster.of("store"):
+        before = {
+            it["id"] for it in until(cluster.status, "the status")["nodes"] if it["address"] == store.address
+        }
+        start_on(store, third / store.name)
+
+        def is_replaced(before=before):
+            nodes = cluster.status().get("nodes")
+            return nodes and not before & {it["id"] for it in nodes} and cluster.is_healthy()
+
+        until(is_replaced, "the old store to be dropped")
+
+
+def test_two_stores_never_start_together_on_mount_points_on_a_third_file_system(make_cluster):
+    cluster, third = with_volumes(make_cluster)
+    stores = cluster.of("store")
+    for store in stores:
+        store.stop(signal.SIGTERM)
     for store in stores:
         start_on(store, third / store.name)
-    # Refusing to start would be right.
-    if within(5, lambda: any(it.node.poll() is not None for it in stores)):
-        return
+    (refused,) = until(lambda: [it for it in stores if it.node.poll() is not None], "a refusal")
+    assert "isn't mounted" in refused.log.read_text()
+    start_on(refused, f"{refused.folder}.disk")
+    client = cluster.connect()
     version = publish(client, "m", 2)
     for store in stores:
+        start_on(store, f"{store.folder}.disk")
+    assert client.get("m", "w", version, timeout=PATIENCE)[0] == 2
+
+
+def test_disks_are_replaced_in_turn_by_deeper_folders_of_new_ones(make_cluster):
+    cluster, third = with_volumes(make_cluster)
+    replace_in_turn(cluster, third)
+    assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 1
+
+
+@known_bug("volume-on-a-third-file-system")
+def test_a_version_outlasts_disks_that_go_absent_in_turn_and_return_together(make_cluster):
+    cluster, third = with_volumes(make_cluster)
+    replace_in_turn(cluster, third)
+    client = cluster.connect()
+    version = publish(client, "m", 2)
+    for store in cluster.of("store"):
+        store.stop(signal.SIGTERM)
+    for store in cluster.of("store"):
         start_on(store, f"{store.folder}.disk")
     assert client.get("m", "w", version, timeout=15)[0] == 2
 

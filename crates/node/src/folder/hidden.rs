@@ -13,26 +13,46 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Context, Result, random_u64};
+use reshard_base::{Context, Error, Result, random_u64};
 use reshard_net::{FolderLock, create_dir};
 use reshard_store::Store;
 
 use super::{
-    CATALOG, EXTENTS, Folder,
+    CATALOG, EXTENTS, Folder, mounts,
     record::{self, Found, Record},
 };
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
+struct Route {
+    from: PathBuf,
+    to: PathBuf,
+}
+
 /// A folder that stays within reach whatever is mounted over it.
 pub(super) struct Opened {
     handle: File,
     real_path: PathBuf,
+    /// The nearest mount point at or above it, when it was opened.
+    mount: Option<PathBuf>,
 }
 
 impl Opened {
     pub fn new(dir: &Path) -> io::Result<Self> {
-        Ok(Self { handle: File::open(dir)?, real_path: dir.canonicalize()? })
+        let (handle, real_path) = (File::open(dir)?, dir.canonicalize()?);
+        Ok(Self { handle, mount: mounts::point_of(&real_path), real_path })
+    }
+
+    /// Its mount point, if a disk further up hides that. Its own disk will be back on top after a reboot, so its files must stay.
+    fn covered_mount(&self) -> Option<&PathBuf> {
+        let now = self.if_hidden().and_then(|_| mounts::point_of(&self.real_path))?;
+        self.mount.as_ref().filter(|then| !now.starts_with(then))
+    }
+
+    /// Where its files are and where they belong, if they are hidden and can move. `name` may be a link that now leads nowhere.
+    fn route(&self, name: PathBuf) -> Option<Route> {
+        let from = self.if_hidden().filter(|_| self.covered_mount().is_none())?;
+        Some(Route { from, to: if name.exists() { name } else { self.real_path.clone() } })
     }
 
     /// A path to it, if it is where it was and its name now leads elsewhere. One that was moved or deleted isn't hidden.
@@ -50,8 +70,11 @@ impl Opened {
 impl Folder {
     /// Comes once the node has stopped. No later process can reach the files, so it tries until `give_up` resolves.
     pub async fn bring_hidden_files(&self, store: Option<&Arc<Store>>, give_up: impl Future<Output = ()>) {
+        if self.opened.iter().flatten().all(|it| it.if_hidden().is_none()) || self.has_another_cluster() {
+            return;
+        }
         let (mut give_up, mut said) = (pin!(give_up), String::new());
-        while let Err(error) = self.try_to_bring(store).await {
+        while let Err(error) = self.move_hidden_files().and_then(|()| self.check_own_disks()) {
             if said != error.message {
                 tracing::error!(
                     "{error}. The node waits until that is mended; stopping it leaves them hidden"
@@ -62,50 +85,71 @@ impl Folder {
                 return;
             }
         }
-    }
-
-    async fn try_to_bring(&self, store: Option<&Arc<Store>>) -> Result<()> {
-        if self.move_hidden_files()?
-            && let Some(store) = store
-        {
+        if let Some(store) = store.filter(|_| !self.has_another_cluster()) {
             // What it has in memory had no folder to go to. Its own syncs of names reach only the hidden one.
             store.stop().await;
             if let Err(error) = File::open(self.extents()).and_then(|folder| folder.sync_all()) {
                 tracing::warn!("cannot sync {:?}: {error}", self.extents());
             }
         }
-        Ok(())
+    }
+
+    fn has_another_cluster(&self) -> bool {
+        let Ok(Found::Sound(other)) = Record::read(&self.dir) else { return false };
+        other.cluster.is_some_and(|it| Some(it) != self.record.lock().cluster)
+    }
+
+    fn check_own_disks(&self) -> Result<()> {
+        self.opened.iter().flatten().find_map(Opened::covered_mount).map_or(Ok(()), |point| {
+            Err(Error::unavailable(format!(
+                "a new disk hides this node's files on the disk at {point:?}, which must be mounted there again"
+            )))
+        })
     }
 
     /// A new disk gets the whole folder, and one that has a node already gets the extents. A failure leaves the disk as it was.
-    fn move_hidden_files(&self) -> Result<bool> {
-        let [dir, extents] = self.opened.each_ref().map(|it| it.as_ref().and_then(Opened::if_hidden));
-        if dir.is_none() && extents.is_none() {
-            return Ok(false);
+    fn move_hidden_files(&self) -> Result<()> {
+        if self.has_another_cluster() {
+            return Ok(());
         }
-        let cluster = self.record.lock().cluster;
-        let (from, to) = match (Record::read(&self.dir)?, dir, extents) {
-            (Found::Sound(other), ..) if other.cluster.is_some_and(|it| Some(it) != cluster) => {
-                return Ok(false);
-            }
-            (Found::Missing, Some(dir), _) if !self.catalog().exists() => (dir, self.dir.clone()),
-            (_, _, Some(extents)) => (extents, self.dir.join(EXTENTS)),
-            _ => return Ok(false),
+        let [dir, extents, catalog] = self.opened.each_ref().map(Option::as_ref);
+        let has_another_log = catalog.is_none_or(|it| it.if_hidden().is_some())
+            && reshard_raft::log_files(&self.catalog()).iter().any(|file| file.exists());
+        let (is_new, is_own) = match Record::read(&self.dir)? {
+            Found::Missing => (true, true),
+            Found::Sound(record) => (false, record.id == self.id),
+            Found::Damaged(_) => (false, false),
         };
+        let extents = extents.and_then(|it| it.route(self.extents()));
+        let catalog = catalog.filter(|_| is_own && !has_another_log).and_then(|it| it.route(self.catalog()));
+        let dir = dir.filter(|_| is_new && !has_another_log).and_then(|it| it.route(self.dir.clone()));
+
         let mut copy = Copying::default();
-        if let Err(error) = copy.folder(&from, &to) {
-            for path in copy.made.iter().rev() {
-                _ = fs::remove_file(path).or_else(|_| fs::remove_dir(path));
+        let routes = [(&extents, &[][..]), (&catalog, &[]), (&dir, &[EXTENTS, CATALOG])];
+        for (Route { from, to }, parts) in routes.iter().filter_map(|(it, parts)| Some((it.as_ref()?, parts)))
+        {
+            if let Err(error) = copy.folder(from, to, parts) {
+                for path in copy.made.iter().rev() {
+                    _ = fs::remove_file(path).or_else(|_| fs::remove_dir(path));
+                }
+                return Err(error).context(|| format!("cannot move the files that a disk hides into {to:?}"));
             }
-            return Err(error).context(|| format!("cannot move the files that a disk hides into {to:?}"));
         }
-        tracing::warn!("a disk was mounted over {to:?}, so the files below it were moved onto that disk");
+        if copy.originals.is_empty() {
+            return Ok(());
+        }
+        let to = &self.dir;
+        tracing::warn!("a disk was mounted over files in {to:?}, so they were moved onto that disk");
         // A record that stayed behind would let the mount point pass for this node's disk.
         let delete = || copy.originals.iter().try_for_each(fs::remove_file);
-        if let Err(error) = reshard_raft::finish_move(&from.join(CATALOG), &to.join(CATALOG), delete) {
+        let finished = match &catalog {
+            Some(Route { from, to }) => reshard_raft::finish_move(from, to, delete),
+            None => delete(),
+        };
+        if let Err(error) = finished {
             tracing::error!("cannot finish the move into {to:?}: {error}");
         }
-        Ok(true)
+        Ok(())
     }
 }
 
@@ -119,17 +163,23 @@ struct Copying {
 }
 
 impl Copying {
-    /// Copies and syncs the files that `to` lacks.
-    fn folder(&mut self, from: &Path, to: &Path) -> io::Result<()> {
-        self.made.extend((!to.exists()).then(|| to.to_owned()));
-        create_dir(to)?;
+    fn create(&mut self, folder: &Path) -> io::Result<()> {
+        self.made.extend((!folder.exists() && !folder.is_symlink()).then(|| folder.to_owned()));
+        create_dir(folder)
+    }
+
+    /// Copies and syncs the files that `to` lacks. The folders among `parts` are only made, since they may be mount points.
+    fn folder(&mut self, from: &Path, to: &Path, parts: &[&str]) -> io::Result<()> {
+        self.create(to)?;
         let mut entries = fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()?;
         // The record comes last, so that a move which is cut short doesn't pass for the whole node.
         entries.sort_by_key(|entry| entry.file_name() == record::FILE);
         for entry in entries.into_iter().filter(|entry| entry.file_name() != FolderLock::FILE) {
             let (kind, old, new) = (entry.file_type()?, entry.path(), to.join(entry.file_name()));
-            if kind.is_dir() {
-                self.folder(&old, &new)?;
+            if kind.is_dir() && parts.iter().any(|part| entry.file_name() == *part) {
+                self.create(&new)?;
+            } else if kind.is_dir() {
+                self.folder(&old, &new, &[])?;
             } else if kind.is_symlink() && !new.is_symlink() && !new.exists() {
                 std::os::unix::fs::symlink(fs::read_link(&old)?, &new)?;
                 self.made.push(new);

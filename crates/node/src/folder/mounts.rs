@@ -37,6 +37,17 @@ impl Mount {
         Some(Self { id, parent, device, root: unescape(root), point: unescape(point) })
     }
 
+    /// Whether a later mount above its point hides it. The table goes on listing it then.
+    fn is_covered(&self, all: &[Self]) -> bool {
+        let parent = |mount: &&Self| all.iter().find(|it| it.id == mount.parent && it.id != mount.id);
+        let covers = |above: &Self, mount: &Self| {
+            let is_higher = above.point != mount.point && mount.point.starts_with(&above.point);
+            above.parent == mount.parent && above.point.parent().is_some() && is_higher
+        };
+        let mut line = std::iter::successors(Some(self), parent).take(all.len());
+        line.any(|mount| parent(&mount).is_some() && all.iter().any(|above| covers(above, mount)))
+    }
+
     /// A service manager binds a folder onto itself to make it writable, which brings no disk.
     fn is_bound_onto_itself(&self, all: &[Self]) -> bool {
         let has_it = |below: &Self| below.device == self.device && below.root == below.point;
@@ -50,12 +61,21 @@ fn unescape(path: &str) -> PathBuf {
     path.replace("\\040", " ").into()
 }
 
+/// The mount that a real path leads to.
+fn mount_of<'a>(path: &Path, all: &'a [Mount]) -> Option<&'a Mount> {
+    // Of several at one point, the last is on top.
+    all.iter().filter(|it| path.starts_with(&it.point) && !it.is_covered(all)).max_by_key(|it| &it.point)
+}
+
+/// The nearest mount point at or above a real path, which need not exist.
+pub(super) fn point_of(path: &Path) -> Option<PathBuf> {
+    Some(mount_of(path, &mounts().ok()?)?.point.clone())
+}
+
 /// Where a folder is, unless it or the table of mounts can't be found.
 pub(super) fn site_of(dir: &Path) -> Option<Site> {
     let (folder, mounts) = (dir.canonicalize().ok()?, mounts().ok()?);
-    // Of several at one point, the last is on top.
-    let Mount { root, point, device, .. } =
-        mounts.iter().filter(|it| folder.starts_with(&it.point)).max_by_key(|it| &it.point)?;
+    let Mount { root, point, device, .. } = mount_of(&folder, &mounts)?;
     let within: PathBuf = root.components().chain(folder.strip_prefix(point).ok()?.components()).collect();
     let is_systems = |it: &Mount| it.device == *device && OF_THE_SYSTEM.map(Path::new).contains(&&*it.point);
     let within = if mounts.iter().any(is_systems) { &within } else { within.strip_prefix("/").ok()? };
@@ -111,6 +131,21 @@ mod tests {
         ] {
             let all = [below, mount].map(|line| Mount::parse(line).unwrap());
             assert_eq!(all[1].is_bound_onto_itself(&all), is_no_disk, "{mount} on {below}");
+        }
+    }
+
+    #[test]
+    fn a_mount_that_a_later_one_covers_is_not_a_folders() {
+        for (table, id) in [
+            (&["2 1 8:2 / /a", "3 2 8:3 / /a/b"][..], "3"),
+            (&["2 1 8:2 / /a/b", "3 1 8:3 / /a"], "3"),
+            (&["2 1 8:2 / /a/b", "3 2 8:3 / /a/b/c", "4 1 8:4 / /a"], "4"),
+            (&["2 1 8:2 / /a", "3 2 8:3 / /a/b", "4 2 8:4 / /a"], "4"),
+            (&["2 1 8:2 / /a/b", "3 1 8:3 / /a", "4 3 8:2 / /a/b"], "4"),
+            (&["2 9 8:2 / /a/b", "3 9 8:3 / /a"], "2"),
+        ] {
+            let all = Vec::from_iter(["1 1 8:1 / /"].iter().chain(table).map(|it| Mount::parse(it).unwrap()));
+            assert_eq!(mount_of("/a/b/c".as_ref(), &all).unwrap().id, id, "{table:?}");
         }
     }
 

@@ -35,6 +35,9 @@ pub(super) struct Record {
     /// Where the extents were, if they have a disk of their own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub extents_disk: Option<reshard_proto::Site>,
+    /// The same for a voter's log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub catalog_disk: Option<reshard_proto::Site>,
 }
 
 /// The fields that every later format keeps.
@@ -64,7 +67,7 @@ struct Saved<'a> {
 pub(super) enum Found {
     Missing,
     Damaged(serde_json::Error),
-    Sound(Record),
+    Sound(Box<Record>),
 }
 
 impl Record {
@@ -76,6 +79,7 @@ impl Record {
             revoked: BTreeSet::new(),
             warrants: BTreeMap::new(),
             extents_disk: None,
+            catalog_disk: None,
         }
     }
 
@@ -108,7 +112,7 @@ impl Record {
         let path = path_in(dir);
         check().context(|| format!("cannot write {path:?}"))?;
         match Self::read(dir)? {
-            Found::Sound(saved) if saved == *self => return Ok(()),
+            Found::Sound(saved) if *saved == *self => return Ok(()),
             Found::Damaged(error) => {
                 tracing::warn!("{path:?} is damaged ({error}); it is kept as {DAMAGED} and written again");
                 fs::rename(&path, dir.join(DAMAGED)).context(|| format!("cannot move {path:?}"))?;

@@ -1,5 +1,7 @@
 //! Who is alive, what each store has, and who reads what.
 
+mod disks;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -130,7 +132,7 @@ impl Nodes {
 
     pub fn heartbeat(&mut self, step: &mut Step, mut beat: Heartbeat) -> Result<Guidance> {
         let catalog = step.catalog;
-        check_disk_is_there(step, &beat)?;
+        self.check_disk_is_there(step, &beat)?;
         self.note_earlier_silences(step, &beat);
         let silences = if beat.store { self.silences(step) } else { BTreeMap::new() };
         let known =
@@ -440,22 +442,6 @@ impl Nodes {
         });
         Stores(entries.collect())
     }
-}
-
-/// Refuses a store that stands on the mount point of its own or its predecessor's disk. That disk would hide its commits.
-fn check_disk_is_there(step: &Step, beat: &Heartbeat) -> Result<()> {
-    let (catalog, own) = (step.catalog, beat.peer.id);
-    let Some(site) = &beat.standing.site else { return Ok(()) };
-    let counts =
-        |id| catalog.address(id) == beat.peer.address && (id == own || !catalog.stores.contains_key(&own));
-    let mut sites = catalog.sites.iter().filter(|(id, _)| counts(**id));
-    sites.find(|(_, earlier)| site.lacks_the_disk_of(earlier)).map_or(Ok(()), |(id, _)| {
-        Err(Error::conflict(format!(
-            "the disk on which store {id} had the folder {:?} isn't mounted. Mount that disk or a new one in its \
-             place, or if there will be none, rename this node's folder and change its --dir",
-            site.folder
-        )))
-    })
 }
 
 /// Comes before a store is registered again. If it has moved, it must not pass for the successor of the stores that were there.

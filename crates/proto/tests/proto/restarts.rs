@@ -1,14 +1,14 @@
 //! What the status says of a store that has just started, or is full.
 
-use reshard_base::{NodeId, Scope};
+use reshard_base::{ErrorKind, NodeId, Scope};
 use reshard_proto::{
-    ExtentId, Inventory, Ledger, PublishId, Standing,
+    ExtentId, Inventory, Ledger, PublishId, Site, Standing,
     catalog::Change,
     leader::{Call, Event},
     message::{CatalogRequest, CatalogResponse},
 };
 
-use crate::rig::{FIRST, MODEL, Rig, closing, heartbeat_with};
+use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, heartbeat_with, peer};
 
 const SECOND: PublishId = PublishId { sequence: 1, ..FIRST };
 
@@ -208,4 +208,33 @@ fn a_version_is_not_named_while_a_disk_that_seems_to_hang_still_lists_it() {
     rig.pass(5, &[CatalogRequest::Heartbeat(slow)]);
     let status = rig.status();
     assert_eq!((status.health(), status.unreadable), ("unknown", vec![]));
+}
+
+/// The heartbeat of store `id` in a container, at the address that store `seat` had first.
+fn in_volume(id: u64, seat: u64, within: &str) -> CatalogRequest {
+    let site = Site { folder: "/data/e".into(), mount: "/data".into(), within: within.into() };
+    let standing = Standing { site: Some(site), ..Default::default() };
+    let CatalogRequest::Heartbeat(mut beat) = heartbeat_with(seat, Some(Inventory::default()), standing)
+    else {
+        unreachable!()
+    };
+    beat.peer.id = peer(id).id;
+    CatalogRequest::Heartbeat(beat)
+}
+
+#[test]
+fn a_second_store_in_doubt_is_refused_until_the_first_has_stood_in_a_whole_cluster() {
+    let mut rig = Rig::new();
+    let [first, second, third] = [1, 2, 3].map(|store| in_volume(store, store, "e"));
+    rig.pass(1, &[first, second.clone(), third.clone()]);
+    let [one, other] = [in_volume(11, 1, "disk/e"), in_volume(12, 2, "disk/e")];
+    rig.stalled = true;
+    rig.ask(one.clone()).unwrap();
+    assert_refused(rig.ask(other.clone()), ErrorKind::Conflict, "probably isn't mounted");
+    rig.resume();
+    rig.pass(60, &[one.clone(), third.clone()]);
+    rig.change_leader();
+    assert_refused(rig.ask(other.clone()), ErrorKind::Conflict, "probably isn't mounted");
+    rig.pass(60, &[one, second, third]);
+    rig.ask(other).unwrap();
 }

@@ -1,0 +1,82 @@
+"""Disks that are mounted over running nodes whose folders are laid out in other ways."""
+
+import os
+import signal
+
+import pytest
+
+from .rig import PATIENCE, publish, shell, until
+from .test_absent_disks import await_second_start
+
+
+def below_mount_points(make_cluster, roles):
+    """Moves each node's folder into one that stands for /data, and has a new disk ready for that."""
+    cluster = make_cluster(roles)
+    for host in cluster.hosts:
+        point = host.folder.with_suffix(".data")
+        shell(f"mkdir -p -m 700 {host.folder} {point} {point}.disk; mount -t tmpfs none {point}.disk")
+        host.folder = host.folder.rename(point / "reshard")
+    return cluster
+
+
+def mount_over(cluster):
+    for host in cluster.hosts:
+        point = cluster.folder / f"{host.name}.data"
+        shell(f"mount --bind {point}.disk {point}")
+
+
+def assert_readable_after_a_restart(cluster):
+    for host in cluster.hosts:
+        host.stop(signal.SIGTERM)
+    assert cluster.up().connect().get("m", "w", timeout=PATIENCE)[0] == 1
+
+
+@pytest.mark.parametrize("layout", ["prepared", "link", "relative"])
+def test_a_node_moves_whole_onto_its_disk(make_cluster, layout):
+    cluster = below_mount_points(make_cluster, ["catalog", "store", "store"])
+    for host in cluster.hosts:
+        if layout == "prepared":
+            shell(f"cd {host.folder.parent}.disk; mkdir -p reshard/catalog reshard/extents")
+        elif layout == "link":
+            (cluster.folder / host.name).symlink_to(host.folder)
+            host.folder = cluster.folder / host.name
+        else:
+            host.enter += ["env", "-C", str(host.folder.parent)]
+            host.folder = "reshard"
+    publish(cluster.up().connect(), "m", 1)
+    mount_over(cluster)
+    await_second_start(cluster.hosts)
+    assert all((cluster.folder / f"{it.name}.data.disk/reshard/node.json").exists() for it in cluster.hosts)
+    assert layout != "link" or all(it.folder.is_symlink() for it in cluster.hosts)
+    assert_readable_after_a_restart(cluster)
+
+
+@pytest.mark.parametrize("part", ["extents", "catalog", ""], ids=["extents", "catalog", "folder"])
+def test_a_disk_that_a_new_one_covers_keeps_its_files(make_cluster, part):
+    cluster = below_mount_points(make_cluster, ["voter", "voter"])
+
+    def mount_own(host):
+        place = host.folder / part
+        shell(f"mkdir -p {place}; mount --bind {cluster.folder}/{host.name}.own {place}")
+
+    for host in cluster.hosts:
+        own, place = cluster.folder / f"{host.name}.own", host.folder / part
+        shell(f"mkdir -p {own} {place}; mount -t tmpfs -o mode=700 none {own}; cp -a {place}/. {own}")
+        shell(f"rm -rf {place}/* {own}/log.origin {own}/catalog/log.origin")
+        mount_own(host)
+    publish(cluster.up().connect(), "m", 1)
+    mount_over(cluster)
+    until(
+        lambda: all("mounted there again" in it.log.read_text() for it in cluster.hosts), "the nodes to wait"
+    )
+    waiting, stopped = cluster.hosts
+    stopped.stop(signal.SIGTERM)
+    if part:
+        stopped.start()
+        assert stopped.node.wait(PATIENCE) != 0
+        assert "isn't mounted" in stopped.log.read_text()
+    for host in cluster.hosts:
+        assert os.listdir(cluster.folder / f"{host.name}.own")
+        mount_own(host)
+    await_second_start([waiting])
+    assert_readable_after_a_restart(cluster)
