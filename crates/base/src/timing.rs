@@ -134,12 +134,16 @@ const _: () = {
 pub const READER_REPORTS_EVERY: Duration = Duration::from_secs(2);
 /// A reader that hasn't been heard of for this long is listed as silent.
 pub const READER_SILENT_AFTER: Duration = Duration::from_secs(6);
-/// A reader whose reporter has been silent for this long is taken for dead.
-pub const READER_FORGOTTEN_AFTER: Duration = Duration::from_secs(40);
+/// How long a reader stays listed while its reporter is silent, unless it is known to be gone.
+pub const READER_FORGOTTEN_AFTER: Duration = SILENT_HOLD_LASTS;
+/// Within this time a reporter whose report was refused has tried again, even if it had to search for the leader.
+pub const REPORT_REPEATED_WITHIN: Duration = Duration::from_secs(40);
 /// The least time that readers get to answer a roll call.
 pub const ROLL_CALL_LASTS: Duration = Duration::from_millis(500);
-/// How often a voter copies the leader's list of readers.
+/// The longest that a voter's call for the leader's list of readers waits for a change, and how often it saves its copy.
 pub const CENSUS_EVERY: Duration = Duration::from_millis(500);
+/// How long a reader that opens waits for a voter that has been sent that list.
+pub const CENSUS_COPIED_WITHIN: Duration = Duration::from_secs(1);
 /// How long a new leader waits for readers that opened too late to be in its copy of the list.
 pub const READERS_REPORT_WITHIN: Duration = Duration::from_secs(8);
 
@@ -148,7 +152,9 @@ const _: () = {
     assert!(2 * ms(READER_REPORTS_EVERY) + ms(PATIENCE) < ms(READER_SILENT_AFTER));
     // A reader whose node falls silent has reported by itself before a leader stops waiting for it.
     assert!(ms(READER_REPORTS_EVERY) + ms(NODE_PATIENCE) < ms(READERS_REPORT_WITHIN));
-    assert!(ms(READERS_REPORT_WITHIN) + 4 * ms(PATIENCE) < ms(READER_FORGOTTEN_AFTER));
+    assert!(ms(READERS_REPORT_WITHIN) + 4 * ms(PATIENCE) < ms(REPORT_REPEATED_WITHIN));
+    // The leader remembers a dead node until it has judged that node's readers.
+    assert!(2 * ms(READER_SILENT_AFTER) < ms(HOLD_LEASE));
     // A roll call spans several of the ticks at which its answers are counted.
     assert!(4 * ms(LEADER_TICK) <= ms(ROLL_CALL_LASTS));
 };

@@ -213,16 +213,22 @@ impl AskedHold<'_> {
         let Self { node: LocalNode { session, address, .. }, model, mark, mut connection } = self;
         let (id, version, descriptors) =
             expect!(response, DataResponse::Held { hold, version, claim } => (hold, version, claim))?;
-        let mut claim = Vec::new();
-        for _ in 0..descriptors {
-            let descriptor = connection.recv_fd().await?;
-            claim.push(SocketFd::open(|| std::io::Result::Ok(descriptor))?);
-        }
+        let claim = receive_claim(&mut connection, descriptors).await?;
         mark.map_or(Ok(()), |mark| mark.check(model, version.number))?;
         session.marks.lock().note_version(model, &version)?;
         session.marks.lock().note_read(model, version.number);
         Ok(NodeHold { connection, id, version, socket: address.clone(), claim })
     }
+}
+
+/// Takes the descriptors of a claim, which follow the answer that counts them.
+pub(crate) async fn receive_claim(connection: &mut Connection, descriptors: u8) -> Result<Vec<SocketFd>> {
+    let mut claim = Vec::new();
+    for _ in 0..descriptors {
+        let descriptor = connection.recv_fd().await?;
+        claim.push(SocketFd::open(|| std::io::Result::Ok(descriptor))?);
+    }
+    Ok(claim)
 }
 
 /// A hold that the node renews while this connection is open, even if this process is paused.

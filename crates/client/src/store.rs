@@ -355,7 +355,8 @@ impl Store {
         self.change(Change::Remove { model: model.to_owned(), version }, timeout).await.map(drop)
     }
 
-    /// Ends a model's holds whose holders have been silent for a whole lease, and returns their versions.
+    /// Ends a model's holds whose holders have been silent for a whole lease, and returns their versions. Its silent
+    /// readers that no node speaks for leave the list.
     pub async fn release_silent(&self, model: &str, timeout: Duration) -> Result<Vec<u64>> {
         let response = self.ask(CatalogRequest::ReleaseSilent { model: model.to_owned() }, timeout).await?;
         expect!(response, CatalogResponse::Numbers(versions) => versions)

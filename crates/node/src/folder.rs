@@ -99,7 +99,7 @@ impl Folder {
     }
 
     pub fn census(&self) -> PathBuf {
-        self.dir.join("readers")
+        self.dir.join("census")
     }
 
     pub fn spill(&self) -> PathBuf {

@@ -2,7 +2,10 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
-use std::time::Duration;
+use std::{
+    os::fd::{AsFd, OwnedFd},
+    time::Duration,
+};
 
 use futures::FutureExt;
 use reshard_base::{Error, timing::READER_SILENT_AFTER};
@@ -21,11 +24,18 @@ pub(crate) async fn serve(node: &Node, connection: &mut Connection, first: Reade
     first.check()?;
     // A reader that is paused stays listed, however long it reads nothing.
     connection.set_patience(Duration::MAX);
-    let report = ReaderReport { host: node.host.clone(), is_silent: false, ..first };
+    let claim = Some(node.session.next_claim_id(&first.model));
+    let report = ReaderReport { host: node.host.clone(), is_silent: false, claim, ..first };
     let id = report.id;
     let served = converse(node, connection, report).await;
     node.session.withdraw_reader(id);
     served
+}
+
+/// The descriptors that keep the reader listed if this node dies, or none if they can't be made.
+async fn make_claim(node: &Node, shares_network: bool, report: &ReaderReport) -> Vec<OwnedFd> {
+    let Some(id) = report.claim else { return Vec::new() };
+    node.session.claim_descriptors(id, shares_network).await.ok().flatten().unwrap_or_default()
 }
 
 async fn converse(node: &Node, connection: &mut Connection, mut report: ReaderReport) -> Served {
@@ -33,13 +43,31 @@ async fn converse(node: &Node, connection: &mut Connection, mut report: ReaderRe
     // The edit that has the reader's last report, and the sequence of the last that the leader has.
     let (mut edit, mut listed) = (node.session.report_reader(report.clone()), 0);
     let mut silence = Box::pin(sleep(READER_SILENT_AFTER));
+    let (mut lifeline, shares_network) = (node.session.shared_lifeline(), connection.peer_shares_network());
+    let mut claim = make_claim(node, shares_network, &report).await;
+    if claim.is_empty() {
+        report.claim = None;
+        edit = node.session.report_reader(report.clone());
+    }
     loop {
+        if lifeline != node.session.shared_lifeline() && shares_network {
+            lifeline = node.session.shared_lifeline();
+            claim = make_claim(node, shares_network, &report).await;
+        }
         let heard = *news.borrow();
         if heard.edit >= edit {
             listed = report.sequence;
         }
-        reply(connection, DataResponse::Heard { roll: heard.roll, listed, host: node.host.clone() }, &[])
-            .await?;
+        let host = node.host.clone();
+        reply(
+            connection,
+            DataResponse::Heard { claim: claim.len() as u8, roll: heard.roll, listed, host },
+            &[],
+        )
+        .await?;
+        for descriptor in claim.drain(..) {
+            connection.send_fd(descriptor.as_fd()).await.map_err(Failure::Broken)?;
+        }
         let before = report.clone();
         let is_news = |now: &Heard| now.roll != heard.roll || (listed < before.sequence && now.edit >= edit);
         tokio::select! {

@@ -1,7 +1,7 @@
 //! How a hold that a node took for a reader outlives that node, even if the reader is paused.
 //!
 //! With each hold the node gives its reader a *claim*: descriptors that the reader keeps until it is done. The kernel keeps
-//! them for a paused process, and closes them for a dead one.
+//! them for a paused process, and closes them for a dead one. A listed reader has a claim too, under an id that no hold has.
 //!
 //! | Descriptor | What it does |
 //! |---|---|

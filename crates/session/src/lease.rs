@@ -55,6 +55,8 @@ pub(super) struct Leases {
     claims: Option<Arc<Claims>>,
     /// The holds that readers claimed when the node last looked.
     claimed: BTreeSet<HoldId>,
+    /// The name of the lifeline that new claims get.
+    shared_lifeline: Option<u64>,
     /// Whether it has held for a reader that can't be given its lifeline.
     has_reader_apart: bool,
     /// Whether the last claim could not be made.
@@ -76,6 +78,7 @@ impl Leases {
             has_renewed: None,
             claims: own.map(|(_, socket)| Arc::new(Claims::beside(socket))),
             claimed: BTreeSet::new(),
+            shared_lifeline: None,
             has_reader_apart: false,
             claims_fail: false,
         }
@@ -260,28 +263,41 @@ impl Session {
         leases.held.iter().filter(is_of_it).find_map(|hold| hold.loss.get().cloned()).map_or(Ok(()), Err)
     }
 
+    /// An id for the claim of one of a node's listed readers.
+    pub fn next_claim_id(&self, model: &str) -> HoldId {
+        self.leases.lock().next_id(model)
+    }
+
+    /// The lifeline that a node's new claims get. While a reader has a claim with another, the node's death counts as a silence.
+    pub fn shared_lifeline(&self) -> Option<u64> {
+        self.leases.lock().shared_lifeline
+    }
+
     /// Lets a node's reader keep a hold, whatever becomes of the node.
+    pub async fn claim(self: &Arc<Self>, lease: &Lease, shares_network: bool) -> Result<Claim> {
+        Ok(match self.claim_descriptors(lease.id(), shares_network).await? {
+            Some(descriptors) => Claim { descriptors, _stand_in: None },
+            None => Claim { descriptors: Vec::new(), _stand_in: self.hold_unowned(lease).await? },
+        })
+    }
+
+    /// What shows that the reader with this id lives. There is none where the socket's disk is full or hangs.
     ///
     /// A reader in another network namespace gets no lifeline, since a socket would be its way into this one. The node then
     /// names none from now on, so its death counts as a silence.
-    pub async fn claim(self: &Arc<Self>, lease: &Lease, shares_network: bool) -> Result<Claim> {
+    pub async fn claim_descriptors(&self, id: HoldId, shares_network: bool) -> Result<Option<Vec<OwnedFd>>> {
         let claims = self.leases.lock().claims.clone().expect("only a node has readers");
         if !shares_network && !std::mem::replace(&mut self.leases.lock().has_reader_apart, true) {
             self.renew(None).await?;
         }
-        let (hold, serial, maker) = (lease.id(), self.environment.random_u64(), claims.clone());
-        let made = self.environment.blocking(move || maker.make(hold, serial, shares_network));
+        let (serial, maker) = (self.environment.random_u64(), claims.clone());
+        let made = self.environment.blocking(move || maker.make(id, serial, shares_network));
         let made = timeout(CLAIM_WITHIN, made).await.unwrap_or_else(|_| Err(claims.failure("it hangs")));
         let has_failed_before = std::mem::replace(&mut self.leases.lock().claims_fail, made.is_err());
-        match made {
-            Ok(descriptors) => Ok(Claim { descriptors, _stand_in: None }),
-            Err(error) => {
-                if !has_failed_before {
-                    tracing::warn!("{error}; if the node dies, such holds last an hour");
-                }
-                Ok(Claim { descriptors: Vec::new(), _stand_in: self.hold_unowned(lease).await? })
-            }
+        if let (Err(error), false) = (&made, has_failed_before) {
+            tracing::warn!("{error}; if the node dies, such holds last an hour");
         }
+        Ok(made.ok())
     }
 
     /// Holds a version a second time, under the id of a holder that never speaks. So neither this node's death nor its next
@@ -317,6 +333,7 @@ impl Session {
         if let Some(claims) = claims {
             let shared = (name, connection.share());
             self.environment.blocking(move || claims.set_lifeline(shared)).await;
+            self.leases.lock().shared_lifeline = Some(name);
         }
         self.renew_naming(Some(lifeline.insert(Lifeline { name, _connection: connection }))).await.map(drop)
     }

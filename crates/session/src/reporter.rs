@@ -158,6 +158,10 @@ impl Reports<'_> {
     /// Brings the leader up to date.
     async fn deliver(&mut self) -> Result<()> {
         let (session, mut has_tried_lifeline) = (self.session, false);
+        // A process that died between its first report and its lifeline would stay listed.
+        if self.sequence == 0 && session.own.is_none() {
+            self.replace_lifeline().await;
+        }
         loop {
             let (report, edit) = self.next_report();
             let response = session.call(&CatalogRequest::Report(report)).await?;
@@ -168,17 +172,25 @@ impl Reports<'_> {
                 continue;
             }
             // The lifeline is in place before a reader's `open` returns, so that even an early death is noticed.
-            if !has_lifeline && session.own.is_none() && !std::mem::replace(&mut has_tried_lifeline, true) {
-                let name = session.environment.random_u64();
-                if let Some(connection) = session.open_lifeline(name).await {
-                    self.lifeline = Some((name, connection));
-                    continue;
-                }
+            if !has_lifeline
+                && session.own.is_none()
+                && !std::mem::replace(&mut has_tried_lifeline, true)
+                && self.replace_lifeline().await
+            {
+                continue;
             }
             session.reporter.hear(roll);
             session.reporter.heard.send_if_modified(|heard| std::mem::replace(&mut heard.edit, edit) != edit);
             return Ok(());
         }
+    }
+
+    /// Tells whether a new one could be opened.
+    async fn replace_lifeline(&mut self) -> bool {
+        let name = self.session.environment.random_u64();
+        let Some(connection) = self.session.open_lifeline(name).await else { return false };
+        self.lifeline = Some((name, connection));
+        true
     }
 
     fn next_report(&mut self) -> (Report, u64) {

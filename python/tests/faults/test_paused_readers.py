@@ -1,10 +1,9 @@
-"""A reader that can't renew its own hold."""
+"""A reader that can't renew its own hold, or report its own version."""
 
 import signal
 
 import numpy as np
 import pytest
-from known import known_bug
 
 import reshard
 
@@ -25,7 +24,6 @@ def test_a_paused_reader_keeps_its_version_when_its_node_dies(make_cluster):
     assert not within(45, lambda: 1 not in store.versions("m", timeout=30)), "the held version was deleted"
 
 
-@known_bug("paused-reader-leaves-the-list")
 @pytest.mark.parametrize("role", ["stager", "bare"])
 def test_a_wait_for_all_readers_does_not_pass_over_a_paused_one(make_cluster, role):
     cluster = make_cluster(["voter"] * 3 + [role]).up()
@@ -40,3 +38,57 @@ def test_a_wait_for_all_readers_does_not_pass_over_a_paused_one(make_cluster, ro
     (host if role == "stager" else cluster.leader()).stop()
     with pytest.raises(reshard.Timeout):
         store.wait_applied("m", 2, timeout=50)
+    paused.process.kill()
+    # Its node's lifeline shows its death. Without one, nothing tells it from a reader that is paused.
+    if role == "bare":
+        assert cluster.cli("release", "m", timeout=PATIENCE).returncode == 0
+    store.wait_applied("m", 2, timeout=PATIENCE)
+
+
+def open_reader(host, name: str) -> Remote:
+    remote, shards = Remote(host), "[reshard.Shard('w', np.zeros(1024, np.int32))]"
+    assert remote(f"reader = reshard.connect().reader('m', {shards}, name={name!r})\nreader.fetch()") == "1"
+    return remote
+
+
+def names(store) -> list[str]:
+    return [it.name for it in store.readers("m", timeout=PATIENCE)]
+
+
+def test_a_reader_that_is_killed_with_its_node_leaves_the_list_though_a_neighbour_runs_on(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2 + ["stager"]).up()
+    store, host = cluster.connect(), cluster.hosts[5]
+    publish(store, "m", 7)
+    killed, _running = open_reader(host, "killed"), open_reader(host, "running")
+
+    def lifelines():
+        return {it.name.split("-")[1] for it in host.socket.with_suffix(".sock.holds").glob("*")}
+
+    # The claims must follow the node's lifeline to a new leader.
+    earlier = until(lifelines, "the claims")
+    cluster.leader().stop()
+    until(lambda: (now := lifelines()) and not now & earlier, "new claims")
+    store.wait_applied("m", 1, timeout=PATIENCE)
+    host.node.send_signal(signal.SIGSTOP)
+    killed.process.kill()
+    host.stop()
+    until(lambda: names(store) == ["running"], "the dead reader to leave")
+
+
+def test_after_a_restart_of_all_nodes_a_dead_reader_leaves_the_list_and_a_paused_one_stays(make_cluster):
+    cluster = make_cluster(["voter", "store"]).up()
+    store, host = cluster.connect(), cluster.hosts[1]
+    publish(store, "m", 7)
+    killed, paused = open_reader(host, "killed"), open_reader(host, "paused")
+    until(
+        lambda: any(b"paused" in it.read_bytes() for it in cluster.hosts[0].folder.glob("census")), "a copy"
+    )
+    for it in killed, paused:
+        it.process.send_signal(signal.SIGSTOP)
+    for it in cluster.hosts:
+        it.stop()
+    killed.process.kill()
+    cluster.up()
+    until(lambda: names(store) == ["paused"], "the dead reader to leave")
+    paused.process.kill()
+    until(lambda: names(store) == [], "the other to leave")

@@ -88,7 +88,7 @@ async fn assert_held_up(rig: &Rig, version: u64, among: Among, words: &str) {
 /// Waits until the three voters have saved a list with this reader.
 async fn until_voters_know(cluster: &Cluster, name: &str) {
     let knows = |voter| {
-        let file = std::fs::read(cluster.data_dir(voter).join("readers")).unwrap_or_default();
+        let file = std::fs::read(cluster.data_dir(voter).join("census")).unwrap_or_default();
         file.windows(name.len()).any(|bytes| bytes == name.as_bytes())
     };
     until("every voter has the list", async || (0..3).all(knows)).await;

@@ -81,6 +81,9 @@ fn explain(Shortfall { matching, applied, behind, is_settling }: &Shortfall, amo
     if let unnamed @ 1.. = (matching - applied).saturating_sub(behind.len() as u64) {
         text += &format!(", and {unnamed} more");
     }
+    if among.count.is_none() && behind.iter().any(|reader| reader.state == ReaderState::Silent) {
+        text += "; if a reader's host is gone for good, `reshard release` takes it off the list";
+    }
     if *is_settling {
         text += "; the catalog's leader may not have heard from every reader yet";
     }

@@ -6,13 +6,13 @@ use reshard_base::{
     Result,
     timing::{NODE_PATIENCE, READER_REPORTS_EVERY},
 };
-use reshard_net::{Connection, Lane};
+use reshard_net::{Connection, Lane, SocketFd};
 use reshard_proto::message::{DataRequest, DataResponse, ReaderReport, Roll};
 use reshard_session::{Session, expect};
 use tokio::time::{sleep, timeout};
 
 use super::listing::Target;
-use crate::Store;
+use crate::{Store, local::receive_claim};
 
 struct Reports {
     session: Arc<Session>,
@@ -20,18 +20,34 @@ struct Reports {
     last: ReaderReport,
     /// The sequence of the last report that this process made itself, until the leader has a later one from the node.
     direct: Option<u64>,
+    /// The edit that has that report.
+    direct_edit: u64,
+    /// While these are open the reader stays listed, even if its node dies and this process is paused.
+    claim: Vec<SocketFd>,
+    /// Whether the node that gave the claim has hung up.
+    has_lost_node: bool,
 }
 
 /// Reports until it is dropped.
 pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>) {
-    let mut reports = Reports { session: store.session().clone(), target, last: first, direct: None };
+    let mut reports = Reports {
+        session: store.session().clone(),
+        target,
+        last: first,
+        direct: None,
+        direct_edit: 0,
+        claim: Vec::new(),
+        has_lost_node: false,
+    };
     let Some(node) = store.node() else { return reports.directly_until(std::future::pending()).await };
     let (endpoint, model) = (&store.session().endpoint, reports.last.model.clone());
     let connect = || endpoint.connect(&node.address, Lane::Data, NODE_PATIENCE);
     let mut connected = connect().await;
     loop {
         if let Ok(connection) = connected.and_then(|connection| connection.trusted_with(Some(&model))) {
+            reports.has_lost_node = false;
             let Err(error) = reports.through_node(connection).await;
+            reports.has_lost_node = true;
             tracing::debug!(%error, "a reader reports without its node");
         }
         let reconnect = async {
@@ -67,7 +83,7 @@ impl Reports {
             while roll == self.last.roll {
                 tokio::select! {
                     biased;
-                    () = connection.has_news() => roll = self.hear(connection.recv::<Result<_>>().await??)?,
+                    () = connection.has_news() => roll = self.hear(&mut connection).await?,
                     () = self.target.changed.notified() => break,
                     () = &mut period => break,
                 }
@@ -75,9 +91,12 @@ impl Reports {
         }
     }
 
-    fn hear(&mut self, response: DataResponse) -> Result<Roll> {
-        let (roll, listed, host) =
-            expect!(response, DataResponse::Heard { roll, listed, host } => (roll, listed, host))?;
+    async fn hear(&mut self, connection: &mut Connection) -> Result<Roll> {
+        let (claim, roll, listed, host) = expect!(connection.recv::<Result<_>>().await??,
+            DataResponse::Heard { claim, roll, listed, host } => (claim, roll, listed, host))?;
+        if claim > 0 {
+            self.claim = receive_claim(connection, claim).await?;
+        }
         self.last.host = host;
         if listed > 0 {
             _ = self.target.is_listed.set(());
@@ -94,8 +113,12 @@ impl Reports {
             let heard = *news.borrow_and_update();
             let report = self.refresh(heard.roll, self.direct != Some(self.last.sequence));
             if self.direct.replace(report.sequence) != Some(report.sequence) {
-                let made = self.session.report_reader(report);
-                edit = if edit == 0 { made } else { edit };
+                self.direct_edit = self.session.report_reader(report);
+                edit = if edit == 0 { self.direct_edit } else { edit };
+            }
+            // The claim has a dead node's lifeline, which would keep the neighbours that died with it listed.
+            if self.has_lost_node && heard.edit >= self.direct_edit {
+                self.claim.clear();
             }
             if heard.edit >= edit && edit > 0 {
                 _ = self.target.is_listed.set(());

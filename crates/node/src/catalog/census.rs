@@ -30,11 +30,13 @@ impl Copy {
     /// Keeps the copy fresh, for ever. Saving is apart from that, since the disk may hang.
     pub async fn follow(self: Arc<Self>, session: Arc<Session>) {
         let fetch = async {
+            sleep(CENSUS_EVERY).await;
             loop {
-                sleep(CENSUS_EVERY).await;
                 let request = CatalogRequest::Census { known: self.census.lock().revision };
-                if let Ok(CatalogResponse::Census(Some(census))) = session.call(&request).await {
-                    *self.census.lock() = census;
+                match session.call(&request).await {
+                    Ok(CatalogResponse::Census(Some(census))) => *self.census.lock() = census,
+                    Ok(CatalogResponse::Census(None)) => {}
+                    _ => sleep(CENSUS_EVERY).await,
                 }
             }
         };

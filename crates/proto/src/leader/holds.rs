@@ -28,7 +28,7 @@ use reshard_base::{
 use super::{Call, Pending, Step};
 use crate::{
     HoldId, HoldStatus, HolderId, Time,
-    catalog::{Command, Hold, Outcome},
+    catalog::{Command, Outcome},
     message::CatalogResponse,
 };
 
@@ -77,6 +77,8 @@ struct Holder {
     heard: Time,
     lifeline: Option<u64>,
     is_dead: bool,
+    /// The ids in its last renewal that are no holds. A node's include the claims of its listed readers.
+    claims: BTreeSet<HoldId>,
 }
 
 impl Holder {
@@ -128,14 +130,16 @@ impl Holds {
         lifeline: Option<u64>,
     ) -> CatalogResponse {
         let is_known = |id: &&HoldId| step.catalog.holds.get(id).is_some_and(|hold| scope.has(&hold.model));
-        let (known, lapsed): (Vec<HoldId>, _) = holds.iter().partition(is_known);
+        let (known, lapsed): (Vec<HoldId>, Vec<HoldId>) = holds.iter().partition(is_known);
         self.leases.extend(known.into_iter().map(|hold| (hold, Lease::new(holder, step.now))));
         self.keepers.insert(holder);
+        // A process's last renewal may come after the end of its lifeline, and must not hide that.
+        let last = self.holders.get(&holder).and_then(|by_scope| by_scope.get(&scope));
+        let is_dead = last.is_some_and(|it| it.is_dead && lifeline.is_some() && it.lifeline == lifeline);
         let lifeline = lifeline.filter(|name| self.lifelines.contains_key(name));
-        self.holders.entry(holder).or_default().insert(
-            scope,
-            Holder { name: format!("{name:.MAX_NAME_CHARS$}"), heard: step.now, lifeline, is_dead: false },
-        );
+        let (name, claims) = (format!("{name:.MAX_NAME_CHARS$}"), lapsed.iter().copied().collect());
+        let speaker = Holder { name, heard: step.now, lifeline, is_dead, claims };
+        self.holders.entry(holder).or_default().insert(scope, speaker);
         CatalogResponse::Renewed { lapsed, has_lifeline: lifeline.is_some() }
     }
 
@@ -157,10 +161,19 @@ impl Holds {
         calls.is_empty().then(|| self.lifelines.remove(&name)).map(|_| name)
     }
 
-    pub fn hangup(&mut self, call: Call) {
+    pub fn hangup(&mut self, step: &Step, call: Call) {
         let Some(name) = self.close_lifeline(call) else { return };
         let holders = self.holders.values_mut().flat_map(BTreeMap::values_mut);
-        holders.filter(|holder| holder.lifeline == Some(name)).for_each(|holder| holder.is_dead = true);
+        for holder in holders.filter(|holder| holder.lifeline == Some(name)) {
+            (holder.heard, holder.is_dead) = (step.now, true);
+        }
+    }
+
+    /// Whether the reader of `model` that had this claim is known to be gone. Either its node's lifeline has closed, or a
+    /// process of that node has renewed without the claim `after` this time.
+    pub fn is_given_up(&self, claim: HoldId, model: &str, after: Time) -> bool {
+        speaker(&self.holders, claim.holder(), model)
+            .is_some_and(|node| node.is_dead || node.heard > after && !node.claims.contains(&claim))
     }
 
     pub fn is_silent(&self, step: &Step, hold: HoldId) -> bool {
@@ -175,13 +188,11 @@ impl Holds {
         self.propose_releases(step);
     }
 
-    pub fn release_silent(&mut self, step: &mut Step, call: Call, model: &str) -> Result<()> {
-        step.catalog.model(model)?;
+    pub fn release_silent(&mut self, step: &mut Step, call: Call, model: &str) {
         let of_model = step.catalog.holds.iter().filter(|(_, hold)| hold.model == model);
         let silent = of_model.filter(|(id, _)| self.is_silent(step, **id));
         let (ids, versions): (Vec<_>, BTreeSet<_>) = silent.map(|(id, hold)| (*id, hold.version)).unzip();
         step.propose(Pending::Numbers(call, versions.into_iter().collect()), Command::Release(ids));
-        Ok(())
     }
 
     fn propose_releases(&mut self, step: &mut Step) {
@@ -206,9 +217,11 @@ impl Holds {
         if self.scanned.is_none() {
             self.next_scan = step.now + SCAN_EVERY;
             let keepers = std::mem::take(&mut self.keepers);
-            self.holders.retain(|id, by_scope| {
-                keepers.contains(id) || by_scope.values().any(|holder| step.now <= holder.heard + HOLD_LEASE)
-            });
+            let has_news = |holder: &Holder| {
+                step.now <= holder.heard + HOLD_LEASE
+                    || holder.lifeline.is_some_and(|name| self.lifelines.contains_key(&name))
+            };
+            self.holders.retain(|id, by_scope| keepers.contains(id) || by_scope.values().any(has_news));
         }
     }
 
@@ -223,7 +236,7 @@ impl Holds {
             let lease = self.leases.entry(id).or_insert(Lease::new(id.holder(), step.now));
             self.keepers.extend([id.holder(), lease.keeper]);
             let [taker, keeper] =
-                [id.holder(), lease.keeper].map(|holder| speaker(&self.holders, holder, hold));
+                [id.holder(), lease.keeper].map(|holder| speaker(&self.holders, holder, &hold.model));
             let is_abandoned = taker.zip(keeper).is_some_and(|both| lease.is_abandoned(both, step.now));
             if lease.is_silent(step.now) && (is_abandoned || step.now > lease.renewed + SILENT_HOLD_LASTS) {
                 // A fresh lease keeps it from being proposed again on every scan.
@@ -246,7 +259,7 @@ impl Holds {
             if self.is_silent(step, *id) {
                 status.silent += 1;
                 let (named, keeper) =
-                    (&mut status.silent_holders, speaker(&self.holders, self.leases[id].keeper, hold));
+                    (&mut status.silent_holders, speaker(&self.holders, self.leases[id].keeper, model));
                 let is_new =
                     |keeper: &&Holder| named.len() < MAX_NAMED_HOLDERS && !named.contains(&keeper.name);
                 let name = keeper.filter(is_new).map(|keeper| keeper.name.clone());
@@ -266,12 +279,12 @@ impl Holds {
     }
 }
 
-/// What was last said under the keeper's id, by a credential that may speak for this hold.
+/// What was last said under the keeper's id, by a credential that may speak for this model.
 fn speaker<'a>(
     holders: &'a BTreeMap<HolderId, BTreeMap<Scope, Holder>>,
     keeper: HolderId,
-    hold: &Hold,
+    model: &str,
 ) -> Option<&'a Holder> {
-    let entitled = holders.get(&keeper)?.iter().filter(|(scope, _)| scope.has(&hold.model));
+    let entitled = holders.get(&keeper)?.iter().filter(|(scope, _)| scope.has(model));
     entitled.map(|(_, holder)| holder).max_by_key(|holder| holder.heard)
 }

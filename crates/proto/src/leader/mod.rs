@@ -289,7 +289,14 @@ impl State {
                 self.holds.open_lifeline(call, name);
                 step.reply(call, Ok(CatalogResponse::Done));
             }
-            ReleaseSilent { model } => self.holds.release_silent(step, call, &model)?,
+            ReleaseSilent { model } => {
+                let had_silent_readers = self.fleets.release_silent(step, &model);
+                // Readers may wait for a model that has no version yet.
+                if !had_silent_readers {
+                    step.catalog.model(&model)?;
+                }
+                self.holds.release_silent(step, call, &model);
+            }
             SilentHolds => step.reply(call, Ok(CatalogResponse::Holds(self.holds.in_the_way(step, &scope)))),
             Ping => step.reply(call, Ok(CatalogResponse::Done)),
             Release(hold) => self.holds.release(step, call, hold),
@@ -479,7 +486,7 @@ impl State {
         step.outbox
             .pending
             .retain(|_, pending| !matches!(pending, Pending::Read(caller, ..) if *caller == call));
-        self.holds.hangup(call);
+        self.holds.hangup(step, call);
         self.openings.hangup(call);
         self.presence.hangup(step, call);
         self.publishes.hangup(call);

@@ -44,7 +44,8 @@ pub enum CatalogRequest {
     /// Makes this connection a lifeline with this random name. It carries nothing more, and its holder never closes
     /// it, so its end shows that the holder has died. Answered with `Done`.
     Lifeline(u64),
-    /// Ends a model's holds that haven't been renewed for a whole lease. Answered with `Numbers`: their versions.
+    /// Ends a model's holds that haven't been renewed for a whole lease, and forgets its readers whose reporters are silent.
+    /// Answered with `Numbers`: the versions of those holds.
     ReleaseSilent { model: String },
     /// Answered with `Holds`: the versions that only holds keep, if some of those are silent.
     SilentHolds,
@@ -104,7 +105,7 @@ pub enum CatalogRequest {
     Report(Report),
     /// Waits for a roll call after `heard` that concerns this reporter. Answered with `Roll`.
     AwaitRoll { reporter: u64, heard: Roll },
-    /// Answered with `Census`, which is empty if the asker has that revision.
+    /// Waits briefly for another revision than the `known` one. Answered with `Census`, which is empty if there is none.
     Census { known: (u64, u64) },
     /// Calls the roll of a model's readers. Answered with `Fleets`: that one, with all its readers.
     Readers { model: String },

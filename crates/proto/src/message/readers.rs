@@ -4,7 +4,7 @@ use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ReaderStatus,
+    HoldId, ReaderStatus,
     limits::{check_name, check_rank},
 };
 
@@ -40,6 +40,8 @@ pub struct ReaderReport {
     pub roll: Roll,
     /// Set by its node, once it has stopped reporting with its connection still open.
     pub is_silent: bool,
+    /// Set by its node, which renews this id like a hold's for as long as the reader lives, even after a restart.
+    pub claim: Option<HoldId>,
 }
 
 impl ReaderReport {
@@ -65,7 +67,7 @@ pub struct Report {
     pub changed: Vec<ReaderReport>,
     /// The ids of those that it no longer reports.
     pub closed: Vec<u64>,
-    /// The lifeline whose end would show that its readers are dead. A node has none, since they outlive it.
+    /// The lifeline whose end would show that its readers are dead. A node has none, since each of its readers has a claim.
     pub lifeline: Option<u64>,
 }
 

@@ -2,10 +2,10 @@
 
 use reshard_base::{
     ErrorKind,
-    timing::{READER_FORGOTTEN_AFTER, READERS_REPORT_WITHIN},
+    timing::{READER_FORGOTTEN_AFTER, READER_SILENT_AFTER, READERS_REPORT_WITHIN},
 };
 use reshard_proto::{
-    Among, ReaderState,
+    Among, HoldId, HolderId, ReaderState,
     leader::{Call, Event},
     message::{CatalogRequest, CatalogResponse, ReaderReport, Report, Roll, Shortfall},
 };
@@ -164,7 +164,8 @@ fn a_new_leader_waits_for_the_readers_that_the_old_one_knew_and_for_those_that_i
     };
     near.readers[0].version = Some(2);
     near.report(&mut rig);
-    assert_eq!(rig.ask(CatalogRequest::Census { known: census.revision }), Ok(CatalogResponse::Census(None)));
+    let next = rig.send(CatalogRequest::Census { known: census.revision });
+    assert_eq!(outcome(&mut rig, next, &mut []), CatalogResponse::Census(None));
     rig.change_leader();
     rig.leader.inherit(census);
 
@@ -176,10 +177,9 @@ fn a_new_leader_waits_for_the_readers_that_the_old_one_knew_and_for_those_that_i
     rig.pass(READERS_REPORT_WITHIN.as_secs(), &[]);
     assert_eq!(behind(&mut rig, wait(2, None, Some("near")), &mut [&mut near]), None);
     assert_eq!(behind(&mut rig, wait(2, None, None), &mut [&mut near]).unwrap(), "far");
-    for _ in 0..READER_FORGOTTEN_AFTER.as_secs() {
-        near.report(&mut rig);
-        rig.pass(1, &[]);
-    }
+    rig.pass(READER_FORGOTTEN_AFTER.as_secs() - 60, &[]);
+    assert_eq!(behind(&mut rig, wait(2, None, None), &mut [&mut near]).unwrap(), "far");
+    rig.pass(60, &[]);
     assert_eq!(behind(&mut rig, wait(2, None, None), &mut [&mut near]), None);
 }
 
@@ -229,17 +229,126 @@ fn readers_go_at_once_with_their_lifeline_and_only_late_with_silence() {
     assert_eq!(listed(&mut rig, &mut []), []);
 }
 
+/// An open bug, which `journal/bug-paused-reader-leaves-the-list.md` describes.
+#[test]
+#[should_panic(expected = "a live reader left the list")]
+fn a_reader_that_is_silent_for_over_an_hour_is_still_waited_for() {
+    let mut rig = settled();
+    Host::new(1, &[("far", Some(1))]).report(&mut rig);
+    rig.pass(3700, &[]);
+    assert_eq!(names(&mut rig), ["far"], "a live reader left the list");
+}
+
 #[test]
 fn a_paused_reader_without_a_node_is_waited_for_as_long_as_its_lifeline_is_open() {
     let mut rig = settled();
     let lifeline = rig.send(CatalogRequest::Lifeline(9));
     Host { lifeline: Some(9), ..Host::new(1, &[("paused", None)]) }.report(&mut rig);
-    rig.pass(10 * READER_FORGOTTEN_AFTER.as_secs(), &[]);
+    rig.pass(2 * READER_FORGOTTEN_AFTER.as_secs(), &[]);
     assert_eq!(listed(&mut rig, &mut []), [("paused".into(), None, ReaderState::Silent)]);
     assert_eq!(behind(&mut rig, wait(1, None, None), &mut []).unwrap(), "paused");
     rig.handle(Event::Severed(lifeline));
     rig.pass(1, &[]);
     assert_eq!(listed(&mut rig, &mut []), []);
+}
+
+#[test]
+fn a_reader_hears_that_it_is_listed_once_the_voters_have_it_or_are_out_of_touch() {
+    let mut rig = settled();
+    let copy = |rig: &mut Rig, call| match outcome(rig, call, &mut []) {
+        CatalogResponse::Census(Some(census)) => census.revision,
+        other => panic!("{other:?}"),
+    };
+    let voters = [(); 2].map(|()| rig.send(CatalogRequest::Census { known: (1, 0) }));
+    let opening = rig.send(CatalogRequest::Report(Host::new(1, &[("a", None)]).next_report()));
+    let voters = voters.map(|call| {
+        assert_eq!(rig.reply(opening), None);
+        let known = copy(&mut rig, call);
+        rig.send(CatalogRequest::Census { known })
+    });
+    assert!(rig.reply(opening).is_some());
+
+    let opening = rig.send(CatalogRequest::Report(Host::new(2, &[("b", None)]).next_report()));
+    let known = copy(&mut rig, voters[0]);
+    rig.send(CatalogRequest::Census { known });
+    assert_eq!(rig.reply(opening), None);
+    rig.pass(2, &[]);
+    assert!(rig.reply(opening).is_some());
+}
+
+const NODE: HolderId = HolderId(7);
+
+/// A node's reporter, whose readers have the claims 0, 1 and so on.
+fn node_with(names: &[&str]) -> Host {
+    let mut host = Host::new(1, &Vec::from_iter(names.iter().map(|name| (*name, Some(1)))));
+    host.readers.iter_mut().zip(0..).for_each(|(reader, at)| reader.claim = Some(HoldId::new(NODE, at)));
+    host
+}
+
+fn renewal(claims: &[u32], lifeline: Option<u64>) -> CatalogRequest {
+    let holds = claims.iter().map(|at| HoldId::new(NODE, *at)).collect();
+    CatalogRequest::Renew { holder: NODE, name: "node".into(), holds, lifeline }
+}
+
+fn names(rig: &mut Rig) -> Vec<String> {
+    listed(rig, &mut []).into_iter().map(|(name, ..)| name).collect()
+}
+
+#[test]
+fn a_dead_nodes_readers_stay_until_the_last_of_them_has_closed_its_lifeline() {
+    let mut rig = settled();
+    let lifeline = rig.send(CatalogRequest::Lifeline(9));
+    rig.send(renewal(&[0], Some(9)));
+    node_with(&["paused"]).report(&mut rig);
+    rig.pass(600, &[]);
+    assert_eq!(names(&mut rig), ["paused"]);
+    rig.handle(Event::Hangup(lifeline));
+    rig.pass(1, &[]);
+    assert_eq!(names(&mut rig), [""; 0]);
+}
+
+#[test]
+fn a_restarted_node_tells_a_new_leader_which_of_its_readers_live() {
+    let mut rig = settled();
+    node_with(&["dead", "paused"]).report(&mut rig);
+    let Ok(CatalogResponse::Census(Some(census))) = rig.ask(CatalogRequest::Census { known: (0, 0) }) else {
+        panic!("no census")
+    };
+    rig.change_leader();
+    rig.leader.inherit(census);
+    rig.pass(600, &[]);
+    assert_eq!(names(&mut rig), ["dead", "paused"]);
+    rig.pass(600, &[renewal(&[1], None)]);
+    assert_eq!(names(&mut rig), ["paused"]);
+}
+
+#[test]
+fn a_last_word_that_comes_after_the_end_of_the_lifeline_does_not_hide_the_death() {
+    let mut rig = settled();
+    let lifelines = [9, 10].map(|name| rig.send(CatalogRequest::Lifeline(name)));
+    let mut alone = Host { lifeline: Some(10), ..Host::new(2, &[("alone", None)]) };
+    alone.report(&mut rig);
+    rig.send(renewal(&[0], Some(9)));
+    node_with(&["near"]).report(&mut rig);
+    lifelines.into_iter().for_each(|call| rig.handle(Event::Hangup(call)));
+    alone.report(&mut rig);
+    rig.send(renewal(&[0], Some(9)));
+    rig.pass(READER_SILENT_AFTER.as_secs() + 1, &[]);
+    assert_eq!(names(&mut rig), [""; 0]);
+}
+
+#[test]
+fn an_operator_releases_only_silent_readers_and_one_that_lives_comes_back() {
+    let mut rig = settled();
+    let (mut far, mut near) = (Host::new(1, &[("far", Some(1))]), Host::new(2, &[("near", Some(1))]));
+    far.report(&mut rig);
+    rig.pass(READER_SILENT_AFTER.as_secs() + 1, &[]);
+    near.report(&mut rig);
+    rig.ask(CatalogRequest::ReleaseSilent { model: MODEL.into() }).unwrap();
+    assert_eq!(names(&mut rig), ["near"]);
+    let partial = Report { follows: Some(1), changed: vec![], ..far.next_report() };
+    let response = rig.ask(CatalogRequest::Report(partial));
+    assert!(matches!(response, Ok(CatalogResponse::Reported { has_all: false, .. })));
 }
 
 #[test]

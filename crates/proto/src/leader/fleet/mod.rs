@@ -3,6 +3,7 @@
 //! Any report may be out of date by the time that it arrives. So reports only tell when a question is worth putting:
 //! before the leader answers, it *calls the roll*, and counts only the readers that have spoken since.
 
+mod copies;
 mod register;
 mod view;
 
@@ -11,10 +12,11 @@ use std::{
     time::Duration,
 };
 
+use copies::Copies;
 use register::Register;
 use reshard_base::{
     Error, ErrorKind, Result, Scope,
-    timing::{PATIENCE, READER_FORGOTTEN_AFTER, READERS_REPORT_WITHIN, ROLL_CALL_LASTS},
+    timing::{PATIENCE, READERS_REPORT_WITHIN, REPORT_REPEATED_WITHIN, ROLL_CALL_LASTS},
 };
 use view::Listed;
 
@@ -72,6 +74,7 @@ impl<'a> Tally<'a> {
 #[derive(Debug)]
 pub(super) struct Fleets {
     register: Register,
+    copies: Copies,
     questions: BTreeMap<Call, Question>,
     began: Time,
     /// Until then there may be readers that this leader doesn't know. It is worked out at the first tick.
@@ -82,8 +85,8 @@ pub(super) struct Fleets {
 
 impl Fleets {
     pub fn new(term: u64, now: Time) -> Self {
-        let (register, questions) = (Register::new(term), BTreeMap::new());
-        Self { register, questions, began: now, settles: None, next_scan: now, has_news: false }
+        let (register, copies, questions) = (Register::new(term), Copies::default(), BTreeMap::new());
+        Self { register, copies, questions, began: now, settles: None, next_scan: now, has_news: false }
     }
 
     pub fn inherit(&mut self, census: Census) {
@@ -92,6 +95,11 @@ impl Fleets {
 
     pub fn forget_lifeline(&mut self, name: u64) {
         self.register.forget_lifeline(name);
+    }
+
+    /// Forgets the model's readers that nobody speaks for, on an operator's word. It tells whether there were any.
+    pub fn release_silent(&mut self, step: &Step, model: &str) -> bool {
+        self.register.forget_silent(step.now, |reader, _| reader.model == model)
     }
 
     pub fn request(
@@ -104,18 +112,26 @@ impl Fleets {
         match request {
             CatalogRequest::Report(report) => {
                 self.has_news = true;
+                let (before, has_readers) = (self.register.revision(), !report.changed.is_empty());
                 let response = self.register.report(step.now, holds, report);
                 // No wait may take "all readers" for those that there was room for.
                 if response.as_ref().is_err_and(|error| error.kind == ErrorKind::Full) {
-                    self.settles = Some(step.now + READER_FORGOTTEN_AFTER);
+                    self.settles = Some(step.now + REPORT_REPEATED_WITHIN);
                 }
-                step.reply(call, response);
+                match response {
+                    Ok(response) if has_readers && self.register.revision() != before => {
+                        self.copies.reply_once_copied(call, self.register.revision(), response)
+                    }
+                    response => step.reply(call, response),
+                }
+                self.copies.settle(step, &self.register);
             }
             CatalogRequest::AwaitRoll { reporter, heard } => {
                 self.register.listen(step, call, reporter, heard)
             }
             CatalogRequest::Census { known } => {
-                step.reply(call, Ok(CatalogResponse::Census(self.register.census(known))))
+                self.copies.ask(step.now, call, known);
+                self.copies.settle(step, &self.register);
             }
             CatalogRequest::Readers { model } => confirm_lead(step, call, model, None, PATIENCE)?,
             CatalogRequest::WaitApplied { model, version, among, within_ms } => {
@@ -162,6 +178,7 @@ impl Fleets {
             self.register.expire(step, holds);
             (self.next_scan, self.has_news) = (step.now + SCAN_EVERY, true);
         }
+        self.copies.settle(step, &self.register);
         let is_due = self.questions.values().any(|question| step.now >= question.until);
         if (std::mem::take(&mut self.has_news) || is_due) && !self.questions.is_empty() {
             self.answer(step, is_settling);

@@ -1,4 +1,12 @@
 //! The open readers, as their reporters last told of them.
+//!
+//! A reader whose reporter is silent may only be paused or cut off, so it stays. As with a hold, one of these ends it:
+//!
+//! | What the leader sees | What it shows |
+//! |---|---|
+//! | The lifeline of its process is closed, or that of its node, which it shares. | The process has ended. |
+//! | Its node renews, and leaves its claim out. | The node has restarted, and the reader has closed or died. |
+//! | An hour has passed, or an operator says so. | |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,7 +50,7 @@ pub(super) struct Member<'a> {
 #[derive(Debug)]
 pub(super) struct Register {
     roll: Roll,
-    /// Counts the changes of who is open, and of who reports for whom.
+    /// Counts the changes of who is open, and of who speaks for whom.
     revision: u64,
     entries: BTreeMap<u64, Entry>,
     reporters: BTreeMap<u64, Reporter>,
@@ -62,13 +70,15 @@ impl Register {
         }
     }
 
-    /// The census, unless it is the `known` one.
-    pub fn census(&self, known: (u64, u64)) -> Option<Census> {
-        let revision = (self.roll.term, self.revision);
+    pub fn revision(&self) -> (u64, u64) {
+        (self.roll.term, self.revision)
+    }
+
+    pub fn census(&self) -> Census {
         let copy = |Entry { reporter, report }: &Entry| {
             (*reporter, ReaderReport { version: None, roll: Roll::default(), ..report.clone() })
         };
-        (revision != known).then(|| Census { revision, readers: self.entries.values().map(copy).collect() })
+        Census { revision: self.revision(), readers: self.entries.values().map(copy).collect() }
     }
 
     pub fn report(&mut self, now: Time, holds: &Holds, report: Report) -> Result<CatalogResponse> {
@@ -83,7 +93,11 @@ impl Register {
                 return Err(Error::full(format!("a cluster lists at most {MAX_READERS} open readers")));
             }
             let reporter = self.reporters.entry(report.reporter).or_default();
-            (reporter.heard, reporter.sequence, reporter.lifeline) = (now, Some(report.sequence), lifeline);
+            (reporter.heard, reporter.sequence) = (now, Some(report.sequence));
+            // A process's last report may come after the end of its lifeline, and must not hide that.
+            if reporter.lifeline != report.lifeline {
+                reporter.lifeline = lifeline;
+            }
             self.take_in(report);
         }
         Ok(CatalogResponse::Reported { roll: self.roll, has_all, has_lifeline: lifeline.is_some() })
@@ -105,7 +119,9 @@ impl Register {
         for report in changed {
             let known = self.entries.get(&report.id);
             if known.is_none_or(|known| known.report.sequence <= report.sequence) {
-                self.revision += u64::from(known.is_none_or(|known| known.reporter != reporter));
+                let is_same =
+                    known.is_some_and(|it| (it.reporter, it.report.claim) == (reporter, report.claim));
+                self.revision += u64::from(!is_same);
                 self.entries.insert(report.id, Entry { reporter, report });
             }
         }
@@ -144,9 +160,28 @@ impl Register {
         self.reporters.values_mut().for_each(|reporter| _ = reporter.lifeline.take_if(|it| *it == name));
     }
 
-    /// Forgets the reporters that have died or been silent for too long, and their readers. One whose lifeline is open is
-    /// only paused, since the kernel's probes would break that of a host which is out of reach.
+    /// Forgets the readers of silent reporters that are `chosen`, given since when they are silent. It tells whether there
+    /// were any.
+    pub fn forget_silent(&mut self, now: Time, chosen: impl Fn(&ReaderReport, Time) -> bool) -> bool {
+        let before = self.entries.len();
+        self.entries.retain(|_, entry| {
+            let reporter = self.reporters.get_mut(&entry.reporter).expect("readers go with their reporter");
+            let silent_since = reporter.heard + READER_SILENT_AFTER;
+            let is_forgotten = now > silent_since && chosen(&entry.report, silent_since);
+            // If it speaks again, it must list all its readers.
+            reporter.sequence.take_if(|_| is_forgotten);
+            !is_forgotten
+        });
+        self.revision += (before - self.entries.len()) as u64;
+        self.entries.len() < before
+    }
+
+    /// Forgets the readers that are known to be gone, and the reporters that have died or been silent for too long. One
+    /// whose lifeline is open is only paused, since the kernel's probes would break that of a host which is out of reach.
     pub fn expire(&mut self, step: &mut Step, holds: &Holds) {
+        self.forget_silent(step.now, |reader, silent_since| {
+            reader.claim.is_some_and(|claim| holds.is_given_up(claim, &reader.model, silent_since))
+        });
         let (now, before) = (step.now, self.entries.len());
         let is_gone = |_: &u64, reporter: &mut Reporter| match reporter.lifeline {
             Some(name) => !holds.has_lifeline(name),
