@@ -30,6 +30,7 @@ from reshard.torch._weights import BATCH_BYTES, whole_tensors
 from . import _fit, _reload
 from ._follower import Follower
 from ._load import Load
+from ._stamp import stamp_of
 from ._worker import extend_worker, of_all_ranks
 
 
@@ -54,11 +55,13 @@ class InitInfo(WeightTransferInitInfo):
 class UpdateInfo(WeightTransferUpdateInfo):
     """A number and never "the latest", since replicas don't confer and must all load the same version.
 
-    With `model`, the update fails if the engine has meanwhile been told to read another.
+    With `model`, the update fails if the engine has meanwhile been told to read another. With `stamp`,
+    which a trainer's engine gives, it fails if the workers have another version of that number.
     """
 
     version: int
     model: str | None = None
+    stamp: str | None = None
 
 
 class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
@@ -110,7 +113,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         self._was_dropped = False
         self._release()
         try:
-            self._receive(natural("version", update_info.version), update_info.model)
+            self._receive(natural("version", update_info.version), update_info.model, update_info.stamp)
         except BaseException as error:
             self._release()
             of_all_ranks(describe(error))
@@ -163,11 +166,13 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             raise reshard.InvalidArgument("call init_weight_transfer_engine with the model's name first")
         return self._session
 
-    def _receive(self, version: int, model: str | None) -> None:
+    def _receive(self, version: int, model: str | None, stamp: str | None) -> None:
         store, init = self._connected()
         if model not in (None, init.model):
             raise reshard.Conflict(f"the update is of model {model!r}, but this engine reads {init.model!r}")
         staged = self._follower.freeze(version) if self._follower else None
+        if staged is not None and stamp not in (None, stamp_of(staged)):
+            self._drop_load()
         load = self._load
         if staged is not None and load is not None and load.fits(staged) and not load.streamed:
             load.check(version)
@@ -177,6 +182,11 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         held = store.hold(init.model, version, timeout=deadline.left())
         with contextlib.ExitStack() as unless_kept:
             unless_kept.enter_context(held)
+            if stamp not in (None, stamp_of(held.info)):
+                raise reshard.Conflict(
+                    f"version {version} of model {init.model!r} in {store!r} is not the one that the trainer "
+                    "has published; start vLLM with the trainer's cluster in $RESHARD_URL"
+                )
             load = self._prepare(held.info)
             if self._follower is not None:
                 self._follower.fetch(held.info, deadline)

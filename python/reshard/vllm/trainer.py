@@ -23,6 +23,7 @@ from reshard.torch._team import Call, Team
 
 from . import _buffers, _questions
 from ._sources import module_of, publishable, whole_buffers
+from ._stamp import stamp_of
 
 #: The pause between two questions to the workers is this share of the time waited, within these bounds.
 POLL_SHARE, POLL_MIN_S, POLL_MAX_S = 0.05, 0.001, 0.1
@@ -65,6 +66,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._meta: dict[str, list[str]] | None = None
         self._sends = 0
         self._staged: int | None = None
+        #: That of the version which the sender has last staged.
+        self._stamp: str | None = None
         #: Whether the workers have planned for this publisher's tensors, as far as the sender knows.
         self._prepared = False
         self._workers = {"model": init.model, "timeout": init.timeout}
@@ -167,6 +170,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
 
     def _stage(self, version: int) -> None:
         start, deadline = time.monotonic(), Deadline(self._init.timeout, TRANSFER_TIMEOUT)
+        self._stamp = stamp_of(self._store.info(self._init.model, version, timeout=deadline.left()))
         workers = _questions.progress(self.client, version)
         # A server that has restarted, or that another trainer has used, reads no model or another.
         if not self._prepared or any(it["model"] != self._init.model for it in workers):
@@ -181,7 +185,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
             workers = _questions.progress(self.client, version)
 
     def _update(self, version: int) -> None:
-        update = {"version": version, "model": self._init.model}
+        update = {"version": version, "model": self._init.model, "stamp": self._stamp}
         try:
             self.client.start_weight_update()
         except Exception:

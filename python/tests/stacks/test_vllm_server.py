@@ -189,6 +189,22 @@ def test_a_server_that_was_given_to_another_model_never_loads_that_ones_number(
     assert server.answers_as(trainer, PROMPT)
 
 
+def test_a_trainer_on_another_cluster_is_refused(server, own_cluster, model, trainer, engine):
+    for _ in range(2):
+        engine.send_weights()
+    before = server.checksums(), server.version()
+    stranger = trainers.engine(0, server.url, model, ModuleSource(llama(2)), url_of_cluster=own_cluster.url)
+    # The workers have the first number only in their cluster, and the second in their buffers too.
+    for _ in range(2):
+        with pytest.raises(requests.HTTPError):
+            stranger.send_weights()
+        assert (server.checksums(), server.version()) == before
+    stranger.shutdown()
+    trainer.load_state_dict(llama(0).state_dict())
+    engine.send_weights()
+    assert server.checksums() == server.cold_start
+
+
 @pytest.mark.parametrize("source", [trainers.sharded, trainers.Whole, trainers.Columns, trainers.Stages])
 def test_two_ranks_send_any_source_without_gathering(server, pair, model, source):
     for seed in (1, 0):

@@ -70,8 +70,8 @@ class Stages(Whole):
         yield from ((name, self.tensors[name]) for name in self.owned_names(self.rank))
 
 
-def engine(rank: int, url: str, name: str, source):
-    init = ReshardTrainerInitInfo(name, rank=rank)
+def engine(rank: int, url: str, name: str, source, url_of_cluster: str | None = None):
+    init = ReshardTrainerInitInfo(name, url_of_cluster, rank=rank)
     return WeightTransferTrainerFactory.trainer_init(
         init, client=HTTPVLLMWeightSyncClient(url), source=source
     )
