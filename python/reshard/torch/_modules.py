@@ -73,9 +73,18 @@ def state_dict_of(module: Module) -> Mapping[str, Any]:
     with torch.no_grad():
         is_replaced = getattr(module.state_dict, "__func__", None) is not Module.state_dict
         if is_replaced or any(map(_may_change_entries, module.modules())):
-            return module.state_dict()
+            return _with_stand_ins(module, module.state_dict())
         # Detaching a DTensor costs more than all the rest of a scan.
         return module.state_dict(keep_vars=True)
+
+
+def _with_stand_ins(module: Module, state: dict[str, Any]) -> dict[str, Any]:
+    """Put back the parameters that DeepSpeed has emptied, since detaching drops the marks that show it."""
+    empty = {key for key, it in state.items() if type(it) is torch.Tensor and not it.numel()}
+    for key, parameter in module.named_parameters(remove_duplicate=False) if empty else ():
+        if key in empty and hasattr(parameter, "ds_id"):
+            state[key] = parameter
+    return state
 
 
 def persistent_buffers(root: Module) -> dict[str, torch.Tensor]:

@@ -43,9 +43,21 @@ class Owner:
         def among(modules: list[Module]) -> Iterator[Module]:
             return (it for tree in trees for it in _having(tree, memory, modules))
 
-        found = list(among(self._alive())) or list(among(_all_modules() + _frozen_modules()))
+        def search() -> list[Module]:
+            found = list(among(self._alive())) or list(among(_all_modules() + _frozen_modules()))
+            return _closest(found, memory)
+
+        if _are_rivals(closest := search()):
+            # One of them may be garbage.
+            closest.clear()
+            gc.collect()
+            if _are_rivals(closest := search()):
+                raise InvalidArgument(
+                    "the state dict could be that of several modules, which share its tensors and have code "
+                    "for loading; pass the module itself, or dict(state) to run no such code"
+                )
         # A wrapper that is newer than `gc.freeze()` is found without the module inside it.
-        inside = among(list(_closest(found, memory).modules())) if found else ()
+        inside = among(list(closest[0].modules())) if closest else ()
         self._known = [weakref.ref(it) for it in inside]
 
     def with_load_code(self) -> Module | None:
@@ -60,18 +72,18 @@ def _needs_loading(module: Module) -> bool:
     return has_load_code(module) or plain_state_dict(at_rest(module)) is None
 
 
-def _closest(modules: list[Module], memory: set[torch.UntypedStorage]) -> Module:
-    """The one that has most of the memory. Models of one class may share their frozen layers."""
-    held = [(module, set().union(*map(storages, _tensors(module)))) for module in modules]
-    best, its = max(held, key=lambda it: len(it[1] & memory))
-    if any(other != its and len(other & memory) == len(its & memory) for _, other in held) and _needs_loading(
-        best
-    ):
-        raise InvalidArgument(
-            "the state dict could be that of several modules, which share its tensors and have code for "
-            "loading; pass the module itself, or dict(state) to run no such code"
-        )
-    return best
+def _closest(modules: list[Module], memory: set[torch.UntypedStorage]) -> list[Module]:
+    """Those that have most of the memory. Models of one class may share their frozen layers."""
+    shares = [len(memory & set().union(*map(storages, _tensors(module)))) for module in modules]
+    return [module for module, share in zip(modules, shares, strict=True) if share == max(shares)]
+
+
+def _are_rivals(modules: list[Module]) -> bool:
+    """Whether it matters which of them is loaded. A wrapper or a twin is no rival of its own module."""
+    inside = [{id(it) for it in module.modules()} - {id(module)} for module in modules]
+    known = set(map(id, modules))
+    innermost = {id(it._buffers) for it, own in zip(modules, inside, strict=True) if known.isdisjoint(own)}
+    return len(innermost) > 1 and any(map(_needs_loading, modules))
 
 
 def _below(root: str, paths: Iterable[str]) -> set[str]:

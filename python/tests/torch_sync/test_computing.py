@@ -230,6 +230,22 @@ def test_a_model_that_shares_a_layer_with_the_target_is_left_alone(store, model)
         Subscriber(store, model, state, strict=False)
 
 
+@pytest.mark.parametrize("shares_all", [False, True])
+def test_a_dict_that_two_models_could_have_given_is_refused_while_both_live(store, model, shares_all):
+    shared, loads = traits.linear(), []
+    models = [nn.Sequential(shared, shared if shares_all else traits.linear()) for _ in range(2)]
+    models[1].register_load_state_dict_post_hook(lambda *_: loads.append(1))
+    state, version = models[1].state_dict(), publish(store, model, layers(1))
+    del state["1.weight"], state["1.bias"]
+    with pytest.raises(reshard.InvalidArgument, match="several modules"):
+        Subscriber(store, model, state, strict=False)
+    # Only a collection frees it.
+    models[0].circle = [models[0]]
+    del models[0]
+    Subscriber(store, model, state, strict=False).fetch(version)
+    assert loads == [1]
+
+
 def test_a_module_that_only_saves_a_copy_is_given_it_too(store, model):
     worker, trainer = layers(0), layers(1)
     worker.register_state_dict_post_hook(lambda _, it, *__: it.update({"0.bias": it["0.bias"].clone()}))

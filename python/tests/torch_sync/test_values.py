@@ -109,6 +109,15 @@ def test_parameters_that_zero3_has_partitioned_are_refused(store, model, handle,
         handle(store, model, view(module))
 
 
+@pytest.mark.parametrize("handle", [Publisher, Subscriber])
+def test_so_is_one_of_any_name_in_a_module_with_a_hook(store, model, handle):
+    module = nn.ParameterDict({"experts": nn.Parameter(torch.empty(0))})
+    module.experts.ds_id, module.experts.ds_shape = 0, (2, 2)
+    module.register_state_dict_post_hook(lambda *_: None)
+    with pytest.raises(reshard.InvalidArgument, match=r"'experts'.*GatheredParameters"):
+        handle(store, model, module)
+
+
 @pytest.mark.parametrize("hooked", [False, True])
 def test_a_tied_target_takes_an_untied_version_only_if_the_values_are_equal(store, model, hooked):
     trainer, worker = traits.Tied(), traits.Tied()
