@@ -189,7 +189,8 @@ def test_a_server_that_was_given_to_another_model_never_loads_that_ones_number(
     assert server.answers_as(trainer, PROMPT)
 
 
-def test_a_trainer_on_another_cluster_is_refused(server, own_cluster, model, trainer, engine):
+def test_a_trainer_on_another_cluster_is_refused(server, model, trainer, engine, own_cluster):
+    """`own_cluster` comes last, since it becomes the default of later connections."""
     for _ in range(2):
         engine.send_weights()
     before = server.checksums(), server.version()
