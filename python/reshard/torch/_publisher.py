@@ -39,6 +39,12 @@ class _Agreed(NamedTuple):
     survey: Survey | None
 
 
+class BySource(NamedTuple):
+    """A `store_as` that is also given the source's keys and tensors from which this rank has the name."""
+
+    dtype_of: Callable[[str, Mapping[str, torch.Tensor]], torch.dtype | None]
+
+
 # By process id and model. A new Publisher keeps the run's name, so that the ranks' steps are compared.
 _agreed: dict[tuple[int, str], _Agreed] = {}
 
@@ -71,7 +77,7 @@ class Publisher(ClosingAfterCommits):
         source: Source,
         *,
         group: dist.ProcessGroup | None = None,
-        store_as: torch.dtype | Callable[[str], torch.dtype | None] | None = None,
+        store_as: torch.dtype | Callable[[str], torch.dtype | None] | BySource | None = None,
         names: Names = "module",
         merge_lora: bool = False,
         files: Mapping[str, bytes | str] | None = None,
@@ -88,7 +94,12 @@ class Publisher(ClosingAfterCommits):
         settled: list[tuple[Scan, dict[str, Entry]]] = []
 
         def prepare(survey: Survey | None = None) -> tuple[str, str | None]:
-            if not (store_as is None or store_as in CASTABLE or callable(store_as)):
+            if not (
+                store_as is None
+                or store_as in CASTABLE
+                or callable(store_as)
+                or isinstance(store_as, BySource)
+            ):
                 raise refuse(
                     "store_as", "torch.float32, bfloat16 or float16, or a function of a name", store_as
                 )
@@ -237,7 +248,7 @@ class Publisher(ClosingAfterCommits):
             # An empty shard can't show whether it is tied, so the ranks with elements speak for the tensor.
             if any(local.cut.boxes or 0 in local.cut.shape for local in entry.locals):
                 chosen[name] = entry
-                self._dtypes[name] = self._stored_dtype(name, scan.tensors[entry.locals[0].position].dtype)
+                self._dtypes[name] = self._stored_dtype(name, scan, entry)
         return chosen
 
     def _memory(self, name: str, entry: Entry) -> Hashable:
@@ -256,10 +267,13 @@ class Publisher(ClosingAfterCommits):
             scan, stored, lambda name: {"store_as": self._dtypes[name]}, self._binding, files=self._files
         )
 
-    def _stored_dtype(self, name: str, dtype: torch.dtype) -> torch.dtype | None:
+    def _stored_dtype(self, name: str, scan: Scan, entry: Entry) -> torch.dtype | None:
+        if isinstance(self._store_as, BySource):
+            sources = {scan.fingerprint[at][0]: scan.tensors[at] for at, _ in entry.locals}
+            return self._store_as.dtype_of(name, sources)
         if callable(self._store_as):
             return self._store_as(name)
-        return self._store_as if dtype in CASTABLE else None
+        return self._store_as if scan.tensors[entry.locals[0].position].dtype in CASTABLE else None
 
 
 def _refuse_changes(names: Iterable[str]) -> None:

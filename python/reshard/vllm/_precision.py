@@ -8,9 +8,11 @@ f32 would lose bits. So only the matrices of plain layers and of experts are cas
 from __future__ import annotations
 
 import re
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 import torch
+
+from reshard.torch._publisher import BySource
 
 #: Layers that several families compute in f32: routers of experts, indexers and hyper-connections.
 _IN_F32 = r"(^|\.)(gate|router|\w+_experts_gate|\w*indexer|hc_\w+)\."
@@ -20,7 +22,7 @@ class Precision:
     """The rule for one model of transformers, however it is wrapped."""
 
     def __init__(self, model: torch.nn.Module, dtype: torch.dtype) -> None:
-        self._model, self._dtype = model, dtype
+        self._dtype = dtype
         kept = {
             it for part in model.modules() for it in getattr(part, "_keep_in_fp32_modules_strict", None) or ()
         }
@@ -32,15 +34,14 @@ class Precision:
         for name, tensor in tensors:
             yield name, tensor.detach().to(self._dtype) if self._is_cast(name, tensor) else tensor
 
-    def store_as(self) -> Callable[[str], torch.dtype | None]:
-        """For the model as a source. A checkpoint's names differ from the model's at the front, if at all."""
-        named = [*self._model.named_parameters(), *self._model.named_buffers()]
-        endings = {
-            _ending(name) for name, tensor in named if not self._is_matrix(name, tensor)
-        } | self._buffers
-        if not any(self._is_cast(name, tensor) for name, tensor in named):
-            return lambda _: None
-        return lambda name: None if _ending(name) in endings or self._kept.search(name) else self._dtype
+    def store_as(self) -> BySource:
+        """For the model as a source. A checkpoint's names may differ from the model's in any part."""
+
+        def dtype_of(name: str, sources: Mapping[str, torch.Tensor]) -> torch.dtype | None:
+            is_cast = all(self._is_cast(*it) for it in sources.items()) and not self._kept.search(name)
+            return self._dtype if is_cast else None
+
+        return BySource(dtype_of)
 
     def _is_cast(self, name: str, tensor: torch.Tensor) -> bool:
         return (
