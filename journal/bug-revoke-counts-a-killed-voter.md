@@ -1,4 +1,4 @@
-# A revocation counts on a voter that has just been killed
+# A revocation counted on a voter that had just been killed
 
 ## Found by
 
@@ -11,13 +11,19 @@ worked, so the catalog had no majority.
 
 ## Cause
 
-The guard counts each voter in which the leader has noticed no trouble. A voter that is stopping says so, but a killed one doesn't.
+The guard counted each voter in which the leader had noticed no trouble. A voter that is stopping says so, but a killed one doesn't.
 
 ## Fix
 
-Open. None has been tried. The guard could count only voters that have taken the empty entry with which each revocation begins.
-A voter that dies after that is an ordinary fault. The catalog goes on once the killed voter is back.
+The leader asks the voters first, as it does for `status`, and counts those that answer. While one has only just fallen silent the refusal is transient, so the
+command goes on if that voter was restarting. A voter that dies after it has answered is an ordinary fault.
+
+The same mistake was [in `drain`](bug-drain-counts-a-dead-store.md). Removing a voter already asks the others afresh, and a store is removed only if it holds nothing.
 
 ## Test
 
-The expected failure `test_a_revocation_does_not_count_on_a_voter_that_was_just_killed`, in `python/tests/faults/test_open_voters.py`.
+`test_a_revocation_does_not_count_on_a_voter_that_was_just_killed`, in `python/tests/faults/test_open_voters.py`.
+
+## Cost
+
+One round trip for each revocation, or 1.5 s if a voter has just fallen silent.

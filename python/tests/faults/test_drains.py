@@ -3,8 +3,6 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from known import known_bug
-
 from .rig import PATIENCE, publish, until
 
 
@@ -19,9 +17,12 @@ def test_a_voter_without_a_store_is_drained_at_once_and_the_last_two_stores_neve
 
 def test_a_drain_that_is_undone_meanwhile_does_not_say_drained(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "store"]).up()
-    # With the only spare store down, the drain can't finish.
-    cluster.hosts[3].stop(signal.SIGTERM)
-    publish(cluster.connect(), "m", 1)
+    # The only spare store has no room for the version, so the drain can't finish.
+    spare = cluster.hosts[3]
+    spare.stop(signal.SIGTERM)
+    publish(cluster.connect(), "m", 1, size=4 << 20)
+    spare.flags = ["--disk", "1MiB"]
+    spare.start()
     with ThreadPoolExecutor() as pool:
         drain = pool.submit(cluster.cli, "drain", "h1", timeout=PATIENCE)
         until(lambda: any(it["draining"] for it in cluster.status().get("nodes", ())), "the drain to begin")
@@ -29,7 +30,6 @@ def test_a_drain_that_is_undone_meanwhile_does_not_say_drained(make_cluster):
         assert drain.result().returncode == 4, drain.result()
 
 
-@known_bug("drain-counts-a-dead-store")
 def test_a_drain_does_not_count_on_a_store_that_was_just_killed(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "store"]).up()
     cluster.hosts[3].stop()

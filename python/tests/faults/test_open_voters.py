@@ -9,7 +9,6 @@ from .rig import publish, shell
 from .test_revocations import issue
 
 
-@known_bug("revoke-counts-a-killed-voter")
 def test_a_revocation_does_not_count_on_a_voter_that_was_just_killed(make_cluster):
     cluster = make_cluster(["catalog"] * 3 + ["store"] * 2)
     first, second, third = cluster.of("catalog")

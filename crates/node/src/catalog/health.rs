@@ -27,7 +27,8 @@ impl CatalogServer {
         let voters = self.voter.voters();
         let is_member =
             |node: &NodeStatus| node.alive && (node.store || voters.iter().any(|it| it.id == node.id));
-        let answers = self.ask_all(status.nodes.iter().filter(|node| is_member(node))).await;
+        let members = status.nodes.iter().filter(|node| is_member(node));
+        let answers = self.ask_all(members.map(|node| (node.id, &*node.address)).collect()).await;
         let answer = |node: &NodeStatus| answers.get(&node.id).filter(|stats| stats.process == node.process);
         if status.nodes.iter().any(|node| node.store && node.alive && answer(node).is_none()) {
             let processes = answers.iter().map(|(id, stats)| (*id, stats.process)).collect();
@@ -51,11 +52,12 @@ impl CatalogServer {
     }
 
     /// The answers of those nodes that still run at their addresses.
-    async fn ask_all(&self, nodes: impl Iterator<Item = &NodeStatus>) -> BTreeMap<NodeId, NodeStats> {
-        let ask = async |node: &NodeStatus| match self.routes.ask(&node.address, DataRequest::Stats).await {
-            Ok(DataResponse::Stats(stats)) if stats.id == node.id => Some((node.id, stats)),
-            _ => None,
-        };
-        join_all(nodes.map(ask).collect::<Vec<_>>()).await.into_iter().flatten().collect()
+    pub(super) async fn ask_all(&self, nodes: Vec<(NodeId, &str)>) -> BTreeMap<NodeId, NodeStats> {
+        let ask =
+            async |(id, address): (NodeId, &str)| match self.routes.ask(address, DataRequest::Stats).await {
+                Ok(DataResponse::Stats(stats)) if stats.id == id => Some((id, stats)),
+                _ => None,
+            };
+        join_all(nodes.into_iter().map(ask).collect::<Vec<_>>()).await.into_iter().flatten().collect()
     }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reshard_base::{Error, NodeId, Result, Stamp};
 use reshard_proto::{
+    NodeStats,
     catalog::{Command, Warrants},
     message::{CatalogResponse, Heartbeat},
 };
@@ -17,8 +18,8 @@ use super::CatalogServer;
 /// What keeps a revocation from stopping the catalog.
 #[derive(Default)]
 pub(super) struct VoterCredentials {
-    /// The credential that each voter's last heartbeat came with, and the leadership that heard it.
-    by_voter: Mutex<BTreeMap<NodeId, (u64, Leadership)>>,
+    /// The credential that each voter's last heartbeat came with, the leadership that heard it, and the process that sent it.
+    by_voter: Mutex<BTreeMap<NodeId, (u64, Leadership, u64)>>,
     /// Revocations take turns, since two that are each harmless may not be so together.
     turn: tokio::sync::Mutex<()>,
 }
@@ -40,7 +41,7 @@ impl CatalogServer {
             self.credentials.by_voter.lock().remove(&node);
         } else if self.voter.voters().iter().any(|voter| voter.id == node) {
             let leadership = self.voter.leadership().borrow().clone();
-            self.credentials.by_voter.lock().insert(node, (credential, leadership));
+            self.credentials.by_voter.lock().insert(node, (credential, leadership, beat.standing.process));
         }
     }
 
@@ -97,13 +98,13 @@ impl CatalogServer {
         self.voter.propose(Command::Release(Vec::new())).await??;
         self.take_in_revocations();
         if !self.voter.read(|catalog| catalog.revoked.contains(&credential)) {
-            self.check_revocable(credential, signer)?;
+            self.check_revocable(credential, signer).await?;
         }
         self.voter.propose(Command::Revoke { credential, warrant }).await?.map(drop)
     }
 
     /// Fails if revoking the credential would leave nobody to run the cluster, or to undo the harm.
-    fn check_revocable(&self, id: u64, signer: u64) -> Result<()> {
+    async fn check_revocable(&self, id: u64, signer: u64) -> Result<()> {
         let url = self.session.endpoint.url();
         if id == signer || id == url.credential_id() {
             return Err(Error::invalid(
@@ -115,13 +116,22 @@ impl CatalogServer {
                 "that is admin.url, which alone can issue credentials; if it has leaked, create a new cluster",
             ));
         }
-        self.check_majority_without(id)
-    }
-
-    /// The error is transient while the answer depends on voters whose credentials this leader has yet to see.
-    fn check_majority_without(&self, id: u64) -> Result<()> {
         let mut voters = self.voter.voters();
         voters.retain(|voter| voter.voting);
+        // A voter that was killed, or started again with this credential, has yet to show that in any other way.
+        let asked = voters.iter().filter(|voter| !voter.leader && voter.trouble.is_none());
+        let answers = self.ask_all(asked.map(|voter| (voter.id, &*voter.address)).collect()).await;
+        self.check_majority_without(id, &voters, &answers)
+    }
+
+    /// The error is transient while the answer depends on voters that have only just fallen silent, or whose credentials
+    /// this leader has yet to see.
+    fn check_majority_without(
+        &self,
+        id: u64,
+        voters: &[VoterInfo],
+        answers: &BTreeMap<NodeId, NodeStats>,
+    ) -> Result<()> {
         let (heard, leadership) =
             (self.credentials.by_voter.lock().clone(), self.voter.leadership().borrow().clone());
         let revoked = self.session.endpoint.revoked().borrow().clone();
@@ -129,15 +139,22 @@ impl CatalogServer {
             let own = voter.leader.then(|| self.session.endpoint.url().credential_id());
             own.or(heard
                 .get(&voter.id)
-                .filter(|(_, by)| *by == leadership)
-                .map(|(credential, _)| *credential))
+                .filter(|(_, by, process)| {
+                    *by == leadership && answers.get(&voter.id).is_none_or(|it| it.process == *process)
+                })
+                .map(|(credential, ..)| *credential))
+        };
+        let has_answered = |voter: &VoterInfo| {
+            voter.leader || answers.get(&voter.id).is_some_and(|it| it.voter && !it.unready)
         };
         let addresses = |with: Option<u64>| {
             Vec::from_iter(voters.iter().filter(|it| credential(it) == with).map(|it| &it.address))
         };
         let would_be_majority = |counts_unknown: bool| {
-            let stays =
-                |voter| credential(voter).map_or(counts_unknown, |it| it != id && !revoked.contains(&it));
+            let stays = |voter| {
+                (counts_unknown || has_answered(voter))
+                    && credential(voter).map_or(counts_unknown, |it| it != id && !revoked.contains(&it))
+            };
             2 * voters.iter().filter(|voter| voter.trouble.is_none() && stays(voter)).count() > voters.len()
         };
         let (using, unknown) = (addresses(Some(id)), addresses(None));
@@ -150,6 +167,12 @@ impl CatalogServer {
         if !unknown.is_empty() && !would_be_majority(false) {
             return Err(Error::unavailable(format!(
                 "the leader has yet to hear which credential the voters at {unknown:?} use"
+            )));
+        }
+        if !using.is_empty() && !would_be_majority(false) {
+            let silent = Vec::from_iter(voters.iter().filter(|it| !has_answered(it)).map(|it| &it.address));
+            return Err(Error::unavailable(format!(
+                "the voters at {using:?} use that credential, and those at {silent:?} don't answer"
             )));
         }
         Ok(())

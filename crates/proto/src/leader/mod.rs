@@ -9,6 +9,7 @@
 
 mod aligning;
 mod confirming;
+mod draining;
 mod fleet;
 mod holds;
 mod levelling;
@@ -117,6 +118,7 @@ enum Pending {
     Read(Call, Box<CatalogRequest>, Scope),
     Question(Call, fleet::Question),
     Reply(Call),
+    Drain(Call),
     Numbers(Call, Vec<u64>),
     Hold(Call, HoldId, String),
     Register(NodeId),
@@ -179,6 +181,7 @@ struct State {
     presence: presence::Presence,
     publishes: publishing::Publishes,
     reverts: reverting::Reverts,
+    drains: draining::Drains,
     watchers: watchers::Watchers,
     holds: holds::Holds,
     repair: repair::Repair,
@@ -198,6 +201,7 @@ impl Leader {
             presence: Default::default(),
             publishes: Default::default(),
             reverts: Default::default(),
+            drains: Default::default(),
             watchers: watchers::Watchers::new(term),
             holds: Default::default(),
             repair: Default::default(),
@@ -318,6 +322,9 @@ impl State {
                 self.watchers.await_group(call, model);
                 self.watchers.answer(step, &self.publishes);
             }
+            Change { request, change: catalog::Change::DrainSpare(store) } => {
+                self.drains.begin(step, &self.nodes, call, request, store)
+            }
             Change { request, change } => {
                 self.nodes.check_change(step, &change)?;
                 let pending = match change {
@@ -425,7 +432,9 @@ impl State {
             (Pending::Nothing, _) => {}
             (Pending::Read(call, request, scope), _) => step.reply(call, self.read(step, &request, &scope)),
             (Pending::Question(call, question), _) => self.fleets.ask(call, question),
-            (Pending::Reply(call), Event::Applied(_, outcome)) => step.reply(call, outcome.map(response)),
+            (Pending::Reply(call) | Pending::Drain(call), Event::Applied(_, outcome)) => {
+                step.reply(call, outcome.map(response))
+            }
             (Pending::Numbers(call, numbers), _) => step.reply(call, Ok(CatalogResponse::Numbers(numbers))),
             (Pending::Hold(call, hold, model), Event::Applied(_, outcome)) => {
                 self.holds.held(step, call, hold, &model, outcome)
@@ -491,6 +500,7 @@ impl State {
         self.presence.hangup(step, call);
         self.publishes.hangup(call);
         self.reverts.hangup(call);
+        self.drains.hangup(call);
         self.watchers.hangup(call);
     }
 
@@ -508,6 +518,7 @@ impl State {
         self.fleets.tick(step, &self.holds);
         self.repair.tick(step, &self.nodes);
         self.reverts.settle(step, &self.nodes, &self.repair);
+        self.drains.settle(step, &self.nodes);
         self.surplus.tick(step, &self.nodes, &self.publishes);
     }
 }

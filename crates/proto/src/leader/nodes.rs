@@ -2,10 +2,7 @@
 
 mod disks;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use reshard_base::{
     Error, NodeId, Result, Scope,
@@ -254,26 +251,11 @@ impl Nodes {
         self.heard.retain(|_, node| step.now <= node.heard + FORGET_AFTER);
     }
 
-    /// A running store would register again at once, and a lost one takes no extents from one that drains.
+    /// A running store would register again at once.
     pub fn check_change(&self, step: &Step, change: &Change) -> Result<()> {
         match change {
             Change::RemoveNode(id) if self.is_storing(step, *id) => {
                 Err(Error::conflict(format!("store {id} was running a moment ago; stop it, then try again")))
-            }
-            Change::DrainSpare(id) => {
-                let open = step.catalog.stores.iter().filter(|(_, store)| !store.draining);
-                let (lost, up): (BTreeMap<_, _>, _) =
-                    open.partition(|(other, _)| self.is_lost(step, **other));
-                let hosts = up.iter().filter(|(other, _)| **other != id).map(|(_, store)| &store.host);
-                match lost.keys().next() {
-                    Some(lost) if up.contains_key(id) && BTreeSet::from_iter(hosts).len() < 2 => {
-                        Err(Error::conflict(format!(
-                            "store {lost} is down, so without node {id} fewer than two hosts would take extents; \
-                             start it or add a store first"
-                        )))
-                    }
-                    _ => Ok(()),
-                }
             }
             _ => Ok(()),
         }
@@ -293,6 +275,11 @@ impl Nodes {
     /// Whether the node is alive, and runs as a store.
     pub fn is_storing(&self, step: &Step, id: NodeId) -> bool {
         self.is_alive(step, id) && self.heard[&id].is_a_working_store()
+    }
+
+    /// Whether the store works, by a heartbeat that it made after this time.
+    pub fn has_stored_since(&self, step: &Step, id: NodeId, since: Time) -> bool {
+        self.is_storing(step, id) && !self.heard[&id].unready && self.heard[&id].heard_before >= Some(since)
     }
 
     /// Whether the store says that its disk is slow or hangs.

@@ -204,7 +204,9 @@ fn of_two_drains_at_once_that_would_leave_one_host_the_second_is_refused() {
     };
     rig.stalled = true;
     let (first, second) = (rig.send(drain(1, 1)), rig.send(drain(2, 2)));
+    rig.pass(2, &[1, 2, 3].map(|store| heartbeat(store, store, None)));
     rig.resume();
+    rig.tick(1);
     assert_eq!(rig.reply(first), Some(Ok(CatalogResponse::Done)));
     assert_refused(rig.reply(second).unwrap(), Conflict, "add a store first");
     assert_eq!(rig.ask(drain(3, 1)), Ok(CatalogResponse::Done));
@@ -221,5 +223,31 @@ fn a_drain_does_not_count_on_a_store_that_is_lost() {
     rig.pass(30, &[heartbeat(1, 1, None), heartbeat(2, 2, None)]);
     assert_refused(rig.ask(drain(1)), Conflict, "is down");
     rig.pass(1, &[1, 2, 3].map(|store| heartbeat(store, store, None)));
-    assert_eq!(rig.ask(drain(2)), Ok(CatalogResponse::Done));
+    let call = rig.send(drain(2));
+    rig.pass(2, &[1, 2, 3].map(|store| heartbeat(store, store, None)));
+    assert_eq!(rig.reply(call), Some(Ok(CatalogResponse::Done)));
+}
+
+#[test]
+fn a_drain_counts_neither_a_store_that_has_just_died_nor_one_that_drains_at_the_same_time() {
+    let mut rig = Rig::new();
+    let drain = |store: u64| CatalogRequest::Change {
+        request: store.into(),
+        change: Change::DrainSpare(NodeId(store)),
+    };
+    rig.pass(2, &[1, 2, 3, 4].map(|store| heartbeat(store, store, None)));
+    rig.stalled = true;
+    let (first, second) = (rig.send(drain(1)), rig.send(drain(2)));
+    // Its last heartbeat was still on its way.
+    rig.send(heartbeat(4, 4, None));
+    let living = [1, 2, 3].map(|store| heartbeat(store, store, None));
+    rig.pass(2, &living);
+    rig.resume();
+    rig.pass(2, &living);
+    assert_eq!(rig.reply(first), Some(Ok(CatalogResponse::Done)));
+    assert_refused(rig.reply(second).unwrap(), Unavailable, "doesn't answer");
+    assert_eq!(
+        Vec::from_iter(rig.catalog.stores.values().map(|it| it.draining)),
+        [true, false, false, false]
+    );
 }

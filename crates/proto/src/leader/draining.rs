@@ -1,0 +1,88 @@
+//! Letting a store drain only if two other hosts can take its extents.
+//!
+//! The catalog doesn't know who is up, and the last heartbeat may be from a process that has since been killed. So a store
+//! counts only once it has spoken after the drain was asked for.
+
+use std::collections::BTreeSet;
+
+use reshard_base::{Error, NodeId, Result, timing::NODE_DEAD_AFTER};
+
+use super::{Call, Pending, Step, nodes::Nodes};
+use crate::{
+    Time,
+    catalog::{Change, Command, RequestId},
+};
+
+#[derive(Debug)]
+struct Drain {
+    call: Call,
+    request: RequestId,
+    store: NodeId,
+    asked: Time,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Drains {
+    waiting: Vec<Drain>,
+}
+
+impl Drains {
+    pub fn begin(&mut self, step: &mut Step, nodes: &Nodes, call: Call, request: RequestId, store: NodeId) {
+        self.waiting.push(Drain { call, request, store, asked: step.now });
+        self.settle(step, nodes);
+    }
+
+    pub fn hangup(&mut self, call: Call) {
+        self.waiting.retain(|drain| drain.call != call);
+    }
+
+    pub fn settle(&mut self, step: &mut Step, nodes: &Nodes) {
+        self.waiting.retain(|drain| {
+            // Drains take turns, since each of two could count on the other's store.
+            if step.outbox.pending.values().any(|pending| matches!(pending, Pending::Drain(_))) {
+                return true;
+            }
+            let Drain { call, request, store, .. } = *drain;
+            let change = Change::DrainSpare(store);
+            match drain.verdict(step, nodes) {
+                None => return true,
+                Some(Ok(())) => step.propose(Pending::Drain(call), Command::Change { request, change }),
+                Some(Err(error)) => step.reply(call, Err(error)),
+            }
+            false
+        });
+    }
+}
+
+impl Drain {
+    /// Whether it may go to the catalog, once that is known. The error is transient while a silent store may only be restarting.
+    fn verdict(&self, step: &Step, nodes: &Nodes) -> Option<Result<()>> {
+        let (id, stores) = (self.store, &step.catalog.stores);
+        let others = || stores.iter().filter(|(other, store)| **other != id && !store.draining);
+        // The first store that fails the test, unless those that pass it are enough.
+        let missed = |counts: &dyn Fn(NodeId) -> bool| {
+            let hosts = others().filter(|(other, _)| counts(**other)).map(|(_, store)| &store.host);
+            let is_needed = BTreeSet::from_iter(hosts).len() < 2;
+            others().map(|(other, _)| *other).find(|other| is_needed && !counts(*other))
+        };
+        let takes_extents = stores.get(&id).is_some_and(|store| !store.draining) && !nodes.is_lost(step, id);
+        // The catalog itself refuses a drain for which too few stores are registered.
+        if !takes_extents || BTreeSet::from_iter(others().map(|(_, store)| &store.host)).len() < 2 {
+            return Some(Ok(()));
+        }
+        let explain = |other, state| {
+            format!(
+                "store {other} {state}, so without node {id} fewer than two hosts would take extents; start it or add a \
+                 store first"
+            )
+        };
+        if let Some(lost) = missed(&|other| !nodes.is_lost(step, other)) {
+            return Some(Err(Error::conflict(explain(lost, "is down"))));
+        }
+        let Some(silent) = missed(&|other| nodes.has_stored_since(step, other, self.asked)) else {
+            return Some(Ok(()));
+        };
+        (step.now > self.asked + NODE_DEAD_AFTER)
+            .then(|| Err(Error::unavailable(explain(silent, "doesn't answer"))))
+    }
+}
