@@ -15,8 +15,8 @@ The file was checked only as it was copied, and a failure ended the call.
 ## Fix
 
 The file is checked before anything is written. Whatever the file fails to give is pulled again, piece by piece,
-and the write finishes. See [Spill files](shared-memory.md#spill-files), and [what is still
-open](bug-large-spill-fails-with-no-store.md).
+and the write finishes. See [Spill files](shared-memory.md#spill-files), and [a file that fails
+in mid-write](bug-large-spill-fails-with-no-store.md).
 
 ## Test
 

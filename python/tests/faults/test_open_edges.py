@@ -1,6 +1,8 @@
 """Leftover ranks, and spill files that fail with no store in reach."""
 
 import os
+import signal
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
@@ -45,14 +47,31 @@ def test_a_failed_read_of_a_large_spill_file_leaves_the_arrays_alone(make_cluste
     assert not out.any()
 
 
-@known_bug("large-spill-fails-with-no-store", certain=True)
-def test_a_spill_file_that_fails_after_its_check_leaves_the_arrays_alone(make_cluster):
+def test_a_spill_file_that_fails_after_its_check_holds_the_read_until_it_is_whole(make_cluster):
     cluster, staged, out, file = spill(make_cluster, 16 << 20)
     for voter in cluster.of("voter"):
-        voter.stop()
+        voter.node.send_signal(signal.SIGSTOP)
     # These are the two steps of `apply`.
     checked = staged._check(PATIENCE)
     os.truncate(file, out.nbytes // 2)
-    with pytest.raises(reshard.Timeout):
-        checked.write(1)
-    assert not out.any()
+    with ThreadPoolExecutor() as pool:
+        try:
+            write = pool.submit(checked.write, 0.1)
+            until(out.any, "the write to begin")
+            assert not wait([write], timeout=2).done
+        finally:
+            for voter in cluster.of("voter"):
+                voter.node.send_signal(signal.SIGCONT)
+        write.result(PATIENCE)
+    assert out.all()
+
+
+def test_a_read_finishes_without_the_spill_disk_that_has_died_in_mid_write(make_cluster):
+    cluster, staged, out, file = spill(make_cluster, 24 << 20)
+    checked = staged._check(PATIENCE)
+    os.truncate(file, 4 << 20)
+    folder = cluster.hosts[2].folder / "spill"
+    folder.rmdir()
+    folder.touch()
+    checked.write(PATIENCE)
+    assert out.all()

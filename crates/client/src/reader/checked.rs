@@ -7,10 +7,11 @@ use reshard_memory::Sharing;
 use reshard_plan::{ApplyPlan, Destinations, Sum, View};
 
 use super::{
-    base::{Standing, State},
+    base::{Base, Standing, State},
     mirror::Mirror,
     patches::Patches,
     plans::Bound,
+    rest::Rest,
     shared,
     stage::Stage,
     whole::Whole,
@@ -38,6 +39,8 @@ pub(super) enum Work {
         apply: Arc<ApplyPlan>,
     },
     FromMirror(Arc<Mirror>, Arc<ApplyPlan>),
+    /// They get some more of what a spill file has failed to give.
+    Rest(Rest),
 }
 
 /// How a write ended.
@@ -45,11 +48,29 @@ pub(super) enum Written {
     All,
     /// Something is lacking after all, which another check will pull.
     Lacking {
-        cause: &'static str,
         is_torn: bool,
     },
+    /// A spill file has failed in mid-write.
+    Unfinished(Box<Unfinished>),
     /// The arrays can't hold this version, and now hold none.
     Contradictory,
+}
+
+/// A write that has left the arrays with part of the version, and what it takes to go on.
+#[derive(Clone)]
+pub(super) struct Unfinished {
+    pub rest: Rest,
+    sharing: Option<Sharing>,
+    was_overwritten: bool,
+}
+
+impl Unfinished {
+    /// The next step, once some of the rest has been pulled.
+    pub fn resume(&self, standing: &Arc<Standing>, stage: &Arc<Stage>) -> Checked {
+        let (Self { rest, sharing, was_overwritten }, standing, stage) =
+            (self.clone(), standing.clone(), stage.clone());
+        Checked { standing, stage, work: Work::Rest(rest), sharing, was_overwritten, is_empty: false }
+    }
 }
 
 const CHANGED: &str = "something else has written the arrays since they were checked";
@@ -58,14 +79,15 @@ const SPILL_FAILED: &str = "the node's spill file failed in mid-write";
 impl Written {
     /// Whether the arrays were left with part of the version.
     pub fn is_torn(&self) -> bool {
-        matches!(self, Self::Lacking { is_torn: true, .. } | Self::Contradictory)
+        matches!(self, Self::Lacking { is_torn: true } | Self::Unfinished(_) | Self::Contradictory)
     }
 
     pub fn into_result(self) -> Result<()> {
         match self {
             Self::All => Ok(()),
-            Self::Lacking { cause, .. } => {
-                Err(Error::unavailable(format!("{cause}; apply the version again")))
+            Self::Lacking { .. } => Err(Error::unavailable(format!("{CHANGED}; apply the version again"))),
+            Self::Unfinished(_) => {
+                Err(Error::unavailable(format!("{SPILL_FAILED}; apply the version again")))
             }
             Self::Contradictory => Err(Error::invalid(
                 "some arrays are one memory that is mapped twice, but the version gives them different values",
@@ -122,6 +144,7 @@ impl Checked {
                 apply.run(mirror.bytes(), destinations)?;
                 self.compare_aliases(&mirror.state.sums, destinations)
             }
+            Work::Rest(rest) => self.settle(rest.write(destinations)?, destinations),
         };
         self.note(&written);
         Ok(written)
@@ -166,7 +189,7 @@ impl Checked {
             _ => shared::write(patches, (bound, plan), arrays, &wrote),
         };
         if !is_patched? {
-            return Ok(Written::Lacking { cause: CHANGED, is_torn: wrote.into_inner() });
+            return Ok(Written::Lacking { is_torn: wrote.into_inner() });
         }
         self.standing.note_written(patches.target.clone(), self.was_overwritten);
         Ok(Written::All)
@@ -175,30 +198,56 @@ impl Checked {
     /// Copies a whole version, and notes its sums if the next one can be patched into the arrays.
     fn copy(
         &self,
-        whole: &Whole,
-        wanted: (&View, &[usize]),
+        whole: &Arc<Whole>,
+        (view, pieces): (&Arc<View>, &[usize]),
         apply: &ApplyPlan,
         arrays: &mut Destinations<'_>,
     ) -> Result<Written> {
-        let is_base = self.standing.keeps_base() && !self.standing.has_mirror();
-        let is_summed = self.sharing.is_some_and(|sharing| is_base || sharing == Sharing::Aliased);
+        let is_summed = self.sharing.is_some_and(|sharing| self.is_base() || sharing == Sharing::Aliased);
         let plan = is_summed.then(|| self.bound().in_arrays()).flatten();
         // Another process may write the next version to shared memory at any time, and its sums would pass for this
         // one's. So those are taken from the staged bytes.
         let mut staged_sums = plan
             .filter(|_| self.sharing != Some(Sharing::Private))
             .map(|plan| vec![Sum::default(); plan.extents().len()]);
-        if !whole.copy(wanted, apply, arrays, staged_sums.as_deref_mut())?.is_empty() {
-            return Ok(Written::Lacking { cause: SPILL_FAILED, is_torn: true });
+        let missing = whole.copy((view, pieces), apply, arrays, staged_sums.as_deref_mut())?;
+        if !missing.is_empty() {
+            return Ok(self.settle(Rest::new(whole.clone(), view.clone(), missing, staged_sums), arrays));
         }
         let Some(plan) = plan else { return Ok(Written::All) };
         let sums = staged_sums.unwrap_or_else(|| self.bound().sums(plan, arrays));
+        Ok(self.conclude_copy(whole, sums, arrays))
+    }
+
+    /// Tells how a write stands that has this much left.
+    fn settle(&self, rest: Rest, arrays: &Destinations<'_>) -> Written {
+        if !rest.is_empty() {
+            let (sharing, was_overwritten) = (self.sharing, self.was_overwritten);
+            return Written::Unfinished(Box::new(Unfinished { rest, sharing, was_overwritten }));
+        }
+        if let Some(sums) = rest.sums {
+            return self.conclude_copy(&rest.whole, sums, arrays);
+        }
+        // Another read may have had a turn between the batches, so the arrays' own sums prove nothing.
+        let mut base = self.standing.base.lock();
+        if self.sharing.is_some() && matches!(*base, Base::Arrays(_)) {
+            *base = Base::Nowhere;
+        }
+        Written::All
+    }
+
+    /// Whether the next version can be patched into the arrays.
+    fn is_base(&self) -> bool {
+        self.standing.keeps_base() && !self.standing.has_mirror()
+    }
+
+    fn conclude_copy(&self, whole: &Whole, sums: Vec<Sum>, arrays: &Destinations<'_>) -> Written {
         let written = self.compare_aliases(&sums, arrays);
-        if is_base {
+        if self.is_base() {
             let state = State { contents: whole.contents.clone(), sums };
             self.standing.note_written(Arc::new(state), self.was_overwritten);
         }
-        Ok(written)
+        written
     }
 
     /// Where two arrays are one memory, the later write has replaced the earlier, so they must have been equal.

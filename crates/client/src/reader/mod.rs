@@ -16,6 +16,7 @@ mod mirror;
 mod patches;
 mod plans;
 mod registration;
+mod rest;
 mod shared;
 mod source;
 mod stage;

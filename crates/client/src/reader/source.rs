@@ -31,7 +31,7 @@ use crate::{Store, hold::Keeper, local::NodeError};
 /// the view if that is more. Past that the view is staged whole, within the budget for that.
 const MAX_PULLED_BYTES: u64 = 64 << 20;
 /// How long a reader that has a node tries the stores for pieces. It may have that node's socket and no network.
-const PIECES_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const PIECES_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Source {
     pub store: Store,
@@ -137,13 +137,23 @@ impl Source {
         {
             return Ok(None);
         }
+        self.pull_batch(hold, pieces, PIECES_PATIENCE).await
+    }
+
+    /// Pulls pieces from the stores onto the heap. A reader that has a node gives up after `patience`, with `None`.
+    pub async fn pull_batch(
+        &self,
+        hold: &Hold,
+        pieces: &[usize],
+        patience: Duration,
+    ) -> Result<Option<Vec<Bytes>>> {
         let pull = async {
-            let plan = bound.pieces();
+            let plan = hold.bound.pieces();
             let stencils = pieces.iter().map(|&piece| (plan.extents()[piece], plan.stencil(piece).clone()));
             let resolved = self.resolve_again(hold).await?;
             pull_pieces(self.session(), &self.wanted.model, hold.id, &resolved, stencils.collect()).await
         };
-        let patience = if matches!(hold.keeper, Keeper::Node(_)) { PIECES_PATIENCE } else { crate::FOREVER };
+        let patience = if matches!(hold.keeper, Keeper::Node(_)) { patience } else { crate::FOREVER };
         tokio::time::timeout(patience, pull).await.ok().transpose()
     }
 

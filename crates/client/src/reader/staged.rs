@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::Result;
+use reshard_base::{ErrorKind, Result};
 use reshard_memory::Sharing;
 use reshard_plan::{Destinations, Layout, Shard};
 use reshard_proto::{Selector, VersionInfo};
@@ -16,8 +16,8 @@ use super::{
     attempts::Attempts,
     base::Standing,
     check::{Check, Goal},
-    checked::{Checked, Written},
-    source::Source,
+    checked::{Checked, Unfinished, Written},
+    source::{PIECES_PATIENCE, Source},
     stage::{Runner, Stage},
     supply::Supply,
 };
@@ -25,6 +25,8 @@ use crate::Held;
 
 /// The least time that a blocking call gets for pulling. A `stage` that polls for a version has a far shorter one.
 const MIN_PULL_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a write that must be finished waits after a failure.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// What [`Staged::write`] writes.
 pub enum Writing<'a> {
@@ -154,8 +156,10 @@ impl Staged {
 
     /// Fills the destinations, on the calling thread, and pulls whatever they turn out to lack.
     ///
-    /// If it fails they are as they were, unless it has called `on_torn`. That takes a spill file which fails in
-    /// mid-write, or another process that writes something else to them meanwhile, and then no store in reach.
+    /// If a spill file fails in mid-write, it calls `on_torn`, and then outlasts `timeout` until a store has given the rest.
+    ///
+    /// If it fails or is dropped they are as they were, unless it has called `on_torn`. It fails after that only if the
+    /// version is gone or denied, or if another process writes something else to them and no store is in reach.
     pub async fn write(
         &self,
         writing: Writing<'_>,
@@ -170,9 +174,10 @@ impl Staged {
             Writing::Part(part) => (Some(part), None),
         };
         let _pause = self.stage.meter.pause();
-        let write =
-            self.check_and_write((&self.source, Runner::Callers), part, checked, destinations, &on_torn);
-        self.within(&self.source, timeout, write).await
+        let route = (&self.source, Runner::Callers);
+        let write = self.check_and_write(route, part, checked, destinations, &on_torn);
+        let unfinished = self.within(&self.source, timeout, write).await?;
+        self.finish(route, part, unfinished, destinations).await
     }
 
     fn begin<'a>(
@@ -198,6 +203,7 @@ impl Staged {
         source.session().within(timeout, what, work).await
     }
 
+    /// Gives what is left, if a spill file has failed in mid-write.
     async fn check_and_write(
         &self,
         (source, runner): (&Arc<Source>, Runner),
@@ -205,7 +211,7 @@ impl Staged {
         mut checked: Option<Checked>,
         destinations: &mut Destinations<'_>,
         on_torn: &(dyn Fn() + Sync),
-    ) -> Result<()> {
+    ) -> Result<Option<Box<Unfinished>>> {
         loop {
             let checked = match checked.take() {
                 Some(checked) => checked,
@@ -218,23 +224,70 @@ impl Staged {
             match written {
                 // The next check may need no network, and the timeout must get its chance all the same.
                 Written::Lacking { .. } => tokio::task::yield_now().await,
-                ended => return ended.into_result(),
+                Written::Unfinished(unfinished) => return Ok(Some(unfinished)),
+                ended => return ended.into_result().map(|()| None),
             }
         }
     }
 
+    /// Finishes a write whose spill file has failed. It has no time limit: the old bytes are gone, so the arrays are of
+    /// no use until the rest has come, and a caller that took an error to mean "unchanged" would serve a mix.
+    async fn finish(
+        &self,
+        route: (&Arc<Source>, Runner),
+        part: Option<&[Shard]>,
+        mut unfinished: Option<Box<Unfinished>>,
+        destinations: &mut Destinations<'_>,
+    ) -> Result<()> {
+        let (mut patience, mut has_warned) = (PIECES_PATIENCE, false);
+        while let Some(left) = &mut unfinished {
+            let step = match left.rest.pull(route.0, &self.stage.meter, patience).await {
+                Ok(true) => Ok(Some(left.resume(&self.standing, &self.stage))),
+                // The link may be slow. Or this process has no network, and its node may stage the view once more.
+                Ok(false) => {
+                    patience = patience.saturating_mul(2).min(crate::FOREVER);
+                    Ok(None)
+                }
+                Err(error) => Err(error),
+            };
+            if !matches!(step, Ok(Some(_))) && !std::mem::replace(&mut has_warned, true) {
+                let (number, model) = (self.version().number, &self.source.wanted.model);
+                tracing::warn!(
+                    "the arrays have part of version {number} of model {model:?}, so this read waits for a store, however long that takes"
+                );
+            }
+            let write = async { self.check_and_write(route, part, step?, destinations, &|| {}).await };
+            match write.await {
+                Ok(left) => unfinished = left,
+                Err(error) if error.is_transient() || error.kind == ErrorKind::Full => {
+                    tokio::time::sleep(RETRY_PAUSE).await
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     fn write_blocking(&self, part: Option<&[Shard]>, destinations: &mut Destinations<'_>) -> Result<()> {
         let _pause = self.stage.meter.pause();
+        let mut unfinished = None;
         if let Ok(checked) = self.begin(part, destinations)?.assess()? {
             match checked.try_write(destinations)? {
                 Written::Lacking { .. } => {}
+                Written::Unfinished(left) => unfinished = Some(left),
                 ended => return ended.into_result(),
             }
         }
         let left = self.aside.lock().take();
         let aside = left.map_or_else(|| Aside::new(&self.source), Ok)?;
-        let write = self.check_and_write((&aside.source, Runner::Aside), part, None, destinations, &|| {});
-        let outcome = aside.run(self.within(&aside.source, self.timeout, write));
+        let route = (&aside.source, Runner::Aside);
+        let outcome = aside.run(async {
+            if unfinished.is_none() {
+                let write = self.check_and_write(route, part, None, destinations, &|| {});
+                unfinished = self.within(&aside.source, self.timeout, write).await?;
+            }
+            self.finish(route, part, unfinished, destinations).await
+        });
         if outcome.is_err() {
             *self.aside.lock() = Some(aside);
         }

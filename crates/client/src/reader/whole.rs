@@ -12,7 +12,7 @@ use reshard_stager::{Loan, Spilled};
 use super::{base::Contents, plans::Planned, supply::Hold};
 
 /// A window takes extents of the buffer until it has this many bytes.
-const WINDOW_BYTES: u64 = 32 << 20;
+pub(super) const WINDOW_BYTES: u64 = 32 << 20;
 
 /// Where the bytes are.
 pub(super) enum Buffer {
@@ -90,9 +90,33 @@ impl Whole {
         apply.check(destinations)?;
         self.for_windows(pieces, |window| {
             sum(&window)?;
-            ApplyPlan::of_window(&bound.layout, window.plan, view, window.range)?
-                .run(window.bytes, destinations)
+            self.copy_window(window, view, destinations)
         })
+    }
+
+    /// [`Self::copy`] for one piece that was pulled in the place of the spill file's.
+    pub fn copy_pulled(
+        &self,
+        view: &View,
+        (piece, bytes): (usize, &[u8]),
+        destinations: &mut Destinations<'_>,
+        sums: Option<&mut [Sum]>,
+    ) -> Result<()> {
+        let pieces = &[piece];
+        let window =
+            Window { plan: self.hold.bound.own_plan(), range: self.own_range(pieces), bytes, pieces };
+        sums.map_or(Ok(()), |sums| self.sum(&window, &mut Vec::new(), sums))?;
+        self.copy_window(window, view, destinations)
+    }
+
+    fn copy_window(
+        &self,
+        window: Window<'_>,
+        view: &View,
+        destinations: &mut Destinations<'_>,
+    ) -> Result<()> {
+        ApplyPlan::of_window(&self.hold.bound.layout, window.plan, view, window.range)?
+            .run(window.bytes, destinations)
     }
 
     /// Copies the view into a mirror's memory.
