@@ -1,15 +1,16 @@
 //! Clients that take much of something scarce, and then stand still.
 
-use std::time::Duration;
+use std::{future::pending, sync::Arc};
 
-use futures::{FutureExt, future::join_all};
-use reshard_client::{Durability, Selector};
+use futures::future::join_all;
+use reshard_client::{Durability, Result, Selector};
 use reshard_net::{Address, Connection, Endpoint, Lane};
 use reshard_proto::{
     ExtentId, PublishId, Seal,
     message::{DataRequest, DataResponse},
 };
 use rustix::process::{Resource, Rlimit, prlimit};
+use tokio::{sync::Notify, task::JoinSet, time::timeout};
 
 use crate::{common::WAIT, rig::*};
 
@@ -17,36 +18,37 @@ async fn connect(rig: &Rig, address: Address) -> Connection {
     Endpoint::new(rig.url().unwrap()).unwrap().connect(&address, Lane::Data, WAIT).await.unwrap()
 }
 
-/// Offers a store many extents of one writer group and sends none. Gives the first connection that is let in, and the rest.
-async fn stall_in_mid_publish(rig: &Rig, host: usize, address: Address) -> (Connection, Vec<Connection>) {
-    let (store, mut connections) = (rig.counters(host).await.id, Vec::new());
+/// Offers a store many extents of one writer group and sends none, until the result is dropped. Those that are let in
+/// send keepalives, so the store never gives up on them, and whatever waits for them waits for ever.
+async fn stall_in_mid_publish(rig: &Rig, host: usize, address: Address) -> JoinSet<()> {
+    let (store, mut stalled) = (rig.counters(host).await.id, JoinSet::new());
+    let let_in = Arc::new(Notify::new());
     for index in 0..40 {
         let id = ExtentId { publish: PublishId { group: 1000, sequence: 0 }, index };
         let (seal, durability) = (Seal::of(id, &[0; MIB as usize]), Durability::Disk);
-        let mut connection = connect(rig, address.clone()).await;
-        let offer = DataRequest::Put { store, turn: 0, insists: false, seal, durability, base: None };
+        let (mut connection, let_in) = (connect(rig, address.clone()).await, let_in.clone());
+        let offer = DataRequest::Put { store, turn: 0, insists: true, seal, durability, base: None };
         connection.send(&offer).await.unwrap();
-        if index == 0 {
-            let answer: reshard_client::Result<DataResponse> = connection.recv().await.unwrap();
-            assert!(matches!(answer, Ok(DataResponse::Admitted { .. })), "{answer:?}");
-        }
-        connections.push(connection);
+        stalled.spawn(async move {
+            if let Ok(Ok(DataResponse::Admitted { .. })) = connection.recv::<Result<_>>().await {
+                let_in.notify_one();
+                _ = connection.working(pending::<()>()).await;
+            }
+        });
     }
-    (connections.remove(0), connections)
+    timeout(WAIT, let_in.notified()).await.expect("no extent was let in");
+    stalled
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_trainer_that_is_paused_in_mid_publish_holds_up_no_other() {
     let rig = Rig::launch(&[VOTER, STORE, STORE], &["--store-memory", "24MiB"]).await;
     // One store has the paused trainer on its link, and the other on its host.
-    let stalled = [
+    let _stalled = [
         stall_in_mid_publish(&rig, 1, Address::Tcp(rig.address(1).into())).await,
         stall_in_mid_publish(&rig, 2, Address::Unix(rig.socket(2))).await,
     ];
     rig.publish(&sized(1, 2 * MIB)).await.unwrap();
-    for (mut first, _rest) in stalled {
-        assert!(first.closed().now_or_never().is_none(), "the commit waited until the store gave up on it");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -61,8 +63,19 @@ async fn a_leader_whose_host_takes_all_its_descriptors_goes_on_answering() {
     // Each hold by the node takes one of its descriptors. Past its reserve, the client holds by itself.
     let (client, mut holds) = (rig.client_on(0).await, Vec::new());
     for _ in 0..2 * LIMIT {
-        holds.push(client.hold(MODEL, Selector::Latest, Duration::from_secs(4)).await.unwrap());
+        holds.push(client.hold(MODEL, Selector::Latest, WAIT).await.unwrap());
     }
+    // The node says so, and lets no client wait in silence. A few may first get descriptors that were freed meanwhile.
+    let mut admitted = Vec::new();
+    let refusal = loop {
+        let mut connection = connect(&rig, Address::Unix(rig.socket(0))).await;
+        let answer: Result<DataResponse> = connection.call(&DataRequest::Stats).await.unwrap();
+        match answer {
+            Ok(_) => admitted.push(connection),
+            Err(refusal) => break refusal,
+        }
+    };
+    assert!(refusal.message.contains("too many open files"), "{refusal}");
     let newcomers = join_all((0..8).map(|_| rig.client(None, true))).await;
     for newcomer in &newcomers {
         assert_eq!(newcomer.latest(MODEL, WAIT).await.unwrap(), Some(1));
