@@ -48,7 +48,7 @@ carries that age, and a file that was written or read back since isn't read agai
 |---|---|
 | A copy on a damaged chain counted as a copy. | Chaos demands two undamaged copies of every later version. The simulation accepts one that parity mends, and excuses no damage from before the ranks were done. |
 | Two damaged copies were read only once the leader knew of both. | They are read right after the start again. |
-| A moved copy may stay while a later version on that store rests on it. | It stays so: the later version can't be read without it. Chaos no longer excuses deltas from before that version's base, nor a later version in memory that is whole. |
+| A moved copy may stay while a later version on that store rests on it. | It stays so: the later version can't be read without it. Chaos no longer excuses deltas from before that version's base, nor any copy that the links of a chain in memory don't lead to. |
 | The mutant `chain-search-passes-a-later-base` survived. | It hid twice. A failed step of the climb tries the next state whole, and the other store mended the chain by itself. The mutant now takes out that retry too, and its test drains the other store. |
 
 One more seed said that an extent had no good copy left. A double fault had hit one holder and the store that a copy was moving to, and the move then

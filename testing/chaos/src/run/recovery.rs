@@ -7,6 +7,12 @@ use std::{
 
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_client::{Durability, HoldStatus, Info, Selector, Store, Usage};
+use reshard_net::{Address, Endpoint, Lane};
+use reshard_proto::{
+    ExtentId,
+    chain::{Ancestor, Condition, State},
+    message::{DataRequest, DataResponse},
+};
 
 use super::{Run, testbed::host_name};
 use crate::{
@@ -142,19 +148,8 @@ impl Run<'_> {
             let is_held = |extent: &&Extent| version_of(extent).is_some_and(|info| holds(info, extent.index));
             for extent in disk.intact.keys().filter(|extent| !is_held(extent)) {
                 let Some(Info { version, .. }) = version_of(extent) else { continue };
-                // The disk can't show what a delta rests on that is only in memory.
-                let is_a_delta_in_memory = |later: &Info| {
-                    later.manifest.located().any(|it| u64::from(it.index) == extent.index && it.is_delta)
-                        && !disk.intact.keys().any(|it| it.index == extent.index && it.is_of(&later.version))
-                };
-                let may_rest_on_it = |later: &Info| {
-                    (later.version.durability, later.version.layout) == (Durability::Memory, version.layout)
-                        && later.version.number > version.number
-                        && holds(later, extent.index)
-                        && is_a_delta_in_memory(later)
-                };
                 if !disk.intact.keys().filter(is_held).any(|head| disk.rests_on(head, extent))
-                    && !infos.iter().any(may_rest_on_it)
+                    && !self.bears_memory(host, extent, infos.iter().filter(|it| holds(it, extent.index)))?
                 {
                     return Err(Error::full(format!(
                         "{} keeps a third copy of extent {} of version {} (publish {:?}), which nothing rests on",
@@ -167,6 +162,46 @@ impl Run<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the chain of one of these versions' extents leads from the store's memory down to `extent`. No disk shows
+    /// that, so the store is asked for its links.
+    fn bears_memory<'a>(
+        &self,
+        host: usize,
+        extent: &Extent,
+        held: impl Iterator<Item = &'a Info>,
+    ) -> Result<bool> {
+        for info in held.filter(|info| info.version.durability == Durability::Memory) {
+            let Some(entry) = info.manifest.located().find(|it| u64::from(it.index) == extent.index) else {
+                continue;
+            };
+            let id = ExtentId { publish: info.version.publish, index: entry.index };
+            for Ancestor { state, whole, .. } in self.lineage(host, State { id, digest: entry.digest })? {
+                if (state.id.publish.group, state.id.publish.sequence) == extent.publish {
+                    return Ok(true);
+                }
+                if whole == Condition::Sound {
+                    break;
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn lineage(&self, host: usize, state: State) -> Result<Vec<Ancestor>> {
+        let cluster = &self.bed.cluster;
+        self.bed.runtime.block_on(async {
+            let (endpoint, address) = (Endpoint::new(cluster.url()?)?, Address::Unix(cluster.socket(host)));
+            let mut connection = endpoint.connect(&address, Lane::Data, ASK_WITHIN).await?;
+            let answer: Result<DataResponse> = connection.call(&DataRequest::Lineage(state)).await?;
+            match answer? {
+                DataResponse::Lineage(lineage) => Ok(lineage),
+                other => {
+                    Err(Error::unavailable(format!("{} answers {other:?} for a lineage", host_name(host))))
+                }
+            }
+        })
     }
 
     /// Waits until retention has deleted what the clients held, and moved copies are gone. Then removes every model, and waits until the
