@@ -15,7 +15,7 @@ In one run of the tester's script, on a development build, the first commit on t
 **Cost.** `status` doesn't name a disk that is evenly slow, and levelling may bring chains back to it, which then leave again. With only two stores, or two such disks, commits wait.
 A store without `--trust-disk` among stores that have it looks slow in the same way.
 
-Where the slow store's chains have nowhere else to go, every sparse commit takes about 1.4 to 1.7 times as long as before this fix. A later tester (a model) measured it on a busy machine, with one disk at 16 MB/s:
+Where the slow store's chains have nowhere else to go, every sparse commit at first took about 1.4 to 1.7 times as long as before this fix. A later tester (a model) measured it on a busy machine, with one disk at 16 MB/s:
 
 | Cluster | Model | Before | After |
 |---|---|---|---|
@@ -23,4 +23,5 @@ Where the slow store's chains have nowhere else to go, every sparse commit takes
 | The same | 256 MB | 37 to 43 s | 67 to 69 s |
 | Three hosts with `--disk 240MB` | 256 MB | 24 to 30 s | 34 to 41 s |
 
-By the code, `pass_laggards_by` redoes the publish without asking whether another host could take the chains, so the rank returns to the same store, which reads them again. No remedy was tried, for lack of time.
+The rank returned to the same store, whose second confirmation caught up with the first, and both then read each chain. A store now reads one chain for one confirmation at a time, so the second finds the files
+read since the publish closed (`a_publish_that_is_confirmed_twice_at_once_has_its_chains_read_once` in `crates/store/src/chain_tests.rs`). Having the leader look for another host would have missed the case of full disks. The table was not measured again.

@@ -24,6 +24,7 @@ struct LyingDisk {
     folder: Folder,
     lies: Arc<AtomicBool>,
     is_full: Arc<AtomicBool>,
+    openings: Arc<AtomicU64>,
 }
 
 impl Disk for LyingDisk {
@@ -57,6 +58,7 @@ impl Disk for LyingDisk {
     }
 
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
+        self.openings.fetch_add(1, Relaxed);
         self.folder.read(path)
     }
 
@@ -88,6 +90,8 @@ struct Rig {
     store: Arc<Store>,
     lies: Arc<AtomicBool>,
     is_full: Arc<AtomicBool>,
+    /// How often a file was opened for reading.
+    openings: Arc<AtomicU64>,
 }
 
 impl Rig {
@@ -97,7 +101,9 @@ impl Rig {
 
     fn open_within(disk_bytes: u64, dir: TempDir, is_idle: bool) -> Self {
         let [lies, is_full] = <[Arc<AtomicBool>; 2]>::default();
+        let openings = Arc::<AtomicU64>::default();
         let disk = Box::new(LyingDisk {
+            openings: openings.clone(),
             folder: Folder::open(dir.path()).unwrap(),
             lies: lies.clone(),
             is_full: is_full.clone(),
@@ -106,7 +112,7 @@ impl Rig {
             (Budget::new("its memory", u64::MAX), Budget::new("its disk", disk_bytes));
         let open = if is_idle { Store::open_idle } else { Store::open_on };
         let store = open(Environment::real(), disk, NodeId(1), memory, disk_budget).unwrap();
-        Self { dir, store, lies, is_full }
+        Self { dir, store, lies, is_full, openings }
     }
 
     /// A base, and deltas up to `last`. Nothing is compacted unless the test asks.
@@ -195,6 +201,30 @@ async fn a_delta_is_confirmed_only_once_its_ancestors_are_checked_and_sound() {
     assert!(rig.store.settle(state(2), Durability::Disk, Check::Unchecked).await.is_err());
     let inventory = rig.store.inventory_since(None).unwrap();
     assert_eq!((inventory.sound.iter().count(), inventory.damaged.iter().count()), (0, 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_publish_that_is_confirmed_twice_at_once_has_its_chains_read_once() {
+    let rig = Rig::with_chain(8).await.restart();
+    rig.store.settle(state(8), Durability::Disk, Check::Unchecked).await.unwrap();
+    assert!(rig.confirms(8).await);
+    let confirm = async || {
+        let occasion = Occasion::Publish { closed_for: Duration::from_millis(50) };
+        assert!(rig.confirms_on(8, occasion).await);
+    };
+    let mut openings = Vec::new();
+    for at_once in [false, true] {
+        sleep(Duration::from_millis(100)).await;
+        rig.openings.store(0, Relaxed);
+        if at_once {
+            tokio::join!(confirm(), confirm());
+        } else {
+            confirm().await;
+            confirm().await;
+        }
+        openings.push(rig.openings.load(Relaxed));
+    }
+    assert!(openings[0] > 0 && openings[0] == openings[1], "{openings:?}");
 }
 
 #[tokio::test]

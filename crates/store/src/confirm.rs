@@ -66,6 +66,8 @@ impl Store {
     ///
     /// A publish can go to another store when a read is stuck. A revert can't, so it waits unless the disk hangs.
     async fn prove(self: &Arc<Self>, state: State, check: Check, occasion: Occasion) -> Result<(), Fault> {
+        // The leader may ask again before it has its answer. The second proof then finds the files read since the close.
+        let _turn = self.proofs.enter(state, 1).await;
         // A damaged base may give way to the longer chain that it had replaced.
         loop {
             let Some(chain) = self.index.lock().chain(state) else { return Ok(()) };

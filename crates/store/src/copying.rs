@@ -1,20 +1,13 @@
 //! Pacing the copying of chains, so that a source that is slow holds up only what must come from it.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 use reshard_base::timing::REPAIR_YIELDS_AT_MOST;
 use reshard_proto::ExtentId;
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::Instant,
-};
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
-use super::share::Share;
+use super::{gates::Gates, share::Share};
 
 /// Repair gets one part in this many of a busy store's time.
 const SHARE_ONE_IN: u32 = 4;
@@ -22,23 +15,6 @@ const SHARE_ONE_IN: u32 = 4;
 const TAKEN_OVER_AT_ONCE: usize = 4;
 /// How long a source that has failed is asked last by repair, and not at all by hand-overs.
 const SHUN_FOR: Duration = Duration::from_secs(10);
-
-/// Semaphores by name, each of which exists while somebody holds or awaits it.
-struct Gates<K>(Mutex<BTreeMap<K, Weak<Semaphore>>>);
-
-impl<K: Ord> Gates<K> {
-    async fn enter(&self, name: K, permits: usize) -> OwnedSemaphorePermit {
-        let gate = {
-            let mut gates = self.0.lock();
-            gates.retain(|_, gate| gate.strong_count() > 0);
-            let gate =
-                gates.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| Semaphore::new(permits).into());
-            gates.insert(name, Arc::downgrade(&gate));
-            gate
-        };
-        gate.acquire_owned().await.expect("it is never closed")
-    }
-}
 
 pub(super) struct Copying {
     pub repair_share: Share,
@@ -54,8 +30,8 @@ impl Default for Copying {
     fn default() -> Self {
         Self {
             repair_share: Share::new(SHARE_ONE_IN, REPAIR_YIELDS_AT_MOST),
-            takeovers: Gates(Mutex::default()),
-            turns: Gates(Mutex::default()),
+            takeovers: Gates::default(),
+            turns: Gates::default(),
             failures: Mutex::default(),
         }
     }

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io,
+    num::NonZeroU64,
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::SeqCst},
@@ -79,6 +80,8 @@ pub struct Space {
     pub total_bytes: u64,
     /// What this user may still take.
     pub free_bytes: u64,
+    /// How many more files it has inodes for. Some file systems don't count them, and say 0.
+    pub free_files: Option<NonZeroU64>,
 }
 
 /// A folder of the operating system's.
@@ -115,7 +118,11 @@ impl Disk for Folder {
 
     fn space(&self) -> io::Result<Space> {
         let disk = fstatvfs(&self.handle)?;
-        Ok(Space { total_bytes: disk.f_blocks * disk.f_frsize, free_bytes: disk.f_bavail * disk.f_frsize })
+        Ok(Space {
+            total_bytes: disk.f_blocks * disk.f_frsize,
+            free_bytes: disk.f_bavail * disk.f_frsize,
+            free_files: NonZeroU64::new(disk.f_favail),
+        })
     }
 
     fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {

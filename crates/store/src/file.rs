@@ -41,6 +41,8 @@ const SUFFIX: &str = "extent";
 const PROBE: &str = "probe-";
 /// The most that is left free on the disk, so that the catalog's log can still be written.
 const MAX_RESERVE_BYTES: u64 = 1 << 30;
+/// The inodes that are left free for the catalog's files. Compaction and repair may take half of them.
+const RESERVE_FILES: u64 = 8;
 
 /// The least credit. It lets a write take the headroom, and no more.
 pub(super) const HEADROOM_ONLY: u64 = 1;
@@ -77,9 +79,15 @@ pub(super) struct Files {
     tails: Arc<Pool>,
     /// Bytes that don't fit the budget: they were on the disk at the start, or they replace a damaged file.
     overdraft: Mutex<u64>,
-    /// The bytes of the new files that are being written, which the file system may still count as free.
-    promised_bytes: Mutex<u64>,
+    promised: Mutex<Promised>,
     promise_ended: Condvar,
+}
+
+/// The new files that are being written, which the file system may not have counted yet.
+#[derive(Default)]
+struct Promised {
+    bytes: u64,
+    files: u64,
 }
 
 /// Keeps free space of the file system for one new file, until it is dropped.
@@ -90,7 +98,9 @@ struct Promise<'a> {
 
 impl Drop for Promise<'_> {
     fn drop(&mut self) {
-        *self.files.promised_bytes.lock() -= self.bytes;
+        let mut promised = self.files.promised.lock();
+        promised.bytes -= self.bytes;
+        promised.files -= 1;
         self.files.promise_ended.notify_all();
     }
 }
@@ -129,7 +139,7 @@ impl Files {
             chunks,
             tails,
             overdraft: Mutex::default(),
-            promised_bytes: Mutex::default(),
+            promised: Mutex::default(),
             promise_ended: Condvar::new(),
         });
         let found = files.adopt_all()?;
@@ -187,7 +197,17 @@ impl Files {
         let idle = bytes(&self.spares) + bytes(&self.condemned);
         let in_budget = self.budget.limit().saturating_sub(self.used().saturating_sub(idle));
         let in_budget = in_budget.saturating_sub(self.headroom.bytes());
-        Ok(in_budget.min((space.free_bytes + idle).saturating_sub(reserve_bytes(&space))))
+        Ok(in_budget.min((space.free_bytes + idle).saturating_sub(self.bytes_to_leave(&space, 0))))
+    }
+
+    /// What a write must leave free on the file system. One with credit may take half of the reserve, and any other
+    /// leaves as much more as a base needs beside that half.
+    fn bytes_to_leave(&self, space: &Space, credit_bytes: u64) -> u64 {
+        let reserve = reserve_bytes(space);
+        match credit_bytes {
+            0 => reserve + self.headroom.bytes().saturating_sub(reserve / 2),
+            _ => reserve - credit_bytes.min(reserve / 2),
+        }
     }
 
     /// Whether so many bytes of files would be within the budget.
@@ -308,19 +328,28 @@ impl Files {
     /// Nothing tells how much of a write that is under way the file system has counted already. So a file that fits only
     /// if it has counted some waits for those writes, and is neither let into the reserve nor refused for nothing.
     fn promise(&self, bytes: u64, credit_bytes: u64) -> Result<Promise<'_>> {
-        let mut promised_bytes = self.promised_bytes.lock();
+        let mut promised = self.promised.lock();
+        let files_to_leave = if credit_bytes == 0 { RESERVE_FILES } else { RESERVE_FILES / 2 };
         loop {
             let space = self.disk.space()?;
-            let reserve = reserve_bytes(&space);
-            let usable_bytes = (space.free_bytes + credit_bytes.min(reserve / 2)).saturating_sub(reserve);
+            let usable_bytes = space.free_bytes.saturating_sub(self.bytes_to_leave(&space, credit_bytes));
+            let usable_files =
+                space.free_files.map_or(u64::MAX, |free| free.get().saturating_sub(files_to_leave));
             if usable_bytes < bytes {
                 return Err(Error::full(format!("the disk of {:?} is full", self.disk.dir())));
             }
-            if usable_bytes >= *promised_bytes + bytes {
-                *promised_bytes += bytes;
+            if usable_files == 0 {
+                return Err(Error::full(format!(
+                    "the disk of {:?} has too few free inodes",
+                    self.disk.dir()
+                )));
+            }
+            if usable_bytes >= promised.bytes + bytes && usable_files > promised.files {
+                promised.bytes += bytes;
+                promised.files += 1;
                 return Ok(Promise { files: self, bytes });
             }
-            self.promise_ended.wait(&mut promised_bytes);
+            self.promise_ended.wait(&mut promised);
         }
     }
 

@@ -61,7 +61,7 @@ impl Disk for FaultyDisk {
         }
         let free_bytes = TOTAL_BYTES.saturating_sub(taken_bytes(self.dir()));
         self.1.space_asked.fetch_add(1, Relaxed);
-        Ok(Space { total_bytes: TOTAL_BYTES, free_bytes })
+        Ok(Space { total_bytes: TOTAL_BYTES, free_bytes, free_files: None })
     }
 
     fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {

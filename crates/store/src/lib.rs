@@ -23,6 +23,7 @@ mod file;
 #[cfg(test)]
 mod file_tests;
 mod fold;
+mod gates;
 mod header;
 mod health;
 mod index;
@@ -110,6 +111,8 @@ pub struct Store {
     room: room::Room,
     traffic: share::Traffic,
     copying: copying::Copying,
+    /// The chains that are being read back for a commit.
+    proofs: gates::Gates<State>,
     scrub_deadline: scrub::Deadline,
     open_groups: watch::Sender<BTreeSet<u64>>,
     stopping: AtomicBool,
@@ -176,6 +179,7 @@ impl Store {
             room: Default::default(),
             traffic: share::Traffic::new(),
             copying: Default::default(),
+            proofs: Default::default(),
             scrub_deadline: Default::default(),
             open_groups: watch::Sender::default(),
             stopping: false.into(),

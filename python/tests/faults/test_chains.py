@@ -6,11 +6,12 @@ import shutil
 import threading
 
 import numpy as np
+import pytest
 from conftest import extent_sizes
 
 import reshard
 
-from .rig import PATIENCE, until
+from .rig import PATIENCE, shell, until
 
 MIB = 1 << 20
 
@@ -76,3 +77,20 @@ def test_a_store_that_compacts_stays_within_its_disk_budget(make_cluster):
             writer.publish().wait(timeout=PATIENCE)
     done.set()
     assert max(sizes) <= budget
+
+
+@pytest.mark.parametrize("limit", ["size=19m", "size=200m,nr_inodes=26"])
+def test_a_store_that_fills_its_file_system_compacts(make_cluster, limit):
+    cluster, values = make_cluster(["catalog", "store", "store"]), weights(8 * MIB)
+    for host in cluster.of("store"):
+        host.folder.mkdir()
+        shell(f"mount -t tmpfs -o {limit} none {host.folder}")
+    store = cluster.up().connect()
+    store.configure("m", retain=1, timeout=PATIENCE)
+    # Either limit is reached before the chain is folded for its length.
+    stride = 1000 if "inodes" in limit else 20
+    with store.writer("m", [reshard.Shard("w", values)], timeout=PATIENCE) as writer:
+        for _ in range(40):
+            values[::stride] = np.random.default_rng(values[0]).integers(0, 1 << 30, values[::stride].size)
+            version = writer.publish().wait(timeout=PATIENCE)
+    assert np.array_equal(store.get("m", "w", version, timeout=PATIENCE), values)

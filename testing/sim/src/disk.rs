@@ -251,7 +251,11 @@ impl reshard_store::Disk for Mounted {
     }
 
     fn space(&self) -> io::Result<Space> {
-        Ok(Space { total_bytes: DISK_BYTES, free_bytes: if self.0.borrow().full { 0 } else { DISK_BYTES } })
+        Ok(Space {
+            total_bytes: DISK_BYTES,
+            free_bytes: if self.0.borrow().full { 0 } else { DISK_BYTES },
+            free_files: None,
+        })
     }
 
     fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {

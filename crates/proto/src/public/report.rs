@@ -224,7 +224,7 @@ pub struct NodeStats {
     pub received_bytes: u64,
     /// All TCP bytes sent.
     pub sent_bytes: u64,
-    /// Extent bytes taken from writers, after patching.
+    /// Bytes of extents and deltas taken from writers.
     pub stored_bytes: u64,
     /// Parcel bytes staged, after patching.
     pub staged_bytes: u64,

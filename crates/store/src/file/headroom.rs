@@ -1,4 +1,4 @@
-//! The part of the disk's budget that only compaction and repair may use.
+//! The part of the disk and of its budget that only compaction and repair may use.
 //!
 //! A new base must be on the disk before its old chain may go. So every other write leaves room for the largest extent
 //! of which the store has a delta.
