@@ -1,6 +1,9 @@
 //! `reshard init`: a new cluster, and its credentials.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use reshard_base::{Context, Error, Result};
 use reshard_net::{Role, Url};
@@ -57,6 +60,12 @@ pub fn init(args: InitArgs) -> Result<()> {
 /// Where a cluster's folder keeps the URL for a role.
 pub fn url_file(dir: &Path, role: Role) -> PathBuf {
     dir.join(format!("{role}.url"))
+}
+
+/// Deletes the URL files in `dir`.
+pub fn remove_url_files(dir: &Path) -> Result<()> {
+    let mut present = ROLES.iter().map(|&(role, _)| url_file(dir, role)).filter(|path| path.exists());
+    present.try_for_each(|path| fs::remove_file(&path).map_err(|it| files::path_error("delete", &path, it)))
 }
 
 /// Makes `founder` the founding voter's folder, writes the URL files in `dir`, and returns the admin's URL.

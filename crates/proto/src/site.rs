@@ -39,6 +39,13 @@ impl Site {
         is_same_place && self.path() != earlier.path() && (now > then || has_left_its_disk)
     }
 
+    /// Whether this is the same folder as `earlier`, on a disk that has since been mounted over that.
+    pub fn covers(&self, earlier: &Self) -> bool {
+        let is_mounted_lower =
+            self.mount != earlier.mount && Path::new(&self.mount).starts_with(&earlier.mount);
+        self.folder == earlier.folder && is_mounted_lower && self.path() != earlier.path()
+    }
+
     fn path(&self) -> &Path {
         Path::new(self.within.trim_start_matches('/'))
     }

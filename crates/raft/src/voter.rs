@@ -22,6 +22,7 @@ use crate::{
     origin,
     peers::Peers,
     progress::Progress,
+    salvage::{LogState, inspect},
     storage::{Contents, Storage, founder_mark},
     tcp::{self, Tcp},
     types::{sole_voter, unavailable},
@@ -76,9 +77,11 @@ pub struct VoterInfo {
     pub trouble: Option<&'static str>,
 }
 
-/// Makes `dir` the folder of the voter that founds the cluster, from the addresses in its URL.
+/// Makes `dir` the folder of the voter that founds the cluster, from the addresses in its URL. It may have a log on which no
+/// voter has run, as an interrupted call leaves one.
 pub fn found(dir: &Path) -> Result<()> {
-    if dir.join(DATABASE).try_exists().context(|| format!("cannot read {dir:?}"))? {
+    let is_unused = || matches!(inspect(dir), Ok(LogState::Sound(log)) if log.owner.is_none());
+    if dir.join(DATABASE).try_exists().context(|| format!("cannot read {dir:?}"))? && !is_unused() {
         return Err(Error::conflict(format!("{dir:?} already belongs to a voter")));
     }
     Files::open(dir)?.0.commit([founder_mark()])

@@ -297,14 +297,24 @@ def test_a_voter_returns_with_little_room_and_its_node_keeps_its_versions_in_mem
     assert (client.get("m", "w", timeout=PATIENCE) == 7).all()
 
 
-@known_bug("stores-on-empty-mount-points")
-def test_a_version_outlasts_first_disks_that_are_mounted_over_stopped_stores(make_cluster):
+@pytest.mark.parametrize("place", ["", "/extents"], ids=["folder", "extents"])
+def test_a_version_outlasts_first_disks_that_are_mounted_over_stopped_stores(make_cluster, place):
     cluster = make_cluster(["catalog", "store", "store"]).up()
-    client = cluster.connect()
+    client, stores = cluster.connect(), cluster.of("store")
     publish(client, "m", 1)
-    for store in cluster.of("store"):
+    for store in stores:
         store.stop(signal.SIGTERM)
-    for store in cluster.of("store"):
-        shell(f"mount -t tmpfs -o mode=700 none {store.folder}")
+    for store in stores:
+        shell(f"mount -t tmpfs -o mode=700 none {store.folder}{place}")
         store.start()
-    assert client.get("m", "w", timeout=15)[0] == 1
+    (refused,) = until(lambda: [it for it in stores if it.node.poll() is not None], "a refusal")
+    assert "hides the files" in refused.log.read_text()
+    with pytest.raises((reshard.Timeout, reshard.Unavailable)):
+        client.get("m", "w", timeout=5)
+
+    # As the error advises.
+    shell(f"umount {refused.folder}{place}")
+    cluster.up([refused])
+    refused.stop(signal.SIGTERM)
+    shell(f"mount -t tmpfs -o mode=700 none {refused.folder}{place}")
+    assert cluster.up([refused]).connect().get("m", "w", timeout=PATIENCE)[0] == 1

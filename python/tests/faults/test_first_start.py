@@ -1,16 +1,17 @@
-"""A first `reshard up` that is interrupted."""
+"""A first `reshard up` that is interrupted, or short of descriptors."""
 
+import json
 import os
 import subprocess
 from pathlib import Path
 
-from known import known_bug
+import pytest
 
 from .rig import COMMAND, FOLDER_VARIABLE, shell, until
 
 
-@known_bug("up-interrupted-at-first-start")
-def test_up_starts_in_a_folder_that_a_killed_up_had_begun():
+@pytest.mark.parametrize("made", ["node-0/catalog/log.mark", "admin.url"])
+def test_up_starts_in_a_folder_that_a_killed_up_had_begun(made):
     folder = Path(os.environ[FOLDER_VARIABLE])
     shim, slow_file = folder / "slowdisk.so", folder / "slow"
     shell(f"ip link set lo up; gcc -shared -fPIC -O2 -o {shim} {Path(__file__).parent}/slowdisk.c -ldl")
@@ -20,8 +21,38 @@ def test_up_starts_in_a_folder_that_a_killed_up_had_begun():
     command = [*COMMAND, "up", "--json", "--dir", folder / "cluster"]
 
     first = subprocess.Popen(command, env=slowly)
-    until((folder / "cluster/node-0/catalog/log.mark").exists, "the founder's log")
+    until((folder / "cluster" / made).exists, made)
     first.kill()
     first.wait()
     second = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
     assert '"url"' in second.stdout.readline()
+
+
+def test_up_starts_more_nodes_than_its_soft_limit_has_descriptors_for():
+    folder = Path(os.environ[FOLDER_VARIABLE])
+    shell("ip link set lo up")
+    command = [
+        "prlimit",
+        "--nofile=24:",
+        *COMMAND,
+        "up",
+        "--json",
+        "--nodes",
+        "6",
+        "--dir",
+        folder / "cluster",
+    ]
+    assert '"url"' in subprocess.Popen(command, stdout=subprocess.PIPE, text=True).stdout.readline()
+
+
+def test_up_leaves_a_cluster_that_has_lost_its_record_as_it_is():
+    folder = Path(os.environ[FOLDER_VARIABLE]) / "cluster"
+    shell("ip link set lo up")
+    command = [*COMMAND, "up", "--json", "--nodes", "2", "--dir", folder]
+    first = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+    url = json.loads(first.stdout.readline())["url"]
+    first.terminate()
+    first.wait()
+    (folder / "up.json").unlink()
+    assert subprocess.run(command).returncode != 0
+    assert (folder / "admin.url").read_text().strip() == url

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::ports::{self, Reserved, address};
 use crate::{
     files::{self, Draft, PRIVATE, path_error},
-    init::{create_cluster, url_file},
+    init::{create_cluster, remove_url_files, url_file},
 };
 
 pub const MAX_VOTERS: usize = 3;
@@ -60,6 +60,7 @@ impl Folder {
             chosen = ports::choose(nodes.unwrap_or(DEFAULT_NODES), first_port)?;
             let ports = Vec::from_iter(chosen.iter().map(|reserved| reserved.port));
             let voters = ports.iter().take(MAX_VOTERS).copied().map(address).collect();
+            was_only_begun(&path).then(|| remove_url_files(&path)).transpose()?;
             create_cluster(&path, &node_dir(&path, 0), voters, false)?;
             let record = serde_json::to_vec(&Record { ports }).expect("numbers have an encoding");
             Draft::commit([Draft::with_bytes(&record_path, PRIVATE, &record)?])?;
@@ -93,6 +94,13 @@ impl Folder {
 
 pub fn node_dir(folder: &Path, index: usize) -> PathBuf {
     folder.join(format!("node-{index}"))
+}
+
+/// Whether an interrupted `up` made the founder's log, and started no node. A folder with data may have lost its record too.
+fn was_only_begun(folder: &Path) -> bool {
+    let [founder, second] = [0, 1].map(|index| node_dir(folder, index));
+    let log = || reshard_node::survey(&founder).ok()?.log;
+    founder.exists() && !second.exists() && log().is_some_and(|log| log.owner.is_none())
 }
 
 fn default_path() -> Result<PathBuf> {

@@ -51,6 +51,8 @@ pub struct UpArgs {
 }
 
 pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
+    // Each node takes a few descriptors here, for its port and its process.
+    reshard_net::raise_file_limit();
     let folder = Folder::open(args.dir, args.nodes, args.port)?;
     runtime::block_on(async {
         let stop = runtime::stop_signal()?;

@@ -1,7 +1,7 @@
 //! Keeping stores off the mount points of absent disks, which would hide their commits when they come.
 //!
 //! A store that may be on one is taken, since it may as well have a new disk. When its disk comes it is one lost store, which
-//! costs no version. So only a second one is refused.
+//! costs no version. So only a second one is refused. The same goes for a first disk that hides a stopped store's files.
 
 use reshard_base::{Error, NodeId, Result};
 
@@ -11,7 +11,7 @@ use crate::message::Heartbeat;
 const ADVICE: &str = "rename this node's folder and change its --dir";
 
 impl Nodes {
-    /// Refuses a store that stands on the mount point of its own or its predecessor's disk.
+    /// Refuses a store that stands on the mount point of its own or its predecessor's disk, or on a disk that hides last copies.
     pub(super) fn check_disk_is_there(&self, step: &Step, beat: &Heartbeat) -> Result<()> {
         let (catalog, own, address) = (step.catalog, beat.peer.id, &beat.peer.address);
         let Some(site) = &beat.standing.site else { return Ok(()) };
@@ -22,6 +22,15 @@ impl Nodes {
                 return Err(Error::conflict(format!(
                     "the disk on which store {id} had the folder {folder:?} isn't mounted. Mount that disk or a new one in \
                      its place, or if there will be none, {ADVICE}"
+                )));
+            }
+            let is_empty = beat.usage.disk_bytes == 0;
+            if is_empty && site.covers(earlier) && self.has_a_last_copy(step, *id) {
+                return Err(Error::conflict(format!(
+                    "the disk at {:?} hides the files that store {id} had in {folder:?}, and some are the last copies. Unmount it, \
+                     start this node, and mount it again once `reshard status --check` passes. If those files are gone for \
+                     good, {ADVICE}",
+                    site.mount
                 )));
             }
             let is_another = |id: &&NodeId| catalog.address(**id) != *address && self.is_in_doubt(step, **id);
@@ -37,6 +46,22 @@ impl Nodes {
             }
         }
         Ok(())
+    }
+
+    /// Whether this store holds an extent whose other holder has come back without it, or has a successor.
+    fn has_a_last_copy(&self, step: &Step, id: NodeId) -> bool {
+        let has_successor = |holder: &NodeId| {
+            let (address, last_heard) =
+                (step.catalog.address(*holder), self.heard.get(holder).map(|it| it.heard));
+            self.heard
+                .values()
+                .any(|node| node.store && node.address == address && Some(node.heard) > last_heard)
+        };
+        let succeeded = Vec::from_iter(step.catalog.stores.keys().copied().filter(has_successor));
+        step.catalog.extents().any(|(extent, placed)| {
+            let is_without = |other: &NodeId| succeeded.contains(other) || self.lacks(*other, extent);
+            placed.holders.contains(&id) && placed.holders.iter().filter(|it| **it != id).all(is_without)
+        })
     }
 
     /// Whether the catalog may drop this store once it holds nothing. One whose successor is in doubt stays while another
