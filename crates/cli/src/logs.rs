@@ -7,7 +7,7 @@ use std::{
     collections::VecDeque,
     io::{self, IsTerminal, Write},
     sync::{Arc, LazyLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
@@ -40,10 +40,11 @@ pub fn say_last(line: &str) {
     QUEUE.push(&mut QUEUE.backlog.lock(), format!("{line}\n").as_bytes());
 }
 
-/// Waits for the queued lines, before the process exits or is replaced.
+/// Waits for the queued lines, before the process exits or is replaced. A restart that a signal turns into an exit waits only once.
 pub fn flush() {
+    static DEADLINE: LazyLock<Instant> = LazyLock::new(|| Instant::now() + FLUSHED_WITHIN);
     let is_busy = |backlog: &mut Backlog| backlog.is_behind || !backlog.lines.is_empty();
-    QUEUE.changed.wait_while_for(&mut QUEUE.backlog.lock(), is_busy, FLUSHED_WITHIN);
+    QUEUE.changed.wait_while_until(&mut QUEUE.backlog.lock(), is_busy, *DEADLINE);
 }
 
 #[derive(Default)]

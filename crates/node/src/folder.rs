@@ -65,10 +65,9 @@ impl Folder {
             _ => None,
         };
         let is_record_new = !matches!(found, Found::Sound(_));
-        matches!(found, Found::Missing).then(|| mounts::check_mounted(dir)).transpose()?;
-        let extents = dir.join(EXTENTS);
-        let is_empty = extents.read_dir().is_ok_and(|mut files| files.next().is_none());
-        is_empty.then(|| mounts::check_mounted(&extents)).transpose()?;
+        // Files on a mount point prove nothing: they may be the originals of those on the disk.
+        let parts = [dir.to_owned(), dir.join(EXTENTS), dir.join(CATALOG)];
+        parts.iter().filter(|part| part.is_dir()).try_for_each(|part| mounts::check_mounted(part))?;
         let mut record = match (found, &log) {
             (Found::Sound(record), _) => *record,
             (_, Err(error)) => return Err(error.clone()),

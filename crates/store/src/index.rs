@@ -124,7 +124,10 @@ impl Index {
         let generation = self.ledger.generation();
         (known != Some(generation)).then(|| {
             let sound = self.rebuildable();
-            let is_damaged = |id: &ExtentId| !sound.contains_key(id) || self.damaged.contains_key(id);
+            let has_bad_file = |id: &ExtentId| {
+                self.damaged.get(id).into_iter().flatten().any(|it| !self.has_other_bytes(it))
+            };
+            let is_damaged = |id: &ExtentId| !sound.contains_key(id) || has_bad_file(id);
             Inventory {
                 generation,
                 sound: self.listed().filter(|id| sound.contains_key(id)).collect(),
@@ -245,12 +248,17 @@ impl Index {
         self.insert(copy).map(|()| self.list(id))
     }
 
-    /// Frees a state's files in quarantine, if its chain is checked and on the disk.
+    /// Frees a state's files in quarantine, if its chain is checked and on the disk. Those with other bytes under its id
+    /// stay, since only the catalog knows which were committed.
     pub fn free_replaced(&mut self, state: State) {
-        if self.damaged.contains_key(&state.id)
+        let is_replaced = |copy: &Arc<ExtentCopy>| copy.digest == state.digest;
+        if self.damaged.get(&state.id).is_some_and(|copies| copies.iter().any(is_replaced))
             && self.chain(state).is_some_and(|chain| chain.is_settled(Durability::Disk))
         {
-            self.damaged.remove(&state.id).iter().flatten().for_each(|replaced| replaced.free());
+            let (replaced, others): (Vec<_>, Vec<_>) =
+                self.damaged.remove(&state.id).into_iter().flatten().partition(is_replaced);
+            replaced.iter().for_each(|copy| copy.free());
+            self.damaged.extend((!others.is_empty()).then_some((state.id, others)));
             self.note_change();
         }
     }

@@ -50,6 +50,24 @@ def test_a_new_node_refuses_a_mount_point_whose_disk_is_planned_and_absent(make_
     assert publish(cluster.up().connect(), "m", 1) == 1
 
 
+@pytest.mark.parametrize("place", ["", "/catalog"], ids=["folder", "catalog"])
+def test_a_voter_refuses_its_old_folder_below_a_disk_that_is_planned_and_absent(make_cluster, place):
+    cluster = make_cluster(["voter", "store"]).up()
+    voter, table, disk = cluster.hosts[0], cluster.folder / "fstab", cluster.folder / "disk"
+    publish(cluster.connect(), "m", 1)
+    voter.stop(signal.SIGTERM)
+    shell(f"mkdir {disk}; mount -t tmpfs none {disk}; cp -a {voter.folder}{place}/. {disk}")
+    shell(f"rm -f {disk}/log.origin {disk}/catalog/log.origin")
+    table.write_text(f"none {voter.folder}{place} tmpfs nofail 0 0\n")
+    shell(f"mount --bind {table} /etc/fstab")
+    voter.start()
+    until(lambda: voter.node.poll() is not None, "a refusal")
+    assert "isn't mounted" in voter.log.read_text()
+
+    shell(f"mount --bind {disk} {voter.folder}{place}")
+    assert publish(cluster.up([voter]).connect(), "m", 2) == 2
+
+
 def test_a_store_whose_disk_has_turned_read_only_is_named_and_is_not_ready(make_cluster):
     cluster = make_cluster(["voter", "store"])
     store, extents = cluster.hosts[1], cluster.hosts[1].folder / "extents"

@@ -57,6 +57,21 @@ def test_a_node_that_stops_while_its_log_is_behind_writes_its_last_lines(make_cl
     until(lambda: "the node has stopped" in pipe.read(), "its last line")
 
 
+def test_a_node_that_is_stopped_while_it_restarts_waits_for_its_log_only_once(make_cluster):
+    cluster = make_cluster(["voter", "store"], ["--threads", "1"])
+    host = cluster.hosts[1]
+    pipe = Pipe(host)
+    cluster.up()
+    pipe.fill()
+    shutil.rmtree(host.folder / "extents")
+    until(lambda: not host.socket.exists(), "the node to stop")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        host.node.wait(2)
+    host.node.send_signal(signal.SIGTERM)
+    # One wait has 8 s left, and a second would make that 18 s.
+    assert host.node.wait(17) == 0
+
+
 def test_a_node_that_fails_exits_although_nobody_reads_its_log(make_cluster):
     host = make_cluster(["voter"]).hosts[0]
     Pipe(host).fill()

@@ -1,6 +1,7 @@
 """Disks that are mounted over running nodes whose folders are laid out in other ways."""
 
 import os
+import shutil
 import signal
 
 import pytest
@@ -80,3 +81,35 @@ def test_a_disk_that_a_new_one_covers_keeps_its_files(make_cluster, part):
         mount_own(host)
     await_second_start([waiting])
     assert_readable_after_a_restart(cluster)
+
+
+def test_a_store_keeps_both_of_two_files_with_one_id_and_other_bytes(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    models = [f"m{number}" for number in range(8)]
+
+    def stop_and_copy(name):
+        for host in cluster.hosts:
+            host.stop(signal.SIGTERM)
+        for host in cluster.hosts:
+            shell(f"cp -a {host.folder} {host.folder}.{name}")
+
+    def publish_all(value):
+        with cluster.up().connect() as client:
+            assert [publish(client, model, value) for model in models] == [1] * len(models)
+
+    stop_and_copy("old")
+    publish_all(1)
+    stop_and_copy("fork")
+    for host in cluster.hosts:
+        host.restore(host.folder.with_suffix(".old"), as_snapshot=True)
+    publish_all(2)
+    stop_and_copy("real")
+    # As when a disk comes over a store that ran on its old folder. Either of a pair may be found first.
+    for store in cluster.of("store"):
+        for number, file in enumerate(sorted(store.folder.with_suffix(".fork").glob("extents/*.extent"))):
+            shutil.copy(file, store.folder / "extents" / f"{'0z'[number % 2]}{file.name}")
+    for _ in range(2):
+        with cluster.up().connect() as client:
+            assert [client.get(model, "w", timeout=PATIENCE)[0] for model in models] == [2] * len(models)
+        for host in cluster.hosts:
+            host.stop(signal.SIGTERM)

@@ -88,13 +88,13 @@ pub(super) fn check_mounted(dir: &Path) -> Result<()> {
     // A container has no such table, and gets its volumes before it starts.
     let Ok(planned) = fs::read_to_string(PLANNED) else { return Ok(()) };
     let mounts = mounts()?;
-    let disks = mounts.iter().filter(|it| !it.is_bound_onto_itself(&mounts));
+    let disks = mounts.iter().filter(|it| !it.is_bound_onto_itself(&mounts) && !it.is_covered(&mounts));
     let mounted = Vec::from_iter(disks.map(|mount| mount.point.clone()));
     let real_dir = dir.canonicalize().context(|| format!("the folder {dir:?}"))?;
     missing_mount(&real_dir, &planned, &mounted).map_or(Ok(()), |point| {
         Err(Error::unavailable(format!(
-            "the folder {dir:?} is new, and {PLANNED} has a disk for {point:?} that isn't mounted. Mount it, or if \
-             it is gone for good, remove its line"
+            "{PLANNED} has a disk for {point:?} that isn't mounted, and that would hide the folder {dir:?}. Mount it, or \
+             if it isn't to come, remove its line"
         )))
     })
 }
