@@ -101,14 +101,10 @@ impl Files {
             )));
         }
         let watermark = File::options().create(true).write(true).truncate(false).open(dir.join(WATERMARK))?;
-        let mut count = match origin {
-            Origin::Own(Some(counted)) => Some(Count::resume(dir, counted)?),
-            _ => None,
-        };
-        if let Some(found) = &count
-            && found.exposes(commits)?
-        {
-            (count, is_copy) = (None, true);
+        let mut count = None;
+        if let Origin::Own(Some(counted)) = origin {
+            count = Count::resume(dir, counted)?.follow(commits)?;
+            is_copy = count.is_none();
         }
         Ok((Self { dir: dir.into(), database, tail, watermark, commits, count, is_copy }, records))
     }

@@ -190,13 +190,18 @@ impl Count {
         self.folder.sync_all()
     }
 
-    /// Whether a log with this many commits has gone back. The folder then stays a copy, however long the log grows.
-    pub fn exposes(&self, commits: u64) -> io::Result<bool> {
+    /// Goes on counting for a log that has been opened with this many commits, unless it has gone back. The folder then
+    /// stays a copy, however long the log grows.
+    pub fn follow(mut self, commits: u64) -> io::Result<Option<Self>> {
         if commits < self.commits {
             unlinkat(&self.folder, self.commits.to_string(), AtFlags::empty())?;
-            self.folder.sync_all()?;
+            return self.folder.sync_all().map(|()| None);
         }
-        Ok(commits < self.commits)
+        // The voter may now acknowledge the commit that a crash left uncounted, with no further write.
+        if commits > self.commits {
+            self.advance(commits)?;
+        }
+        Ok(Some(self))
     }
 }
 
@@ -299,6 +304,8 @@ pub(crate) mod tests {
         run(&dir).await;
         let last = counts(dir.path()).unwrap()[0];
         fs::rename(count_path(dir.path(), last), count_path(dir.path(), last - 1)).unwrap();
+        drop(Files::open(dir.path()).unwrap());
+        assert_eq!(counts(dir.path()).unwrap(), [last]);
         assert_eq!([run(&dir).await, run(&dir).await], [false; 2]);
     }
 
