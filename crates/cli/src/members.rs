@@ -4,7 +4,6 @@ use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
 use reshard_base::{Error, ErrorKind, NodeId, Result};
 use reshard_client::{NodeStatus, Store};
-use reshard_proto::catalog::BAND;
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -133,21 +132,20 @@ pub fn force_majority(args: ForceMajorityArgs) -> Result<()> {
     if !args.dir.is_dir() {
         return Err(Error::invalid(format!("{:?} is not a voter's folder", args.dir)));
     }
-    let read_log = || {
-        let log = reshard_node::survey(&args.dir)?.log;
-        log.ok_or_else(|| Error::not_found(format!("{:?} has no Raft log that can be read", args.dir)))
-    };
     let dir = args.dir.to_string_lossy();
     if args.dry_run {
-        let (term, entry) = read_log()?.end.unwrap_or_default();
+        let log = reshard_node::survey(&args.dir)?.log;
+        let log =
+            log.ok_or_else(|| Error::not_found(format!("{:?} has no Raft log that can be read", args.dir)))?;
+        let (term, entry) = log.end.unwrap_or_default();
         let json = json!({ "dir": dir, "term": term, "entry": entry });
         return args.format.print(json, || format!("term {term} entry {entry}"));
     }
     reshard_node::force_majority(&args.dir)?;
-    let floor = read_log()?.era.saturating_mul(BAND);
-    args.format.announce(json!({ "dir": dir, "numbers_above": floor }), || {
-        format!(
-            "This voter is now the only one. Start it, then add other voters. Its models go on with numbers above {floor}."
-        )
+    // Its numbers aren't settled until it has started, and has heard what the stores have seen.
+    args.format.announce(json!({ "dir": dir }), || {
+        "This voter is now the only one. Start it, then add other voters. `reshard status` then says above which number \
+         its models go on."
+            .into()
     })
 }

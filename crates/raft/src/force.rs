@@ -69,7 +69,7 @@ impl Contents {
             payload: EntryPayload::Normal(batch),
         };
         let entries = Vec::from_iter((log_id.index + 1..).zip(carry_over(state, doubtful)?).map(rewrite));
-        state.note_lost_commands(era.number);
+        state.note_lost_commands(era);
 
         // The era keeps the lost voters' logs out. Without those they may join again.
         let retired = applied.retired.clone();

@@ -14,7 +14,7 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::{Mutex, RwLock};
-use reshard_base::{NodeId, Result, decode, encode};
+use reshard_base::{Era, NodeId, Result, decode, encode};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -68,7 +68,7 @@ pub trait Machine: Default + Saved + Send + Sync + 'static {
 
     /// Runs when a majority is forced. Commands after this state may be lost, and yet have been answered. So may those
     /// of any other era below `era`.
-    fn note_lost_commands(&mut self, _era: u64) {}
+    fn note_lost_commands(&mut self, _era: Era) {}
 
     /// Rewrites a command that would come next, so that it still takes effect after [`Self::note_lost_commands`].
     fn carry_over(&self, command: Self::Command) -> Self::Command {
@@ -91,7 +91,7 @@ pub(crate) trait State: Send + Sync {
     fn apply(&self, command: &[u8]) -> Result<Bytes>;
     fn freeze(&self) -> Frozen;
     fn load(&self, saved: &[u8]) -> Result<()>;
-    fn note_lost_commands(&self, era: u64);
+    fn note_lost_commands(&self, era: Era);
     fn carry_over(&self, command: &[u8]) -> Result<Bytes>;
     fn reach(&self) -> u64;
     fn witnesses(&self) -> BTreeMap<NodeId, String>;
@@ -115,7 +115,7 @@ impl<M: Machine> State for RwLock<M> {
         Ok(())
     }
 
-    fn note_lost_commands(&self, era: u64) {
+    fn note_lost_commands(&self, era: Era) {
         self.write().note_lost_commands(era);
     }
 

@@ -35,8 +35,6 @@ pub struct LogSummary {
     pub owner: Option<NodeId>,
     /// The term and index of its last entry. Of two logs, the one with the greater end is the newer.
     pub end: Option<(u64, u64)>,
-    /// The number of its era, which is 0 until a majority is forced.
-    pub era: u64,
     /// The voters, by address.
     pub seats: BTreeMap<String, NodeId>,
     /// Whether the folder is a copy of the voter's, and has not caught up with a leader since.
@@ -72,7 +70,6 @@ pub fn inspect(dir: &Path) -> Result<LogState> {
         Ok(LogState::Sound(LogSummary {
             owner: owner.map(NodeId),
             end: contents.last_log_id().map(|end| (end.leader_id.term, end.index)),
-            era: contents.standing.lineage.era.number,
             seats: membership.voter_ids().filter_map(seat).collect(),
             is_copy: files.is_copy && contents.vote.is_some(),
         }))

@@ -1,5 +1,6 @@
 """Every node goes back to a backup at once."""
 
+import json
 import os
 import shutil
 import signal
@@ -8,6 +9,13 @@ import pytest
 from known import known_bug
 
 from .rig import PATIENCE, publish, shell, until, within
+
+
+def first_of_era(cluster, era: int) -> int:
+    """The first number after a force, by the status. It must be in this era's band."""
+    floor = until(cluster.status, "a status")["numbers_above"]
+    assert floor // 10**12 == era
+    return floor + 1
 
 
 @pytest.mark.parametrize(
@@ -52,7 +60,7 @@ def test_a_backup_that_is_written_over_the_folders_waits_for_a_force(make_cluste
     for host in voters[1:]:
         shutil.rmtree(host.folder / "catalog")
     assert cluster.offline("force-majority", "--dir", voters[0].folder).returncode == 0
-    assert publish(cluster.up(voters).connect(), "m", 9) == 10**12 + 1
+    assert publish(cluster.up(voters).connect(), "m", 9) == first_of_era(cluster, 1)
 
 
 def restore_and_force(cluster, *, keeps_seen: bool) -> None:
@@ -76,9 +84,7 @@ def restore_and_force(cluster, *, keeps_seen: bool) -> None:
     cluster.up([*others, newest])
 
 
-@pytest.mark.parametrize(
-    "keeps_seen", [True, pytest.param(False, marks=known_bug("second-restore-reuses-numbers"))]
-)
+@pytest.mark.parametrize("keeps_seen", [True, False])
 def test_a_backup_that_is_restored_twice_keeps_its_last_commit_and_gives_no_number_again(
     make_cluster, keeps_seen
 ):
@@ -89,11 +95,30 @@ def test_a_backup_that_is_restored_twice_keeps_its_last_commit_and_gives_no_numb
     for host in cluster.hosts:
         host.stop(signal.SIGTERM)
         shutil.copytree(host.folder, host.folder.with_suffix(".backup"))
-    for era in 1, 2:
+    highest = 1
+    for era in [1, 2] if keeps_seen else [1, 1]:
         restore_and_force(cluster, keeps_seen=keeps_seen)
         with cluster.connect() as store:
             assert store.get("m", "w", 1, timeout=PATIENCE)[0] == 7
-            assert publish(store, "m", era) == era * 10**12 + 1
+            assert publish(store, "m", 8) == first_of_era(cluster, era) > highest
+            highest = publish(store, "m", 9)
+
+
+def test_numbers_go_on_from_the_floor_that_is_shown_after_a_force(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    voter, backup = cluster.hosts[0], cluster.folder / "backup"
+    voter.stop(signal.SIGTERM)
+    shell(f"cp -a {voter.folder} {backup}")
+    publish(cluster.up([voter]).connect(), "m", 7, version=5 * 10**12 + 1)
+    voter.stop(signal.SIGTERM)
+    voter.restore(backup)
+    # The stopped voter can't know of that number, so the command must name none.
+    ran = cluster.offline("force-majority", "--dir", voter.folder, "--json")
+    assert json.loads(ran.stdout) == {"dir": str(voter.folder)}
+    first = first_of_era(cluster.up([voter]), 6)
+    assert f"above {first - 1}," in cluster.cli("status", timeout=PATIENCE).stdout
+    assert publish(cluster.connect(), "m", 8) == first
+    assert publish(cluster.connect(), "new", 8, version=first) == first
 
 
 def restore_in_place(cluster, hosts) -> None:
@@ -162,14 +187,14 @@ def test_a_force_whose_clock_is_behind_an_earlier_one_is_told_to_force_again(mak
     # Forcing the second one first gives it the earlier time, as a clock that is behind would.
     for host in second, first:
         assert cluster.offline("force-majority", "--dir", host.folder).returncode == 0
-    assert publish(cluster.up([first]).connect(), "m", 8) == 10**12 + 1
+    assert publish(cluster.up([first]).connect(), "m", 8) == first_of_era(cluster, 1)
     first.stop()
     second.start()
     until(lambda: "can't go on" in second.log.read_text().rpartition("the node has started")[2], "a refusal")
     assert "run `reshard force-majority` again" in second.log.read_text()
     second.stop(signal.SIGTERM)
     assert cluster.offline("force-majority", "--dir", second.folder).returncode == 0
-    assert publish(cluster.up([second]).connect(), "m", 9) == 2 * 10**12 + 1
+    assert publish(cluster.up([second]).connect(), "m", 9) == first_of_era(cluster, 2)
 
 
 @pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="mounting an ext4 image needs root")

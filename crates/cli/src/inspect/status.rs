@@ -66,6 +66,10 @@ fn summary(status: &ClusterStatus, health: &str, problems: &[String]) -> String 
             format!("{} of {}", output::size(status.catalog_bytes), output::size(MAX_CATALOG_BYTES)),
         ));
     }
+    if status.numbers_above > 0 {
+        fields
+            .push(("numbers", format!("go on above {}, since a majority was forced", status.numbers_above)));
+    }
     let mut extents = format!("{two} with two copies, {one} with one, {none} with none");
     if status.extents_unreported > 0 {
         extents += &format!(", {} not reported", status.extents_unreported);

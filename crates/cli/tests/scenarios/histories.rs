@@ -51,6 +51,13 @@ pub fn force(rig: &Rig, host: usize) {
     rig.start(host).unwrap();
 }
 
+/// The first number of a catalog that has been forced, which must be in this era's band.
+pub async fn first_of_era(store: &Store, era: u64) -> u64 {
+    let floor = store.status(WAIT).await.unwrap().numbers_above;
+    assert_eq!(floor / BAND, era, "{floor}");
+    floor + 1
+}
+
 /// Runs a host's node as a voter and a store, with the URL that the cluster was founded with.
 fn start_voting(rig: &Rig, host: usize) -> Process {
     let mut command = rig.command_on(host, &[env!("CARGO_BIN_EXE_reshard").into()], Role::Node).unwrap();
@@ -189,7 +196,7 @@ async fn the_only_voters_backup_is_refused_and_frees_nothing_until_it_is_forced(
 
     rig.kill(0);
     force(&rig, 0);
-    assert_eq!(rig.publish(&weights(3)).await, Ok(BAND + 1));
+    assert_eq!(rig.publish(&weights(3)).await, Ok(first_of_era(&rig.store, 1).await));
     rig.check(1, &weights(1)).await;
 }
 
@@ -264,16 +271,17 @@ async fn a_forced_majority_gives_no_number_twice_and_no_lower_latest() {
     assert_error(worker.hold(MODEL, Selector::Latest, WAIT).await.map(drop), Conflict, &["version 2"]);
     check_fetch(&rig.client_on(5).await, MODEL, Selector::Latest, &cut(&weights(1), &[])).await;
 
-    assert_eq!(rig.store.next_number("unheard", WAIT).await, Ok(BAND + 1));
+    let first = first_of_era(&rig.store, 1).await;
+    assert_eq!(rig.store.next_number("unheard", WAIT).await, Ok(first));
     let mut rank = Rank::open(&rig.store, &weights(0), 0, 1).await;
     assert_error(
         rank.publish(&weights(3), Some(2)).await.wait(WAIT).await,
         Conflict,
-        &["above 1000000000000"],
+        &[&format!("above {}", first - 1)],
     );
-    assert_eq!(rig.publish(&weights(3)).await, Ok(BAND + 1));
-    assert_eq!(publish(&rig.store, "unheard", &weights(3)).await, Ok(BAND + 1));
-    assert_eq!(poller.latest(MODEL, WAIT).await, Ok(Some(BAND + 1)));
+    assert_eq!(rig.publish(&weights(3)).await, Ok(first));
+    assert_eq!(publish(&rig.store, "unheard", &weights(3)).await, Ok(first));
+    assert_eq!(poller.latest(MODEL, WAIT).await, Ok(Some(first)));
     check_fetch(&worker, MODEL, Selector::After(held.version().number), &cut(&weights(3), &[])).await;
     assert_error(rig.store.info(MODEL, Selector::Number(2), WAIT).await, NotFound, &[]);
 }
@@ -293,9 +301,10 @@ async fn a_new_model_leaps_whether_or_not_anything_shows_that_the_force_lost_it(
         restore(&rig, 0, &backup);
         force(&rig, 0);
         let client = newcomer(&rig, 0).await;
-        assert_eq!(client.next_number("unheard", WAIT).await, Ok(BAND + 1));
-        assert_eq!(publish(&client, "unheard", &weights(3)).await, Ok(BAND + 1));
-        assert_eq!(publish(&client, MODEL, &weights(3)).await, Ok(BAND + 1));
+        let first = first_of_era(&client, 1).await;
+        assert_eq!(client.next_number("unheard", WAIT).await, Ok(first));
+        assert_eq!(publish(&client, "unheard", &weights(3)).await, Ok(first));
+        assert_eq!(publish(&client, MODEL, &weights(3)).await, Ok(first));
     }
 }
 
@@ -312,7 +321,7 @@ async fn a_trainer_whose_last_commit_was_lost_is_told_to_open_again() {
     let outcome = ranks[0].publish(&weights(3), None).await.wait(WAIT).await;
     assert_error(outcome, Conflict, &["lost its last commit", "open a new writer"]);
     let mut ranks = [Rank::open(&rig.store, &weights(0), 0, 1).await];
-    assert_eq!(commit(&mut ranks, &weights(3)).await, BAND + 1);
+    assert_eq!(commit(&mut ranks, &weights(3)).await, first_of_era(&rig.store, 1).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -330,11 +339,12 @@ async fn a_second_force_passes_the_numbers_of_one_that_it_never_heard_of() {
     rig.kill(0);
     [3, 4].into_iter().for_each(|host| rig.start(host).unwrap());
     force(&rig, 1);
-    assert_eq!(rig.publish(&weights(3)).await, Ok(6 * BAND + 1));
+    let number = rig.publish(&weights(3)).await.unwrap();
+    assert_eq!(number, first_of_era(&rig.store, 6).await);
 
     // The first survivor turns up again, and stays out.
     rig.start(0).unwrap();
-    assert_eq!(newcomer(&rig, 0).await.latest(MODEL, WAIT).await, Ok(Some(6 * BAND + 1)));
+    assert_eq!(newcomer(&rig, 0).await.latest(MODEL, WAIT).await, Ok(Some(number)));
     assert!(!rig.counters(0).await.leader);
 
     // Without its log it votes again.
@@ -374,10 +384,11 @@ async fn a_revert_to_before_a_force_leaves_the_versions_since_then_readable() {
     assert_eq!(rig.publish(&weights(1)).await, Ok(1));
     rig.stop(0, WAIT).await.unwrap();
     force(&rig, 0);
-    assert_eq!(rig.publish(&weights(2)).await, Ok(BAND + 1));
-    assert_eq!(rig.store.revert(MODEL, Selector::Number(1), WAIT).await, Ok(BAND + 2));
+    let first = first_of_era(&rig.store, 1).await;
+    assert_eq!(rig.publish(&weights(2)).await, Ok(first));
+    assert_eq!(rig.store.revert(MODEL, Selector::Number(1), WAIT).await, Ok(first + 1));
     for client in [rig.store.clone(), newcomer(&rig, 0).await, rig.client_on(1).await] {
         check_fetch(&client, MODEL, Selector::Latest, &cut(&weights(1), &[])).await;
-        check_fetch(&client, MODEL, Selector::Number(BAND + 1), &cut(&weights(2), &[])).await;
+        check_fetch(&client, MODEL, Selector::Number(first), &cut(&weights(2), &[])).await;
     }
 }

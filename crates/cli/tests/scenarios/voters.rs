@@ -8,10 +8,10 @@ use reshard_client::{
     Sources, Store,
 };
 use reshard_net::{Address, Endpoint, Lane, Role, Url};
-use reshard_proto::catalog::BAND;
 
 use crate::{
     common::{WAIT, assert_error},
+    histories::first_of_era,
     rig::*,
 };
 
@@ -71,9 +71,10 @@ async fn a_group_that_a_forced_majority_has_lost_never_publishes_into_a_new_one(
     let sources = Sources::contiguous([&stale["w"].bytes[..]]);
     let outcome = async { lost.publish(&sources, Default::default(), WAIT).await?.wait(WAIT).await };
     assert_error(outcome.await, Conflict, &["open a new writer"]);
-    assert_eq!(commit(&mut ranks, &weights(3)).await, BAND + 1);
+    let number = commit(&mut ranks, &weights(3)).await;
+    assert_eq!(number, first_of_era(&rig.store, 1).await);
     rig.check(1, &weights(1)).await;
-    rig.check(BAND + 1, &weights(3)).await;
+    rig.check(number, &weights(3)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,7 +7,6 @@ use reshard_kit::Process;
 use reshard_net::{Endpoint, Role};
 use reshard_proto::{
     Inventory, Peer, Standing,
-    catalog::BAND,
     message::{CatalogRequest, Heartbeat},
 };
 use reshard_session::Session;
@@ -17,7 +16,7 @@ use crate::{
         WAIT,
         tensors::{cut, publish, shards, sources},
     },
-    histories::{back_up, force, newcomer, restore},
+    histories::{back_up, first_of_era, force, newcomer, restore},
     rig::*,
 };
 
@@ -102,7 +101,10 @@ async fn first_number(writer: &mut Writer) -> u64 {
 async fn a_heartbeat_from_before_a_lost_commit_does_not_clear_its_store() {
     let rig = lose_a_model(2).await;
     let client = newcomer(&rig, 0).await;
-    assert_eq!(with_late_heartbeats(&rig, publish(&client, LOST, &weights(2))).await, Ok(BAND + 1));
+    assert_eq!(
+        with_late_heartbeats(&rig, publish(&client, LOST, &weights(2))).await,
+        Ok(first_of_era(&client, 1).await)
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -112,7 +114,7 @@ async fn stores_that_start_long_after_the_force_are_heard_before_the_first_commi
     // This returns once the leader has given up on the stores.
     client.next_number(LOST, WAIT).await.unwrap();
     let mut writer = open(&client).await;
-    assert_eq!(with_late_heartbeats(&rig, first_number(&mut writer)).await, BAND + 1);
+    assert_eq!(with_late_heartbeats(&rig, first_number(&mut writer)).await, first_of_era(&client, 1).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -126,7 +128,7 @@ async fn stores_that_take_no_part_in_the_commit_are_heard_although_the_model_has
     }
     [3, 4].into_iter().for_each(|host| rig.start(host).unwrap());
     client.configure(LOST, Some(2), None, WAIT).await.unwrap();
-    assert_eq!(first_number(&mut open(&client).await).await, BAND + 1);
+    assert_eq!(first_number(&mut open(&client).await).await, first_of_era(&client, 1).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -135,5 +137,5 @@ async fn a_store_that_is_gone_for_good_does_not_stop_a_new_model() {
     rig.stop(0, WAIT).await.unwrap();
     rig.kill(3);
     force(&rig, 0);
-    assert_eq!(rig.publish(&weights(1)).await, Ok(BAND + 1));
+    assert_eq!(rig.publish(&weights(1)).await, Ok(first_of_era(&rig.store, 1).await));
 }

@@ -33,7 +33,7 @@ pub use consensus::Consensus;
 pub(crate) use consensus::CurrentVoter;
 use futures::FutureExt;
 use reshard_base::{
-    Error, ErrorKind, NodeId, Result, Stamp, decode,
+    Era, Error, ErrorKind, NodeId, Result, Stamp, decode,
     timing::{ATTEND_KEEPALIVE, KEEPALIVE, PATIENCE},
 };
 use reshard_net::{Access, Connection, Role};
@@ -64,7 +64,7 @@ impl Machine for Replicated {
         Box::new(move || catalog.to_stored())
     }
 
-    fn note_lost_commands(&mut self, era: u64) {
+    fn note_lost_commands(&mut self, era: Era) {
         self.0.skip_lost_names(era);
     }
 

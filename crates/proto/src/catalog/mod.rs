@@ -25,7 +25,7 @@ pub use model::{Model, Version};
 pub use numbering::BAND;
 use numbering::Numbering;
 pub use requests::{RequestId, forgotten_request};
-use reshard_base::{Error, Hash, NodeId, Result, Scope};
+use reshard_base::{Era, Error, Hash, NodeId, Result, Scope};
 pub(crate) use scopes::no_layout;
 pub use size::check_size;
 
@@ -156,9 +156,17 @@ impl Catalog {
     ///
     /// If a group's id were given out again, the lost group's ranks, which may still run, would publish into the new
     /// group.
-    pub fn skip_lost_names(&mut self, era: u64) {
-        self.last_group = (self.last_group + GROUPS_PER_ERA).max(era.saturating_mul(GROUPS_PER_ERA));
+    pub fn skip_lost_names(&mut self, era: Era) {
+        // The ids start as far into their share as the numbers do, which is about four ids a second.
+        let head_start = numbering::head_start(era) / (BAND / GROUPS_PER_ERA + 1);
+        let least = era.number.saturating_mul(GROUPS_PER_ERA).saturating_add(head_start);
+        self.last_group = (self.last_group + GROUPS_PER_ERA).max(least);
         self.numbering.leap(era, &self.models);
+    }
+
+    /// The number above which a forced majority has made every model go on, or 0.
+    pub fn numbers_above(&self) -> u64 {
+        self.numbering.common_floor()
     }
 
     /// Rewrites a command that would come next, so that it still takes effect after [`Self::skip_lost_names`].

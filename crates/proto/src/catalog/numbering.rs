@@ -2,15 +2,20 @@
 //!
 //! Each era has a band of numbers. A force opens a band above all that any earlier era is known to have reached, and
 //! every model goes on from there. That includes new ones, since the lost voters may have known them.
+//!
+//! Two forces on one backup know nothing of each other, and open the same band. Only the clock differs, so each starts
+//! as far into the band as milliseconds have passed. The later one is then above what the earlier has counted to.
 
 use std::collections::BTreeMap;
 
-use reshard_base::Line;
+use reshard_base::{Era, Line};
 
 use super::Model;
 
-/// How many numbers an era has. Those of the Nth era start at N times this, plus one.
+/// How many numbers an era has. Those of the Nth era lie above N times this.
 pub const BAND: u64 = 1_000_000_000_000;
+/// The start of 2026 in Unix milliseconds, from which the time of a force is counted.
+const EPOCH_MS: i64 = 1_767_225_600_000;
 /// A model whose numbers are this high leaps by itself. The others then stay under 2^53, where JSON is exact.
 pub(super) const OUTLIER: u64 = 1 << 52;
 
@@ -65,7 +70,7 @@ impl Numbering {
         (self.highest + BAND / 2) / BAND
     }
 
-    fn common_floor(&self) -> u64 {
+    pub fn common_floor(&self) -> u64 {
         match self.floor {
             Floor::None => 0,
             Floor::At(floor) | Floor::Watching(floor, _) => floor,
@@ -86,13 +91,19 @@ impl Numbering {
         }
     }
 
-    pub fn leap(&mut self, era: u64, models: &BTreeMap<String, Model>) {
+    pub fn leap(&mut self, era: Era, models: &BTreeMap<String, Model>) {
+        let floor = band_start(era.number).saturating_add(head_start(era));
         for (name, model) in models {
             let own = if model.latest >= OUTLIER { model.latest.max(self.floor(name)) } else { 0 };
-            self.own_floors.insert(name.clone(), own.saturating_add(band_start(era)));
+            self.own_floors.insert(name.clone(), own.saturating_add(floor));
         }
-        self.floor = Floor::At(band_start(era));
+        self.floor = Floor::At(floor);
     }
+}
+
+/// How far into its band an era starts. It keeps to the lower half, and so begins again every 15.8 years.
+pub(super) fn head_start(era: Era) -> u64 {
+    ((era.forced_at_us / 1000) as i64 - EPOCH_MS).rem_euclid(BAND as i64 / 2) as u64
 }
 
 fn band_start(era: u64) -> u64 {

@@ -121,6 +121,7 @@ impl State {
             copies_moving: (self.repair.to_level() + self.surplus.pending()) as u64,
             has_room_for_a_loss: self.has_room_for_a_loss(step),
             catalog_bytes: self.catalog_bytes.0,
+            numbers_above: catalog.numbers_above(),
             holds: self.holds.status(step),
             groups: self.groups(catalog).collect(),
             revoked: catalog.revoked.iter().copied().collect(),

@@ -26,6 +26,7 @@ impl ClusterStatus {
             copies_moving,
             has_room_for_a_loss,
             catalog_bytes,
+            numbers_above: _,
             holds,
             groups,
             revoked,

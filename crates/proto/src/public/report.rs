@@ -45,6 +45,8 @@ pub struct ClusterStatus {
     pub has_room_for_a_loss: bool,
     /// About how large the catalog is.
     pub catalog_bytes: u64,
+    /// The number above which a forced majority has made every model go on, or 0.
+    pub numbers_above: u64,
     /// Held versions.
     pub holds: Vec<HoldStatus>,
     /// Writer groups that are opening or open.

@@ -46,8 +46,8 @@ impl Machine for List {
         (self.values.len(), self.number(self.values.len() - 1))
     }
 
-    fn note_lost_commands(&mut self, era: u64) {
-        self.leaps.push((self.values.len(), era * BAND));
+    fn note_lost_commands(&mut self, era: reshard_base::Era) {
+        self.leaps.push((self.values.len(), era.number * BAND));
     }
 
     fn witnesses(&self) -> BTreeMap<NodeId, String> {
