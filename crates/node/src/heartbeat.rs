@@ -43,6 +43,10 @@ pub(crate) struct Pulse {
 }
 
 impl Pulse {
+    pub fn was_ever_answered(&self) -> bool {
+        self.answered.lock().is_some()
+    }
+
     pub fn reaches_leader(&self) -> bool {
         self.answered.lock().is_some_and(|answered| answered.elapsed() < NODE_READY_FOR)
     }

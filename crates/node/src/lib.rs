@@ -187,7 +187,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     let mut beating = JoinSet::new();
     beating.spawn_on(heartbeat::run(node.clone()), &lanes.catalog);
     let voter_failed = async {
-        let config = voter_config(&folder, &node.peer, &node.session);
+        let config = voter_config(&folder, &node.peer, &node.session, node.pulse.clone());
         Some(voter_failure::keep_open(voter.as_ref()?, config, &lanes.raft).await)
     };
     let result = tokio::select! {
@@ -269,7 +269,7 @@ struct Node {
     store: Option<Arc<Store>>,
     site: Option<reshard_proto::Site>,
     catalog: Option<CatalogServer>,
-    pulse: Pulse,
+    pulse: Arc<Pulse>,
     vetted: data::Vetted,
 }
 
@@ -324,13 +324,14 @@ impl Node {
         });
         let store = store.transpose()?;
         store.iter().filter(|_| config.trust_disk).for_each(|store| store.trust_disk());
+        let pulse = Arc::<Pulse>::default();
         let voter = match config.voter {
-            true => Some(start_voter(voter_config(&folder, &peer, &session), lanes).await?),
+            true => Some(start_voter(voter_config(&folder, &peer, &session, pulse.clone()), lanes).await?),
             false => None,
         };
         let consensus = voter.clone().map(|voter| voter as _);
         let parts = Parts { peer, host, session, stage_budget, spill, relay: config.relay, store, consensus };
-        let (node, lead) = parts.assemble(Some(folder.clone()));
+        let (node, lead) = parts.assemble(Some(folder.clone()), pulse);
         lanes.catalog.spawn(lead);
         Ok(Started { node, folder, voter, listeners: [tcp, unix] })
     }
@@ -377,7 +378,7 @@ impl Node {
     }
 }
 
-fn voter_config(folder: &Folder, peer: &Peer, session: &Session) -> VoterConfig {
+fn voter_config(folder: &Folder, peer: &Peer, session: &Session, pulse: Arc<Pulse>) -> VoterConfig {
     let seen = session.sighting();
     VoterConfig {
         dir: folder.catalog(),
@@ -385,6 +386,7 @@ fn voter_config(folder: &Folder, peer: &Peer, session: &Session) -> VoterConfig 
         address: peer.address.clone(),
         endpoint: session.endpoint.clone(),
         own_sighting: Arc::new(move || seen.borrow().clone()),
+        is_accepted: Arc::new(move || pulse.was_ever_answered()),
     }
 }
 

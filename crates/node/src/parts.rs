@@ -40,6 +40,7 @@ impl Parts {
     pub(crate) fn assemble(
         self,
         folder: Option<Arc<Folder>>,
+        pulse: Arc<heartbeat::Pulse>,
     ) -> (Arc<Node>, impl Future<Output = ()> + Send) {
         let Self { peer, host, session, stage_budget, spill, relay, store, consensus } = self;
         let stager = Stager::new(session.clone(), stage_budget, spill, relay.then(|| peer.address.clone()));
@@ -54,7 +55,7 @@ impl Parts {
             store,
             site: folder.and_then(|folder| folder.site.clone()),
             catalog,
-            pulse: Default::default(),
+            pulse,
             vetted: Default::default(),
         };
         (Arc::new(node), async { _ = OptionFuture::from(lead).await })
@@ -62,7 +63,7 @@ impl Parts {
 
     /// Runs a node that has no folder in its session's environment, for as long as that runs its tasks.
     pub fn start(self) -> Embedded {
-        let (node, lead) = self.assemble(None);
+        let (node, lead) = self.assemble(None, Arc::default());
         node.session.environment.spawn(lead);
         node.session.environment.spawn(heartbeat::run(node.clone()).map(drop));
         Embedded(node)

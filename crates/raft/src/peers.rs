@@ -27,12 +27,16 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) type Statuses = BTreeMap<Id, Status>;
 
+/// Whether a leader has accepted the node around a voter.
+pub type IsAccepted = Arc<dyn Fn() -> bool + Send + Sync>;
+
 pub(crate) struct Peers {
     pub id: Id,
     pub address: String,
     pub process: u64,
     pub seeds: Vec<String>,
     pub own_sighting: OwnSighting,
+    pub is_accepted: IsAccepted,
     pub rumour: Mutex<Option<Rumour>>,
     /// The tip of this voter's lineage.
     line: Mutex<Line>,
@@ -63,6 +67,7 @@ impl Peers {
             process,
             seeds,
             own_sighting,
+            is_accepted: Arc::new(|| true),
             rumour: Mutex::default(),
             line: Mutex::default(),
             hints: Mutex::default(),

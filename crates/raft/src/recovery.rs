@@ -262,7 +262,13 @@ impl Member {
                 let membership = newest_membership(&own, &answers).clone();
                 answers = [(own.id, own)].into();
                 self.peers.survey(&membership, &mut answers, |all| all.values().any(|s| current(&s))).await;
+                let is_newcomer =
+                    |leader: &Status| !leader.membership.voter_ids().any(|id| id == self.peers.id);
                 let outcome = match answers.values().find(current) {
+                    // It would take the seat of the voter at its address, whose disk may only be unmounted.
+                    Some(leader) if is_newcomer(leader) && !(self.peers.is_accepted)() => Err(
+                        Error::unavailable("it joins only once the leader has taken its node's heartbeat"),
+                    ),
                     Some(leader) => {
                         goal = goal.or(leader.end_as_leader());
                         self.peers.call(Some(leader.id), &leader.address, Request::Join).await

@@ -20,7 +20,7 @@ use crate::{
     machine::{Applier, Machine},
     member::Member,
     origin,
-    peers::Peers,
+    peers::{IsAccepted, Peers},
     progress::Progress,
     salvage::{LogState, inspect},
     storage::{Contents, Storage, founder_mark},
@@ -42,6 +42,8 @@ pub struct VoterConfig {
     pub endpoint: Endpoint,
     /// What the node around it has seen of the group.
     pub own_sighting: OwnSighting,
+    /// Whether a leader has accepted the node around it. Until then, this voter asks for no seat that it doesn't have.
+    pub is_accepted: IsAccepted,
 }
 
 /// Whether a voter leads.
@@ -149,13 +151,14 @@ impl<M: Machine> Voter<M> {
 
     /// Reads the folder, and gives the function that starts its voter.
     async fn open(
-        VoterConfig { dir, id, address, endpoint, own_sighting }: VoterConfig,
+        VoterConfig { dir, id, address, endpoint, own_sighting, is_accepted }: VoterConfig,
     ) -> Result<impl FnOnce(watch::Sender<Leadership>) -> Result<Self>> {
         let opened = dir.clone();
         let (files, records) =
             tokio::task::spawn_blocking(move || Files::open(&opened)).await.map_err(unavailable)??;
         let seeds = endpoint.url().addresses().to_vec();
-        let peers = Peers::new(id.0, address, random_u64(), seeds, own_sighting, Arc::new(Tcp(endpoint)));
+        let mut peers = Peers::new(id.0, address, random_u64(), seeds, own_sighting, Arc::new(Tcp(endpoint)));
+        peers.is_accepted = is_accepted;
         let storage = Storage::new(Arc::new(FileDisk::start(files)?), records, id.0);
         Ok(move |leadership| {
             storage

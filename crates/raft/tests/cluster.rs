@@ -99,6 +99,7 @@ impl Cluster {
             id: *id,
             address: address.clone(),
             endpoint,
+            is_accepted: Arc::new(|| true),
             own_sighting: Arc::new(Sighting::default),
         }
     }

@@ -241,7 +241,6 @@ def test_a_version_outlasts_disks_that_go_absent_in_turn_and_return_together(mak
     assert client.get("m", "w", version, timeout=15)[0] == 2
 
 
-@known_bug("refused-voter-takes-the-seat")
 def test_a_voter_that_is_refused_for_its_absent_disk_takes_no_seat(make_cluster):
     cluster = make_cluster(["voter"] * 3)
 
