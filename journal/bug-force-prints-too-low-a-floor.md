@@ -1,4 +1,4 @@
-# `force-majority` can print too low a floor
+# `force-majority` printed too low a floor
 
 ## Found by
 
@@ -16,9 +16,14 @@ numbers and forces that the stores have seen.
 
 ## Fix
 
-Open. None has been tried. The command can't know the final era without asking the stores. It could ask those that run, and call its number
-a lower bound.
+The command names no number. `reshard status` shows the catalog's own floor, once the voter leads and it is settled.
+
+Having the command ask the stores was dropped on paper. It has no URL, and the guide's restore forces while every store is stopped. A lower bound is of no use to a job that needs an offset.
 
 ## Test
 
-The expected failure `test_numbers_go_on_from_the_floor_that_a_force_prints`, in `python/tests/faults/test_open_voters.py`.
+`test_numbers_go_on_from_the_floor_that_is_shown_after_a_force`, in `python/tests/faults/test_full_restores.py`. It replaces the expected failure, which read the number from the command.
+
+## Cost
+
+`numbers_above` has moved from the JSON of `force-majority` to that of `status`, in protocol 5.

@@ -28,6 +28,10 @@ the same in both cases. The two must stop in the first, so they stop in the seco
 If the real voter was still heard after the force, the two could count that against it. But the voters may also have been alive behind a partition during a
 force in earnest, and the comparison would rest on two hosts' clocks. That was not built.
 
+Durations would do without wall clocks: the stranger says how long it has known its era, and the two compare that with the missing voter's silence. This was dropped on paper too. A
+suspended machine's clock may stand still, so two voters that wake after a real force would think that they had just heard the third, and go on as a second cluster. And the test's very steps
+are also those of an operator who can reach no voter, restores a backup in earnest, and later gets to stop one of the old three. Either way a catalog that waits would become one that answers wrongly.
+
 ## What a fix would take
 
 A force would have to say whether it is a rehearsal, and a rehearsal would take a new cluster identity, which the real nodes refuse. That

@@ -1,4 +1,4 @@
-# A voter that is refused for its absent disk can take the real voter's seat
+# A voter that is refused for its absent disk took the real voter's seat
 
 **Found by** an independent tester of disks and mount points (a model).
 
@@ -7,7 +7,9 @@ When all three voters were then restarted with their own disks, the catalog wait
 
 **Cause.** The refusal comes with the answer to the store's first heartbeat. The voter starts before that, and the leader promotes it without asking where its folder is.
 
-**Open.** No fix was tried. A new voter would have to send its store's site with its request to join, and the leader would have to check that before it promotes it.
-If only that node is restarted with its disk, it gets its seat back. A line in `/etc/fstab` stops the node before its voter starts.
+**Fix.** A voter that the leader doesn't list as voting asks to join only after a heartbeat of its node has been accepted. Both need a leader, so this adds no wait that can't end.
+Sending the store's site with the request to join would have made the same check in a second place.
 
-**Test.** The expected failure `test_a_voter_that_is_refused_for_its_absent_disk_takes_no_seat`, in `python/tests/faults/test_absent_disks.py`. It is a race.
+**Test.** `test_a_voter_that_is_refused_for_its_absent_disk_takes_no_seat`, in `python/tests/faults/test_absent_disks.py`. Without the fix it is a race.
+
+**Cost.** A new voter joins one heartbeat later.

@@ -29,6 +29,9 @@ came from a backup's files, but not a snapshot. So this would trade a stall for 
 B could prove that its disk is current if it had stopped cleanly and C remembered that very process as its last. That helps neither after a kill nor
 after a power cut, and was not built.
 
+A note of B's last commit in memory that outlasts the process, such as `/run`, would prove its disk current after a kill. It was dropped on paper. A current disk doesn't show that B's id has
+promised nothing more: a copy of B may have taken its place, and committed with A while C was cut off. The original's note would then turn a stall into a loss.
+
 Chaos still keeps those two faults apart. It has no operator for this case, and the recipes run it on real processes.
 
 ## Test

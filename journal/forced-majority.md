@@ -15,6 +15,8 @@ A survivor that had missed versions 5 and 6 gave those numbers out again. One re
 | Commit the survivor's newest version again under a high number | Old weights would pass for new ones. |
 | **Each force opens a band of 10^12 numbers, for the models that exist** | Chosen. 1000000000001 reads as "first force, first version", and 9,000 forces stay under 2^53. |
 
+A force has since come to start [within its band by the clock](bug-second-restore-reuses-numbers.md).
+
 An explicit `version=` can stray into a later band. So each stamp says how far the numbers have reached, and a force that
 has not led yet goes above whatever a store reports. A model that counts from 2^52 up leaps by itself, so that it doesn't
 take the others past 2^53.
