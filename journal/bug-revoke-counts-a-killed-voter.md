@@ -22,7 +22,7 @@ The same mistake was [in `drain`](bug-drain-counts-a-dead-store.md). Removing a 
 
 ## Test
 
-`test_a_revocation_does_not_count_on_a_voter_that_was_just_killed`, in `python/tests/faults/test_open_voters.py`.
+`test_a_revocation_does_not_count_on_a_voter_that_was_just_killed`, in `python/tests/faults/test_revocations.py`.
 
 ## Cost
 

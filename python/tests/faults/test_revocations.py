@@ -278,3 +278,19 @@ def test_a_revocation_whose_caller_has_hung_up_counts_for_the_next(make_cluster,
     for voter in cluster.hosts:
         voter.slow_file.unlink()
     assert len(until(cluster.status, "a status")["revoked"]) <= 1
+
+
+def test_a_revocation_does_not_count_on_a_voter_that_was_just_killed(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2)
+    first, second, third = cluster.of("catalog")
+    cluster.up()
+    third.url_file = issue(cluster, "node", "own")
+    third.stop(signal.SIGTERM)
+    cluster.up([third])
+    # A leader refuses to revoke its own credential.
+    while (leader := cluster.leader()) is third:
+        third.stop(signal.SIGTERM)
+        cluster.up([third])
+    (second if leader is first else first).stop()
+    ran = cluster.cli("credential", "revoke", third.url_file, timeout=10)
+    assert ran.returncode != 0, ran
