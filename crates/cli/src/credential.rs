@@ -17,7 +17,7 @@ pub enum CredentialCommand {
         /// Only for the models that fit one of these patterns, such as 'team-a/*'. `*` stands for any text
         #[arg(long, value_name = "PATTERN,...", value_delimiter = ',')]
         models: Option<Vec<String>>,
-        /// Write the URL to this file, which only you can read, rather than printing it
+        /// Write the URL to this file, which only you can read, rather than printing it. It must have no credential yet
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
         #[command(flatten)]
@@ -52,6 +52,10 @@ pub async fn credential(command: CredentialCommand) -> Result<()> {
 }
 
 async fn issue(role: Role, scope: Scope, out: Option<&Path>, client: &Client) -> Result<()> {
+    // It may be the cluster's key, or the only record of an id that `revoke` needs.
+    if let Some(path) = out.filter(|path| path.is_file() && files::read_url(path).is_ok()) {
+        return Err(Error::conflict(format!("{path:?} already has a credential; choose another file")));
+    }
     let url = client.connect().await?.url().issue_for(role, scope)?;
     let id = output::id(url.credential_id());
     let mut json = json!({ "id": id, "role": role.to_string(), "models": url.scope().patterns() });

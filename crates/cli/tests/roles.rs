@@ -10,6 +10,19 @@ use common::{
 };
 use reshard_client::{ErrorKind::*, Selector};
 
+#[test]
+fn issuing_replaces_no_credential() {
+    let cluster = Cluster::start();
+    let key = cluster.dir.join("admin.url");
+    let before = fs::read(&key).unwrap();
+    let issued = cluster.run(&["credential", "issue", "admin", "--out", key.to_str().unwrap()]);
+    issued.fails(Conflict, &["already has a credential"]);
+    assert_eq!(fs::read(&key).unwrap(), before);
+
+    fs::write(cluster.home.path("empty"), "").unwrap();
+    cluster.json(&["credential", "issue", "reader", "--out", "empty"]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_role_allows_only_its_own_work() {
     let cluster = Cluster::start();
