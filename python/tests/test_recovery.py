@@ -34,6 +34,9 @@ class Trainer:
     retries: bool = False
     renames: bool = False
     reconnects: bool = False
+    #: The step at which the numbers that it gives as `step` begin again.
+    new_epoch: int = STEPS + 1
+    steps: int = STEPS
     errors: list[list[str]] = field(default_factory=lambda: [[] for _ in range(RANKS)])
     sent: threading.Semaphore = field(default_factory=lambda: threading.Semaphore(0))
 
@@ -54,7 +57,7 @@ class Trainer:
     def rank(self, rank):
         store, array = reshard.connect(self.url), np.zeros(1, np.int64)
         writer, step, faulty = self.open(store, rank, array), 1, rank == 0
-        while step <= STEPS:
+        while step <= self.steps:
             array[:] = step
             fault = self.fault if faulty and step == FAILING_STEP else None
             faulty &= fault is None
@@ -80,7 +83,7 @@ class Trainer:
                 other.writer(self.model, [Shard("w", np.zeros(RANKS, np.int64))]).close()
         commit = writer.publish(
             Interrupting() if fault == "Ctrl-C" else None,
-            step=step,
+            step=step if step < self.new_epoch else step - self.new_epoch + 1,
             meta=float("nan") if fault == "bad meta" else None,
             timeout=PATIENCE,
         )
@@ -113,6 +116,10 @@ class Trainer:
 def test_ranks_that_give_steps_meet_again(cluster, model, habits):
     saved = Trainer(cluster.url, model, **habits).run()
     assert saved[-4:] == [6, 7, 8, 9]
+
+
+def test_ranks_that_reopen_in_two_epochs_pair_no_steps_of_both(cluster, model):
+    assert Trainer(cluster.url, model, new_epoch=5, steps=20).run()[-2:] == [19, 20]
 
 
 @pytest.mark.parametrize("habits", [{}, {"fault": "abandon"}, {"retries": True}], ids=str)

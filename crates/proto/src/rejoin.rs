@@ -56,12 +56,37 @@ pub struct Progress {
     failed: bool,
     /// The publish whose commit the caller has waited for in vain.
     unconfirmed: Option<u64>,
+    passed: Option<Passed>,
+}
+
+/// The steps that a rank has given since it last knew all ranks to be level.
+#[derive(Clone, Copy, Debug)]
+struct Passed {
+    /// Where they were level, or else its first step.
+    level: i64,
+    highest: i64,
 }
 
 impl Progress {
     /// Starts the count in a group that has just opened.
     pub fn new(group: u64, footing: Footing) -> Self {
-        Self { group, footing, publishes: 0, skips: 0, failed: false, unconfirmed: None }
+        Self { group, footing, publishes: 0, skips: 0, failed: false, unconfirmed: None, passed: None }
+    }
+
+    /// Takes over the steps that the rank gave to its last writer, unless the ranks start together.
+    pub fn follow(&mut self, last: &Self) {
+        self.passed = last.passed.filter(|_| self.must_align());
+    }
+
+    /// Notes the step of a publish, whatever becomes of it.
+    pub fn note_step(&mut self, step: i64) {
+        let passed = self.passed.get_or_insert(Passed { level: step, highest: step });
+        passed.highest = passed.highest.max(step);
+    }
+
+    /// Notes that all ranks have given this step.
+    pub fn note_level(&mut self, step: Option<i64>) {
+        self.passed = step.map(|step| Passed { level: step, highest: step });
     }
 
     /// How many publishes have begun.
@@ -107,7 +132,16 @@ impl Progress {
     }
 
     /// Notes that the rank was behind, with `step` against `ahead`. It fails once it has been for too long.
+    ///
+    /// It also fails if this rank's steps have begun again and the other's may not have. Skipping would then pair
+    /// two rounds of steps, and the leader would see no difference.
     pub fn skip(&mut self, step: i64, ahead: i64) -> Result<()> {
+        if self.passed.is_some_and(|passed| step < passed.highest && passed.level <= ahead) {
+            return Err(Error::conflict(format!(
+                "this rank has gone back to step {step} and another is at step {ahead}, so it isn't known \
+                 which is behind; open a new writer on every rank and go on, or bring all ranks to one step"
+            )));
+        }
         if self.skips == MAX_SKIPS {
             return Err(Error::invalid(format!(
                 "this rank is at step {step} and another at step {ahead}, though {MAX_SKIPS} publishes were \
@@ -119,8 +153,9 @@ impl Progress {
     }
 
     /// Notes a commit, which shows that the ranks are in step.
-    pub fn note_commit(&mut self) {
+    pub fn note_commit(&mut self, step: Option<i64>) {
         self.footing = Footing::Together;
+        self.note_level(step);
     }
 
     /// What to tell the leader when the rank opens again. A new run name claims a new launch, and only a failure
@@ -178,6 +213,19 @@ mod tests {
     #[test]
     fn opening_once_more_doesnt_put_ranks_in_step() {
         assert_eq!(Footing::of(&[Progress::new(1, Reopened).past(true); 2]), Reopened);
+    }
+
+    #[test]
+    fn a_rank_whose_steps_began_again_skips_only_to_a_step_of_the_new_round() {
+        let mut last = Progress::new(1, Together);
+        last.note_commit(Some(7));
+        last.note_step(8);
+        for (step, ahead, may_skip) in [(0, 9, false), (0, 7, false), (0, 1, true), (8, 9, true)] {
+            let mut progress = Progress::new(2, Reopened);
+            progress.follow(&last);
+            progress.note_step(step);
+            assert_eq!(progress.skip(step, ahead).is_ok(), may_skip, "{step} against {ahead}");
+        }
     }
 
     #[test]

@@ -81,7 +81,10 @@ impl Seat {
     }
 
     /// Starts the record of a writer that has just opened.
-    pub fn record(self, run: &str, declaration: Hash, progress: Progress) -> Arc<Record> {
+    pub fn record(self, run: &str, declaration: Hash, mut progress: Progress) -> Arc<Record> {
+        if let Some(last) = self.last(run) {
+            progress.follow(&last.progress.lock());
+        }
         let (run, progress, vacancy) = (run.to_owned(), Mutex::new(progress), Mutex::default());
         let record = Arc::new(Record { seat: self.name, run, declaration, progress, vacancy });
         // A rank that is alone is always in step.

@@ -84,9 +84,10 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
             }
         };
         let Some(Job { extents, options, replicas, outcome }) = job else { break };
+        let step = options.step;
         let behind = tokio::select! {
             biased;
-            behind = align(&rank, publish, options.step) => behind.unwrap_or_else(|error| Some(Outcome::Failed(error))),
+            behind = align(&rank, publish, step) => behind.unwrap_or_else(|error| Some(Outcome::Failed(error))),
             ended = &mut attending => Some(Outcome::Failed(ended)),
         };
         if let Some(behind) = behind {
@@ -111,7 +112,7 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
         let failed = result.is_err();
         if !failed {
             upload.note_commit();
-            rank.record.progress.lock().note_commit();
+            rank.record.progress.lock().note_commit(step);
         }
         // The snapshot is let go first, since the next publish writes to it as soon as it hears.
         drop(upload);
@@ -129,10 +130,16 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
 
 /// Waits until all ranks of a group that has reopened are at this step, or gives the outcome of being behind.
 async fn align(rank: &Rank, publish: PublishId, step: Option<i64>) -> Result<Option<Outcome>> {
-    let Some(step) = step.filter(|_| rank.record.progress.lock().must_align()) else { return Ok(None) };
+    let Some(step) = step else { return Ok(None) };
+    rank.record.progress.lock().note_step(step);
+    if !rank.record.progress.lock().must_align() {
+        return Ok(None);
+    }
     let response = rank.session.call(&CatalogRequest::Align { publish, rank: rank.rank, step }).await?;
     let CatalogResponse::Behind { ahead, saved_as } = response else {
-        return expect!(response, CatalogResponse::Done => None);
+        expect!(response, CatalogResponse::Done => ())?;
+        rank.record.progress.lock().note_level(Some(step));
+        return Ok(None);
     };
     rank.record.progress.lock().skip(step, ahead).inspect_err(|error| rank.fail(error))?;
     if let Some(version) = saved_as {
