@@ -118,24 +118,32 @@ impl Rig {
     /// A base, and deltas up to `last`. Nothing is compacted unless the test asks.
     async fn with_chain(last: u64) -> Self {
         let rig = Self::open(tempfile::tempdir().unwrap(), false);
-        let mut arrival = rig.store.buffer_for(&seal(0)).await.unwrap();
-        arrival.buffer.copy_from_slice(&bytes(0));
-        rig.store.save(seal(0), arrival, Durability::Disk).await.unwrap();
-        for sequence in 1..=last {
-            rig.add(sequence, &bytes(sequence)).await;
-        }
+        rig.add_chain(last, Durability::Disk).await;
         rig
+    }
+
+    async fn add_chain(&self, last: u64, durability: Durability) {
+        let mut arrival = self.store.buffer_for(&seal(0)).await.unwrap();
+        arrival.buffer.copy_from_slice(&bytes(0));
+        self.store.save(seal(0), arrival, durability).await.unwrap();
+        for sequence in 1..=last {
+            self.add_with(sequence, &bytes(sequence), durability).await;
+        }
     }
 
     /// Adds a delta that claims to lead to the state `sequence`, and really leads to `new`.
     async fn add(&self, sequence: u64, new: &[u8]) {
+        self.add_with(sequence, new, Durability::Disk).await;
+    }
+
+    async fn add_with(&self, sequence: u64, new: &[u8], durability: Durability) {
         let delta = changes::encode(&Lanes::uniform(1, LEN), &bytes(sequence - 1), new).unwrap();
         let (count, len, sum) = (sequence as u32, delta.len() as u32, checksum(&delta));
         let link = Link { seal: seal(sequence), parent: state(sequence - 1), count, len, sum };
         let mut arrival = self.store.buffer_for_delta(&link).await.unwrap();
         arrival.buffer[DeltaFrame::of(&link).delta()].copy_from_slice(&delta);
         let copy = ExtentCopy::of_delta(link, arrival.buffer);
-        self.store.keep_listed(copy, arrival.counted, Durability::Disk).await.unwrap();
+        self.store.keep_listed(copy, arrival.counted, durability).await.unwrap();
     }
 
     /// The scrub doesn't run afterwards, so every file stays unchecked until the test has it read.
@@ -407,4 +415,17 @@ async fn a_copy_that_was_mended_into_memory_replaces_its_damaged_file_once_the_d
     rig.is_full.store(false, Relaxed);
     sleep(Duration::from_secs(60)).await;
     assert!(!is_damaged() && rig.confirms(0).await);
+}
+
+#[tokio::test]
+async fn a_stop_saves_the_live_versions_although_the_deltas_of_deleted_ones_do_not_fit() {
+    let (_, live_bytes) = Rig::with_chain(3).await.store.usage();
+    let rig = Rig::open_within(2 * live_bytes, tempfile::tempdir().unwrap(), true);
+    rig.add_chain(30, Durability::Memory).await;
+    rig.free(0..27);
+    rig.store.stop().await;
+    let rig = rig.restart();
+    for sequence in 27..=30 {
+        assert!(rig.read(sequence).await == Some(bytes(sequence)), "version {sequence}");
+    }
 }

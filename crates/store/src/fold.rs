@@ -46,6 +46,11 @@ impl Fold {
         Self { freed_bytes: below.map(|copy| copy.bytes()).sum(), chain }
     }
 
+    /// The fold that makes a base of this state.
+    pub fn at(index: &Index, state: State) -> Option<Self> {
+        Some(Self::of(index, index.chain(state)?))
+    }
+
     /// The fold that keeps the chain of `head` short, if it has a mark or is `longest` deltas long.
     ///
     /// The new base is the oldest recent state that is still listed, so that one base serves all retained versions.
@@ -69,7 +74,7 @@ impl Fold {
         let parents: BTreeSet<_> = listed().filter_map(|copy| copy.parent()).collect();
         let oldest = listed().filter(|copy| copy.parent().is_some_and(|parent| !index.is_listed(parent.id)));
         let folds = oldest.filter_map(move |copy| {
-            let mut fold = Self::of(index, index.chain(copy.state())?);
+            let mut fold = Self::at(index, copy.state())?;
             // A chain's newest delta stays for its readers, and any other goes.
             fold.freed_bytes += if parents.contains(&copy.state()) { copy.bytes() } else { 0 };
             Some(fold)

@@ -232,20 +232,23 @@ impl Store {
     /// cleanly loses no copy.
     pub async fn stop(self: &Arc<Self>) {
         self.stopping.store(true, Relaxed);
-        for (id, error) in self.save_all().await {
-            tracing::warn!(%error, "can't save {id}");
-        }
+        self.blocking(Self::save_all).await;
     }
 
-    /// Writes the copies that are only in memory to the disk, and gives those that it couldn't.
-    async fn save_all(self: &Arc<Self>) -> Vec<(ExtentId, Error)> {
-        self.blocking(|store| {
-            let failure = |copy: Arc<ExtentCopy>| {
-                Some((copy.seal.id, copy.save(&store.files, file::HEADROOM_ONLY).err()?))
-            };
-            store.copies().into_iter().filter_map(failure).collect()
-        })
-        .await
+    fn save_all(&self) {
+        // The headroom is left for the bases that make room.
+        if self
+            .copies()
+            .into_iter()
+            .any(|copy| copy.save(&self.files, 0).is_err_and(|it| it.kind == reshard_base::ErrorKind::Full))
+        {
+            self.fold_all_onto_the_disk();
+        }
+        for copy in self.copies() {
+            if let Err(error) = copy.save(&self.files, file::HEADROOM_ONLY) {
+                tracing::warn!(%error, "can't save {}", copy.seal.id);
+            }
+        }
     }
 
     fn check_running(&self) -> Result<()> {

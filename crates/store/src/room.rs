@@ -171,6 +171,21 @@ impl Store {
         }
     }
 
+    /// For a stopping store whose copies don't fit on the disk. Plenty of memory lets chains keep the deltas of deleted
+    /// versions, and those come before the live ones.
+    pub(super) fn fold_all_onto_the_disk(&self) {
+        let _turn = self.compaction.disk_turn.lock();
+        self.index.lock().set_tight(true);
+        let heads = Vec::from_iter(Fold::for_room(&self.index.lock()).map(|fold| fold.chain.head().state()));
+        // A fold keeps its chain's files from being freed, so each is made only when its turn comes.
+        for state in heads {
+            let fold = Fold::at(&self.index.lock(), state);
+            if let Some(Err(Fault::Failed(error))) = fold.map(|fold| self.fold_on_disk(fold)) {
+                tracing::warn!(%error, "can't compact the chain of {}", state.id);
+            }
+        }
+    }
+
     /// Adds to the error of a full store what takes its room and how to get some, and remembers it for the status.
     pub(super) async fn refuse(self: &Arc<Self>, offer: &Offer, full: Error) -> Error {
         let (publish, len) = (offer.seal.id.publish, u64::from(offer.seal.len));
