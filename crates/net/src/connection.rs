@@ -122,6 +122,11 @@ impl Connection {
         self.stream.socket.is_loopback()
     }
 
+    /// This end's port, if this is TCP.
+    pub fn own_port(&self) -> Option<u16> {
+        self.stream.socket.own_port()
+    }
+
     /// The bytes that fill one packet, if this is TCP.
     pub fn packet_bytes(&self) -> Option<usize> {
         self.stream.socket.packet_bytes()

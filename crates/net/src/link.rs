@@ -61,6 +61,11 @@ pub trait Link: Send + Sync {
         None
     }
 
+    /// This end's TCP port, if it has one.
+    fn own_port(&self) -> Option<u16> {
+        None
+    }
+
     /// Writes what fits of `head`, which leaves together with the next bytes.
     fn try_write_ahead(&self, head: &[u8]) -> io::Result<usize> {
         self.try_write(&[IoSlice::new(head)], None)

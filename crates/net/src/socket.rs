@@ -265,6 +265,10 @@ impl Link for Socket {
         Ok((rustix::io::ioctl_fionread(&self.fd)?, unsent as u64))
     }
 
+    fn own_port(&self) -> Option<u16> {
+        SocketAddr::try_from(net::getsockname(&self.fd).ok()?).ok().map(|own| own.port())
+    }
+
     fn packet_bytes(&self) -> Option<usize> {
         let (mut bytes, mut len): (c_int, _) = (0, size_of::<c_int>() as libc::socklen_t);
         let (fd, value) = (self.fd.as_raw_fd(), (&raw mut bytes).cast());

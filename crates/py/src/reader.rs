@@ -30,7 +30,11 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(handle: Handle<client::Reader>, bytes: u64, listing: Option<client::Listing>) -> Self {
-        Self { listing: listing.map(|listing| handle.child("reader", listing)), handle, bytes }
+        Self {
+            listing: listing.map(|listing| handle.child("reader", listing.closing_with_its_store())),
+            handle,
+            bytes,
+        }
     }
 
     fn listing(&self) -> PyResult<Option<Arc<client::Listing>>> {

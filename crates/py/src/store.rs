@@ -150,7 +150,7 @@ impl Store {
         let options = ListingOptions { name: Some(name.clone()), rank, ranks };
         let listing =
             self.handle.call(py, async |store| store.listing(model, options, seconds(timeout)).await)?;
-        Ok(Listing { handle: self.handle.child("listing", listing), name })
+        Ok(Listing { handle: self.handle.child("listing", listing.closing_with_its_store()), name })
     }
 
     fn reader_name(&self) -> PyResult<String> {

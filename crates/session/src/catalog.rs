@@ -218,15 +218,18 @@ impl Session {
         Ok(self.bearings.accept(seen, sighting).and(response))
     }
 
-    /// Opens a lifeline to the leader, if that can be reached directly. A voter in between could close it too.
-    pub(crate) async fn open_lifeline(&self, name: u64) -> Option<Connection> {
+    /// Opens a lifeline to the leader, if that can be reached directly. A voter or a proxy in between could close it
+    /// too. It comes with its name.
+    pub(crate) async fn open_lifeline(&self) -> Option<(u64, Connection)> {
+        let random = self.environment.random_u64();
         let (address, None) = self.bearings.search.lock().route() else { return None };
         let mut connection =
             self.endpoint.connect(&Address::Tcp(address), Lane::Catalog, PATIENCE).await.ok()?;
         let seen = self.bearings.seen.borrow().stamp;
+        let name = random << u16::BITS | u64::from(connection.own_port().unwrap_or(0));
         let call = CatalogCall { seen, errand: Errand::Ask(Cow::Owned(CatalogRequest::Lifeline(name))) };
         let reply: CatalogReply = connection.call(&call).await.ok()?;
-        (reply.response == Ok(CatalogResponse::Done)).then_some(connection)
+        (reply.response == Ok(CatalogResponse::Done)).then_some((name, connection))
     }
 
     /// Tries the leader of a detour in the background, so that no call waits to learn that the link is still broken.

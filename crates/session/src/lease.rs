@@ -327,8 +327,7 @@ impl Session {
         if self.renew_naming(lifeline.as_ref()).await? {
             return Ok(());
         }
-        let name = self.environment.random_u64();
-        let Some(mut connection) = self.open_lifeline(name).await else { return Ok(()) };
+        let Some((name, mut connection)) = self.open_lifeline().await else { return Ok(()) };
         let claims = self.leases.lock().claims.clone();
         if let Some(claims) = claims {
             let shared = (name, connection.share());

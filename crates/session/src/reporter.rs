@@ -78,7 +78,14 @@ impl Session {
         let mut readers = self.reporter.readers.lock();
         readers.open.remove(&id);
         readers.changed.insert(id);
+        readers.edits += 1;
         self.reporter.news.notify_one();
+    }
+
+    /// Waits until the leader knows of all readers that have opened, changed or closed so far.
+    pub async fn readers_reported(&self) {
+        let edits = self.reporter.readers.lock().edits;
+        _ = self.heard().wait_for(|heard| heard.edit >= edits).await;
     }
 
     /// Follows the leader's roll calls and receipts.
@@ -187,9 +194,8 @@ impl Reports<'_> {
 
     /// Tells whether a new one could be opened.
     async fn replace_lifeline(&mut self) -> bool {
-        let name = self.session.environment.random_u64();
-        let Some(connection) = self.session.open_lifeline(name).await else { return false };
-        self.lifeline = Some((name, connection));
+        let Some(lifeline) = self.session.open_lifeline().await else { return false };
+        self.lifeline = Some(lifeline);
         true
     }
 

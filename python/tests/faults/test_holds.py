@@ -1,10 +1,12 @@
 """What the leader takes for a holder's death."""
 
 import signal
+import subprocess
+import sys
 import time
 from types import SimpleNamespace
 
-from .rig import Remote, publish, shell, until
+from .rig import HERE, PATIENCE, Remote, publish, shell, until
 
 
 def test_a_holder_whose_connections_are_reset_keeps_its_version_and_a_dead_one_does_not(make_cluster):
@@ -89,3 +91,30 @@ def test_a_node_whose_sockets_disk_is_full_serves_holds_and_they_outlast_its_res
     shell(f"cd {disk}; rm [0-9]*")
     cluster.up([host])
     check_first_hold_outlasts(cluster, holders[1])
+
+
+def test_the_death_of_a_tunnel_is_not_that_of_its_reader(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "bare", "bare"]).up()
+    store, voter, (far, near) = cluster.connect(), cluster.hosts[0], cluster.of("bare")
+    far.run(f"ip addr add {voter.ip}/32 dev lo")
+    tunnel = far.popen([sys.executable, HERE / "tunnel.py", voter.address], stdout=subprocess.PIPE)
+    assert tunnel.stdout.readline()
+    holders = [Remote(far), Remote(near), Remote(far)]
+    for version, holder in enumerate(holders[:2], 1):
+        publish(store, "m", version)
+        assert holder("held = reshard.connect().hold('m')\nheld.version") == str(version)
+    opening = (
+        "reader = reshard.connect().reader('m', [reshard.Shard('w', np.zeros(1024, np.int32))], name={!r})\n0"
+    )
+    assert [holders[0](opening.format("lives")), holders[2](opening.format("exits"))] == ["0", "0"]
+
+    def names():
+        return [it.name for it in store.readers("m", timeout=PATIENCE)]
+
+    until(lambda: names() == ["exits", "lives"], "both readers")
+    # With no lifeline, it must say itself that it has ended.
+    holders[2].process.stdin.close()
+    until(lambda: names() == ["lives"], "the reader that has exited to leave")
+    tunnel.kill()
+    check_first_hold_outlasts(cluster, holders[1])
+    assert names() == ["lives"]

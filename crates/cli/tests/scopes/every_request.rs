@@ -108,7 +108,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         Resolve { model: OWN.into(), selector: selector(), hold, by_node: false },
         Renew { holder: HolderId(1), name: "reader".into(), holds: vec![hold], lifeline: None },
         SilentHolds,
-        Lifeline(1),
+        Lifeline(1 << 16),
         ReleaseSilent { model: model() },
         Ping,
         Release(hold),

@@ -5,11 +5,18 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use reshard_base::{Result, timing::PATIENCE};
 use reshard_proto::message::{ReaderReport, Subject};
-use tokio::sync::{Notify, SetOnce};
-use tokio_util::task::AbortOnDropHandle;
+use reshard_session::Session;
+use tokio::{
+    sync::{Notify, SetOnce},
+    task::JoinHandle,
+};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::reports;
 use crate::Store;
+
+/// How long an exit waits for the leader to hear that a reader has closed. That covers most elections.
+const GOODBYE_WITHIN: Duration = Duration::from_millis(2500);
 
 /// How a reader is listed.
 #[derive(Clone, Debug)]
@@ -53,10 +60,31 @@ impl Target {
 pub struct Listing {
     name: String,
     target: Arc<Target>,
-    _task: AbortOnDropHandle<()>,
+    session: Arc<Session>,
+    /// Present until this is dropped.
+    task: Option<JoinHandle<()>>,
+    _delays_close: Option<TaskTrackerToken>,
+}
+
+/// A clean exit waits until the leader knows, since the process may have no lifeline that would show its end.
+impl Drop for Listing {
+    fn drop(&mut self) {
+        let (Some(task), session) = (self.task.take(), self.session.clone()) else { return };
+        task.abort();
+        self.session.spawn_goodbye(async move {
+            _ = task.await;
+            _ = tokio::time::timeout(GOODBYE_WITHIN, session.readers_reported()).await;
+        });
+    }
 }
 
 impl Listing {
+    /// Makes [`Store::close`] wait until this is dropped, for an owner that ends both at once on different threads.
+    pub fn closing_with_its_store(mut self) -> Self {
+        self._delays_close = Some(self.session.goodbyes.token());
+        self
+    }
+
     /// The reader's name.
     pub fn name(&self) -> &str {
         &self.name
@@ -117,9 +145,9 @@ impl Store {
         // The leader would refuse it, and the reports of this process's other readers with it.
         Subject::Model(model.to_owned()).check_alone(self.url().scope())?;
         let target = Arc::<Target>::default();
-        let task =
-            AbortOnDropHandle::new(environment.spawn(reports::run(self.clone(), report, target.clone())));
-        _ = tokio::time::timeout(timeout.min(PATIENCE), target.is_listed.wait()).await;
-        Ok(Listing { name, target, _task: task })
+        let task = Some(environment.spawn(reports::run(self.clone(), report, target.clone())));
+        let listing = Listing { name, target, session: self.session().clone(), task, _delays_close: None };
+        _ = tokio::time::timeout(timeout.min(PATIENCE), listing.target.is_listed.wait()).await;
+        Ok(listing)
     }
 }

@@ -48,13 +48,14 @@ impl CatalogServer {
     }
 
     /// Checks what any voter can, and returns the request's subjects, which only the leader can.
-    pub(super) fn admit(&self, Asked { request, access, bytes, .. }: &Asked) -> Result<Vec<Subject>> {
+    pub(super) fn admit(&self, Asked { request, access, bytes, from, .. }: &Asked) -> Result<Vec<Subject>> {
         let is_store = |id| self.voter.read(|catalog| catalog.stores.contains_key(id));
         let from_store = matches!(request, CatalogRequest::Heartbeat(beat) if is_store(&beat.peer.id));
         let needs = Needs::of_catalog(request, access, from_store);
         needs.check_role(access)?;
         self.take_in_revocations();
         self.session.endpoint.check_not_revoked(access)?;
+        check_lifeline(request, from)?;
         check_size(request, *bytes).map(|()| needs.subjects)
     }
 
@@ -82,6 +83,19 @@ impl CatalogServer {
             }
             _ => self.voter.read(|catalog| catalog.check_scope(scope, subject)),
         }
+    }
+}
+
+/// A proxy closes its connections when it dies, or tires of them, though its client lives. It shows by calling from a port of
+/// its own. NAT, which closes nothing, mostly keeps the port.
+fn check_lifeline(request: &CatalogRequest, from: &str) -> Result<()> {
+    match request {
+        CatalogRequest::Lifeline(name)
+            if *name as u16 != 0 && !from.ends_with(&format!(":{}", *name as u16)) =>
+        {
+            Err(Error::invalid("a lifeline can't go through a proxy"))
+        }
+        _ => Ok(()),
     }
 }
 

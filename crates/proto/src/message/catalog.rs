@@ -43,6 +43,8 @@ pub enum CatalogRequest {
     Renew { holder: HolderId, name: String, holds: Vec<HoldId>, lifeline: Option<u64> },
     /// Makes this connection a lifeline with this random name. It carries nothing more, and its holder never closes
     /// it, so its end shows that the holder has died. Answered with `Done`.
+    ///
+    /// The name's lowest 16 bits are the holder's port, or 0 if it has none. From any other port it is refused.
     Lifeline(u64),
     /// Ends a model's holds that haven't been renewed for a whole lease, and forgets its readers whose reporters are silent.
     /// Answered with `Numbers`: the versions of those holds.
