@@ -24,13 +24,14 @@ The first fix only checked the stores' room beforehand, which can't be exact. Th
 trainer fail. It no longer counts a store whose disk fails or hangs.
 
 **Still open.** An import [may need the room](bug-import-is-refused-though-it-fits.md) that a stuck publish of the trainer has taken, and only a fence frees
-that. If the disks lack room, and the trainer's publish stays open for 10 s, the import fences first, and can then fail. Knowing the publish's size would
-rule out only the failures for room, and refusing such an import would bring that other bug back. No version is lost or wrong.
+that. If the disks lack room, and the trainer's publish stays open for 10 s, the import fences first, and can then fail. It no longer does so if it wouldn't fit with a whole
+version of the trainer's freed on each store, and a quarter more for the stores' overhead. What is left is an import that dies after the fence, or misses by less than that margin.
+Refusing those too would bring that other bug back. No version is lost or wrong.
 
 ## Test
 
 `a_standby_group_fences_the_older_ones_only_when_it_commits` in `crates/proto/tests/proto/catalog.rs`, `crates/cli/tests/import_refusals.rs`, and
-`python/tests/faults/test_imports.py`, where `test_an_import_that_does_not_fit_even_without_the_open_publish_fences_nobody` is expected to fail.
+`python/tests/faults/test_imports.py`, where `test_an_import_that_only_just_does_not_fit_without_the_open_publish_fences_nobody` is expected to fail.
 
 ## Cost
 

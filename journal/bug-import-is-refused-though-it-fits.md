@@ -24,4 +24,4 @@ A lack of room refuses no import while the model has a publish open. If that sta
 
 ## Cost
 
-An import that meets a stuck publish and doesn't fit fences the trainer before it fails.
+An import that meets a stuck publish and only just doesn't fit fences the trainer before it fails.

@@ -355,6 +355,14 @@ impl Store {
         self.change(Change::Remove { model: model.to_owned(), version }, timeout).await.map(drop)
     }
 
+    /// The size of a version of the model's open writer group. It waits until there is one.
+    pub async fn upcoming_bytes(&self, model: &str, timeout: Duration) -> Result<u64> {
+        let response = self.ask(CatalogRequest::Upcoming { model: model.to_owned() }, timeout).await?;
+        let layout = self.layout(expect!(response, CatalogResponse::Upcoming(layout) => layout)?);
+        let what = || format!("reading the layout of model {model:?}");
+        Ok(self.session.within(timeout, what, layout).await?.bytes())
+    }
+
     /// Ends a model's holds whose holders have been silent for a whole lease, and returns their versions. Its silent
     /// readers that no node speaks for leave the list.
     pub async fn release_silent(&self, model: &str, timeout: Duration) -> Result<Vec<u64>> {

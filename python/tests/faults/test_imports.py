@@ -55,11 +55,19 @@ def stuck_in_mid_publish(make_cluster):
     return cluster, weights, ranks
 
 
-@known_bug("import-fences-and-then-fails", certain=True)
 def test_an_import_that_does_not_fit_even_without_the_open_publish_fences_nobody(make_cluster):
     cluster, weights, ranks = stuck_in_mid_publish(make_cluster)
     path = cluster.folder / "large.safetensors"
     save_file({"w": np.tile(weights, 2)}, path)
+    assert cluster.cli("import", "m", path, timeout=PATIENCE).returncode != 0
+    assert ranks[1].publish(step=1).wait(timeout=PATIENCE) == 1
+
+
+@known_bug("import-fences-and-then-fails", certain=True)
+def test_an_import_that_only_just_does_not_fit_without_the_open_publish_fences_nobody(make_cluster):
+    cluster, weights, ranks = stuck_in_mid_publish(make_cluster)
+    path = cluster.folder / "large.safetensors"
+    save_file({"w": np.resize(weights, 31 << 20)}, path)
     assert cluster.cli("import", "m", path, timeout=PATIENCE).returncode != 0
     assert ranks[1].publish(step=1).wait(timeout=PATIENCE) == 1
 

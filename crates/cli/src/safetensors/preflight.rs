@@ -21,6 +21,10 @@ use crate::output;
 const COPIES: usize = 2;
 /// How long an import that lacks room waits for the trainer's open publish to end, before it takes that for stuck.
 const PUBLISH_ENDS_WITHIN: Duration = Duration::from_secs(10);
+/// How long the size of the trainer's versions is waited for. It never comes if the open publish is another import's.
+const SIZE_KNOWN_WITHIN: Duration = Duration::from_secs(5);
+/// What a store keeps besides a version's bytes, such as checksums and parity.
+const OVERHEAD_AT_MOST_ONE_IN: u64 = 4;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Fails unless this process can have a model of `bytes` in memory, and one share of it twice.
@@ -72,7 +76,7 @@ pub async fn must_fence_first(store: &Store, model: &str, bytes: u64, timeout: D
 enum Room {
     /// Nothing shows a lack of it.
     Likely,
-    /// It lacks, but nobody can tell how much of it the model's open publish has taken.
+    /// It lacks, but the model's open publish may have taken that much.
     MayBeInOpenPublish,
 }
 
@@ -80,12 +84,24 @@ async fn room_for(store: &Store, model: &str, bytes: u64, timeout: Duration) -> 
     let status = wait_for_stores(store, timeout).await?;
     let mut groups = status.groups.iter().filter(|group| group.model == model).peekable();
     // With no trainer to harm, the stores may as well decide for themselves.
-    let (Some(_), Err(lack)) = (groups.peek(), check_room(&status, bytes)) else { return Ok(Room::Likely) };
+    let (Some(_), Err(lack)) = (groups.peek(), check_room(&status, bytes, 0)) else {
+        return Ok(Room::Likely);
+    };
     let found = store.models(timeout).await?.into_iter().find(|found| found.name == model);
     if found.is_some_and(|found| found.settings.durability != Durability::Disk) {
         return Ok(Room::Likely);
     }
-    groups.any(|group| group.phase == GroupPhase::Publishing).then_some(Room::MayBeInOpenPublish).ok_or(lack)
+    let groups = Vec::from_iter(groups.filter(|group| group.phase != GroupPhase::Opening));
+    if !groups.iter().any(|group| group.phase == GroupPhase::Publishing) {
+        return Err(lack);
+    }
+    // Only the trainer's size can be asked for, and not that of another import.
+    if groups.len() == 1
+        && let Ok(open_bytes) = store.upcoming_bytes(model, timeout.min(SIZE_KNOWN_WITHIN)).await
+    {
+        check_room(&status, bytes, open_bytes + open_bytes / OVERHEAD_AT_MOST_ONE_IN).map_err(|_| lack)?;
+    }
+    Ok(Room::MayBeInOpenPublish)
 }
 
 fn usable_stores(status: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
@@ -94,12 +110,13 @@ fn usable_stores(status: &ClusterStatus) -> impl Iterator<Item = &NodeStatus> {
     status.nodes.iter().filter(|node| node.store && node.alive && !node.draining).filter(has_a_disk)
 }
 
-/// A host takes at most one copy. A store whose room is unknown is taken to have enough.
-fn check_room(status: &ClusterStatus, bytes: u64) -> Result<()> {
+/// A host takes at most one copy. A store whose room is unknown is taken to have enough. Each store counts
+/// with `freed_bytes` more than it has.
+fn check_room(status: &ClusterStatus, bytes: u64, freed_bytes: u64) -> Result<()> {
     let mut by_host = BTreeMap::<_, u64>::new();
     for store in usable_stores(status) {
         let room = by_host.entry(&store.host).or_default();
-        *room = room.saturating_add(store.room_bytes.unwrap_or(bytes)).min(bytes);
+        *room = room.saturating_add(store.room_bytes.unwrap_or(bytes)).saturating_add(freed_bytes).min(bytes);
     }
     let (room, needed) = (by_host.values().sum::<u64>(), bytes * COPIES as u64);
     if room < needed {
