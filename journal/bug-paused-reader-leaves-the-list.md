@@ -51,5 +51,5 @@ A wait with `count` was never wrong.
   - a host that crashes or is lost;
   - a reader without a node that ends while it has no lifeline to the leader, as during an election or while the cluster is down;
   - a node that ends for good together with its readers, if one of them was in another network namespace or the leader changes too.
-- A listed reader with a node keeps two more descriptors and one empty file. Opening waits for the voters' copies, which is one round trip and at most one of the leader's ticks.
+- A listed reader with a node keeps one more descriptor and one empty file. Opening waits for the voters' copies, which is one round trip and at most one of the leader's ticks.
 - Protocol 5. The voters keep their copy in a new file, `census`, and no longer read `readers`.

@@ -1,8 +1,10 @@
 //! The node on this host, which a client uses when it can and does without when it can't.
 
 use std::{
+    fs::File,
+    os::unix::fs::{FileTypeExt, MetadataExt},
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -51,6 +53,8 @@ pub(crate) struct LocalNode {
     is_silent: Arc<AtomicBool>,
     /// The last task that was started to find that out.
     probe: Mutex<Option<AbortOnDropHandle<()>>>,
+    /// The node's lifeline as the last claim had it, and its inode.
+    lifeline: Mutex<(Weak<SocketFd>, u64)>,
 }
 
 /// A wait for the node. If it is dropped unfinished, the caller's timeout has come before the node's.
@@ -64,7 +68,30 @@ impl Drop for Wait<'_> {
 
 impl LocalNode {
     pub fn new(session: Arc<Session>, address: Address) -> Self {
-        Self { session, address, is_silent: Arc::default(), probe: Mutex::default() }
+        Self {
+            session,
+            address,
+            is_silent: Arc::default(),
+            probe: Mutex::default(),
+            lifeline: Mutex::default(),
+        }
+    }
+
+    /// Takes the descriptors of a claim, which follow the answer that counts them. Claims share one for the lifeline.
+    pub async fn receive_claim(&self, connection: &mut Connection, count: u8) -> Result<Vec<Arc<SocketFd>>> {
+        let mut claim = Vec::new();
+        for _ in 0..count {
+            let file = File::from(connection.recv_fd().await?);
+            let metadata = file.metadata()?;
+            let mut descriptor = Arc::new(SocketFd::open(|| std::io::Result::Ok(file.into()))?);
+            if metadata.file_type().is_socket() {
+                let mut last = self.lifeline.lock();
+                descriptor = last.0.upgrade().filter(|_| last.1 == metadata.ino()).unwrap_or(descriptor);
+                *last = (Arc::downgrade(&descriptor), metadata.ino());
+            }
+            claim.push(descriptor);
+        }
+        Ok(claim)
     }
 
     pub async fn connect(&self) -> Result<Connection> {
@@ -210,25 +237,15 @@ pub(crate) struct AskedHold<'a> {
 impl AskedHold<'_> {
     /// Takes the answer that grants it.
     pub async fn into_hold(self, response: DataResponse) -> Result<NodeHold> {
-        let Self { node: LocalNode { session, address, .. }, model, mark, mut connection } = self;
+        let Self { node: node @ LocalNode { session, address, .. }, model, mark, mut connection } = self;
         let (id, version, descriptors) =
             expect!(response, DataResponse::Held { hold, version, claim } => (hold, version, claim))?;
-        let claim = receive_claim(&mut connection, descriptors).await?;
+        let claim = node.receive_claim(&mut connection, descriptors).await?;
         mark.map_or(Ok(()), |mark| mark.check(model, version.number))?;
         session.marks.lock().note_version(model, &version)?;
         session.marks.lock().note_read(model, version.number);
         Ok(NodeHold { connection, id, version, socket: address.clone(), claim })
     }
-}
-
-/// Takes the descriptors of a claim, which follow the answer that counts them.
-pub(crate) async fn receive_claim(connection: &mut Connection, descriptors: u8) -> Result<Vec<SocketFd>> {
-    let mut claim = Vec::new();
-    for _ in 0..descriptors {
-        let descriptor = connection.recv_fd().await?;
-        claim.push(SocketFd::open(|| std::io::Result::Ok(descriptor))?);
-    }
-    Ok(claim)
 }
 
 /// A hold that the node renews while this connection is open, even if this process is paused.
@@ -238,7 +255,7 @@ pub(crate) struct NodeHold {
     pub version: VersionInfo,
     socket: Address,
     /// While these are open the hold outlives the node, even if this process is paused. A forked child gets none of them.
-    claim: Vec<SocketFd>,
+    claim: Vec<Arc<SocketFd>>,
 }
 
 /// Releases a [`NodeHold`], and the buffer staged under it, when dropped.

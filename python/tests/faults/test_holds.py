@@ -118,3 +118,15 @@ def test_the_death_of_a_tunnel_is_not_that_of_its_reader(make_cluster):
     tunnel.kill()
     check_first_hold_outlasts(cluster, holders[1])
     assert names() == ["lives"]
+
+
+def test_400_holds_fit_in_1024_descriptors(make_cluster):
+    cluster = make_cluster(["voter", "store"]).up()
+    publish(cluster.connect(), "m", 7)
+    holder = Remote(cluster.hosts[1])
+    holder("import os, resource\nresource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))")
+    taken = holder(
+        "store = reshard.connect()\nheld = [store.hold('m', timeout=30) for _ in range(400)]\nlen(held)"
+    )
+    assert taken == "400"
+    assert int(holder("len(os.listdir('/proc/self/fd'))")) < 900

@@ -12,7 +12,7 @@ use reshard_session::{Session, expect};
 use tokio::time::{sleep, timeout};
 
 use super::listing::Target;
-use crate::{Store, local::receive_claim};
+use crate::{Store, local::LocalNode};
 
 struct Reports {
     session: Arc<Session>,
@@ -23,7 +23,7 @@ struct Reports {
     /// The edit that has that report.
     direct_edit: u64,
     /// While these are open the reader stays listed, even if its node dies and this process is paused.
-    claim: Vec<SocketFd>,
+    claim: Vec<Arc<SocketFd>>,
     /// Whether the node that gave the claim has hung up.
     has_lost_node: bool,
 }
@@ -46,7 +46,7 @@ pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>) 
     loop {
         if let Ok(connection) = connected.and_then(|connection| connection.trusted_with(Some(&model))) {
             reports.has_lost_node = false;
-            let Err(error) = reports.through_node(connection).await;
+            let Err(error) = reports.through_node(node, connection).await;
             reports.has_lost_node = true;
             tracing::debug!(%error, "a reader reports without its node");
         }
@@ -70,7 +70,7 @@ impl Reports {
 
     /// Returns only when the node has hung up or refused. It never gives up on a silent node: one that woke up would
     /// take the end of the connection for the reader's.
-    async fn through_node(&mut self, mut connection: Connection) -> Result<Infallible> {
+    async fn through_node(&mut self, node: &LocalNode, mut connection: Connection) -> Result<Infallible> {
         let (mut roll, mut has_changed_ways) = (Roll::default(), true);
         loop {
             connection.send(&DataRequest::Report(self.refresh(roll, has_changed_ways))).await?;
@@ -83,7 +83,7 @@ impl Reports {
             while roll == self.last.roll {
                 tokio::select! {
                     biased;
-                    () = connection.has_news() => roll = self.hear(&mut connection).await?,
+                    () = connection.has_news() => roll = self.hear(node, &mut connection).await?,
                     () = self.target.changed.notified() => break,
                     () = &mut period => break,
                 }
@@ -91,11 +91,11 @@ impl Reports {
         }
     }
 
-    async fn hear(&mut self, connection: &mut Connection) -> Result<Roll> {
+    async fn hear(&mut self, node: &LocalNode, connection: &mut Connection) -> Result<Roll> {
         let (claim, roll, listed, host) = expect!(connection.recv::<Result<_>>().await??,
             DataResponse::Heard { claim, roll, listed, host } => (claim, roll, listed, host))?;
         if claim > 0 {
-            self.claim = receive_claim(connection, claim).await?;
+            self.claim = node.receive_claim(connection, claim).await?;
         }
         self.last.host = host;
         if listed > 0 {
