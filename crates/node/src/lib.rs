@@ -171,7 +171,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     let dir = config.dir.clone();
     let Started { node, folder, voter, listeners } = Node::start(config, &lanes).await?;
     let (stop_saving, saving_stopped) = oneshot::channel::<()>();
-    let saving = tokio::spawn(seen::keep(dir, node.session.sighting(), saving_stopped));
+    let saving = tokio::spawn(seen::keep(dir.clone(), node.session.sighting(), saving_stopped));
     tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, "the node has started");
     let folder_lost = folder.lost(node.catalog.is_some(), node.store.is_some());
     let mut accepting = JoinSet::new();
@@ -183,7 +183,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
         accepting.spawn(web.run(node.clone()));
     }
     accepting.spawn(heap::keep_trimming(node.clone()));
-    accepting.spawn(revoked::keep(folder.clone(), node.session.clone()));
+    accepting.spawn(revoked::keep(folder.clone(), dir, node.session.clone()));
     let mut beating = JoinSet::new();
     beating.spawn_on(heartbeat::run(node.clone()), &lanes.catalog);
     let voter_failed = async {
@@ -303,6 +303,7 @@ impl Node {
             folder.prepare_catalog()?;
         }
         config.store.then(|| folder.prepare_extents()).transpose()?;
+        revoked::recall(&folder, &config.dir, config.url.cluster_id());
         folder.save()?;
         let (peer, folder) = (Peer { id: config.url.scope().brand(folder.id), address }, Arc::new(folder));
         let host = host_id(&config)?;
@@ -313,6 +314,10 @@ impl Node {
         session.take_revocations(&folder.revoked(), &folder.warrants());
         session.hold_from(&place);
         session.recall(seen::load(&config.dir));
+        if config.voter {
+            // After a move, neither the URL nor what the node has seen may name it.
+            session.try_voter(peer.address.clone());
+        }
         let memory = reshard_memory::memory_limit();
         let stage_budget = stage_budget(config.stage_memory);
         let spill_budget = Budget::new("the node's --spill-disk", config.spill_disk.unwrap_or(u64::MAX));

@@ -1,23 +1,50 @@
 //! Saving the revocations, so that a restarted node refuses them before it has heard from the catalog.
+//!
+//! A restore takes the folder's record back, but leaves the files `seen*`. So one of those has the revocations too.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
+use reshard_base::Context;
+use reshard_proto::catalog::Warrants;
 use reshard_session::Session;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::folder::Folder;
+use crate::{folder::Folder, summed};
 
+const FILE: &str = "seen-revoked";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
+/// What the file holds, unless it is another cluster's.
+fn load(dir: &Path, cluster: u64) -> (BTreeSet<u64>, Warrants) {
+    let (owner, known): (u64, _) = summed::load(&dir.join(FILE), "the revocations that a restore has undone");
+    if owner == cluster { known } else { Default::default() }
+}
+
+/// Gives the folder's record the revocations that it has lost in a restore.
+pub(crate) fn recall(folder: &Folder, dir: &Path, cluster: u64) {
+    let (revoked, warrants) = load(dir, cluster);
+    folder.revoke(&revoked, &warrants);
+}
+
 /// They are in force already, so a disk that fails or hangs holds up nothing but this.
-pub(crate) async fn keep(folder: Arc<Folder>, session: Arc<Session>) {
+pub(crate) async fn keep(folder: Arc<Folder>, dir: PathBuf, session: Arc<Session>) {
     let mut revoked = session.endpoint.revoked();
-    let (mut saved, mut has_failed) = (folder.revoked(), false);
+    let (cluster, from) = (session.endpoint.url().cluster_id(), dir.clone());
+    let saved = spawn_blocking(move || load(&from, cluster).0).await.expect("loading doesn't panic");
+    let (mut saved, mut has_failed) = (saved, false);
     while let Ok(now) = revoked.wait_for(|now| *now != saved).await.map(|now| now.clone()) {
-        let (folder, warrants) = (folder.clone(), session.warrants());
+        let (folder, path, warrants) = (folder.clone(), dir.join(FILE), session.warrants());
         let save = move || {
             folder.revoke(&now, &warrants);
-            folder.save().map(|()| now)
+            folder.save()?;
+            summed::save(&path, &(cluster, (&now, &warrants)))
+                .context(|| format!("cannot write {path:?}"))
+                .map(|()| now)
         };
         match spawn_blocking(save).await.expect("saving doesn't panic") {
             Ok(now) => (saved, has_failed) = (now, false),

@@ -82,10 +82,16 @@ async fn serve(
 /// Serves any connection that isn't for this node's own Raft.
 pub(crate) async fn serve_lane(node: &Node, mut connection: Connection) -> Result<()> {
     let seen = || node.session.sighting().borrow().clone();
+    // If all voters have moved, only their calls say where to.
+    let called_by = |voter| {
+        if !node.pulse.reaches_leader() {
+            node.session.try_voter(voter);
+        }
+    };
     match (connection.lane(), &node.catalog) {
         (Lane::Data, _) => data::serve(node, connection).await?,
         (Lane::Catalog, Some(catalog)) => catalog.serve(connection).await?,
-        (Lane::Raft, _) => reshard_raft::serve_as_witness(connection, node.peer.id, seen).await?,
+        (Lane::Raft, _) => reshard_raft::serve_as_witness(connection, node.peer.id, seen, called_by).await?,
         (Lane::Catalog, None) => {
             while connection.next_request::<CatalogCall>().await?.is_some() {
                 connection

@@ -50,12 +50,25 @@ pub(crate) async fn serve(member: &Member, connection: Connection) -> Result<()>
 }
 
 /// Tells voters what a node that doesn't vote has seen, on a connection of the Raft lane, until it closes.
+///
+/// `called_by` gets the address of each voter that calls in the era that the node has seen. One of a later era may be a
+/// forced copy, which the node must not be led to.
 pub async fn serve_as_witness(
     connection: Connection,
     id: NodeId,
     seen: impl Fn() -> Sighting + Sync,
+    called_by: impl Fn(String) + Sync,
 ) -> Result<()> {
-    serve_with(connection, |request| ready(testify(&request, id, seen())).boxed()).await
+    let answer = |request: Vec<u8>| {
+        let seen = seen();
+        if let Ok(Envelope { from_address, line, .. }) = decode(&request, "a voter's request")
+            && line.era == seen.stamp.line.era
+        {
+            called_by(from_address);
+        }
+        ready(testify(&request, id, seen)).boxed()
+    };
+    serve_with(connection, answer).await
 }
 
 /// The reply of a node that doesn't vote.

@@ -255,6 +255,11 @@ impl Session {
         self.bearings.seen.send_replace(sighting);
     }
 
+    /// Adds an address to those that are asked for the leader, until a leader next lists the voters.
+    pub fn try_voter(&self, address: String) {
+        self.bearings.search.lock().add_hints(&[address]);
+    }
+
     /// Keeps the voters and the revocations fresh while this client makes no calls, since all that it knows may be
     /// replaced meanwhile. It asks its host's `node` if that answers, so that idle readers cost the leader nothing.
     pub fn follow_voters(self: &Arc<Self>, node: Option<Address>) {

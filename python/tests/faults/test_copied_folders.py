@@ -4,8 +4,9 @@ import shutil
 import signal
 
 import pytest
+from known import known_bug
 
-from .rig import PATIENCE, publish, until
+from .rig import PATIENCE, Remote, publish, until
 
 
 def copy(host, to):
@@ -112,3 +113,32 @@ def test_a_cluster_moves_by_copying_once_the_operator_vouches_for_the_copies(mak
     store = cluster.up(new).connect()
     assert store.get("m", "w", 1, timeout=PATIENCE)[0] == 7
     assert publish(store, "m", 8) == 2
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_running_stores_and_their_clients_follow_when_every_voter_moves(make_cluster, count):
+    cluster = make_cluster(["catalog"] * count + ["store"] * 2 + ["bare"] * count).up()
+    old, new, client = cluster.of("catalog"), cluster.of("bare"), Remote(cluster.of("store")[0])
+    assert publish(cluster.connect(), "m", 7) == 1
+    assert client("store = reshard.connect(timeout=120)\nstore.latest('m', timeout=120)") == "1"
+    for host, to in zip(old, new, strict=True):
+        copy(host, to)
+        (to.folder / "catalog/log.origin").unlink()
+    # Several voters need a URL to find each other.
+    if count > 1:
+        give_own_url(cluster, new)
+    cluster.url = f"{cluster.url.split('@')[0]}@{','.join(it.address for it in new)}"
+    assert publish(cluster.up(new).connect(), "m", 8) == 2
+    assert client("store.latest('m', timeout=120)") == "2"
+
+
+@known_bug("moving-every-voter-strands-the-cluster", certain=True)
+def test_a_client_without_a_node_follows_a_voter_that_has_moved(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "bare"]).up()
+    old, new, client = cluster.hosts[0], cluster.hosts[3], cluster.connect()
+    assert publish(client, "m", 7) == 1
+    copy(old, new)
+    (new.folder / "catalog/log.origin").unlink()
+    cluster.url = cluster.url.replace(old.address, new.address)
+    cluster.up([new])
+    assert client.latest("m", timeout=5) == 1

@@ -8,7 +8,10 @@ import signal
 import pytest
 from known import known_bug
 
+import reshard
+
 from .rig import PATIENCE, publish, shell, until, within
+from .test_revocations import issue, revoke, saved
 
 
 def first_of_era(cluster, era: int) -> int:
@@ -102,6 +105,22 @@ def test_a_backup_that_is_restored_twice_keeps_its_last_commit_and_gives_no_numb
             assert store.get("m", "w", 1, timeout=PATIENCE)[0] == 7
             assert publish(store, "m", 8) == first_of_era(cluster, era) > highest
             highest = publish(store, "m", 9)
+
+
+def test_a_restore_of_every_node_undoes_no_revocation(make_cluster):
+    cluster = make_cluster(["voter"] * 3).up()
+    url = issue(cluster, "writer", "leaked")
+    for host in cluster.hosts:
+        host.stop(signal.SIGTERM)
+    for host in cluster.hosts:
+        shutil.copytree(host.folder, host.folder.with_suffix(".backup"))
+    revoke(cluster.up(), url)
+    until(lambda: all(map(saved, cluster.hosts)), "all nodes to hear")
+    until(lambda: all((it.folder / "seen-revoked").exists() for it in cluster.hosts), "their second files")
+    restore_and_force(cluster, keeps_seen=True)
+    until(lambda: cluster.status().get("revoked"), "the catalog to list it")
+    with pytest.raises(reshard.Denied):
+        publish(cluster.connect(url.read_text()), "m", 1)
 
 
 def test_numbers_go_on_from_the_floor_that_is_shown_after_a_force(make_cluster):
