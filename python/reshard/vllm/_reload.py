@@ -77,8 +77,12 @@ def check_complete(
     model: torch.nn.Module, config: ModelConfig, loaded: set[str] | None, known: Iterable[str]
 ) -> None:
     """Raise if the reload has left out a parameter, as `finish_reload` would when it is too late to undo."""
+    # A trainer has none of a checkpoint's scales for caches.
+    kinds = {kind for name in known if "scale" not in (kind := name.rpartition(".")[2])}
     if not is_direct(model):
-        _check_layers_complete(model, loaded or set(), known)
+        _check_layers_complete(model, loaded or set(), kinds)
+        if loaded is not None:
+            _check_untracked(model, loaded, kinds)
     elif hasattr(direct, "_check_update_complete") and getattr(model, "_required_params", None) != set():
         direct._check_update_complete(model, config)
     elif loaded is not None:
@@ -87,19 +91,28 @@ def check_complete(
         covered = {parameters[name] for name in loaded if name in parameters}
         for name, parameter in parameters.items():
             preserved = any(fnmatchcase(name, it) for it in config.sleep_preserve_parameter_names or ())
-            # A quantised model has scales that a checkpoint may lack.
-            is_needed = hasattr(parameter, "_ckpt") and (config.quantization is None or WEIGHT.search(name))
+            path, _, own = name.rpartition(".")
+            is_needed = hasattr(parameter, "_ckpt") and _is_needed(model.get_submodule(path), own, kinds)
             if is_needed and parameter not in covered and not preserved:
                 raise reshard.InvalidArgument(f"the version has no tensor for the parameter {name!r}")
 
 
-def _check_layers_complete(model: torch.nn.Module, claimed: set[str], known: Iterable[str]) -> None:
+def _is_needed(layer: torch.nn.Module, own: str, kinds: set[str]) -> bool:
+    """Whether a reload must write this parameter, whatever a checkpoint calls it.
+
+    Only a quantised layer has some that it computes, or has defaults for. Besides its weights, it needs the
+    `kinds` of tensor that the checkpoint has.
+    """
+    method = getattr(layer, "quant_method", None)
+    is_plain = method is None or any("Unquantized" in it.__name__ for it in type(method).__mro__)
+    return getattr(layer, own).numel() > 0 and (is_plain or own in kinds or bool(WEIGHT.search(f".{own}")))
+
+
+def _check_layers_complete(model: torch.nn.Module, claimed: set[str], kinds: set[str]) -> None:
     """A layerwise reload only warns of a layer that got nothing, and keeps its old weights.
 
     It also loses what a loader copies by itself. Such a loader has still `claimed` the parameter.
     """
-    # A trainer has none of a checkpoint's scales for caches.
-    kinds = {kind for name in known if "scale" not in (kind := name.rpartition(".")[2])}
     unloaded: dict[torch.Tensor, str] = {}
     loaded: set[torch.Tensor] = set()
     for path, layer in model.named_modules():
@@ -113,7 +126,7 @@ def _check_layers_complete(model: torch.nn.Module, claimed: set[str], known: Ite
                 unloaded[buffer] = f"{path}.{own}"
         for own, parameter in layer.named_parameters(recurse=False):
             name, kept = f"{path}.{own}", info.kernel_tensors[0].get(own, parameter)
-            is_needed = own in kinds or WEIGHT.search(name) or ("weight" in own and not info.load_numel)
+            is_needed = _is_needed(layer, own, kinds) or ("weight" in own and not info.load_numel)
             if own in given:
                 loaded.add(kept)
             elif parameter.is_meta and (name in claimed or is_needed):
@@ -127,6 +140,19 @@ def _check_layers_complete(model: torch.nn.Module, claimed: set[str], known: Ite
         )
     if names:
         raise reshard.InvalidArgument(f"the version has no tensor for the parameter {names[0]!r}")
+
+
+def _check_untracked(model: torch.nn.Module, claimed: set[str], kinds: set[str]) -> None:
+    """A layerwise reload keeps no record of some parameters, such as a router's bias. Their loaders do."""
+    untracked = {
+        name.replace(".base_layer", ""): parameter
+        for name, parameter in model.named_parameters(remove_duplicate=False)
+        if (own := name.rpartition(".")[2]) in layerwise.SKIP_LOAD_TENSORS and own in kinds
+    }
+    written = {untracked.get(name.replace(".base_layer", "")) for name in claimed}
+    for name, parameter in untracked.items():
+        if parameter not in written:
+            raise reshard.InvalidArgument(f"the version has no tensor for the parameter {name!r}")
 
 
 def keep_ties(model: torch.nn.Module) -> None:

@@ -45,6 +45,20 @@ def glm(seed: int, **changes) -> torch.nn.Module:
     return _random(transformers.Glm4MoeConfig(**SIZES, **sizes, **experts, **changes), seed)
 
 
+def ernie(seed: int) -> torch.nn.Module:
+    """Its router's bias is a parameter, which vLLM keeps under another name."""
+    sizes = {"intermediate_size": 512, "num_key_value_heads": 2}
+    experts = {"moe_num_experts": 4, "moe_k": 2, "moe_intermediate_size": 128}
+    return _random(transformers.Ernie4_5_MoeConfig(**SIZES, **sizes, **experts), seed)
+
+
+def falcon_h1(seed: int) -> torch.nn.Module:
+    """vLLM calls its `A_log` `A`."""
+    sizes = {"intermediate_size": 512, "num_key_value_heads": 2, "head_dim": 64}
+    mamba = {"mamba_n_heads": 8, "mamba_d_head": 64, "mamba_d_ssm": 512, "mamba_d_state": 64}
+    return _random(transformers.FalconH1Config(**SIZES, **sizes, **mamba), seed)
+
+
 def phi(seed: int, **changes) -> torch.nn.Module:
     """Its head has a bias."""
     return _random(transformers.PhiConfig(**SIZES, intermediate_size=512, **changes), seed)

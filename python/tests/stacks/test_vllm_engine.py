@@ -17,7 +17,7 @@ from reshard.vllm._sources import publishable
 from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
 
 from . import rank
-from .models import bert, gemma, gemma4, glm, gpt_oss, llama, mixture, nudge, phi
+from .models import bert, ernie, falcon_h1, gemma, gemma4, glm, gpt_oss, llama, mixture, nudge, phi
 from .pair import Pair
 
 
@@ -252,6 +252,17 @@ def test_a_layerwise_update_that_has_only_a_layers_bias_raises(pair, store, mode
     pair.run(rank.boot, publish(phi(0))[1], {"model": model}, mode="layerwise")
     half = {name: it for name, it in phi(1).state_dict().items() if "1.mlp.fc2.weight" not in name}
     assert errors(pair, publish_source(store, model, half)) == [reshard.InvalidArgument] * 2
+
+
+@pytest.mark.parametrize(("family", "lacks"), [(falcon_h1, "1.mamba.A_log"), (ernie, "correction_bias")])
+def test_a_layerwise_update_needs_a_parameter_that_vllm_renames(pair, store, model, publish, family, lacks):
+    (_, first), (whole, folder) = publish(family(0)), publish(family(1))
+    pair.run(rank.boot, first, {"model": model}, mode="layerwise")
+    tensors = load_file(folder / "model.safetensors")
+    version = publish_source(store, model, {name: it for name, it in tensors.items() if lacks not in name})
+    assert errors(pair, version) == [reshard.InvalidArgument] * 2
+    pair.run(rank.update, whole)
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
 def test_a_layerwise_update_of_experts_equals_a_cold_start(pair, model, publish):
