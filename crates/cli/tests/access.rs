@@ -112,6 +112,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
         DataRequest::Repair {
             store: holder,
             order: reshard_proto::salvage::RepairOrder {
+                insists: false,
                 id,
                 digest: extent.digest,
                 durability,

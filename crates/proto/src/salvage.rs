@@ -34,6 +34,9 @@ pub struct RepairOrder {
     /// How long ago the leader found the need for this. A file that was written or read back since isn't read again,
     /// so versions that share a chain cost one reading of it.
     pub wanted_for: Duration,
+    /// Whether the extent lacks its second copy, and every store that could take that has failed to. The store then
+    /// takes it even if that leaves no room for the next publishes.
+    pub insists: bool,
 }
 
 /// What a store knows of an extent.

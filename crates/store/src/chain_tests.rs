@@ -305,7 +305,8 @@ async fn a_chain_at_the_hard_limit_is_folded_before_it_takes_a_delta() {
     let last = compact::MAX_CHAIN_LENGTH as u64;
     let rig = Rig::with_chain(last).await;
     let link = Link { seal: seal(last + 1), parent: state(last), count: 0, len: 0, sum: 0 };
-    let footing = rig.store.footing(&session(), &link, &[], Durability::Disk).await.unwrap().unwrap();
+    let offer = Offer { turn: 0, insists: false, seal: link.seal.clone(), durability: Durability::Disk };
+    let footing = rig.store.footing(&session(), &link, &[], &offer).await.unwrap().unwrap();
     assert_eq!(footing.deltas.len(), fold::RECENT_DELTAS);
 }
 
@@ -336,7 +337,10 @@ async fn a_chain_of_any_length_is_read_and_is_folded_after_a_repair() {
     assert_eq!(rig.read(last).await, Some(bytes(last)));
     let State { id, digest } = state(last);
     let (durability, sources, wanted_for) = (Durability::Disk, Vec::new(), Duration::ZERO);
-    rig.store.repair(&session(), &RepairOrder { id, digest, durability, sources, wanted_for }).await.unwrap();
+    rig.store
+        .repair(&session(), &RepairOrder { id, digest, durability, sources, wanted_for, insists: false })
+        .await
+        .unwrap();
     sleep(Duration::from_secs(10)).await;
     assert_eq!(rig.base_of(last).state(), state(last - fold::RECENT_DELTAS as u64));
 }
@@ -407,7 +411,7 @@ async fn a_copy_that_was_mended_into_memory_replaces_its_damaged_file_once_the_d
     let mut arrival = rig.store.buffer_for(&seal(0)).await.unwrap();
     arrival.buffer.copy_from_slice(&bytes(0));
     let copy = ExtentCopy::of_whole(seal(0), arrival.buffer);
-    rig.store.keep_mended(copy, arrival.counted, Durability::Memory, false).await.unwrap();
+    rig.store.keep_mended(copy, arrival.counted, Durability::Memory, Default::default()).await.unwrap();
     let is_damaged = || rig.store.inventory_since(None).unwrap().damaged.contains(seal(0).id);
     sleep(Duration::from_secs(60)).await;
     assert!(is_damaged() && !rig.confirms(0).await);

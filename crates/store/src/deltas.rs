@@ -36,12 +36,13 @@ impl Store {
         session: &Session,
         link: &Link,
         holders: &[String],
-        durability: Durability,
+        offer: &Offer,
     ) -> Result<Option<Chain>> {
+        let durability = offer.durability;
         let find = async {
             self.look_at_chain(link.parent).await?;
             match self.settle(link.parent, durability, Check::Unchecked).await {
-                Err(Fault::Absent(_)) => self.take_over(session, link.parent, holders, durability).await?,
+                Err(Fault::Absent(_)) => self.take_over(session, link.parent, holders, offer).await?,
                 chain => chain?,
             };
             self.fold_if_full(link.parent).await?;

@@ -243,7 +243,8 @@ async fn a_store_that_has_found_damage_reads_back_what_repair_writes() {
     assert!(store.verify(&damaged).is_err());
     let arrival = store.buffer_for(&damaged.seal).await.unwrap();
     let copy = ExtentCopy::of_whole(damaged.seal.clone(), arrival.buffer);
-    let error = store.keep_mended(copy, arrival.counted, Durability::Disk, false).await.unwrap_err();
+    let error =
+        store.keep_mended(copy, arrival.counted, Durability::Disk, Default::default()).await.unwrap_err();
     assert_eq!((error.kind, path_of(&store, state)), (ErrorKind::Unavailable, path));
 }
 

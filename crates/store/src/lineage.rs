@@ -17,7 +17,7 @@ use reshard_session::Session;
 use tokio::time::{Instant, timeout};
 
 use super::{
-    Store,
+    Offer, Store,
     chain::Chain,
     compact::MAX_CHAIN_LENGTH,
     copy::ExtentCopy,
@@ -25,6 +25,7 @@ use super::{
     fault::Fault,
     header::DeltaFrame,
     index::Anchor,
+    mend::Mending,
     settle::Check,
     sources::{Lineages, Purpose, Sources},
 };
@@ -41,6 +42,8 @@ struct Goal {
     durability: Durability,
     /// Which of the files that are already here are read back.
     check: Check,
+    /// Whether no other store will take it, so that it may have the room of the next publishes.
+    insists: bool,
 }
 
 /// A state that this store can't rebuild, and what is known of it.
@@ -110,8 +113,12 @@ impl Store {
         };
         let state = State { id: order.id, digest: order.digest };
         let since = Instant::now().checked_sub(order.wanted_for);
-        let goal =
-            Goal { state, durability: order.durability, check: since.map_or(Check::Unchecked, Check::Since) };
+        let goal = Goal {
+            state,
+            durability: order.durability,
+            check: since.map_or(Check::Unchecked, Check::Since),
+            insists: order.insists,
+        };
         let sources = Sources::new(session, &self.copying, &order.sources, Purpose::Repair);
         let work = async {
             let _turn = self.copying.turn(order.id).await;
@@ -138,9 +145,10 @@ impl Store {
         session: &Session,
         state: State,
         holders: &[String],
-        durability: Durability,
+        offer: &Offer,
     ) -> Result<Chain, Fault> {
-        let goal = Goal { state, durability, check: Check::Unchecked };
+        let goal =
+            Goal { state, durability: offer.durability, check: Check::Unchecked, insists: offer.insists };
         let turn = timeout(SOURCE_ANSWERS_WITHIN, self.copying.turn(state.id)).await;
         let _turn = turn.map_err(|_| self.absent(state.id))?;
         for holder in holders.chunks(1).take(MAX_HOLDERS_ASKED) {
@@ -237,7 +245,7 @@ impl Store {
             if has_parent && self.copy_delta(goal, rung, sources).await? {
                 continue;
             }
-            failure = self.copy_whole(&rung.own, goal.durability, sources).await.err();
+            failure = self.copy_whole(&rung.own, goal.durability, goal.insists, sources).await.err();
             if let Some(Fault::Failed(error)) = failure {
                 return Err(error.into());
             }
@@ -287,7 +295,7 @@ impl Store {
             return Ok(false);
         }
         let copy = ExtentCopy::of_delta(link.clone(), arrival.buffer);
-        self.keep_mended(copy.clone(), arrival.counted, goal.durability, false).await?;
+        self.keep_mended(copy.clone(), arrival.counted, goal.durability, Mending::default()).await?;
         copy.uncache_delta();
         self.counters.repaired.fetch_add(link.len.into(), Relaxed);
         Ok(true)

@@ -31,12 +31,22 @@ const REPLACE_EVERY: Duration = Duration::from_secs(5);
 /// The most files of one store that are tried for one chunk or delta.
 const MAX_SCRAP_FILES: u32 = 4096;
 
+/// What speaks for keeping a copy where room is short.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Mending {
+    /// No store may have it sound.
+    is_pieced: bool,
+    /// No other store will take it.
+    insists: bool,
+}
+
 impl Store {
     /// Gets a state whole. `own` is what this store has of it. Of a damaged file, only the bad chunks are fetched.
     pub(super) async fn copy_whole(
         self: &Arc<Self>,
         own: &Ancestor,
         durability: Durability,
+        insists: bool,
         sources: &mut Sources<'_>,
     ) -> Result<(), Fault> {
         let mut fetched = None;
@@ -57,7 +67,7 @@ impl Store {
             None => self.piece_together(own.state, sources).await?,
         };
         let (len, copy) = (seal.len, ExtentCopy::of_whole(seal, arrival.buffer));
-        self.keep_mended(copy, arrival.counted, durability, is_pieced).await?;
+        self.keep_mended(copy, arrival.counted, durability, Mending { is_pieced, insists }).await?;
         self.counters.repaired.fetch_add(len.into(), Relaxed);
         Ok(())
     }
@@ -178,7 +188,7 @@ impl Store {
         Ok(None)
     }
 
-    /// Keeps a copy that repair or a hand-over has made. `is_pieced` tells that no store may have it sound.
+    /// Keeps a copy that repair or a hand-over has made.
     ///
     /// It is listed even if it was fetched only as an ancestor, since its version may live, and lose its other copies.
     pub(super) async fn keep_mended(
@@ -186,7 +196,7 @@ impl Store {
         copy: Arc<ExtentCopy>,
         counted: TaskTrackerToken,
         durability: Durability,
-        is_pieced: bool,
+        Mending { is_pieced, insists }: Mending,
     ) -> Result<()> {
         let credit_bytes = self.index.lock().bytes_awaiting_repair();
         // A file in quarantine is freed only for another file, even if the version asks for none.
@@ -195,7 +205,10 @@ impl Store {
         }
         self.blocking(move |store| {
             let _counted = counted;
-            let saved = store.save_copied(&copy, credit_bytes);
+            let saved = match insists {
+                true => store.save_making_room(&copy, credit_bytes),
+                false => store.save_copied(&copy, credit_bytes),
+            };
             saved.is_ok().then(|| store.read_back_if_suspect(&copy)).transpose()?;
             match saved {
                 Err(error) if durability == Durability::Disk => {

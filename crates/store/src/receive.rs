@@ -133,7 +133,7 @@ impl Store {
             Some((parent, Descent { holders, change: Change::Delta { len, sum, inline }, .. })) => {
                 let link = Link { seal: offer.seal.clone(), parent, count: 0, len, sum };
                 let _anchor = self.index.lock().anchor(parent.id);
-                let footing = self.footing(session, &link, &holders, offer.durability);
+                let footing = self.footing(session, &link, &holders, offer);
                 if link.check().is_ok()
                     && !self.has_refused(&link)
                     && let Some(chain) = self.for_writer(connection, offer, footing).await?

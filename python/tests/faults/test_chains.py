@@ -94,3 +94,24 @@ def test_a_store_that_fills_its_file_system_compacts(make_cluster, limit):
             values[::stride] = np.random.default_rng(values[0]).integers(0, 1 << 30, values[::stride].size)
             version = writer.publish().wait(timeout=PATIENCE)
     assert np.array_equal(store.get("m", "w", version, timeout=PATIENCE), values)
+
+
+def test_a_wiped_store_takes_back_chains_that_leave_room_for_only_one_publish(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    store, wiped, values = cluster.connect(), cluster.hosts[2], weights(2 * MIB)
+    writers = [store.writer(f"m{it}", [reshard.Shard("w", values)], timeout=PATIENCE) for it in range(8)]
+
+    def step():
+        values[::10] = np.random.default_rng(values[0]).integers(0, 1 << 30, values[::10].size)
+        return [writer.publish().wait(timeout=PATIENCE) for writer in writers]
+
+    step(), step()
+    # All that it has, a base for compaction, and a little more than the deltas of one publish.
+    sizes = sorted(extent_sizes(wiped.folder).values())
+    base, delta = sizes[-1], max(size for size in sizes if size < MIB)
+    wiped.flags = ["--disk", str(9 * base + 17 * delta)]
+    wiped.stop()
+    shutil.rmtree(wiped.folder)
+    wiped.start()
+    until(lambda: len(extent_sizes(wiped.folder)) >= 16, "every base and delta")
+    assert step() == [3] * 8

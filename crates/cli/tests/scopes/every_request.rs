@@ -199,7 +199,14 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
     let put = |seal, base| Put { store, turn: 0, insists: false, seal, durability, base };
     let (base, holders) = (Base { publish, digest }, known.extent.holders.to_vec());
     let descent = Descent { base, holders, change: message::Change::of_delta(b"x") };
-    let order = RepairOrder { id, digest, durability, sources: vec![], wanted_for: Default::default() };
+    let order = RepairOrder {
+        id,
+        digest,
+        durability,
+        sources: vec![],
+        wanted_for: Default::default(),
+        insists: false,
+    };
     let mut requests = vec![
         Stats,
         Layout(layout),

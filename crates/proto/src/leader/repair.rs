@@ -75,6 +75,8 @@ struct Job {
     sources: Vec<Source>,
     need: Need,
     began: Time,
+    /// See [`RepairOrder::insists`].
+    insists: bool,
 }
 
 /// Why a holder's copy must be made again. The most urgent reason comes first.
@@ -254,7 +256,7 @@ impl Repair {
             *free -= 1;
             *self.load.entry(job.to).or_default() += 1;
             let since = self.waiting.get(&extent).map_or(step.now, |(since, _)| *since);
-            order_copy(step, Pending::Repair(extent), job.to, extent, &job.sources, since);
+            order_copy(step, Pending::Repair(extent), job.to, extent, &job.sources, since, job.insists);
             self.running.insert(extent, job);
             false
         });
@@ -298,11 +300,12 @@ impl Repair {
         if sources.is_empty() || self.losses.get(&extent).is_some_and(just_failed) {
             return None;
         }
-        Some(Job { from, to, sources, need, began: step.now })
+        let insists = need < Need::Draining && best_rank > 0;
+        Some(Job { from, to, sources, need, began: step.now, insists })
     }
 
     pub fn copied(&mut self, step: &mut Step, nodes: &mut Nodes, extent: ExtentId, result: Result<()>) {
-        let Job { from, to, ref sources, need, began } = self.running[&extent];
+        let Job { from, to, ref sources, need, began, .. } = self.running[&extent];
         let until = step.now + REST_AFTER_FAILURE;
         let result = result.map_err(|error| error.kind);
         self.strikes.note(step.now, &self.running[&extent], result);
@@ -353,6 +356,7 @@ pub(super) fn order_copy(
     id: ExtentId,
     sources: &[Source],
     since: Time,
+    insists: bool,
 ) {
     let catalog = step.catalog;
     let version = catalog.version_of(id.publish).expect("the caller has looked it up");
@@ -362,6 +366,7 @@ pub(super) fn order_copy(
         durability: version.info.durability,
         sources: sources.iter().map(|source| catalog.address(source.store)).collect(),
         wanted_for: step.now.saturating_sub(since),
+        insists,
     };
     let store = Peer { id: to, address: catalog.address(to) };
     step.start(pending, |ticket| Action::Repair { ticket, store, order });
