@@ -383,15 +383,20 @@ impl Node {
     }
 }
 
-fn voter_config(folder: &Folder, peer: &Peer, session: &Session, pulse: Arc<Pulse>) -> VoterConfig {
-    let seen = session.sighting();
+fn voter_config(folder: &Folder, peer: &Peer, session: &Arc<Session>, pulse: Arc<Pulse>) -> VoterConfig {
+    let (seen, own_session) = (session.sighting(), session.clone());
+    let is_accepted = move |leader: &str| {
+        // A wiped founder's URL may name no other node, and its voter follows no leader before it has joined.
+        own_session.try_voter(leader.into());
+        pulse.was_ever_answered()
+    };
     VoterConfig {
         dir: folder.catalog(),
         id: peer.id,
         address: peer.address.clone(),
         endpoint: session.endpoint.clone(),
         own_sighting: Arc::new(move || seen.borrow().clone()),
-        is_accepted: Arc::new(move || pulse.was_ever_answered()),
+        is_accepted: Arc::new(is_accepted),
     }
 }
 

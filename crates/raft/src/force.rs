@@ -17,13 +17,19 @@ use crate::{
 
 /// Puts a forced membership ahead of any term that the lost voters may have reached.
 const FORCED_TERM_STEP: u64 = 1 << 20;
+const DAY_US: u64 = 86_400_000_000;
 
 impl Contents {
     /// The least era that a force at this time opens: one past all that this voter knows of, `seen` among them.
     pub fn next_era(&self, seen: Era, now_us: u64) -> Era {
         let rival = self.standing.rival.as_ref().map(|rival| rival.stamp.line.era).unwrap_or_default();
         let last = self.standing.lineage.era.max(rival).max(seen);
-        Era { number: last.number + 1, forced_at_us: now_us.max(last.forced_at_us + 1) }
+        // Two forces on one backup differ only by the clock, so it counts even if it is behind the last force's.
+        let after_last = last.forced_at_us + 1 + now_us % DAY_US;
+        Era {
+            number: last.number + 1,
+            forced_at_us: if now_us > last.forced_at_us { now_us } else { after_last },
+        }
     }
 
     /// The changes that make `id` the only voter in `era`, with its whole log. `state` must be blank.
@@ -139,4 +145,17 @@ fn apply_all<'a>(
 pub(crate) fn forced_since(older: Option<LogId>, newer: Option<LogId>) -> bool {
     let era = |end: LogId| end.leader_id.term / FORCED_TERM_STEP;
     older.zip(newer).is_some_and(|(older, newer)| era(older) < era(newer))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forces_whose_clocks_are_behind_the_last_one_follow_it_as_far_apart_as_those_clocks() {
+        let last = Era { number: 1, forced_at_us: 9 * DAY_US };
+        let [first, second] = [0, 5_000_000].map(|now| Contents::default().next_era(last, now).forced_at_us);
+        assert!(first > last.forced_at_us);
+        assert_eq!(second - first, 5_000_000);
+    }
 }

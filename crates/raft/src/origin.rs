@@ -171,7 +171,8 @@ impl Count {
     pub fn start(dir: &Path, commits: u64) -> io::Result<Self> {
         fs::create_dir_all(dir.join(COUNT_FOLDER))?;
         counts(dir)?.into_iter().try_for_each(|earlier| fs::remove_file(count_path(dir, earlier)))?;
-        File::create_new(count_path(dir, commits))?;
+        // Without a journal, syncing the folder leaves the new inode unwritten.
+        File::create_new(count_path(dir, commits))?.sync_all()?;
         let count = Self::resume(dir, commits)?;
         count.folder.sync_all()?;
         note_births(dir, Some(commits))?;

@@ -27,8 +27,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) type Statuses = BTreeMap<Id, Status>;
 
-/// Whether a leader has accepted the node around a voter.
-pub type IsAccepted = Arc<dyn Fn() -> bool + Send + Sync>;
+/// Whether a leader has accepted the node around a voter. It gets the leader's address, which the node may lack.
+pub type IsAccepted = Arc<dyn Fn(&str) -> bool + Send + Sync>;
 
 pub(crate) struct Peers {
     pub id: Id,
@@ -67,7 +67,7 @@ impl Peers {
             process,
             seeds,
             own_sighting,
-            is_accepted: Arc::new(|| true),
+            is_accepted: Arc::new(|_| true),
             rumour: Mutex::default(),
             line: Mutex::default(),
             hints: Mutex::default(),

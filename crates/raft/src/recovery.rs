@@ -266,7 +266,7 @@ impl Member {
                     |leader: &Status| !leader.membership.voter_ids().any(|id| id == self.peers.id);
                 let outcome = match answers.values().find(current) {
                     // It would take the seat of the voter at its address, whose disk may only be unmounted.
-                    Some(leader) if is_newcomer(leader) && !(self.peers.is_accepted)() => Err(
+                    Some(leader) if is_newcomer(leader) && !(self.peers.is_accepted)(&leader.address) => Err(
                         Error::unavailable("it joins only once the leader has taken its node's heartbeat"),
                     ),
                     Some(leader) => {

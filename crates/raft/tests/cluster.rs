@@ -99,7 +99,7 @@ impl Cluster {
             id: *id,
             address: address.clone(),
             endpoint,
-            is_accepted: Arc::new(|| true),
+            is_accepted: Arc::new(|_| true),
             own_sighting: Arc::new(Sighting::default),
         }
     }

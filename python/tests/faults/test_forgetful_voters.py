@@ -9,7 +9,7 @@ from known import known_bug
 
 import reshard
 
-from .rig import publish, within
+from .rig import publish, until, within
 
 
 def latest(cluster):
@@ -73,3 +73,19 @@ def test_a_copy_and_a_snapshot_give_no_old_latest_while_every_store_is_down(make
     for host in copied, imaged, behind:
         host.start()
     assert latest(cluster) in (None, 2)
+
+
+def test_a_wiped_founder_whose_url_names_only_itself_joins_again(make_cluster):
+    cluster = make_cluster(["voter"] * 3, founders=[0]).up()
+    founder = cluster.hosts[0]
+    cluster.url += "".join(f",{it.address}" for it in cluster.hosts[1:])
+
+    def seats():
+        return {it["id"] for it in cluster.status().get("voters", ()) if it["voting"]}
+
+    until(lambda: len(seats()) == 3 and cluster.is_healthy(), "three voters")
+    before = until(seats, "the seats")
+    founder.stop()
+    shutil.rmtree(founder.folder)
+    founder.start()
+    until(lambda: len(seats() - before) == 1 and cluster.is_healthy(), "its successor")
