@@ -11,14 +11,17 @@ import secrets
 import socket
 import threading
 import weakref
+from collections import Counter
 from typing import NamedTuple
 
 from torch._C._distributed_c10d import PrefixStore, Store, TCPStore
 
-#: How long a rank waits for the referee before it goes without it for good.
+#: How long a rank waits for the referee before it goes without it: for good, if it has never answered.
 ANSWER_S = 10.0
 #: How long the referee waits for a question. It is sent at once, and others may be queuing.
 QUESTION_S = 2.0
+#: How long the referee's rank stays in its call for the others' questions. They ask as the vote ends.
+LINGER_S = 2.0
 MAX_MESSAGE_BYTES = 256
 #: A rank is at most one vote behind another, since each vote needs all.
 KEPT_DECISIONS = 2
@@ -33,13 +36,35 @@ class Address(NamedTuple):
     secret: str
 
 
+class _Answers:
+    """How many ranks have been answered in each of the last votes."""
+
+    def __init__(self, ranks: int) -> None:
+        self._ranks, self._counts = ranks, Counter[int]()
+        self._changed = threading.Condition()
+
+    def count(self, vote: int) -> None:
+        with self._changed:
+            self._counts[vote] += 1
+            self._counts = Counter(dict(sorted(self._counts.items())[-KEPT_DECISIONS:]))
+            self._changed.notify_all()
+
+    def wait(self, vote: int) -> None:
+        """Wait for as many as in the vote before, since some may be unable to reach the referee."""
+        with self._changed:
+            expected = next((count for it, count in self._counts.items() if it < vote), self._ranks)
+            self._changed.wait_for(lambda: self._counts[vote] >= expected, LINGER_S)
+
+
 class Referee:
     """One rank's link to the referee. On the rank that hosts that, it runs for as long as this exists."""
 
     def __init__(self) -> None:
         self._address: Address | None = None
+        self._has_answered = False
+        self._answers: _Answers | None = None
 
-    def host(self, store: Store) -> Address | None:
+    def host(self, store: Store, ranks: int) -> Address | None:
         """Start to answer, at the address from which this rank reaches the group's store."""
         try:
             family, ip = _address_towards(store)
@@ -48,8 +73,9 @@ class Referee:
             return None
         listener.settimeout(None)
         address = Address(socket.gethostname(), ip, listener.getsockname()[1], secrets.token_hex(16))
+        self._answers = _Answers(ranks)
         thread = threading.Thread(
-            target=_serve, args=(listener, address.secret), name="reshard.referee", daemon=True
+            target=_serve, args=(listener, address.secret, self._answers), name="reshard.referee", daemon=True
         )
         thread.start()
         weakref.finalize(self, _stop, listener, thread).atexit = False
@@ -67,13 +93,18 @@ class Referee:
         try:
             with socket.create_connection((address.ip, address.port), ANSWER_S) as connection:
                 _send(connection, address.secret, vote, proposal)
-                return _receive(connection, address.secret)[1]
+                decision = _receive(connection, address.secret)[1]
         except (OSError, ValueError):
-            self._address = None
+            self._address = address if self._has_answered else None
             return proposal
+        self._has_answered = True
+        if self._answers is not None:
+            # Once the call has returned, its caller may keep the GIL, stop or exit.
+            self._answers.wait(vote)
+        return decision
 
 
-def _serve(listener: socket.socket, secret: str) -> None:
+def _serve(listener: socket.socket, secret: str, answers: _Answers) -> None:
     decisions: dict[int, str] = {}
     with listener, contextlib.suppress(OSError):
         while True:
@@ -83,6 +114,7 @@ def _serve(listener: socket.socket, secret: str) -> None:
                 decision = decisions.setdefault(vote, proposal)
                 decisions = dict(sorted(decisions.items())[-KEPT_DECISIONS:])
                 _send(connection, secret, vote, decision)
+                answers.count(vote)
 
 
 def _stop(listener: socket.socket, thread: threading.Thread) -> None:

@@ -225,7 +225,8 @@ class Call:
         team, referee = self._team, Referee()
         assert team.group is not None
         store = _get_process_group_store(team.group)
-        referee.use(self.agree(lambda: referee.host(store) if team.rank == team.size - 1 else None)[-1])
+        is_last = team.rank == team.size - 1
+        referee.use(self.agree(lambda: referee.host(store, team.size) if is_last else None)[-1])
         standing.referee = referee
         # If this vote ends on any rank, all know the referee.
         self.agree(lambda: None)

@@ -4,7 +4,9 @@ import contextlib
 import os
 import shutil
 import socket
+import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import torch
@@ -12,7 +14,7 @@ import torch.distributed as dist
 from known import known_bug
 
 import reshard
-from reshard.torch import Subscriber, _meeting, _spool, iter_weights
+from reshard.torch import Subscriber, _meeting, _referee, _spool, iter_weights
 
 from .ranks import PATIENCE, same_bits
 from .traits import publish
@@ -89,6 +91,45 @@ def lose_the_referee_too(store, model: str, first: str) -> tuple[int | None, flo
 )
 def test_they_do_so_without_the_referee(ranks, model, two_versions, first):
     assert len(set(ranks.run(lose_the_referee_too, model, first))) == 1
+
+
+def ask_the_referee_late(store, model: str) -> None:
+    marks, others = dist.distributed_c10d._get_default_store(), dist.get_world_size() - 1
+    connect = socket.create_connection
+
+    def connect_late(*arguments) -> socket.socket:
+        if dist.get_rank() < others:
+            time.sleep(0.3)
+            marks.add(f"{model}/asked", 1)
+        return connect(*arguments)
+
+    with (
+        pytest.MonkeyPatch.context() as patch,
+        Subscriber(store, model, {"w": torch.zeros(2)}, group=dist.new_group()) as subscriber,
+    ):
+        for limit in ("LINGER_S", "ANSWER_S", "QUESTION_S"):
+            patch.setattr(_referee, limit, PATIENCE.total_seconds())
+        patch.setattr(socket, "create_connection", connect_late)
+        for version in (1, 2):
+            subscriber.fetch(version)
+            asked = marks.add(f"{model}/asked", 0)
+            dist.barrier()
+            assert dist.get_rank() < others or asked == version * others
+
+
+def test_no_rank_needs_the_last_once_that_has_left_the_call(ranks, model, two_versions):
+    ranks.run(ask_the_referee_late, model)
+
+
+def test_a_referee_that_has_missed_one_question_is_asked_the_next(monkeypatch):
+    host, guest = _referee.Referee(), _referee.Referee()
+    monkeypatch.setattr(_referee, "ANSWER_S", PATIENCE.total_seconds())
+    monkeypatch.setattr(_referee, "QUESTION_S", PATIENCE.total_seconds())
+    guest.use(host.host(dist.HashStore(), 2))
+    assert guest.decide(1, "first") == "first"
+    with mock.patch.object(socket, "create_connection", side_effect=TimeoutError):
+        assert guest.decide(2, "own") == "own"
+    assert [guest.decide(3, it) for it in ("first", "second")] == ["first", "first"]
 
 
 def outlive_the_stores_host(rank: int, url: str, model: str, folder: Path) -> None:
