@@ -14,6 +14,8 @@ from reshard._arguments import refuse
 from . import _pretrained
 from ._bare import Bare, unwrapped
 from ._boxes import Cut
+from ._fsdp import at_rest
+from ._modules import persistent_buffers
 from ._state import Entry, Local, Scan, Scanner, stem
 from ._tracing import boxes_from, inputs_of, stand_in
 
@@ -43,6 +45,19 @@ def scanner(names: Names, *, publishes: bool, merge_lora: bool = False) -> Scann
     if names == "module" and not merge_lora:
         return Scan
     return _Naming(names == "checkpoint", publishes, merge_lora).scan
+
+
+def is_saved_otherwise(module: torch.nn.Module) -> bool:
+    """Whether it is a model of transformers whose checkpoint has its tensors under other names."""
+    if not _pretrained.is_without_adapter(unwrapped(module)):
+        return False
+    model = Bare(at_rest(module)).module
+    tensors = {**dict(model.named_parameters()), **persistent_buffers(model)}
+    inputs = {key: stand_in(at, tuple(it.shape), it.dtype) for at, (key, it) in enumerate(tensors.items())}
+    try:
+        return not _pretrained.saved_form(model, inputs).keys() <= tensors.keys()
+    except InvalidArgument:
+        return False
 
 
 class _Naming:

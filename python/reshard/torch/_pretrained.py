@@ -41,6 +41,11 @@ def saved_form(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn
         ) from error
 
 
+def is_without_adapter(model: Any) -> bool:
+    """Whether it is a model of transformers, whose checkpoint has all its weights."""
+    return _is_instance(model, "transformers", "PreTrainedModel") and not _has_adapter(model)
+
+
 def active_adapters(model: Any) -> tuple[str, ...]:
     if not _has_adapter(model):
         return ()

@@ -50,6 +50,14 @@ Found: TypeAlias = torch.nn.Module | Mapping[str, Any]
 _Place: TypeAlias = DTensorSpec | tuple[tuple[int, ...], tuple[int, ...]] | None
 
 
+class Chosen(dict[str, torch.Tensor]):
+    """A source that is only some of a module's tensors, under the module's keys."""
+
+    def __init__(self, module: torch.nn.Module, tensors: Mapping[str, torch.Tensor]) -> None:
+        super().__init__(tensors)
+        self.module = module
+
+
 class Local(NamedTuple):
     """One of this rank's tensors, by its position in a `Scan`."""
 
@@ -195,7 +203,7 @@ class Scan:
 
 def scan_of(found: Found, scanner: Scanner) -> Scan:
     if not isinstance(found, torch.nn.Module):
-        return scanner(found, None)
+        return scanner(found, found.module if isinstance(found, Chosen) else None)
     return scanner(plain_state_dict(found) or state_dict_of(found), found)
 
 

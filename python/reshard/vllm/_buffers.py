@@ -8,17 +8,22 @@ the version is of another model.
 from __future__ import annotations
 
 import itertools
+import re
 from collections.abc import Iterable
 
 import torch
 
 import reshard
+from reshard.torch._dtypes import dtype_of
 from reshard.torch._modules import persistent_buffers
 
 from ._fit import ending
+from ._reload import WEIGHT
 
 #: Its value lists how the buffers' names end, since a publisher may give them other beginnings.
 META_KEY = "reshard.buffers"
+#: What a layer calls the buffers from which it works out its weight, such as a scale or a mask.
+OF_A_WEIGHT = re.compile("weight|scale|zero|mask", re.IGNORECASE)
 
 
 def endings_of(module: torch.nn.Module) -> set[str]:
@@ -41,11 +46,25 @@ def unfamiliar(model: torch.nn.Module, info: reshard.Info, known: Iterable[str])
         return set()
     own = itertools.chain(known, dict(model.named_parameters()), persistent_buffers(model))
     familiar = set(map(ending, own))
-    return {
+    found = {
         name
         for name in info.tensors
         if ending(name) not in familiar and any(it in listed for it in _ends(name))
     }
+    weights = {
+        name.rpartition(".")[0]: dtype_of(it)
+        for name, it in info.tensors.items()
+        if name not in found and WEIGHT.search(name)
+    }
+    return {name for name in found if not _decodes(name, weights.get(name.rpartition(".")[0]))}
+
+
+def _decodes(name: str, weight: torch.dtype | None) -> bool:
+    """Whether the weight beside a buffer may mean something else without it, as a quantised one does."""
+    if weight is None:
+        return False
+    is_plain = weight.is_floating_point and weight.itemsize > 1
+    return not is_plain or bool(OF_A_WEIGHT.search(name.rpartition(".")[2]))
 
 
 def offer(model: torch.nn.Module, name: str, tensor: torch.Tensor) -> set[str]:

@@ -10,7 +10,7 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient, R
 
 
 def progress(client: object, version: int) -> list[dict[str, Any]]:
-    """For each worker, the model that it has planned for, and whether it is still pulling the version.
+    """For each worker, the model that it has planned for, its version, and whether it is pulling this one.
 
     With a client that can't ask, the update itself waits for the rest of the pull.
     """
@@ -22,6 +22,30 @@ def served_dtype(client: object) -> torch.dtype:
     names = {it["dtype"] for it in _ask(client, "reshard_dtype")}
     dtype: torch.dtype = getattr(torch, names.pop()) if len(names) == 1 else torch.float32
     return dtype
+
+
+def relabel(client: object) -> None:
+    """Give each replica the `weight_version` of what it has loaded, until that has stopped changing."""
+    for replica in _replicas(client):
+        label = None
+        while label != (label := _label(progress(replica, 0))):
+            if isinstance(replica, HTTPVLLMWeightSyncClient):
+                replica._post("update_weight_version", {"new_version": label})
+            else:
+                import ray
+
+                ray.get(replica.handles[0].update_weight_version.remote(label))
+
+
+def _label(workers: list[dict[str, Any]]) -> str:
+    loaded = {it["loaded"] for it in workers}
+    return str(loaded.pop()) if len(loaded) == 1 and None not in loaded else "unknown"
+
+
+def _replicas(client: object) -> list[Any]:
+    if isinstance(client, RayVLLMWeightSyncClient):
+        return [RayVLLMWeightSyncClient(handle) for handle in client.handles]
+    return [client]
 
 
 def _ask(client: object, method: str, *arguments: str) -> list[dict[str, Any]]:

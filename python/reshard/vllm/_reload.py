@@ -13,7 +13,14 @@ from typing import Any
 import torch
 from vllm.config import ModelConfig
 from vllm.distributed.weight_transfer.base import ParamMeta
-from vllm.model_executor.model_loader.reload import direct, finish_reload, layerwise, lifecycle, plan_loads
+from vllm.model_executor.model_loader.reload import (
+    direct,
+    finish_reload,
+    layerwise,
+    lifecycle,
+    meta,
+    plan_loads,
+)
 
 import reshard
 
@@ -144,10 +151,11 @@ def _check_layers_complete(model: torch.nn.Module, claimed: set[str], kinds: set
 
 def _check_untracked(model: torch.nn.Module, claimed: set[str], kinds: set[str]) -> None:
     """A layerwise reload keeps no record of some parameters, such as a router's bias. Their loaders do."""
+    wanted = kinds & meta.SKIP_LOAD_TENSORS if kinds else meta.SKIP_TENSORS
     untracked = {
         name.replace(".base_layer", ""): parameter
         for name, parameter in model.named_parameters(remove_duplicate=False)
-        if (own := name.rpartition(".")[2]) in layerwise.SKIP_LOAD_TENSORS and own in kinds
+        if name.rpartition(".")[2] in wanted
     }
     written = {untracked.get(name.replace(".base_layer", "")) for name in claimed}
     for name, parameter in untracked.items():

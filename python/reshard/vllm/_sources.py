@@ -13,6 +13,7 @@ from vllm.distributed.weight_transfer.base import ModuleSource, ParamMeta, Shard
 from reshard.torch import Part
 from reshard.torch._fsdp import at_rest
 from reshard.torch._modules import persistent_buffers
+from reshard.torch._state import Chosen
 
 
 def module_of(source: Any) -> torch.nn.Module | None:
@@ -27,14 +28,19 @@ def whole_buffers(source: Any) -> set[str]:
     return {name for name, it in buffers.items() if not isinstance(it, DTensor)}
 
 
-def publishable(source: Any, rank: int, of_others: Collection[str] = ()) -> Any:
+def publishable(source: Any, rank: int, of_others: Collection[str] = (), renames: bool = False) -> Any:
     """This rank's boxes of a `WeightSource`. Any other source is one that a `Publisher` takes as it is.
 
-    `of_others` are the buffers of a `ModuleSource` that another rank publishes.
+    `of_others` are the buffers of a `ModuleSource` that another rank publishes. With `renames`, the
+    publisher is also told its module, which knows the checkpoint's names.
     """
     if type(source) is ModuleSource:
         # Its own iterators gather, and reshard can read any DTensor where it lies.
-        return lambda: _parameters_and_buffers(at_rest(source._module), of_others)
+        def tensors() -> dict[str, torch.Tensor]:
+            found = _parameters_and_buffers(at_rest(source._module), of_others)
+            return Chosen(source._module, found) if renames else found
+
+        return tensors
     if not isinstance(source, WeightSource):
         return source
     metas = {meta.name: meta for meta in source.metadata}

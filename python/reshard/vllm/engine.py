@@ -154,9 +154,10 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         if session:
             session[0].close()
 
-    def progress(self, version: int) -> dict[str, str | bool | None]:
-        """The model that is planned for, and whether an update to this version would be shorter later."""
+    def progress(self, version: int) -> dict[str, str | int | None]:
+        """The model that is planned for, the version that is loaded, and whether this one is on its way."""
         return {
+            "loaded": None if self.torn else self._loaded,
             "model": self._session[1].model if self._session and self._load else None,
             "staging": self._follower is not None and self._follower.is_pulling(version),
         }

@@ -19,6 +19,7 @@ from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactor
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard.torch import Publisher
+from reshard.torch._naming import is_saved_otherwise
 from reshard.torch._team import Call, Team
 
 from . import _buffers, _questions
@@ -148,11 +149,18 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         )
         self._meta = _buffers.meta_for({it for _, endings in buffers for it in endings})
         of_others = {name for whole, _ in buffers[:rank] for name in whole}
-        call.agree(lambda: sources.append(publishable(self.source, rank, of_others)))
+        options = dict(init.publisher)
+
+        def choose() -> None:
+            if module is not None and "names" not in options and is_saved_otherwise(module):
+                options["names"] = "checkpoint"
+            sources.append(publishable(self.source, rank, of_others, options.get("names") == "checkpoint"))
+
+        call.agree(choose)
 
         def make() -> None:
             self._publisher = Publisher(
-                self._store, init.model, sources[0], group=init.group, timeout=init.timeout, **init.publisher
+                self._store, init.model, sources[0], group=init.group, timeout=init.timeout, **options
             )
 
         # Opening the writer can still fail on some ranks alone.
@@ -195,6 +203,14 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         else:
             self.client.update_weights(update)
         self.client.finish_weight_update(str(version))
+        # Finishing loads whichever version the workers were given last, and labels it as it is told.
+        workers = _questions.progress(self.client, version)
+        if any((it["model"], it["loaded"]) != (self._init.model, version) for it in workers):
+            _questions.relabel(self.client)
+            raise reshard.Conflict(
+                f"another trainer has updated vLLM meanwhile, so it doesn't serve version {version} of model "
+                f"{self._init.model!r}; give each server one trainer at a time"
+            )
 
     def _drop_publisher(self) -> None:
         publisher, self._publisher = self._publisher, None

@@ -22,6 +22,21 @@ def mixture(seed: int) -> torch.nn.Module:
     return _random(transformers.Qwen3MoeConfig(**SIZES, **experts, num_key_value_heads=2, head_dim=64), seed)
 
 
+def mixtral(seed: int) -> torch.nn.Module:
+    """vLLM knows its experts only by the checkpoint's names."""
+    sizes = {"intermediate_size": 128, "num_key_value_heads": 2, "num_local_experts": 4}
+    return _random(transformers.MixtralConfig(**SIZES, **sizes), seed)
+
+
+def exaone(seed: int) -> torch.nn.Module:
+    """vLLM's loader passes over its router's bias, if that has the module's name for it."""
+    sizes = {"intermediate_size": 512, "num_key_value_heads": 2, "head_dim": 64, "first_k_dense_replace": 1}
+    experts = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
+    model = _random(transformers.ExaoneMoeConfig(**SIZES, **sizes, **experts), seed)
+    model.model.layers[1].mlp.gate.e_score_correction_bias.normal_()
+    return model
+
+
 def gemma(seed: int) -> torch.nn.Module:
     """Its head is tied, and vLLM's model has none."""
     sizes = {**SIZES, "intermediate_size": 512, "num_key_value_heads": 2, "head_dim": 64}

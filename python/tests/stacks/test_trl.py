@@ -10,6 +10,7 @@ import pytest
 import torch
 from transformers import AutoModelForCausalLM
 from trl.generation.vllm_client import VLLMClient
+from vllm.distributed.weight_transfer import HTTPVLLMWeightSyncClient
 
 import reshard
 from reshard.torch import iter_weights
@@ -74,6 +75,22 @@ def test_a_model_without_plain_shards_goes_through_trls_own_gathering(
     trainer.vllm_generation.sync_weights()
     assert server.answers_as(trainer.model, [5, 17, 400])
     assert store.info(model).tensors["model.embed_tokens.weight"].dtype == "bf16"
+
+
+def test_a_failed_sync_stops_training_before_it_generates_and_is_made_again(
+    server, checkpoint, model, tmp_path
+):
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "grpo", max_steps=1)
+    trainer.model.load_state_dict(llama(6).state_dict())
+    with (
+        mock.patch.object(HTTPVLLMWeightSyncClient, "update_weights", side_effect=OSError("it is down")),
+        mock.patch.object(trainer.vllm_generation, "generate") as generate,
+        pytest.raises(OSError, match="it is down"),
+    ):
+        trainer.train()
+    assert not generate.called
+    trainer.train()
+    assert server.answers_as(llama(6), [5, 17, 400])
 
 
 def test_a_trainer_that_cannot_sync_is_refused_with_the_remedy(server, checkpoint, model, tmp_path):

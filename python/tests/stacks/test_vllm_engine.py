@@ -17,7 +17,21 @@ from reshard.vllm._sources import publishable
 from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
 
 from . import rank
-from .models import bert, ernie, falcon_h1, gemma, gemma4, glm, gpt_oss, llama, mixture, nudge, phi
+from .models import (
+    bert,
+    ernie,
+    exaone,
+    falcon_h1,
+    gemma,
+    gemma4,
+    glm,
+    gpt_oss,
+    llama,
+    mixtral,
+    mixture,
+    nudge,
+    phi,
+)
 from .pair import Pair
 
 
@@ -382,6 +396,41 @@ def test_a_buffer_of_the_trainers_own_is_no_obstacle(pair, model, publish, start
         assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
     trainer.gain = torch.nn.Parameter(torch.ones(1))
     assert type(None) not in errors(pair, sent(model, ModuleSource(trainer)))
+
+
+@pytest.mark.parametrize(("dtype", "buffer"), [(torch.int8, "factors"), (torch.float32, "weight_scale")])
+def test_a_buffer_that_decodes_a_weight_is_not_left_out(pair, model, start, dtype, buffer):
+    trainer = llama(1).requires_grad_(False)
+    layer = trainer.model.layers[1].mlp.down_proj
+    layer.weight.data = (100 * layer.weight).to(dtype)
+    layer.register_buffer(buffer, torch.tensor(0.01))
+    pair.run(rank.boot, start, {"model": model})
+    old = pair.run(rank.weights)
+    assert type(None) not in errors(pair, sent(model, ModuleSource(trainer)))
+    assert pair.run(rank.weights) == old
+
+
+@pytest.mark.parametrize(("family", "source"), [(mixtral, ModuleSource), (exaone, lambda it: it)])
+def test_a_model_is_sent_under_its_checkpoints_names(pair, model, publish, family, source):
+    (_, first), (_, folder) = publish(family(0)), publish(family(1))
+    pair.run(rank.boot, first, {"model": model}, mode="layerwise")
+    pair.run(rank.update, sent(model, source(family(1))))
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+@pytest.mark.parametrize("has_files", [True, False])
+def test_a_layerwise_update_whose_router_bias_the_loader_passes_over_raises(
+    pair, store, model, publish, has_files
+):
+    _, first = publish(exaone(0))
+    if not has_files:
+        (first / "model.safetensors").unlink()
+    pair.run(rank.boot, first, {"model": model}, mode="layerwise", load_format="dummy")
+    for failure in [
+        it.exception() for it in pair.start(rank.update, publish_source(store, model, exaone(1)))
+    ]:
+        assert isinstance(failure, reshard.InvalidArgument) and "e_score_correction_bias" in str(failure)
+    pair.run(rank.update, publish(exaone(2))[0])
 
 
 @pytest.mark.parametrize("mode", ["direct", "layerwise"])
