@@ -77,6 +77,8 @@ pub struct Inventory {
     pub unlisted: ExtentSet,
     /// Whether it waits for [`Guidance::lacking`](crate::message::Guidance::lacking) before it frees old files.
     pub asks_what_it_lacks: bool,
+    /// Whether an error has kept it from listing all of its files, so that it may have any other extent too.
+    pub is_partial: bool,
 }
 
 impl Inventory {

@@ -53,8 +53,11 @@ pub(super) struct Leases {
     has_renewed: Option<watch::Receiver<bool>>,
     /// Present in a node.
     claims: Option<Arc<Claims>>,
-    /// The holds that readers claimed when the node last looked.
-    claimed: BTreeSet<HoldId>,
+    /// The holds that readers claimed when the node last looked. `None` until it has been able to.
+    claimed: Option<BTreeSet<HoldId>>,
+    /// Takes the place of `holder` while a node can't find out which of its last process's holds are claimed. A
+    /// renewal under `holder` would give those up.
+    alias: Option<HolderId>,
     /// The name of the lifeline that new claims get.
     shared_lifeline: Option<u64>,
     /// Whether it has held for a reader that can't be given its lifeline.
@@ -77,7 +80,8 @@ impl Leases {
             held: Vec::new(),
             has_renewed: None,
             claims: own.map(|(_, socket)| Arc::new(Claims::beside(socket))),
-            claimed: BTreeSet::new(),
+            claimed: None,
+            alias: None,
             shared_lifeline: None,
             has_reader_apart: false,
             claims_fail: false,
@@ -87,7 +91,11 @@ impl Leases {
     fn next_id(&mut self, model: &str) -> HoldId {
         self.count = self.count.wrapping_add(1);
         let start = u128::from_be_bytes(Hash::of(&encode(&(self.secret, model))).0) as u32;
-        HoldId::new(self.holder, start.wrapping_add(self.count))
+        HoldId::new(self.speaks_as(), start.wrapping_add(self.count))
+    }
+
+    fn speaks_as(&self) -> HolderId {
+        self.alias.unwrap_or(self.holder)
     }
 }
 
@@ -288,7 +296,7 @@ impl Session {
     pub async fn claim_descriptors(&self, id: HoldId, shares_network: bool) -> Result<Option<Vec<OwnedFd>>> {
         let claims = self.leases.lock().claims.clone().expect("only a node has readers");
         if !shares_network && !std::mem::replace(&mut self.leases.lock().has_reader_apart, true) {
-            self.renew(None).await?;
+            self.renew_naming(None).await?;
         }
         let (serial, maker) = (self.environment.random_u64(), claims.clone());
         let made = self.environment.blocking(move || maker.make(id, serial, shares_network));
@@ -317,9 +325,20 @@ impl Session {
     async fn survey_claims(&self) -> bool {
         let Some(claims) = self.leases.lock().claims.clone() else { return true };
         let survey = timeout(SURVEY_WITHIN, self.environment.blocking(move || claims.survey())).await;
-        let Ok(Ok(Survey { holds, all_have_lifeline })) = survey else { return false };
-        self.leases.lock().claimed = holds;
-        all_have_lifeline
+        let survey = survey.unwrap_or_else(|_| Err(Error::unavailable("its disk hangs")));
+        let mut leases = self.leases.lock();
+        match survey {
+            Ok(Survey { holds, all_have_lifeline }) => {
+                (leases.claimed, leases.alias) = (Some(holds), None);
+                return all_have_lifeline;
+            }
+            Err(error) if leases.claimed.is_none() && leases.alias.is_none() => {
+                tracing::warn!(%error, "the node cannot list the holds beside its socket; earlier ones last an hour");
+                leases.alias = Some(HolderId(self.environment.random_u64() as u32));
+            }
+            Err(_) => {}
+        }
+        false
     }
 
     /// Renews all holds, and replaces a lifeline that the leader doesn't have.
@@ -349,7 +368,12 @@ impl Session {
     async fn renew(&self, lifeline: Option<u64>) -> Result<bool> {
         let (holder, name, mut held, mut holds) = {
             let leases = self.leases.lock();
-            (leases.holder, leases.name.clone(), leases.held.clone(), leases.claimed.clone())
+            (
+                leases.speaks_as(),
+                leases.name.clone(),
+                leases.held.clone(),
+                leases.claimed.clone().unwrap_or_default(),
+            )
         };
         held.retain(|hold| hold.loss.get().is_none());
         holds.extend(held.iter().map(|hold| hold.id));

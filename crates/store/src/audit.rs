@@ -47,7 +47,7 @@ impl Audit {
                 intact.push(found);
             }
         }
-        let index = Mutex::new(Index::new(intact, 0));
+        let index = Mutex::new(Index::new(intact, false, 0));
         let states = index.lock().all_states();
         for state in states {
             let routes = index.lock().routes(state);
@@ -72,7 +72,7 @@ impl Store {
     pub fn only_in_memory(&self, sound_files: &[ExtentId]) -> Vec<(ExtentId, Hash)> {
         let index = self.index.lock();
         // What the reading finds is kept from the store.
-        let scratch = Mutex::new(Index::new(Vec::new(), 0));
+        let scratch = Mutex::new(Index::new(Vec::new(), false, 0));
         let is_unsaved = |chain: &Chain| !chain.copies().all(|copy| copy.is_on_disk());
         let is_right = |copy: &Arc<ExtentCopy>| !copy.is_on_disk() || sound_files.contains(&copy.seal.id);
         let has_it = |state: &State| match index.chain(*state) {

@@ -45,13 +45,15 @@ pub(super) struct Index {
     is_tight: bool,
     /// Whether any copy may have become needless since the last collection.
     may_have_garbage: bool,
+    /// Whether the folder may hide files.
+    is_partial: bool,
     ledger: Ledger,
     damage_found: u64,
 }
 
 impl Index {
     /// Lists the files that were on the disk at the start. `process` is random, and names this start.
-    pub fn new(files: Vec<Found>, process: u64) -> Self {
+    pub fn new(files: Vec<Found>, is_partial: bool, process: u64) -> Self {
         let (wholes, deltas, damaged, nameless, listed, anchors) = Default::default();
         let ledger = Ledger::new(process);
         let mut index = Self {
@@ -66,6 +68,7 @@ impl Index {
             open_groups: BTreeSet::new(),
             is_tight: false,
             may_have_garbage: true,
+            is_partial,
             ledger,
             damage_found: 0,
         };
@@ -98,6 +101,12 @@ impl Index {
     /// Takes a file that the folder didn't list at the start.
     pub fn adopt_late(&mut self, found: Found) {
         self.adopt(found);
+        self.note_change();
+    }
+
+    /// Notes that the folder has at last been listed to its end.
+    pub fn note_listed(&mut self) {
+        self.is_partial = false;
         self.note_change();
     }
 
@@ -139,6 +148,7 @@ impl Index {
                 nameless: !self.nameless.is_empty(),
                 unlisted: self.unlisted.iter().copied().filter(|id| sound.contains_key(id)).collect(),
                 asks_what_it_lacks: self.heirlooms.awaits_the_leader(),
+                is_partial: self.is_partial,
             }
         })
     }

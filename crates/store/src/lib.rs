@@ -159,7 +159,7 @@ impl Store {
         let (files, found) = Files::open(environment.clone(), disk, disk_budget)?;
         Ok(Arc::new(Self {
             id,
-            index: Mutex::new(Index::new(found, environment.random_u64())),
+            index: Mutex::new(Index::new(found, files.may_hide_files(), environment.random_u64())),
             workshop: Workshop::new(&environment),
             environment,
             files,

@@ -56,6 +56,9 @@ impl Store {
             let list = |store: &Self| store.files.adopt_hidden(|found| store.index.lock().adopt_late(found));
             // This waits for a disk that hangs, since two listings at once could both take charge of a file.
             _ = self.blocking(list).await;
+            if !self.files.may_hide_files() {
+                self.index.lock().note_listed();
+            }
         }
         let files = self.index.lock().nameless();
         for unread in files.into_iter().filter(|file| file.is_unread) {

@@ -389,7 +389,13 @@ impl Nodes {
     pub fn have_all_reported(&self, step: &Step, holders: [NodeId; 2]) -> bool {
         let is_gone =
             |id| if holders.contains(&id) { self.is_replaced(step, id) } else { self.is_lost(step, id) };
-        step.catalog.stores.keys().all(|id| self.inventory(step, *id).is_some() || is_gone(*id))
+        let has_told_all = |id| self.inventory(step, id).is_some_and(|inventory| !inventory.is_partial);
+        step.catalog.stores.keys().all(|id| has_told_all(*id) || is_gone(*id))
+    }
+
+    /// Whether a running store has files that it can't list. Any may be a copy, even if its id is new.
+    pub fn may_hide_copies(&self, step: &Step) -> bool {
+        self.heard.keys().any(|id| self.inventory(step, *id).is_some_and(|inventory| inventory.is_partial))
     }
 
     /// The running stores that may have some of an extent, best first. A copy that has moved away counts too.

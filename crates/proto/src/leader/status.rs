@@ -37,6 +37,7 @@ impl State {
         let (catalog, nodes, mut all) = (step.catalog, &self.nodes, Copies::default());
         let has_answered =
             |id: &&NodeId| answers.is_none_or(|it| it.get(id) == Some(&nodes.heard[id].standing.process));
+        let may_be_hidden = nodes.may_hide_copies(step);
         for (extent, placed) in catalog.extents_in(scope) {
             let serves = |id: &&NodeId| nodes.serves(step, **id, extent);
             let copies = placed.holders.iter().filter(serves).filter(has_answered).count();
@@ -45,7 +46,7 @@ impl State {
             let is_in_doubt =
                 |id| serves(&id) || nodes.is_awaited(step, *id) || nodes.may_serve(step, *id, extent);
             let may_be_mended = || self.repair.may_mend(step, nodes, extent, placed.holders);
-            if copies == 0 && (placed.holders.iter().any(is_in_doubt) || may_be_mended()) {
+            if copies == 0 && (may_be_hidden || placed.holders.iter().any(is_in_doubt) || may_be_mended()) {
                 all.unreported += 1;
                 continue;
             }

@@ -38,6 +38,7 @@ impl ClusterStatus {
             let (count, all) = (self.extents_unreported, self.extents);
             problems.push(format!(
                 "{count} of {all} extents are only on stores that have yet to report, or whose disks fail or hang, \
+                 or in folders that a store can't list, \
                  or in damaged files that repair has yet to try"
             ));
         }

@@ -1,0 +1,63 @@
+"""A folder that a node can't list is not an empty one."""
+
+import signal
+from pathlib import Path
+
+import pytest
+
+import reshard
+
+from .rig import HERE, PATIENCE, Remote, publish, shell, until
+from .test_holds import check_first_hold_outlasts
+
+
+def restart_unable_to_list(host, folder):
+    """Returns the function that ends the fault."""
+    shim, switch = host.folder.with_suffix(".so"), Path(f"{folder}.fails")
+    shell(f"gcc -shared -fPIC -O2 -o {shim} {HERE}/badlist.c -ldl")
+    host.stop()
+    switch.touch()
+    host.enter += ["env", f"LD_PRELOAD={shim}", f"BAD_FOLDER={folder}"]
+    host.start()
+    return switch.unlink
+
+
+def test_a_node_that_cannot_list_its_readers_claims_ends_none_of_their_holds(make_cluster):
+    cluster = make_cluster(["voter", "store", "stager", "bare"]).up()
+    store, host, holders = cluster.connect(), cluster.hosts[2], [Remote(it) for it in cluster.hosts[2:]]
+    for version, holder in enumerate(holders, 1):
+        publish(store, "m", version)
+        assert holder("held = reshard.connect().hold('m')\nheld.version") == str(version)
+    holders[0].process.send_signal(signal.SIGSTOP)
+    mend = restart_unable_to_list(host, f"{host.socket}.holds")
+    until(lambda: host.log.read_text().count("has started") == 2, "the node")
+    check_first_hold_outlasts(cluster, holders[1])
+
+    mend()
+    until(lambda: [it["silent"] for it in cluster.status().get("holds", ())] == [0], "a renewal")
+    holders[0].process.kill()
+    until(lambda: cluster.status().get("holds") == [], "the dead reader's hold to end")
+
+
+def test_a_version_is_not_called_lost_while_its_holders_cannot_list_their_files(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    store, hosts = cluster.connect(), cluster.of("store")
+    publish(store, "m", 7)
+    for host in hosts:
+        host.stop()
+    mends = [restart_unable_to_list(it, it.folder / "extents") for it in hosts]
+
+    def once_reported():
+        status = cluster.status()
+        has_started = all(it.log.read_text().count("has started") == 2 for it in hosts)
+        return has_started and sum(it["ready"] for it in status.get("nodes", ())) == 3 and status
+
+    until(once_reported, "both stores")
+    with pytest.raises(reshard.Timeout):
+        store.get("m", "w", timeout=10)
+    assert until(once_reported, "a status")["unreadable"] == []
+    assert not cluster.is_healthy()
+
+    mends[0]()
+    assert (store.get("m", "w", timeout=PATIENCE) == 7).all()
+    until(cluster.is_healthy, "repair")
