@@ -1,5 +1,6 @@
 //! A node's folder: its identity, and a lock so that only one process uses it.
 
+mod extents;
 mod hidden;
 mod mounts;
 mod record;
@@ -7,6 +8,7 @@ mod watch;
 
 use std::{
     collections::BTreeSet,
+    fs::DirEntry,
     io,
     path::{Path, PathBuf},
     time::{Duration, Instant},
@@ -37,6 +39,8 @@ pub(crate) struct Folder {
     /// The log as it was found. Only a voter minds an error.
     log: Result<LogState>,
     lock: FolderLock,
+    /// Present once it is a store's.
+    _extents_lock: Option<extents::Lock>,
     /// Where its store's files are.
     pub site: Option<Site>,
     /// The folder, its extents and its catalog, once it is a store's or a voter's.
@@ -57,7 +61,7 @@ impl Folder {
     /// wiped gets a new id. A voter's log names its owner, so a voter keeps its id when only its record is lost.
     pub fn open(dir: &Path) -> Result<Self> {
         create_dir(dir).context(|| format!("cannot create the folder {dir:?}"))?;
-        let lock = lock(dir)?;
+        let lock = lock(dir, FolderLock::try_take)?;
         let found = Record::read(dir)?;
         let log = reshard_raft::inspect(&dir.join(CATALOG));
         let owner = match &log {
@@ -90,6 +94,7 @@ impl Folder {
             is_record_new,
             log,
             lock,
+            _extents_lock: None,
         })
     }
 
@@ -130,12 +135,17 @@ impl Folder {
         Ok(())
     }
 
-    /// Makes the folder for a store's extents, unless they had a disk of their own that is absent.
+    /// Makes the folder for a store's extents, unless they had a disk of their own that is absent, or are another's.
     pub fn prepare_extents(&mut self) -> Result<()> {
         let extents = self.extents();
         create_dir(&extents).context(|| format!("the store's folder {extents:?}"))?;
         self.site = mounts::site_of(&extents);
-        note_own_disk(&self.dir, &extents, &mut self.record.get_mut().extents_disk)?;
+        let record = self.record.get_mut();
+        note_own_disk(&self.dir, &extents, &mut record.extents_disk)?;
+        if !self.lock.is_on(&extents)? {
+            let is_apart = extents.is_symlink() || record.extents_disk.is_some();
+            self._extents_lock = Some(lock(&extents, |dir| extents::Lock::try_take(dir, is_apart))?);
+        }
         self.hold_open();
         Ok(())
     }
@@ -232,7 +242,8 @@ fn note_own_disk(dir: &Path, part: &Path, disk: &mut Option<Site>) -> Result<()>
     let site = mounts::site_of(part);
     let is_absent =
         site.as_ref().zip(disk.as_ref()).is_some_and(|(now, then)| now.lacks_the_disk_of(then, true));
-    if is_absent && part.read_dir().is_ok_and(|mut files| files.next().is_none()) {
+    let is_lock = |file: io::Result<DirEntry>| file.is_ok_and(|file| file.file_name() == FolderLock::FILE);
+    if is_absent && part.read_dir().is_ok_and(|mut files| files.all(is_lock)) {
         return Err(Error::unavailable(format!(
             "{part:?} had a disk of its own, which isn't mounted. Mount that disk or a new one, or if there will be none, \
              rename this node's folder and change its --dir"
@@ -243,10 +254,10 @@ fn note_own_disk(dir: &Path, part: &Path, disk: &mut Option<Site>) -> Result<()>
     Ok(())
 }
 
-fn lock(dir: &Path) -> Result<FolderLock> {
+fn lock<Lock>(dir: &Path, try_take: impl Fn(&Path) -> io::Result<Option<Lock>>) -> Result<Lock> {
     let began = Instant::now();
     loop {
-        if let Some(lock) = FolderLock::try_take(dir).context(|| format!("cannot lock the folder {dir:?}"))? {
+        if let Some(lock) = try_take(dir).context(|| format!("cannot lock the folder {dir:?}"))? {
             return Ok(lock);
         }
         if began.elapsed() > LOCK_WAIT {
