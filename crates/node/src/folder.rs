@@ -140,11 +140,9 @@ impl Folder {
         let extents = self.extents();
         create_dir(&extents).context(|| format!("the store's folder {extents:?}"))?;
         self.site = mounts::site_of(&extents);
-        let record = self.record.get_mut();
-        note_own_disk(&self.dir, &extents, &mut record.extents_disk)?;
+        note_own_disk(&self.dir, &extents, &mut self.record.get_mut().extents_disk)?;
         if !self.lock.is_on(&extents)? {
-            let is_apart = extents.is_symlink() || record.extents_disk.is_some();
-            self._extents_lock = Some(lock(&extents, |dir| extents::Lock::try_take(dir, is_apart))?);
+            self._extents_lock = Some(lock(&extents, extents::Lock::try_take)?);
         }
         self.hold_open();
         Ok(())

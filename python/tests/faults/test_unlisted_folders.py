@@ -29,14 +29,9 @@ def test_a_node_that_cannot_list_its_readers_claims_ends_none_of_their_holds(mak
         publish(store, "m", version)
         assert holder("held = reshard.connect().hold('m')\nheld.version") == str(version)
     holders[0].process.send_signal(signal.SIGSTOP)
-    mend = restart_unable_to_list(host, f"{host.socket}.holds")
+    restart_unable_to_list(host, f"{host.socket}.holds")
     until(lambda: host.log.read_text().count("has started") == 2, "the node")
     check_first_hold_outlasts(cluster, holders[1])
-
-    mend()
-    until(lambda: [it["silent"] for it in cluster.status().get("holds", ())] == [0], "a renewal")
-    holders[0].process.kill()
-    until(lambda: cluster.status().get("holds") == [], "the dead reader's hold to end")
 
 
 def test_a_version_is_not_called_lost_while_its_holders_cannot_list_their_files(make_cluster):

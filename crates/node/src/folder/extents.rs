@@ -18,12 +18,12 @@ pub(super) enum Lock {
 }
 
 impl Lock {
-    /// Gives `None` if another store has the folder. One that `is_apart` from its node's may be on a network file
-    /// system by itself, so it needs a lock that other machines see.
+    /// Gives `None` if another store has the folder. A link may lead to a network file system, so it gets a lock that
+    /// other machines see. A mount point doesn't, since that lock would keep it from being made read-only.
     ///
     /// A disk that can't take that lock, as when it is read-only or damaged, may have last copies, so the store starts.
-    pub fn try_take(dir: &Path, is_apart: bool) -> io::Result<Option<Self>> {
-        match is_apart.then(|| FolderLock::try_take(dir)) {
+    pub fn try_take(dir: &Path) -> io::Result<Option<Self>> {
+        match dir.is_symlink().then(|| FolderLock::try_take(dir)) {
             Some(Ok(lock)) => return Ok(lock.map(Self::Everywhere)),
             Some(Err(error)) => tracing::warn!(%error, "cannot keep other machines' stores out of {dir:?}"),
             None => {}
