@@ -385,9 +385,18 @@ def the_only_voters_log_is_restored_then_a_disk(site, load):
 def a_backup_is_tried_then_a_disk(site, load):
     site.shell(guide("Taking a backup")[0])
     load.advance()
-    site.shell(guide("Trying a backup")[0].replace("MODEL", MODEL))
+    # The real cluster needs only one of its voters in the URL.
+    one_voter = "RESHARD_URL=${RESHARD_URL%@*}@trainer-0:7400\n"
+    site.shell(one_voter + guide("Trying a backup")[0].replace("MODEL", MODEL))
     assert (site.root / "trial/model.safetensors").exists()
     replace_disk(site, "trainer-1")
+
+
+def check_pins(site, load, versions):
+    with reshard.connect(site.url("reader"), node=False) as store:
+        for version in versions:
+            read = store.get(MODEL, "w", version=version, timeout=WAIT_SECONDS)
+            assert (read == load.steps[version]).all()
 
 
 @trial(may_fail=True, may_lose=True)
@@ -396,6 +405,19 @@ def every_node_is_restored_then_the_leader(site, load):
     load.advance()
     site.shell(guide("Restoring every node")[0])
     assert len(site.voters()) == 5
+    crash_leader(site, load)
+
+
+@trial(may_fail=True, may_lose=True)
+def every_node_is_restored_with_two_damaged_logs_then_the_leader(site, load):
+    kept = list(load.pinned)
+    site.shell(guide("Taking a backup")[0])
+    damage = "mkdir t; tar -C t -xf backup.tar; shred -n1 -x t/catalog/log.redb; tar -C t -cf backup.tar ."
+    for host in "trainer-2", "trainer-4":
+        run(f"ssh {host} 'set -e; cd /var/lib; {damage}'")
+    site.shell(guide("Restoring every node")[0])
+    assert len(site.voters()) == 5
+    check_pins(site, load, kept)
     crash_leader(site, load)
 
 
@@ -422,10 +444,7 @@ def folders_on_data_disks_are_restored_twice_then_the_leader(site, load):
         site.shell(guide("Restoring every node")[0])
         load.advance()
         assert load.acknowledged // 10**12 == era
-        with reshard.connect(site.url("reader"), node=False) as store:
-            for version in kept:
-                read = store.get(MODEL, "w", version=version, timeout=WAIT_SECONDS)
-                assert (read == load.steps[version]).all()
+        check_pins(site, load, kept)
     run("ssh trainer-5 test -L /var/lib/reshard; ssh trainer-6 test -L /var/lib/reshard/extents")
     run("ssh trainer-6 tar -tf /var/lib/backup.tar | grep extents/marker >/dev/null")
     crash_leader(site, load)
