@@ -119,6 +119,12 @@ def test_systemd_never_gives_up_on_a_node():
     assert (unit["Unit"]["StartLimitIntervalSec"], unit["Service"]["Restart"]) == ("0", "on-failure")
 
 
+def test_systemd_lets_a_node_write_to_other_disks():
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(ROOT / "deploy/systemd/reshard.service")
+    assert unit["Service"]["ProtectSystem"] == "full"
+
+
 def test_slurm_is_asked_for_gpus_in_the_way_that_a_step_can_decline():
     script = (ROOT / "deploy/slurm/inference.sbatch").read_text()
     assert "--gres=none" in script
