@@ -114,6 +114,11 @@ impl Folder {
         self.dir.join(EXTENTS)
     }
 
+    /// What the names of its extent files start with, once it has joined a cluster.
+    pub fn extent_prefix(&self) -> Option<String> {
+        self.record.lock().cluster.map(extents::prefix_of)
+    }
+
     /// The log as it was found, if it was sound.
     pub fn into_log(self) -> Option<LogSummary> {
         match self.log {
@@ -141,6 +146,7 @@ impl Folder {
         create_dir(&extents).context(|| format!("the store's folder {extents:?}"))?;
         self.site = mounts::site_of(&extents);
         note_own_disk(&self.dir, &extents, &mut self.record.get_mut().extents_disk)?;
+        self.record.get_mut().cluster.map_or(Ok(()), |cluster| extents::check_cluster(&extents, cluster))?;
         if !self.lock.is_on(&extents)? {
             self._extents_lock = Some(lock(&extents, extents::Lock::try_take)?);
         }

@@ -44,6 +44,9 @@ impl Parts {
     ) -> (Arc<Node>, impl Future<Output = ()> + Send) {
         let Self { peer, host, session, stage_budget, spill, relay, store, consensus } = self;
         let stager = Stager::new(session.clone(), stage_budget, spill, relay.then(|| peer.address.clone()));
+        if let Some((store, prefix)) = store.as_ref().zip(folder.as_ref().and_then(|it| it.extent_prefix())) {
+            store.name_files(prefix);
+        }
         let census = folder.as_ref().map(|folder| folder.census());
         let server = |consensus| CatalogServer::new(consensus, peer.address.clone(), session.clone(), census);
         let (catalog, lead) = consensus.map(server).unzip();

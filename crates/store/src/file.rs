@@ -13,7 +13,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
@@ -65,6 +65,8 @@ pub(super) struct Files {
     environment: Environment,
     disk: Timed<dyn Disk>,
     pub health: Arc<Health>,
+    /// Starts the names of its extent files.
+    pub name_prefix: OnceLock<String>,
     budget: Arc<Budget>,
     /// Until the folder has been listed to its end, the files that this process has taken charge of or made.
     known: Mutex<Option<BTreeSet<PathBuf>>>,
@@ -130,6 +132,7 @@ impl Files {
             environment,
             disk,
             health,
+            name_prefix: OnceLock::new(),
             budget,
             known: Some(BTreeSet::new()).into(),
             headroom: Headroom::default(),
@@ -306,7 +309,7 @@ impl Files {
     }
 
     fn claim(&self, len: usize, credit_bytes: u64) -> Result<(Slot, Promise<'_>)> {
-        let slot = Slot::new(self.new_path(""), len, true);
+        let slot = Slot::new(self.new_path(self.name_prefix.get().map_or("", String::as_str)), len, true);
         let promise = self.promise(slot.bytes(), credit_bytes)?;
         let (mut overdraft, headroom_bytes) = (self.overdraft.lock(), self.headroom.bytes());
         let needed_bytes = self.budget.used() + *overdraft + slot.bytes() + headroom_bytes;

@@ -188,6 +188,11 @@ impl Store {
         }))
     }
 
+    /// Starts the names of its new extent files with this. Only the first call counts.
+    pub fn name_files(&self, prefix: String) {
+        self.files.name_prefix.get_or_init(|| prefix);
+    }
+
     /// The bytes of memory and of disk in use.
     pub fn usage(&self) -> (u64, u64) {
         (self.memory.used(), self.files.used())

@@ -26,3 +26,26 @@ def test_a_second_store_is_refused_a_folder_of_extents(make_cluster, how):
     shell(f"cd {cluster.folder}; {'umount' if how == 'mount' else 'rm'} h2/extents")
     first.stop()
     assert publish(cluster.up([first, second]).connect(), "m", 1) == 1
+
+
+def test_a_store_is_refused_the_extents_of_another_cluster(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    publish(cluster.connect(), "m", 1)
+    old_files = cluster.hosts[1].folder / "extents"
+    for host in cluster.hosts:
+        host.stop()
+    count = len(list(old_files.iterdir()))
+    shell(f"cd {cluster.folder}; mv {old_files} data; rm -r h0 h1 h2 *.url")
+    shell(f"cd {cluster.folder}; mkdir -m 700 h1; ln -s ../data {old_files}")
+    voter, store, other = cluster.hosts
+    assert cluster.offline("init", "--dir", voter.folder, "--voters", voter.address).returncode == 0
+    shell(f"mv {voter.folder}/*.url {cluster.folder}")
+    cluster.url = (cluster.folder / "admin.url").read_text().strip()
+
+    store.start()
+    until(lambda: store.node.poll() or store.log.read_text().count("has started") == 2, "the store's start")
+    assert "has the files of another cluster" in store.log.read_text()
+    assert len(list(old_files.glob("*.extent"))) == count
+
+    shell(f"rm {old_files}/*.extent")
+    assert publish(cluster.up([voter, store, other]).connect(), "m", 2) == 1

@@ -1,15 +1,41 @@
-//! Keeping a folder of extents to one store.
+//! Keeping a folder of extents to one store, and to one cluster.
 //!
 //! A link or a mount can give two nodes the same one. Their two copies would then be on one disk, and each would take
 //! the other's files for its own at its next start, and free them.
 
 use std::{
+    collections::BTreeSet,
     fs::{File, TryLockError},
     io,
     path::Path,
 };
 
+use reshard_base::{Error, Result};
 use reshard_net::FolderLock;
+
+use super::record::is_garbled;
+
+/// What the names of a cluster's extent files start with.
+pub(super) fn prefix_of(cluster: u64) -> String {
+    format!("{cluster}-")
+}
+
+/// Refuses a folder whose files name other clusters alone. All clusters number their extents alike, so this one
+/// would free some of those files, and find others in the way of its own.
+///
+/// Files of an earlier release name no cluster. Errors in listing the folder are left to the store.
+pub(super) fn check_cluster(dir: &Path, own: u64) -> Result<()> {
+    let names = dir.read_dir().into_iter().flatten().map_while(|file| Some(file.ok()?.file_name()));
+    let cluster_in = |name: &str| name.strip_suffix(".extent")?.split_once('-')?.0.parse::<u64>().ok();
+    let clusters = BTreeSet::from_iter(names.filter_map(|name| cluster_in(name.to_str()?)));
+    if clusters.is_empty() || clusters.iter().any(|&named| named == own || is_garbled(named, own)) {
+        return Ok(());
+    }
+    Err(Error::invalid(format!(
+        "{dir:?} has the files of another cluster than this URL's. Give this store an empty folder, or delete them \
+         if that cluster is gone for good"
+    )))
+}
 
 #[allow(dead_code, reason = "the fields do their work when they are dropped")]
 pub(super) enum Lock {
