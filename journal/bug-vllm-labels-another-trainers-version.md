@@ -23,7 +23,8 @@ as verl's, doesn't check. Refusing the takeover wouldn't close that gap: the sec
 
 ## Test
 
-`test_a_trainer_whose_update_was_taken_over_leaves_the_right_label`, in `python/tests/stacks/test_vllm_server.py`.
+`test_a_trainer_whose_update_was_taken_over_leaves_the_right_label`, in `python/tests/stacks/test_vllm_server.py`. Its case that looks at the label
+at once is expected to fail.
 
 ## Cost
 

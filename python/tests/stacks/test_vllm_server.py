@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 import requests
 import torch
+from known import known_bug
 from vllm.distributed.weight_transfer import ModuleSource
 
 import reshard
@@ -169,20 +170,29 @@ def test_a_failed_send_does_not_load_what_a_dead_trainer_left_open(server, model
     assert server.answers_as(trainer, PROMPT)
 
 
-def test_a_trainer_whose_update_was_taken_over_leaves_the_right_label(server, store, model, trainer, engine):
+@pytest.mark.parametrize(
+    "when",
+    [
+        "in the end",
+        pytest.param("at once", marks=known_bug("vllm-labels-another-trainers-version", certain=True)),
+    ],
+)
+def test_a_trainer_whose_update_was_taken_over_leaves_the_right_label(server, store, model, engine, when):
     engine.send_weights()
-    other, finish, theirs = llama(2), engine.client.finish_weight_update, []
+    other, finish, theirs, labels = llama(2), engine.client.finish_weight_update, [], {}
 
     def overtaken(label):
         with Publisher(store, model, other) as publisher:
             theirs.append(publisher.publish().wait())
         server.post("update_weights", update_info={"version": theirs[0]})
         finish(label)
+        labels["at once"] = server.version()
 
     engine.client.finish_weight_update = overtaken
     with pytest.raises(reshard.Conflict, match="another trainer"):
         engine.send_weights()
-    assert server.version() == str(theirs[0]) and server.answers_as(other, PROMPT)
+    labels["in the end"] = server.version()
+    assert labels[when] == str(theirs[0]) and server.answers_as(other, PROMPT)
 
 
 def test_a_server_that_has_forgotten_the_trainer_joins_again(server, trainer, engine):
