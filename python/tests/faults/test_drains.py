@@ -22,7 +22,7 @@ def test_a_drain_that_is_undone_meanwhile_does_not_say_drained(make_cluster):
     spare.stop(signal.SIGTERM)
     publish(cluster.connect(), "m", 1, size=4 << 20)
     spare.flags = ["--disk", "1MiB"]
-    spare.start()
+    cluster.up([spare])
     with ThreadPoolExecutor() as pool:
         drain = pool.submit(cluster.cli, "drain", "h1", timeout=PATIENCE)
         until(lambda: any(it["draining"] for it in cluster.status().get("nodes", ())), "the drain to begin")

@@ -140,11 +140,12 @@ def test_numbers_go_on_from_the_floor_that_is_shown_after_a_force(make_cluster):
     assert publish(cluster.connect(), "new", 8, version=first) == first
 
 
-def restore_in_place(cluster, hosts) -> None:
+def restore_in_place(cluster, hosts, before_start=lambda: None) -> None:
     """Write their backups over their folders, and see that none of them passes for the original."""
     for host in hosts:
         shell(f"cp -a {host.folder.with_suffix('.backup')}/. {host.folder}")
         host.log.write_text("")
+        before_start()
         host.start()
 
     def has_refused():
@@ -182,16 +183,20 @@ def test_a_backup_of_a_running_voter_shows_on_a_disk_without_free_inodes(make_cl
     shell(f"cp -a {founded}/. {host.folder}; rm {host.folder}/catalog/log.origin -f")
     host.start()
     until(cluster.status, "a leader")
+
+    def take_all_inodes():
+        shell(f"cd {host.folder}; ! touch $(seq 64) 2>/dev/null")
+
     # The second time takes the inodes of any draft that the voter had open.
     for _ in range(2):
-        shell(f"cd {host.folder}; ! touch $(seq 64) 2>/dev/null")
+        take_all_inodes()
         cluster.connect().configure("m", retain=6)
     back_up_while_it_runs(host)
     cluster.connect().configure("m", retain=7)
     host.stop(signal.SIGTERM)
     # The restore needs an inode itself.
     shell(f"rm {host.folder}/[0-9]* {host.folder.with_suffix('.backup')}/[0-9]*")
-    restore_in_place(cluster, [host])
+    restore_in_place(cluster, [host], take_all_inodes)
 
 
 def test_a_force_whose_clock_is_behind_an_earlier_one_is_told_to_force_again(make_cluster):

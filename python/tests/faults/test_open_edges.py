@@ -63,7 +63,26 @@ def test_a_spill_file_that_fails_after_its_check_holds_the_read_until_it_is_whol
             for voter in cluster.of("voter"):
                 voter.node.send_signal(signal.SIGCONT)
         write.result(PATIENCE)
-    assert out.all()
+    assert (out == 1).all()
+
+
+def test_a_read_whose_spill_file_fails_after_its_check_outlasts_the_stop_of_every_store(make_cluster):
+    cluster, staged, out, file = spill(make_cluster, 16 << 20)
+    checked = staged._check(PATIENCE)
+    os.truncate(file, out.nbytes // 2)
+    # The stop saves their copies, which are only in memory.
+    for voter in cluster.of("voter"):
+        voter.stop(signal.SIGTERM)
+    with ThreadPoolExecutor() as pool:
+        try:
+            write = pool.submit(checked.write, 0.1)
+            until(out.any, "the write to begin")
+            assert not wait([write], timeout=2).done
+        finally:
+            for voter in cluster.of("voter"):
+                voter.start()
+        write.result(PATIENCE)
+    assert (out == 1).all()
 
 
 def test_a_read_finishes_without_the_spill_disk_that_has_died_in_mid_write(make_cluster):
@@ -74,4 +93,4 @@ def test_a_read_finishes_without_the_spill_disk_that_has_died_in_mid_write(make_
     folder.rmdir()
     folder.touch()
     checked.write(PATIENCE)
-    assert out.all()
+    assert (out == 1).all()
