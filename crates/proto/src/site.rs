@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct Site {
     /// The real path of their folder.
     pub folder: String,
-    /// The nearest mount point at or above that.
+    /// The nearest mount point at or above that. A folder that is bound onto itself is none.
     pub mount: String,
     /// The folder's path within its file system. A container or a service manager that binds the folder doesn't change it.
     /// It starts with `/` only on the system's own disk.

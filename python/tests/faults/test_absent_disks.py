@@ -68,6 +68,45 @@ def test_a_voter_refuses_its_old_folder_below_a_disk_that_is_planned_and_absent(
     assert publish(cluster.up([voter]).connect(), "m", 2) == 2
 
 
+def test_a_folder_that_is_bound_onto_itself_meets_only_a_plan_for_just_that(make_cluster):
+    cluster = make_cluster(["voter", "store"])
+    store, table = cluster.hosts[1], cluster.folder / "fstab"
+    table.write_text(f"none {store.folder} tmpfs nofail 0 0\n")
+    shell(f"mkdir -m 700 {store.folder}; mount --bind {store.folder} {store.folder}")
+    shell(f"mount --bind {table} /etc/fstab")
+    store.start()
+    assert store.node.wait(PATIENCE) != 0
+    assert "isn't mounted" in store.log.read_text()
+
+    table.write_text(f"{store.folder} {store.folder} none bind,nodev,nosuid 0 0\n")
+    assert publish(cluster.up().connect(), "m", 1) == 1
+
+
+@known_bug("old-folders-below-unplanned-disks", certain=True)
+def test_no_number_is_given_again_on_old_folders_below_disks_that_are_not_planned(make_cluster):
+    cluster = make_cluster(["voter", "store"]).up()
+    publish(cluster.connect(), "m", 1)
+    for host in cluster.hosts:
+        host.stop(signal.SIGTERM)
+    for host in cluster.hosts:
+        disk = host.folder.with_suffix(".disk")
+        shell(f"mkdir {disk}; mount -t tmpfs none {disk}; cp -a {host.folder}/. {disk}")
+        shell(f"rm -f {disk}/catalog/log.origin; mount --bind {disk} {host.folder}")
+    with cluster.up().connect() as client:
+        last = publish(client, "m", 2)
+    for host in cluster.hosts:
+        host.stop(signal.SIGTERM)
+    for host in cluster.hosts:
+        shell(f"umount {host.folder}")
+        host.start()
+
+    def is_refused():
+        return any(it.node.poll() is not None for it in cluster.hosts)
+
+    until(lambda: is_refused() or cluster.is_healthy(), "a refusal or a start")
+    assert is_refused() or publish(cluster.connect(), "m", 3) > last
+
+
 def test_a_store_whose_disk_has_turned_read_only_is_named_and_is_not_ready(make_cluster):
     cluster = make_cluster(["voter", "store"])
     store, extents = cluster.hosts[1], cluster.hosts[1].folder / "extents"
@@ -314,10 +353,17 @@ def test_a_voter_returns_with_little_room_and_its_node_keeps_its_versions_in_mem
     assert (client.get("m", "w", timeout=PATIENCE) == 7).all()
 
 
-@pytest.mark.parametrize("place", ["", "/extents"], ids=["folder", "extents"])
-def test_a_version_outlasts_first_disks_that_are_mounted_over_stopped_stores(make_cluster, place):
-    cluster = make_cluster(["catalog", "store", "store"]).up()
-    client, stores = cluster.connect(), cluster.of("store")
+@pytest.mark.parametrize(
+    ("place", "is_bound"), [("", False), ("/extents", False), ("", True)], ids=["folder", "extents", "bound"]
+)
+def test_a_version_outlasts_first_disks_that_are_mounted_over_stopped_stores(make_cluster, place, is_bound):
+    cluster = make_cluster(["catalog", "store", "store"])
+    stores = cluster.of("store")
+    if is_bound:
+        # As the systemd unit does.
+        for store in stores:
+            shell(f"mkdir -m 700 {store.folder}; mount --bind {store.folder} {store.folder}")
+    client = cluster.up().connect()
     publish(client, "m", 1)
     for store in stores:
         store.stop(signal.SIGTERM)

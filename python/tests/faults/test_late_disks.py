@@ -52,6 +52,37 @@ def test_a_node_moves_whole_onto_its_disk(make_cluster, layout):
     assert_readable_after_a_restart(cluster)
 
 
+@pytest.mark.parametrize("layout", ["bound", "hidden-link", "dots", "inner-link"])
+def test_a_version_in_memory_moves_with_a_folder_that_has_two_names(make_cluster, layout):
+    cluster = below_mount_points(make_cluster, ["voter", "store"])
+    for host in cluster.hosts:
+        point = host.folder.parent
+        if layout == "bound":
+            shell(f"mount --bind {host.folder} {host.folder}")
+        elif layout == "hidden-link":
+            host.folder = point / "current"
+            host.folder.symlink_to("reshard")
+        elif layout == "dots":
+            (point / "w").mkdir()
+            host.folder = point / "w/../reshard"
+        else:
+            shell(f"mkdir {host.folder}/ext; ln -s ext {host.folder}/extents")
+    client = cluster.up().connect()
+    client.configure("memory", durability="memory")
+    publish(client, "m", 1)
+    publish(client, "memory", 2)
+    mount_over(cluster)
+
+    def has_settled(host):
+        log = host.log.read_text()
+        assert "mounted there again" not in log and "cannot finish the move" not in log
+        return log.count("the node has started") > 1
+
+    until(lambda: all(has_settled(it) for it in cluster.hosts), "new starts")
+    assert_readable_after_a_restart(cluster)
+    assert cluster.connect().get("memory", "w", timeout=PATIENCE)[0] == 2
+
+
 @pytest.mark.parametrize("part", ["extents", "catalog", ""], ids=["extents", "catalog", "folder"])
 def test_a_disk_that_a_new_one_covers_keeps_its_files(make_cluster, part):
     cluster = below_mount_points(make_cluster, ["voter", "voter"])

@@ -33,7 +33,7 @@ struct Route {
 pub(super) struct Opened {
     handle: File,
     real_path: PathBuf,
-    /// The nearest mount point at or above it, when it was opened.
+    /// The mount point of its disk, when it was opened.
     mount: Option<PathBuf>,
 }
 
@@ -49,22 +49,25 @@ impl Opened {
         self.mount.as_ref().filter(|then| !now.starts_with(then))
     }
 
-    /// Where its files are and where they belong, if they are hidden and can move. `name` may be a link that now leads nowhere.
+    /// Where its files are and where they belong, if they are hidden and can move. The next start looks for them at `name`.
     fn route(&self, name: PathBuf) -> Option<Route> {
         let from = self.if_hidden().filter(|_| self.covered_mount().is_none())?;
-        Some(Route { from, to: if name.exists() { name } else { self.real_path.clone() } })
+        Some(Route { from, to: name })
     }
 
     /// A path to it, if it is where it was and its name now leads elsewhere. One that was moved or deleted isn't hidden.
     fn if_hidden(&self) -> Option<PathBuf> {
         let link = PathBuf::from(format!("/proc/self/fd/{}", self.handle.as_raw_fd()));
-        let inode = |file: fs::Metadata| (file.dev(), file.ino());
         let is_covered = match fs::metadata(&self.real_path) {
             Ok(named) => inode(named) != inode(self.handle.metadata().ok()?),
             Err(error) => error.kind() == io::ErrorKind::NotFound,
         };
         (is_covered && fs::read_link(&link).ok()? == self.real_path).then_some(link)
     }
+}
+
+fn inode(file: fs::Metadata) -> (u64, u64) {
+    (file.dev(), file.ino())
 }
 
 impl Folder {
@@ -124,16 +127,15 @@ impl Folder {
         let catalog = catalog.filter(|_| is_own && !has_another_log).and_then(|it| it.route(self.catalog()));
         let dir = dir.filter(|_| is_new && !has_another_log).and_then(|it| it.route(self.dir.clone()));
 
-        let mut copy = Copying::default();
-        let routes = [(&extents, &[][..]), (&catalog, &[]), (&dir, &[EXTENTS, CATALOG])];
-        for (Route { from, to }, parts) in routes.iter().filter_map(|(it, parts)| Some((it.as_ref()?, parts)))
-        {
-            if let Err(error) = copy.folder(from, to, parts) {
-                for path in copy.made.iter().rev() {
-                    _ = fs::remove_file(path).or_else(|_| fs::remove_dir(path));
-                }
-                return Err(error).context(|| format!("cannot move the files that a disk hides into {to:?}"));
+        let parts = self.opened[1..].iter().flatten().filter_map(|it| it.handle.metadata().ok());
+        let places = self.opened.iter().flatten().map(|it| it.real_path.clone()).collect();
+        let mut copy = Copying { parts: parts.map(inode).collect(), places, ..Copying::default() };
+        if let Err(error) = copy.node(dir.as_ref(), [&extents, &catalog].into_iter().flatten()) {
+            for path in copy.made.iter().rev() {
+                _ = fs::remove_file(path).or_else(|_| fs::remove_dir(path));
             }
+            return Err(error)
+                .context(|| format!("cannot move the files that a disk hides into {:?}", self.dir));
         }
         if copy.originals.is_empty() {
             return Ok(());
@@ -156,6 +158,12 @@ impl Folder {
 /// One try at copying a folder.
 #[derive(Default)]
 struct Copying {
+    /// The inodes of the extents' and the catalog's folders. Links may give them other names in the node's.
+    parts: Vec<(u64, u64)>,
+    /// The real paths that the node's folders had.
+    places: Vec<PathBuf>,
+    /// The inodes of the folders that have been copied.
+    seen: Vec<(u64, u64)>,
     /// The files that have been copied.
     originals: Vec<PathBuf>,
     /// What it has added, with folders before their files.
@@ -163,26 +171,75 @@ struct Copying {
 }
 
 impl Copying {
+    /// Copies the node's folder around its parts. Links to those come first, since they say where the parts go.
+    fn node<'a>(
+        &mut self,
+        dir: Option<&Route>,
+        mut parts: impl Iterator<Item = &'a Route>,
+    ) -> io::Result<()> {
+        if let Some(Route { from, to }) = dir {
+            self.create(to)?;
+            for part in [EXTENTS, CATALOG].into_iter().filter(|part| from.join(part).is_symlink()) {
+                self.link(&from.join(part), to.join(part))?;
+            }
+        }
+        parts.try_for_each(|Route { from, to }| self.folder(from, to, &[]))?;
+        dir.map_or(Ok(()), |Route { from, to }| self.folder(from, to, &[EXTENTS, CATALOG]))
+    }
+
+    /// Makes what it takes for a path to lead to a folder, also through `..` and through links that lead nowhere.
     fn create(&mut self, folder: &Path) -> io::Result<()> {
-        self.made.extend((!folder.exists() && !folder.is_symlink()).then(|| folder.to_owned()));
-        create_dir(folder)
+        // With a slash at its end, a link would be followed.
+        let folder = folder.components().as_path();
+        let Some(parent) = folder.parent() else { return Ok(()) };
+        if !folder.try_exists()? {
+            self.create(parent)?;
+        }
+        if folder.try_exists()? {
+            Ok(())
+        } else if let Ok(target) = fs::read_link(folder) {
+            // The new disk's own link, in place of a folder, may lead to a disk that is still to come.
+            if self.places.contains(&parent.canonicalize()?.join(folder.file_name().unwrap_or_default())) {
+                return Err(io::Error::other(format!("the link {folder:?} leads nowhere")));
+            }
+            self.create(&parent.join(target))
+        } else {
+            self.made.push(folder.to_owned());
+            create_dir(folder)
+        }
+    }
+
+    fn link(&mut self, old: &Path, new: PathBuf) -> io::Result<()> {
+        if !new.is_symlink() && !new.exists() {
+            std::os::unix::fs::symlink(fs::read_link(old)?, &new)?;
+            self.made.push(new);
+        }
+        Ok(())
     }
 
     /// Copies and syncs the files that `to` lacks. The folders among `parts` are only made, since they may be mount points.
     fn folder(&mut self, from: &Path, to: &Path, parts: &[&str]) -> io::Result<()> {
         self.create(to)?;
+        let own = inode(fs::metadata(from)?);
+        if self.seen.contains(&own) {
+            return File::open(to)?.sync_all();
+        }
+        self.seen.push(own);
         let mut entries = fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()?;
         // The record comes last, so that a move which is cut short doesn't pass for the whole node.
         entries.sort_by_key(|entry| entry.file_name() == record::FILE);
         for entry in entries.into_iter().filter(|entry| entry.file_name() != FolderLock::FILE) {
             let (kind, old, new) = (entry.file_type()?, entry.path(), to.join(entry.file_name()));
-            if kind.is_dir() && parts.iter().any(|part| entry.file_name() == *part) {
+            let is_part = || {
+                parts.iter().any(|part| entry.file_name() == *part)
+                    || fs::metadata(&old).is_ok_and(|it| self.parts.contains(&inode(it)))
+            };
+            if kind.is_dir() && is_part() {
                 self.create(&new)?;
             } else if kind.is_dir() {
                 self.folder(&old, &new, &[])?;
-            } else if kind.is_symlink() && !new.is_symlink() && !new.exists() {
-                std::os::unix::fs::symlink(fs::read_link(&old)?, &new)?;
-                self.made.push(new);
+            } else if kind.is_symlink() {
+                self.link(&old, new)?;
             } else if kind.is_file() && !new.exists() {
                 self.file(old, new)?;
             } else if kind.is_file() && new.extension().is_some_and(|suffix| suffix == "extent") {

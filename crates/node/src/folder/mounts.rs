@@ -4,6 +4,7 @@
 
 use std::{
     fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -48,12 +49,52 @@ impl Mount {
         line.any(|mount| parent(&mount).is_some() && all.iter().any(|above| covers(above, mount)))
     }
 
-    /// A service manager binds a folder onto itself to make it writable, which brings no disk.
-    fn is_bound_onto_itself(&self, all: &[Self]) -> bool {
-        let has_it = |below: &Self| below.device == self.device && below.root == below.point;
-        self.root == self.point
-            && self.point.parent().is_some()
-            && all.iter().any(|below| below.id == self.parent && has_it(below))
+    /// Where a path at or below its point lies in its file system.
+    fn within(&self, path: &Path) -> Option<PathBuf> {
+        Some(self.root.components().chain(path.strip_prefix(&self.point).ok()?.components()).collect())
+    }
+
+    /// The mount that brought its files. That is itself, unless it shows the very folder that it covers, as when a
+    /// service manager binds a folder onto itself to make it writable. Such a mount is no disk.
+    fn disk<'a>(&'a self, all: &'a [Self]) -> &'a Self {
+        let same_below = |mount: &&'a Self| {
+            let below = all.iter().find(|it| it.id == mount.parent && it.id != mount.id)?;
+            (below.device == mount.device && below.within(&mount.point)? == mount.root).then_some(below)
+        };
+        std::iter::successors(Some(self), same_below).take(all.len()).last().unwrap_or(self)
+    }
+}
+
+/// One line of [`PLANNED`].
+struct Plan<'a> {
+    source: PathBuf,
+    point: PathBuf,
+    options: Vec<&'a str>,
+}
+
+impl<'a> Plan<'a> {
+    /// Leaves out a line that isn't mounted at boot.
+    fn parse(line: &'a str) -> Option<Self> {
+        let mut fields = line.split_whitespace();
+        let (source, point) = (fields.next()?, fields.next()?);
+        let options = Vec::from_iter(fields.nth(1).unwrap_or_default().split(','));
+        let is_meant = !source.starts_with('#') && !options.contains(&"noauto");
+        is_meant.then(|| Self { source: unescape(source), point: unescape(point), options })
+    }
+
+    /// Whether its point shows the folder or the subvolume that it names already, so that it has nothing to hide.
+    fn is_in_place(&self, mounts: &[Mount]) -> bool {
+        let inode = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+        self.options.iter().any(|option| match option.strip_prefix("subvol=") {
+            Some(name) => {
+                let root = Path::new("/").join(unescape(name));
+                mounts.iter().any(|it| it.point == self.point && it.root == root && !it.is_covered(mounts))
+            }
+            None if matches!(*option, "bind" | "rbind") => {
+                inode(&self.point).is_some_and(|it| Some(it) == inode(&self.source))
+            }
+            None => false,
+        })
     }
 }
 
@@ -61,22 +102,23 @@ fn unescape(path: &str) -> PathBuf {
     path.replace("\\040", " ").into()
 }
 
-/// The mount that a real path leads to.
-fn mount_of<'a>(path: &Path, all: &'a [Mount]) -> Option<&'a Mount> {
+/// The disk that a real path leads to.
+fn disk_of<'a>(path: &Path, all: &'a [Mount]) -> Option<&'a Mount> {
     // Of several at one point, the last is on top.
-    all.iter().filter(|it| path.starts_with(&it.point) && !it.is_covered(all)).max_by_key(|it| &it.point)
+    let above = all.iter().filter(|it| path.starts_with(&it.point) && !it.is_covered(all));
+    Some(above.max_by_key(|it| &it.point)?.disk(all))
 }
 
-/// The nearest mount point at or above a real path, which need not exist.
+/// The mount point of the disk of a real path, which need not exist.
 pub(super) fn point_of(path: &Path) -> Option<PathBuf> {
-    Some(mount_of(path, &mounts().ok()?)?.point.clone())
+    Some(disk_of(path, &mounts().ok()?)?.point.clone())
 }
 
 /// Where a folder is, unless it or the table of mounts can't be found.
 pub(super) fn site_of(dir: &Path) -> Option<Site> {
     let (folder, mounts) = (dir.canonicalize().ok()?, mounts().ok()?);
-    let Mount { root, point, device, .. } = mount_of(&folder, &mounts)?;
-    let within: PathBuf = root.components().chain(folder.strip_prefix(point).ok()?.components()).collect();
+    let disk @ Mount { point, device, .. } = disk_of(&folder, &mounts)?;
+    let within = disk.within(&folder)?;
     let is_systems = |it: &Mount| it.device == *device && OF_THE_SYSTEM.map(Path::new).contains(&&*it.point);
     let within = if mounts.iter().any(is_systems) { &within } else { within.strip_prefix("/").ok()? };
     let [folder, mount, within] = [&*folder, point, within].map(|path| path.display().to_string());
@@ -87,11 +129,8 @@ pub(super) fn site_of(dir: &Path) -> Option<Site> {
 pub(super) fn check_mounted(dir: &Path) -> Result<()> {
     // A container has no such table, and gets its volumes before it starts.
     let Ok(planned) = fs::read_to_string(PLANNED) else { return Ok(()) };
-    let mounts = mounts()?;
-    let disks = mounts.iter().filter(|it| !it.is_bound_onto_itself(&mounts) && !it.is_covered(&mounts));
-    let mounted = Vec::from_iter(disks.map(|mount| mount.point.clone()));
     let real_dir = dir.canonicalize().context(|| format!("the folder {dir:?}"))?;
-    missing_mount(&real_dir, &planned, &mounted).map_or(Ok(()), |point| {
+    missing_mount(&real_dir, &planned, &mounts()?).map_or(Ok(()), |point| {
         Err(Error::unavailable(format!(
             "{PLANNED} has a disk for {point:?} that isn't mounted, and that would hide the folder {dir:?}. Mount it, or \
              if it isn't to come, remove its line"
@@ -99,23 +138,17 @@ pub(super) fn check_mounted(dir: &Path) -> Result<()> {
     })
 }
 
-fn missing_mount(dir: &Path, planned: &str, mounted: &[PathBuf]) -> Option<PathBuf> {
+fn missing_mount(dir: &Path, planned: &str, mounts: &[Mount]) -> Option<PathBuf> {
+    let visible = mounts.iter().filter(|it| !it.is_covered(mounts));
+    let mounted = Vec::from_iter(visible.map(|it| &it.disk(mounts).point));
+    let plans = planned.lines().filter_map(Plan::parse);
     // Only points that aren't mounted are resolved, since one whose server is gone would hang.
-    let absent = mount_points(planned).filter(|point| point.is_absolute() && !mounted.contains(point));
-    let resolved = absent.map(|point| point.canonicalize().unwrap_or(point));
-    let point = resolved.filter(|point| point.parent().is_some() && dir.starts_with(point)).max()?;
+    let absent = plans.filter(|it| it.point.is_absolute() && !mounted.contains(&&it.point));
+    let resolved = absent.map(|it| Plan { point: it.point.canonicalize().unwrap_or(it.point), ..it });
+    let above = resolved.filter(|it| it.point.parent().is_some() && dir.starts_with(&it.point));
+    let point = above.filter(|it| !it.is_in_place(mounts)).map(|it| it.point).max()?;
     // A mount at or below the planned point gives the folder its disk, whatever becomes of that plan.
     (!mounted.iter().any(|it| it.starts_with(&point) && dir.starts_with(it))).then_some(point)
-}
-
-/// A table like [`PLANNED`] has the mount point as a line's second field, and any options as the fourth.
-fn mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
-    table.lines().filter_map(|line| {
-        let mut fields = line.split_whitespace();
-        let (device, point, options) = (fields.next()?, fields.next()?, fields.nth(1).unwrap_or_default());
-        let is_meant = !device.starts_with('#') && !options.split(',').any(|option| option == "noauto");
-        is_meant.then(|| unescape(point))
-    })
 }
 
 #[cfg(test)]
@@ -123,14 +156,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_subvolume_with_the_name_of_its_mount_point_is_a_disk() {
+    fn only_a_mount_that_shows_the_folder_below_it_is_no_disk() {
         for (below, mount, is_no_disk) in [
             ("1 0 8:1 / /", "2 1 8:1 /home /home", true),
             ("1 0 8:1 / /", "2 1 8:2 /home /home", false),
             ("1 0 0:35 /root /", "2 1 0:35 /home /home", false),
+            ("1 0 0:35 /root /", "2 1 0:35 /root/home /home", true),
+            ("1 0 8:2 / /var", "2 1 8:2 /lib/n /var/lib/n", true),
+            ("1 0 8:2 / /var", "2 1 8:2 / /var", true),
+            ("1 0 8:2 / /var", "2 1 8:2 /other /var/lib/n", false),
         ] {
             let all = [below, mount].map(|line| Mount::parse(line).unwrap());
-            assert_eq!(all[1].is_bound_onto_itself(&all), is_no_disk, "{mount} on {below}");
+            assert_eq!(all[1].disk(&all).id == "1", is_no_disk, "{mount} on {below}");
         }
     }
 
@@ -145,7 +182,7 @@ mod tests {
             (&["2 9 8:2 / /a/b", "3 9 8:3 / /a"], "2"),
         ] {
             let all = Vec::from_iter(["1 1 8:1 / /"].iter().chain(table).map(|it| Mount::parse(it).unwrap()));
-            assert_eq!(mount_of("/a/b/c".as_ref(), &all).unwrap().id, id, "{table:?}");
+            assert_eq!(disk_of("/a/b/c".as_ref(), &all).unwrap().id, id, "{table:?}");
         }
     }
 
@@ -154,13 +191,13 @@ mod tests {
         let root = "/dev/a / ext4 rw 0 0\n";
         for (planned, mounted, missing) in [
             ("UUID=1 /no-such/my\\040disk/ xfs defaults,nofail 0 2", "", Some("/no-such/my disk")),
-            (
-                "UUID=1 /no-such/my\\040disk xfs defaults",
-                "/dev/b /no-such xfs rw 0 0",
-                Some("/no-such/my disk"),
-            ),
-            ("UUID=1 /no-such/my\\040disk xfs defaults", "/dev/b /no-such/my\\040disk xfs rw 0 0", None),
-            ("UUID=1 /no-such xfs defaults", "/dev/b /no-such/my\\040disk xfs rw 0 0", None),
+            ("UUID=1 /no-such/my\\040disk xfs defaults", "2 1 8:2 / /no-such", Some("/no-such/my disk")),
+            ("UUID=1 /no-such/my\\040disk xfs defaults", "2 1 8:2 / /no-such/my\\040disk", None),
+            ("UUID=1 /no-such xfs defaults", "2 1 8:2 / /no-such/my\\040disk", None),
+            ("UUID=1 /no-such xfs defaults", "2 1 8:1 /no-such /no-such", Some("/no-such")),
+            ("UUID=1 /no-such btrfs subvol=no-such", "2 1 8:1 /no-such /no-such", None),
+            ("UUID=1 /no-such btrfs subvol=other", "2 1 8:1 /no-such /no-such", Some("/no-such")),
+            ("/other /no-such none bind", "2 1 8:1 /no-such /no-such", Some("/no-such")),
             ("UUID=1 /no-such/my xfs defaults", "", None),
             ("UUID=1 /no-such xfs user,noauto", "", None),
             ("#UUID=1 /no-such xfs defaults", "", None),
@@ -168,7 +205,7 @@ mod tests {
             let found = missing_mount(
                 "/no-such/my disk/node".as_ref(),
                 &[root, planned].concat(),
-                &Vec::from_iter(mount_points(&[root, mounted].concat())),
+                &Vec::from_iter(["1 1 8:1 / /", mounted].into_iter().filter_map(Mount::parse)),
             );
             assert_eq!(found, missing.map(PathBuf::from), "{planned}");
         }
