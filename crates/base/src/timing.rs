@@ -140,8 +140,14 @@ pub const READER_FORGOTTEN_AFTER: Duration = SILENT_HOLD_LASTS;
 pub const REPORT_REPEATED_WITHIN: Duration = Duration::from_secs(40);
 /// The least time that readers get to answer a roll call.
 pub const ROLL_CALL_LASTS: Duration = Duration::from_millis(500);
-/// The longest that a voter's call for the leader's list of readers waits for a change, and how often it saves its copy.
+/// The longest that a voter's call for the leader's list of readers waits for a change, and how often it retries a save.
 pub const CENSUS_EVERY: Duration = Duration::from_millis(500);
+/// How long a voter waits for its disk, before it tells the leader that it has a change of that list.
+pub const CENSUS_SAVED_WITHIN: Duration = Duration::from_millis(250);
+/// How long a node that stops waits for its readers to end or to report by themselves.
+pub const READERS_LEAVE_WITHIN: Duration = Duration::from_secs(1);
+/// How long a node that stops waits to tell the leader of its readers, and again to save its copy of the list.
+pub const LAST_REPORT_WITHIN: Duration = Duration::from_secs(2);
 /// How long a reader that opens waits for a voter that has been sent that list.
 pub const CENSUS_COPIED_WITHIN: Duration = Duration::from_secs(1);
 /// How long a new leader waits for readers that opened too late to be in its copy of the list.

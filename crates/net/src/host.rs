@@ -79,7 +79,17 @@ pub fn default_host_id() -> Result<String> {
         return Ok(format!("{id:016x}"));
     }
     let id = fs::read_to_string(BOOT_ID);
-    Ok(id.context(|| "cannot read the kernel's boot id; pass --host-id")?.trim().into())
+    Ok(id.map_err(|error| unidentified(error, "cannot read the kernel's boot id"))?.trim().into())
+}
+
+/// Clients ask too, and have no `--host-id`. It would not help a process that has run out of descriptors either.
+fn unidentified(error: io::Error, what: &str) -> Error {
+    let advice = match Errno::from_io_error(&error) {
+        Some(Errno::MFILE | Errno::NFILE) => "raise the limit on open files (`ulimit -n`)",
+        _ => "a node can be given --host-id",
+    };
+    let error = Error::from(error);
+    Error { message: format!("{what}: {}; {advice}", error.message), ..error }
 }
 
 /// Whether [`default_host_id`] is the machine's. It isn't where it has to be the boot id, and a container has
@@ -97,8 +107,7 @@ fn kernel_id() -> Result<Option<u64>> {
         return Ok(None);
     }
     let system = memfd_create("reshard-host", MemfdFlags::CLOEXEC).and_then(fstatvfs);
-    let id =
-        system.map_err(io::Error::from).context(|| "cannot identify this machine; pass --host-id")?.f_fsid;
+    let id = system.map_err(|error| unidentified(error.into(), "cannot identify this machine"))?.f_fsid;
     Ok((id != 0).then_some(id))
 }
 
@@ -138,6 +147,13 @@ mod tests {
         for release in ["6.1.0-18-amd64", "6.12-rc1", "7.0.0", "10.2.3"] {
             assert!(draws_early_ids_at_random(release), "{release}");
         }
+    }
+
+    #[test]
+    fn a_lack_of_descriptors_is_not_blamed_on_the_host_id() {
+        let advice = |errno: Errno| unidentified(errno.into(), "cannot").message;
+        assert!(advice(Errno::MFILE).contains("ulimit -n") && !advice(Errno::MFILE).contains("--host-id"));
+        assert!(advice(Errno::NOSYS).contains("--host-id"));
     }
 
     #[test]

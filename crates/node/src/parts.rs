@@ -60,6 +60,7 @@ impl Parts {
             catalog,
             pulse,
             vetted: Default::default(),
+            parting: Default::default(),
         };
         (Arc::new(node), async { _ = OptionFuture::from(lead).await })
     }

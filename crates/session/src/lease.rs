@@ -321,6 +321,13 @@ impl Session {
         }
     }
 
+    /// The ids that a node's readers claim now, unless its disk fails to tell.
+    pub async fn claims_in_use(&self) -> Option<BTreeSet<HoldId>> {
+        let claims = self.leases.lock().claims.clone()?;
+        let survey = timeout(SURVEY_WITHIN, self.environment.blocking(move || claims.survey())).await;
+        Some(survey.ok()?.ok()?.holds)
+    }
+
     /// Notes the holds that a node's readers claim, and tells whether the end of its lifeline would show that none is left.
     async fn survey_claims(&self) -> bool {
         let Some(claims) = self.leases.lock().claims.clone() else { return true };

@@ -92,3 +92,45 @@ def test_after_a_restart_of_all_nodes_a_dead_reader_leaves_the_list_and_a_paused
     until(lambda: names(store) == ["paused"], "the dead reader to leave")
     paused.process.kill()
     until(lambda: names(store) == [], "the other to leave")
+
+
+def test_a_clean_stop_keeps_a_reader_that_has_just_opened(make_cluster):
+    cluster = make_cluster(["voter", "store", "bare"]).up()
+    store, (voter, _, host) = cluster.connect(), cluster.hosts
+    publish(store, "m", 7)
+    paused = open_reader(host, "paused")
+    store.wait_applied("m", 1, count=1, timeout=PATIENCE)
+    paused.process.send_signal(signal.SIGSTOP)
+    voter.stop(signal.SIGTERM)
+    cluster.up([voter])
+    assert names(store) == ["paused"]
+
+
+def test_a_restarted_voter_passes_the_check_only_with_the_present_list(make_cluster):
+    cluster = make_cluster(["voter"] * 3 + ["bare"]).up()
+    store, leader = cluster.connect(), cluster.leader()
+    follower = next(it for it in cluster.hosts if it is not leader)
+    publish(store, "m", 7)
+    follower.stop(signal.SIGTERM)
+    _reader = open_reader(cluster.hosts[3], "newcomer")
+    store.wait_applied("m", 1, count=1, timeout=PATIENCE)
+    cluster.up([follower])
+    follower.stop(signal.SIGTERM)
+    assert any(b"newcomer" in it.read_bytes() for it in follower.folder.glob("census"))
+
+
+def test_a_node_that_stops_reports_the_readers_that_end_with_it_and_keeps_a_paused_one(make_cluster):
+    cluster = make_cluster(["voter", "store", "stager"]).up()
+    store, host = cluster.connect(), cluster.hosts[2]
+    publish(store, "m", 7)
+    ending, paused = open_reader(host, "ending"), open_reader(host, "paused")
+    # This keeps the node's lifeline open.
+    assert paused("held = reshard.connect().hold('m')\nheld.version") == "1"
+    store.wait_applied("m", 1, count=2, timeout=PATIENCE)
+    for process in paused.process, host.node:
+        process.send_signal(signal.SIGSTOP)
+    ending.process.kill()
+    ending.process.wait()
+    host.stop(signal.SIGTERM)
+    until(lambda: names(store) == ["paused"], "the dead reader to leave")
+    assert [it["version"] for it in cluster.status()["holds"]] == [1]

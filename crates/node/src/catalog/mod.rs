@@ -34,7 +34,7 @@ pub(crate) use consensus::CurrentVoter;
 use futures::FutureExt;
 use reshard_base::{
     Era, Error, ErrorKind, NodeId, Result, Stamp, decode,
-    timing::{ATTEND_KEEPALIVE, KEEPALIVE, PATIENCE},
+    timing::{ATTEND_KEEPALIVE, KEEPALIVE, LAST_REPORT_WITHIN, PATIENCE},
 };
 use reshard_net::{Access, Connection, Role};
 use reshard_proto::{
@@ -121,6 +121,7 @@ pub(crate) struct CatalogServer {
     twins: twins::Twins,
     callbacks: Arc<callbacks::Callbacks>,
     witness: witness::Witness,
+    census: Arc<census::Copy>,
 }
 
 /// Messages to and from the catalog, heartbeats aside.
@@ -160,7 +161,8 @@ impl CatalogServer {
         let lead = lead::run(environment, voter.clone(), routes.clone(), census.clone(), receiver);
         let callbacks = Arc::new(callbacks::Callbacks::new(routes.clone()));
         let lead =
-            futures::future::join3(lead, census.follow(session.clone()), callbacks.clone().run()).map(drop);
+            futures::future::join3(lead, census.clone().follow(session.clone()), callbacks.clone().run())
+                .map(drop);
         let (calls, direct, answers, fences, credentials) = Default::default();
         (
             Self {
@@ -178,9 +180,20 @@ impl CatalogServer {
                 twins,
                 callbacks,
                 witness,
+                census,
             },
             lead,
         )
+    }
+
+    /// Whether it could lead now, with all of the log and of the list of readers.
+    pub fn has_caught_up(&self) -> bool {
+        self.voter.has_recovered() && self.census.is_fresh()
+    }
+
+    /// Waits for the disk to take the list of readers.
+    pub async fn save_readers(&self) {
+        _ = tokio::time::timeout(LAST_REPORT_WITHIN, self.census.saved()).await;
     }
 
     pub fn report(&self, stats: &mut NodeStats) {

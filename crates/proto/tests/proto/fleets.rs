@@ -276,6 +276,78 @@ fn a_reader_hears_that_it_is_listed_once_the_voters_have_it_or_are_out_of_touch(
     assert!(rig.reply(opening).is_some());
 }
 
+#[test]
+fn a_reporter_hears_that_a_reader_has_closed_once_the_voters_know_it() {
+    let mut rig = settled();
+    let mut host = Host::new(1, &[("a", None)]);
+    host.report(&mut rig);
+    let voter = rig.send(CatalogRequest::Census { known: (1, 1) });
+    host.readers.clear();
+    let closing = rig.send(CatalogRequest::Report(host.next_report()));
+    assert_eq!(rig.reply(closing), None);
+    let CatalogResponse::Census(Some(census)) = outcome(&mut rig, voter, &mut []) else {
+        panic!("no census")
+    };
+    rig.send(CatalogRequest::Census { known: census.revision });
+    assert!(census.readers.is_empty() && rig.reply(closing).is_some());
+}
+
+/// An open bug, which `journal/bug-rolling-restart-leaves-dead-readers.md` describes.
+#[test]
+#[should_panic(expected = "a dead reader is still listed")]
+fn a_reader_without_a_node_that_ends_during_an_election_leaves_the_list() {
+    let mut rig = settled();
+    rig.send(CatalogRequest::Lifeline(9));
+    Host { lifeline: Some(9), ..Host::new(1, &[("dead", Some(1))]) }.report(&mut rig);
+    let Ok(CatalogResponse::Census(Some(census))) = rig.ask(CatalogRequest::Census { known: (0, 0) }) else {
+        panic!("no census")
+    };
+    rig.change_leader();
+    rig.leader.inherit(census);
+    rig.pass(100, &[]);
+    assert_eq!(names(&mut rig), [""; 0], "a dead reader is still listed");
+}
+
+/// An open bug, which `journal/bug-dead-readers-hold-waits.md` describes.
+#[test]
+#[should_panic(expected = "a dead reader is still listed")]
+fn a_reader_that_is_killed_with_a_node_that_named_no_lifeline_leaves_the_list() {
+    let mut rig = settled();
+    let lifeline = rig.send(CatalogRequest::Lifeline(9));
+    rig.send(renewal(&[0], None));
+    node_with(&["dead"]).report(&mut rig);
+    rig.handle(Event::Hangup(lifeline));
+    rig.pass(100, &[]);
+    assert_eq!(names(&mut rig), [""; 0], "a dead reader is still listed");
+}
+
+/// An open bug, which `journal/bug-dead-readers-hold-waits.md` describes.
+#[test]
+#[should_panic(expected = "a dead reader is still listed")]
+fn a_dead_reader_leaves_the_list_when_its_node_comes_back_with_a_new_runtime_folder() {
+    let mut rig = settled();
+    node_with(&["dead"]).report(&mut rig);
+    let holder = HolderId(NODE.0 + 1);
+    rig.pass(100, &[CatalogRequest::Renew { holder, name: "node".into(), holds: vec![], lifeline: None }]);
+    assert_eq!(names(&mut rig), [""; 0], "a dead reader is still listed");
+}
+
+/// An open bug, which `journal/bug-stale-census.md` describes.
+#[test]
+#[should_panic(expected = "a live reader left the list")]
+fn a_voter_that_leads_before_it_has_renewed_its_copy_knows_a_paused_reader() {
+    let mut rig = settled();
+    Host::new(1, &[("early", Some(1))]).report(&mut rig);
+    let Ok(CatalogResponse::Census(Some(old))) = rig.ask(CatalogRequest::Census { known: (0, 0) }) else {
+        panic!("no census")
+    };
+    rig.pass(2, &[]);
+    Host::new(2, &[("paused", Some(1))]).report(&mut rig);
+    rig.change_leader();
+    rig.leader.inherit(old);
+    assert_eq!(names(&mut rig), ["early", "paused"], "a live reader left the list");
+}
+
 const NODE: HolderId = HolderId(7);
 
 /// A node's reporter, whose readers have the claims 0, 1 and so on.

@@ -1,7 +1,8 @@
 //! Keeping the voters' copies of the list up to date.
 //!
 //! A reader that is paused or cut off can't introduce itself to the next leader. So a reader learns that it is listed only
-//! once every voter that is in touch has it. A voter shows that by asking for the next revision.
+//! once every voter that is in touch has it. A voter shows that by asking for the next revision. The same goes for a
+//! reader that closes, which the next leader would wait for in vain.
 
 use std::time::Duration;
 

@@ -112,14 +112,14 @@ impl Fleets {
         match request {
             CatalogRequest::Report(report) => {
                 self.has_news = true;
-                let (before, has_readers) = (self.register.revision(), !report.changed.is_empty());
+                let before = self.register.revision();
                 let response = self.register.report(step.now, holds, report);
                 // No wait may take "all readers" for those that there was room for.
                 if response.as_ref().is_err_and(|error| error.kind == ErrorKind::Full) {
                     self.settles = Some(step.now + REPORT_REPEATED_WITHIN);
                 }
                 match response {
-                    Ok(response) if has_readers && self.register.revision() != before => {
+                    Ok(response) if self.register.revision() != before => {
                         self.copies.reply_once_copied(call, self.register.revision(), response)
                     }
                     response => step.reply(call, response),
