@@ -5,7 +5,7 @@ mod common;
 use std::{fs, net::TcpStream, os::unix::fs::PermissionsExt};
 
 use common::{
-    Cluster, Home, Process, Ran, eventually, free_addresses,
+    Cluster, Home, Process, Ran, WAIT, eventually, free_addresses,
     tensors::{check_fetch, cut, load, publish, save, small_model},
 };
 use reshard_client::{ErrorKind::*, Selector};
@@ -152,5 +152,7 @@ async fn a_lost_majority_is_forced_back() {
     let store = cluster.store().await;
     assert_eq!(check_fetch(&store, "m", Selector::Latest, &cut(&small_model(1), &[])).await, 1);
     // The lost voters may have given out 2.
-    assert_eq!(publish(&store, "m", &small_model(2)).await.unwrap(), 1_000_000_000_001);
+    let floor = store.status(WAIT).await.unwrap().numbers_above;
+    assert_eq!(floor / 1_000_000_000_000, 1);
+    assert_eq!(publish(&store, "m", &small_model(2)).await.unwrap(), floor + 1);
 }
