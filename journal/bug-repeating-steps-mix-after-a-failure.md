@@ -22,8 +22,8 @@ A restarted rank remembers nothing, so its `step` must be unique. The manual say
 
 ## Test
 
-`test_ranks_that_reopen_in_two_epochs_pair_no_steps_of_both` in `python/tests/test_recovery.py`, which had steps 4 and 8 in one version before the fix, and a table of cases in `crates/proto/src/rejoin.rs`.
+`test_ranks_that_reopen_in_two_epochs_pair_no_steps_of_both` in `python/tests/test_recovery.py`, and a table of cases in `crates/proto/src/rejoin.rs`.
 
 ## Cost
 
-Such a failure costs a few more steps. Ranks that retry their steps across the turn of an epoch, or whose epochs have two or three steps, get errors until they agree on one.
+Such a failure costs a few more steps. Ranks that retry their steps across the turn of an epoch get errors until they agree on one. [Very short epochs](bug-short-epochs-still-mix.md) end the run.

@@ -37,6 +37,7 @@ class Trainer:
     #: The step at which the numbers that it gives as `step` begin again.
     new_epoch: int = STEPS + 1
     steps: int = STEPS
+    failing_step: int = FAILING_STEP
     errors: list[list[str]] = field(default_factory=lambda: [[] for _ in range(RANKS)])
     sent: threading.Semaphore = field(default_factory=lambda: threading.Semaphore(0))
 
@@ -59,7 +60,7 @@ class Trainer:
         writer, step, faulty = self.open(store, rank, array), 1, rank == 0
         while step <= self.steps:
             array[:] = step
-            fault = self.fault if faulty and step == FAILING_STEP else None
+            fault = self.fault if faulty and step == self.failing_step else None
             faulty &= fault is None
             try:
                 self.publish(writer, rank, step, fault)
@@ -87,7 +88,7 @@ class Trainer:
             meta=float("nan") if fault == "bad meta" else None,
             timeout=PATIENCE,
         )
-        if rank > 0 and step == FAILING_STEP:
+        if rank > 0 and step == self.failing_step:
             self.sent.release()
         if fault == "timeout":
             raise reshard.Timeout("the caller stopped waiting for a commit that goes on to succeed")
@@ -119,7 +120,41 @@ def test_ranks_that_give_steps_meet_again(cluster, model, habits):
 
 
 def test_ranks_that_reopen_in_two_epochs_pair_no_steps_of_both(cluster, model):
-    assert Trainer(cluster.url, model, new_epoch=5, steps=20).run()[-2:] == [19, 20]
+    assert Trainer(cluster.url, model, failing_step=9, new_epoch=11, steps=20).run()[-2:] == [19, 20]
+
+
+@pytest.mark.parametrize(("epoch", "failing_step"), [(3, 4), (3, 5), (3, 6), (4, 6), (5, 8)])
+def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch, failing_step):
+    """Each failure leaves such ranks one more step apart. Both stop once either has done its steps."""
+    opening = threading.Barrier(2)
+
+    def train(rank):
+        array, writer = np.zeros(1, np.int64), None
+        for step in range(failing_step + 20):
+            array[:] = step
+            if writer is None:
+                try:
+                    opening.wait(PATIENCE)
+                except threading.BrokenBarrierError:
+                    return
+                shards = [Shard("w", array, (rank,), (2,))]
+                writer = store.writer(model, shards, rank=rank, world_size=2, run="run", timeout=PATIENCE)
+            try:
+                meta = float("nan") if (rank, step) == (0, failing_step) else None
+                commit = writer.publish(step=step % epoch, meta=meta, timeout=PATIENCE)
+                if rank == 0:
+                    commit.wait(PATIENCE)
+            except reshard.Error:
+                writer = None
+        opening.abort()
+        if writer is not None:
+            writer.abandon("the job is over")
+
+    store.configure(model, retain=100)
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(train, range(2)))
+    saved = [set(store.get(model, "w", it).tolist()) for it in store.versions(model)]
+    assert len(saved) >= failing_step and all(len(steps) == 1 for steps in saved), saved
 
 
 @pytest.mark.parametrize("habits", [{}, {"fault": "abandon"}, {"retries": True}], ids=str)

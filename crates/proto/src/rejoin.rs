@@ -57,6 +57,28 @@ pub struct Progress {
     /// The publish whose commit the caller has waited for in vain.
     unconfirmed: Option<u64>,
     passed: Option<Passed>,
+    rounds: Rounds,
+}
+
+/// How a rank's steps begin again, as they may in each epoch.
+#[derive(Clone, Copy, Debug, Default)]
+struct Rounds {
+    last_step: Option<i64>,
+    /// How many different steps it has given since they last fell.
+    current: u64,
+    /// The most that it has given from one fall to the next.
+    longest: u64,
+}
+
+impl Rounds {
+    fn note(&mut self, step: i64) {
+        match self.last_step.replace(step) {
+            Some(last) if step == last => {}
+            Some(last) if step < last => self.current = 1,
+            _ => self.current += 1,
+        }
+        self.longest = self.longest.max(self.current);
+    }
 }
 
 /// The steps that a rank has given since it last knew all ranks to be level.
@@ -65,28 +87,60 @@ struct Passed {
     /// Where they were level, or else its first step.
     level: i64,
     highest: i64,
+    /// How often it has opened again. Each time may leave the ranks one more step apart.
+    reopenings: u64,
+    /// Whether it has refused to skip, since its steps had begun again.
+    has_refused: bool,
+}
+
+impl Passed {
+    fn at(step: i64) -> Self {
+        Self { level: step, highest: step, reopenings: 0, has_refused: false }
+    }
 }
 
 impl Progress {
     /// Starts the count in a group that has just opened.
     pub fn new(group: u64, footing: Footing) -> Self {
-        Self { group, footing, publishes: 0, skips: 0, failed: false, unconfirmed: None, passed: None }
+        let rounds = Rounds::default();
+        Self {
+            group,
+            footing,
+            publishes: 0,
+            skips: 0,
+            failed: false,
+            unconfirmed: None,
+            passed: None,
+            rounds,
+        }
     }
 
     /// Takes over the steps that the rank gave to its last writer, unless the ranks start together.
     pub fn follow(&mut self, last: &Self) {
-        self.passed = last.passed.filter(|_| self.must_align());
+        if self.must_align() {
+            self.passed = last.passed.map(|passed| Passed { reopenings: passed.reopenings + 1, ..passed });
+            self.rounds = last.rounds;
+        }
     }
 
-    /// Notes the step of a publish, whatever becomes of it.
-    pub fn note_step(&mut self, step: i64) {
-        let passed = self.passed.get_or_insert(Passed { level: step, highest: step });
+    /// Notes the step of a publish, whatever becomes of it. It fails if the ranks may have drifted a whole round
+    /// of steps apart, since equal steps would then prove nothing.
+    pub fn note_step(&mut self, step: i64) -> Result<()> {
+        self.rounds.note(step);
+        let passed = self.passed.get_or_insert(Passed::at(step));
         passed.highest = passed.highest.max(step);
+        if passed.has_refused && passed.reopenings + 1 >= self.rounds.longest {
+            return Err(Error::invalid(
+                "this rank's steps repeat too soon to show how far apart the ranks are after a failure; \
+                 count `step` across epochs, and start all ranks again",
+            ));
+        }
+        Ok(())
     }
 
     /// Notes that all ranks have given this step.
     pub fn note_level(&mut self, step: Option<i64>) {
-        self.passed = step.map(|step| Passed { level: step, highest: step });
+        self.passed = step.map(Passed::at);
     }
 
     /// How many publishes have begun.
@@ -136,7 +190,8 @@ impl Progress {
     /// It also fails if this rank's steps have begun again and the other's may not have. Skipping would then pair
     /// two rounds of steps, and the leader would see no difference.
     pub fn skip(&mut self, step: i64, ahead: i64) -> Result<()> {
-        if self.passed.is_some_and(|passed| step < passed.highest && passed.level <= ahead) {
+        if let Some(passed) = self.passed.as_mut().filter(|it| step < it.highest && it.level <= ahead) {
+            passed.has_refused = true;
             return Err(Error::conflict(format!(
                 "this rank has gone back to step {step} and another is at step {ahead}, so it isn't known \
                  which is behind; open a new writer on every rank and go on, or bring all ranks to one step"
@@ -219,12 +274,32 @@ mod tests {
     fn a_rank_whose_steps_began_again_skips_only_to_a_step_of_the_new_round() {
         let mut last = Progress::new(1, Together);
         last.note_commit(Some(7));
-        last.note_step(8);
+        last.note_step(8).unwrap();
         for (step, ahead, may_skip) in [(0, 9, false), (0, 7, false), (0, 1, true), (8, 9, true)] {
             let mut progress = Progress::new(2, Reopened);
             progress.follow(&last);
-            progress.note_step(step);
+            progress.note_step(step).unwrap();
             assert_eq!(progress.skip(step, ahead).is_ok(), may_skip, "{step} against {ahead}");
+        }
+    }
+
+    #[test]
+    fn reopening_ends_before_the_ranks_can_be_a_round_apart() {
+        for (round, may_go_on) in [(3, false), (10, true)] {
+            let mut progress = Progress::new(1, Together);
+            for step in 0..round {
+                progress.note_step(step).unwrap();
+                progress.note_commit(Some(step));
+            }
+            let reopen = |last: &Progress| {
+                let mut next = Progress::new(2, Reopened);
+                next.follow(last);
+                next
+            };
+            progress = reopen(&progress);
+            progress.note_step(0).unwrap();
+            assert!(progress.skip(0, round - 1).is_err());
+            assert_eq!(reopen(&progress).note_step(2).is_ok(), may_go_on);
         }
     }
 

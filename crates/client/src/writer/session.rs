@@ -131,7 +131,8 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
 /// Waits until all ranks of a group that has reopened are at this step, or gives the outcome of being behind.
 async fn align(rank: &Rank, publish: PublishId, step: Option<i64>) -> Result<Option<Outcome>> {
     let Some(step) = step else { return Ok(None) };
-    rank.record.progress.lock().note_step(step);
+    let noted = rank.record.progress.lock().note_step(step);
+    noted.inspect_err(|error| rank.fail(error))?;
     if !rank.record.progress.lock().must_align() {
         return Ok(None);
     }
