@@ -5,6 +5,7 @@ import shutil
 import signal
 
 import pytest
+from known import known_bug
 
 from .rig import PATIENCE, publish, shell, until
 from .test_absent_disks import await_second_start
@@ -112,6 +113,30 @@ def test_a_disk_that_a_new_one_covers_keeps_its_files(make_cluster, part):
         mount_own(host)
     await_second_start([waiting])
     assert_readable_after_a_restart(cluster)
+
+
+@pytest.mark.parametrize(
+    "durability", ["disk", pytest.param("memory", marks=known_bug("late-old-disk-is-freed"))]
+)
+def test_a_store_keeps_off_a_late_disk_with_another_clusters_files(make_cluster, durability):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    client, store, disk = cluster.connect(), cluster.hosts[1], cluster.folder / "disk"
+    client.configure("m", durability=durability)
+    publish(client, "m", 1)
+    shell(f"mkdir {disk}; mount -t tmpfs -o mode=700 none {disk}; echo old >{disk}/1234567890-1.extent")
+    shell(f"mount --bind {disk} {store.folder}/extents")
+
+    def is_refused():
+        return "has the files of another cluster" in store.log.read_text()
+
+    until(lambda: is_refused() or store.log.read_text().count("the node has started") > 1, "its choice")
+    assert is_refused()
+    assert os.listdir(disk) == ["1234567890-1.extent"]
+
+    shell(f"umount --lazy {store.folder}/extents")
+    await_second_start([store])
+    cluster.hosts[2].stop()
+    assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 1
 
 
 def test_a_store_keeps_both_of_two_files_with_one_id_and_other_bytes(make_cluster):

@@ -18,7 +18,9 @@ use reshard_net::{FolderLock, create_dir};
 use reshard_store::Store;
 
 use super::{
-    CATALOG, EXTENTS, Folder, mounts,
+    CATALOG, EXTENTS, Folder,
+    extents::check_cluster,
+    mounts,
     record::{self, Found, Record},
 };
 
@@ -124,6 +126,10 @@ impl Folder {
             Found::Damaged(_) => (false, false),
         };
         let extents = extents.and_then(|it| it.route(self.extents()));
+        if let Some((Route { to, .. }, cluster)) = extents.as_ref().zip(self.record.lock().cluster) {
+            // With this node's files among them, another cluster's would pass for its own at the next start.
+            check_cluster(to, cluster)?;
+        }
         let catalog = catalog.filter(|_| is_own && !has_another_log).and_then(|it| it.route(self.catalog()));
         let dir = dir.filter(|_| is_new && !has_another_log).and_then(|it| it.route(self.dir.clone()));
 
