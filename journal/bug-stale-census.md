@@ -29,6 +29,9 @@ A new leader would have to merge the copies of a majority. That needs a new mess
 
 A reader that closes just as all nodes stop, and exits before it finds the next leader, [stays listed](bug-rolling-restart-leaves-dead-readers.md).
 
+With the fix, the tester's script lost the paused reader once in about 150 stops of all nodes, on a machine at load 60. The cause is unknown: no logs were kept, and about 130 rounds that
+also read each voter's file didn't repeat it. A guess is a stall, since opening gives up waiting for the list after 1.5 s, and the leader for a voter after 1 s.
+
 ## Test
 
 In `python/tests/faults/test_paused_readers.py`, `test_a_clean_stop_keeps_a_reader_that_has_just_opened` and `test_a_restarted_voter_passes_the_check_only_with_the_present_list`.
