@@ -8,6 +8,6 @@
 
 **Fix.** It is synced when it is made.
 
-**Test.** None in the suite. The tester's script copies a loop device's image, and depends on where inodes land.
+**Test.** `test_the_file_that_counts_commits_is_synced_before_its_birth_is_noted`, in `python/tests/faults/test_failed_syncs.py`, traces the voter's syncs. The tester's script copies a loop device's image, and depends on where inodes land.
 
 **Cost.** One sync when a count begins.

@@ -28,6 +28,7 @@ use crate::{
     origin::{Count, Origin},
     pieces::FIRST_PIECE_KEY,
     progress::Progress,
+    stranded,
     tail::Tail,
 };
 
@@ -84,6 +85,7 @@ impl Files {
             }
             create(dir)?;
         }
+        stranded::write_again(dir)?;
         let origin = Origin::of(dir)?;
         let mut is_copy = origin == Origin::Copy;
         let database = Database::builder()

@@ -47,6 +47,7 @@ mod silence;
 #[cfg(test)]
 mod sim;
 mod storage;
+mod stranded;
 mod tail;
 mod tcp;
 mod types;

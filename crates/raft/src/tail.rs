@@ -33,8 +33,6 @@ impl Tail {
         if !is_in_use {
             return Ok(Self { file, commits: None });
         }
-        // A voter that was killed may have written a block and not synced it, and this one will vouch for it.
-        file.sync_data()?;
         let mut bytes = vec![0; BLOCKS * BLOCK_BYTES];
         file.read_exact_at(&mut bytes, 0)?;
         // Reading caches the file in large pieces, and the kernel would count a whole one as written for each block.

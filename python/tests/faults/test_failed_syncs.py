@@ -1,0 +1,70 @@
+"""What a voter has acknowledged is on its disk, and not only in the kernel's cache."""
+
+import itertools
+import os
+import re
+import signal
+
+import pytest
+
+import reshard
+
+from .rig import PATIENCE, publish, shell, until
+
+needs_loop = pytest.mark.skipif(
+    not os.access("/dev/loop-control", os.W_OK), reason="mounting an ext4 image needs root"
+)
+
+
+@needs_loop
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_voter_builds_on_nothing_that_a_failed_sync_left_in_the_cache(make_cluster, is_restarted):
+    cluster = make_cluster(["catalog", "store", "store"])
+    voter, pool = cluster.hosts[0], cluster.folder / "pool"
+    image, log = pool / "disk.img", voter.folder / "catalog/log.redb"
+    # A thin disk: only its free blocks lack room in the pool, so the file system's journal goes on working.
+    shell(f"mkdir {pool}; mount -t tmpfs -o size=80m none {pool}; rm -f {voter.folder}/catalog/log.origin")
+    shell(
+        f"truncate -s 64M {image}; mkfs.ext4 -q -b 4096 -d {voter.folder} {image}; fallocate -l 64M {image}"
+    )
+    shell(f"mount -o loop,noinit_itable {image} {voter.folder}; chmod 700 {voter.folder}")
+    client = cluster.up().connect()
+    publish(client, "m", 1)
+    shell(f"sync -f {voter.folder}; fstrim {voter.folder}; ! cat /dev/zero >{pool}/filler")
+
+    confirmed, names = [], (f"p{number:0200}" for number in itertools.count())
+    while "cannot write the Raft log" not in voter.log.read_text():
+        assert len(confirmed) < 20_000, "the log never needed a new block"
+        try:
+            client.pin("m", 1, name := next(names), timeout=2)
+            confirmed.append(name)
+        except (reshard.Timeout, reshard.Unavailable):
+            pass
+    if is_restarted:
+        voter.stop()
+    (pool / "filler").unlink()
+    if is_restarted:
+        voter.start()
+    assert publish(client, "m", 2) == 2
+
+    voter.stop(signal.SIGTERM)
+    cached = log.read_bytes()
+    shell(f"umount {voter.folder}; mount -o loop {image} {voter.folder}")
+    only_cached = sum(one != other for one, other in zip(cached, log.read_bytes(), strict=True))
+    assert only_cached == 0
+    assert cluster.up([voter]).connect().get("m", "w", 2, timeout=PATIENCE)[0] == 2
+    shown = cluster.cli("show", "m", 1, "--json", timeout=PATIENCE).stdout
+    assert all(name in shown for name in confirmed)
+
+
+def test_the_file_that_counts_commits_is_synced_before_its_birth_is_noted(make_cluster):
+    # On a file system without a journal, no other sync writes its inode.
+    cluster = make_cluster(["catalog"])
+    (voter,), trace = cluster.hosts, cluster.folder / "trace"
+    voter.enter += ["strace", "-fy", "--seccomp-bpf", "-e", "trace=fsync", "-o", trace]
+    voter.start()
+
+    def syncs_before_the_note():
+        return trace.exists() and re.search(r"(?s).*/catalog/count>.*?/log\.origin\.new>", trace.read_text())
+
+    assert re.search(r"/catalog/count/\d+>", until(syncs_before_the_note, "the count to begin")[0])
