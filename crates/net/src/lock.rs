@@ -17,6 +17,11 @@ const MOUNTS: &str = "/proc/self/mountinfo";
 /// The options of NFS, Lustre and SMB, and the file system, with which a lock doesn't leave its machine.
 const LOCAL_LOCKS: [&str; 6] =
     ["nolock", "local_lock=all", "local_lock=flock", "localflock", "nobrl", "fuse.sshfs"];
+/// The types of file systems that other machines can mount too. Those in user space count, since they may be such.
+const NETWORK_TYPES: [&str; 13] = [
+    "nfs", "nfs4", "cifs", "smb3", "lustre", "ceph", "gpfs", "beegfs", "wekafs", "gfs2", "ocfs2", "virtiofs",
+    "fuse",
+];
 
 /// A folder's lock, which lasts until it is dropped or the process ends.
 ///
@@ -41,6 +46,15 @@ impl FolderLock {
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         }
+    }
+
+    /// Whether other machines may have mounted the file system of `dir`.
+    pub fn is_needed_across_machines(dir: &Path) -> bool {
+        let words = mount_words(dir).unwrap_or_default();
+        words
+            .first()
+            .and_then(|kind| kind.split('.').next())
+            .is_some_and(|kind| NETWORK_TYPES.contains(&kind))
     }
 
     /// Whether `dir` still names the folder that was locked.
@@ -68,7 +82,8 @@ fn open(dir: &Path) -> io::Result<(File, File)> {
     Ok((File::open(dir)?, file?))
 }
 
-fn check_locks_are_shared(dir: &Path) -> io::Result<()> {
+/// The type of the file system of `dir`, and then its options.
+fn mount_words(dir: &Path) -> io::Result<Vec<String>> {
     let device = fs::metadata(dir)?.dev();
     let device = format!("{}:{}", major(device), minor(device));
     // Without the table nothing is known against the folder.
@@ -77,8 +92,11 @@ fn check_locks_are_shared(dir: &Path) -> io::Result<()> {
     // A line's third field is the device. After a dash come the file system's type, its source and its options.
     let mount = mounts.lines().find(|line| line.split(' ').nth(2) == Some(&device));
     let fields = mount.and_then(|line| line.split_once(" - ")).map_or("", |(_, fields)| fields);
-    let mut words = fields.split(' ').step_by(2).flat_map(|field| field.split(','));
-    words.find(|word| LOCAL_LOCKS.contains(word)).map_or(Ok(()), |word| {
+    Ok(fields.split(' ').step_by(2).flat_map(|field| field.split(',')).map(String::from).collect())
+}
+
+fn check_locks_are_shared(dir: &Path) -> io::Result<()> {
+    mount_words(dir)?.iter().find(|word| LOCAL_LOCKS.contains(&word.as_str())).map_or(Ok(()), |word| {
         Err(io::Error::other(format!(
             "it is mounted with {word}, so a second node on another machine could use it too and delete its files; \
              choose a local folder, or mount it with locks that reach the server"

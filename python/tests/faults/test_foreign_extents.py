@@ -1,5 +1,7 @@
 """A store keeps out of extents that are another store's."""
 
+import fcntl
+
 import pytest
 
 from .rig import publish, shell, until
@@ -26,6 +28,25 @@ def test_a_second_store_is_refused_a_folder_of_extents(make_cluster, how):
     shell(f"cd {cluster.folder}; {'umount' if how == 'mount' else 'rm'} h2/extents")
     first.stop()
     assert publish(cluster.up([first, second]).connect(), "m", 1) == 1
+
+
+def test_a_store_is_refused_a_network_folder_that_another_machine_has(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"])
+    store, table = cluster.hosts[1], cluster.folder / "mounts"
+    extents = store.folder / "extents"
+    shell(f"mkdir -m 700 {store.folder} {extents}; mount -t tmpfs -o mode=700 none {extents}")
+    # Its table of mounts says NFS, where another machine's lock on a file shows and one on a folder doesn't.
+    shell(f"sed '/extents /s/ - tmpfs / - nfs4 /' /proc/self/mountinfo >{table}")
+    store.enter += ["sh", "-c", f'mount --bind {table} /proc/$$/mountinfo && exec "$@"', "sh"]
+    with (extents / "lock").open("w") as others:
+        fcntl.flock(others, fcntl.LOCK_EX)
+        store.start()
+        until(lambda: store.node.poll() or "has started" in store.log.read_text(), "the store's start")
+    assert f'another node is using the folder "{extents}"' in store.log.read_text()
+
+    assert publish(cluster.up().connect(), "m", 1) == 1
+    with (extents / "lock").open("w") as others, pytest.raises(BlockingIOError):
+        fcntl.flock(others, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 def test_a_store_is_refused_the_extents_of_another_cluster(make_cluster):

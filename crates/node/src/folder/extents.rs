@@ -44,12 +44,13 @@ pub(super) enum Lock {
 }
 
 impl Lock {
-    /// Gives `None` if another store has the folder. A link may lead to a network file system, so it gets a lock that
-    /// other machines see. A mount point doesn't, since that lock would keep it from being made read-only.
+    /// Gives `None` if another store has the folder. A link or a network file system gets a lock that other machines
+    /// see. A local disk doesn't, since that lock would keep it from being made read-only.
     ///
     /// A disk that can't take that lock, as when it is read-only or damaged, may have last copies, so the store starts.
     pub fn try_take(dir: &Path) -> io::Result<Option<Self>> {
-        match dir.is_symlink().then(|| FolderLock::try_take(dir)) {
+        let may_be_shared = dir.is_symlink() || FolderLock::is_needed_across_machines(dir);
+        match may_be_shared.then(|| FolderLock::try_take(dir)) {
             Some(Ok(lock)) => return Ok(lock.map(Self::Everywhere)),
             Some(Err(error)) => tracing::warn!(%error, "cannot keep other machines' stores out of {dir:?}"),
             None => {}
