@@ -4,6 +4,7 @@
 //! without them, also in another process. A log that was opened over them would lose them at the next reboot.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::{self, ErrorKind},
     num::NonZeroU64,
@@ -21,7 +22,7 @@ use crate::{
 };
 
 /// What is compared at a time. The cache drops only whole groups of pages, and this is a multiple of their sizes.
-const SPAN_BYTES: NonZeroU64 = NonZeroU64::new(32 << 20).unwrap();
+const SPAN_BYTES: NonZeroU64 = NonZeroU64::new(8 << 20).unwrap();
 
 /// Returns once the disk has what the log's files in `dir` read as. It writes nothing if no sync has failed.
 pub(crate) fn write_again(dir: &Path) -> Result<(), Failure> {
@@ -44,19 +45,28 @@ fn write_file_again(file: &File) -> io::Result<()> {
     // A voter that was killed may have written without syncing, and only clean pages leave the cache.
     file.sync_data()?;
     let len = file.metadata()?.len();
-    // A bad sector is left to whoever needs its block.
-    let read = |at: u64| {
-        let mut block = vec![0; (len - at).min(BLOCK_BYTES as u64) as usize];
-        file.read_exact_at(&mut block, at).ok().map(|()| block)
-    };
     for start in (0..len).step_by(SPAN_BYTES.get() as usize) {
-        let blocks = (start..len.min(start + SPAN_BYTES.get())).step_by(BLOCK_BYTES);
-        let mut cached = Vec::from_iter(blocks.filter_map(|at| Some((at, read(at)?))));
-        fadvise(file, start, Some(SPAN_BYTES), Advice::DontNeed)?;
-        cached.retain(|(at, block)| read(*at).as_ref() != Some(block));
-        // Reading caches the file in large pieces, and the kernel would count a whole one as written for each block.
-        fadvise(file, start, Some(SPAN_BYTES), Advice::DontNeed)?;
-        cached.iter().try_for_each(|(at, block)| file.write_all_at(block, *at))?;
+        let read_and_forget = || {
+            let blocks = read_blocks(file, start, SPAN_BYTES.get().min(len - start) as usize);
+            fadvise(file, start, Some(SPAN_BYTES), Advice::DontNeed).map(|()| blocks)
+        };
+        let (mut stranded, on_disk) = (read_and_forget()?, read_and_forget()?);
+        stranded.retain(|at, block| on_disk.get(at) != Some(block));
+        if !stranded.is_empty() {
+            stranded.iter().try_for_each(|(at, block)| file.write_all_at(block, *at))?;
+            file.sync_data()?;
+        }
     }
-    file.sync_data()
+    Ok(())
+}
+
+/// The blocks that can be read, by their offsets. A bad sector is left to whoever needs it.
+fn read_blocks(file: &File, start: u64, len: usize) -> BTreeMap<u64, Vec<u8>> {
+    let mut bytes = vec![0; len];
+    let is_whole = file.read_exact_at(&mut bytes, start).is_ok();
+    let blocks = (start..).step_by(BLOCK_BYTES).zip(bytes.chunks_mut(BLOCK_BYTES));
+    let readable = |(at, block): (u64, &mut [u8])| {
+        (is_whole || file.read_exact_at(block, at).is_ok()).then(|| (at, block.to_vec()))
+    };
+    blocks.filter_map(readable).collect()
 }
