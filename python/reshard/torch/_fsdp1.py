@@ -42,13 +42,9 @@ def with_ties(root: Module, state: Mapping[str, Any]) -> Mapping[str, Any]:
     return tied
 
 
-def is_state_dict(state: object) -> bool:
-    return any(FSDP1_CHILD in path.split(".") for path in getattr(state, "_metadata", None) or ())
-
-
 def refuse_state_dict(state: Mapping[str, Any]) -> None:
     """Such a dict shares no memory with its module, so nothing tells which module it came from."""
-    if is_state_dict(state):
+    if any(FSDP1_CHILD in path.split(".") for path in getattr(state, "_metadata", None) or ()):
         raise InvalidArgument(
             "the state dict of a module under FSDP1 is a copy, so filling it would change no model; pass "
             "the module itself, or dict(state) if you call load_state_dict yourself"

@@ -14,7 +14,6 @@ from torch.nn import Module
 
 from reshard import InvalidArgument, _native
 
-from ._following import Following
 from ._fsdp import at_rest
 from ._loading import load_into
 from ._modules import has_load_code, plain_state_dict, state_dict_of
@@ -33,21 +32,32 @@ class Owner:
 
     def find(self, state: Mapping[str, Any], tensors: Iterable[torch.Tensor]) -> None:
         """Look for the module that has the submodules which the dict lists, and some of its memory."""
-        if not getattr(state, "_metadata", None):
+        paths = list(getattr(state, "_metadata", None) or ())
+        if not paths:
             self._known = []
             return
+        # The first path is the module's own, which is the `prefix` that `state_dict` was given.
+        trees = _with_and_without_wrappers(_below(paths[0], paths))
         memory = set().union(*map(storages, tensors))
-        if _are_rivals(closest := _search(state, memory, self._alive())):
+
+        def among(modules: list[Module]) -> Iterator[Module]:
+            return (it for tree in trees for it in _having(tree, memory, modules))
+
+        def search() -> list[Module]:
+            found = list(among(self._alive())) or list(among(_all_modules() + _frozen_modules()))
+            return _closest(found, memory)
+
+        if _are_rivals(closest := search()):
             # One of them may be garbage.
             closest.clear()
             gc.collect()
-            if _are_rivals(closest := _search(state, memory, self._alive())):
+            if _are_rivals(closest := search()):
                 raise InvalidArgument(
                     "the state dict could be that of several modules, which share its tensors and have code "
                     "for loading; pass the module itself, or dict(state) to run no such code"
                 )
         # A wrapper that is newer than `gc.freeze()` is found without the module inside it.
-        inside = _among(state, memory, list(closest[0].modules())) if closest else ()
+        inside = among(list(closest[0].modules())) if closest else ()
         self._known = [weakref.ref(it) for it in inside]
 
     def with_load_code(self) -> Module | None:
@@ -56,29 +66,6 @@ class Owner:
 
     def _alive(self) -> list[Module]:
         return [module for reference in self._known if (module := reference()) is not None]
-
-
-def following(state: object) -> Following:
-    """For a source or target as it was given. Only what `state_dict()` returned has modules to follow."""
-    if not (isinstance(state, dict) and getattr(state, "_metadata", None)):
-        return Following()
-    memory = set().union(*(storages(it) for it in state.values() if isinstance(it, torch.Tensor)))
-    closest = _search(state, memory, [])
-    result = Following(closest)
-    result.follow(state)
-    return result
-
-
-def _search(state: Any, memory: set[torch.UntypedStorage], likely: list[Module]) -> list[Module]:
-    found = _among(state, memory, likely) or _among(state, memory, _all_modules() + _frozen_modules())
-    return _closest(found, memory)
-
-
-def _among(state: Any, memory: set[torch.UntypedStorage], modules: list[Module]) -> list[Module]:
-    paths = list(state._metadata)
-    # The first path is the module's own, which is the `prefix` that `state_dict` was given.
-    trees = _with_and_without_wrappers(_below(paths[0], paths))
-    return [it for tree in trees for it in _having(tree, memory, modules)]
 
 
 def _needs_loading(module: Module) -> bool:

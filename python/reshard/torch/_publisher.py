@@ -24,7 +24,6 @@ from ._binding import Binding
 from ._dtypes import CASTABLE
 from ._naming import Names, scanner
 from ._offloading import named, refuse_offloaded, with_elements
-from ._owners import following
 from ._state import Entry, Scan, Source, resolve_source, scan_of
 from ._team import Team
 from ._ties import agree_on_aliases
@@ -105,7 +104,6 @@ class Publisher(ClosingAfterCommits):
                     "store_as", "torch.float32, bfloat16 or float16, or a function of a name", store_as
                 )
             self._scanner = scanner(names, publishes=True, merge_lora=merge_lora)
-            self._following = following(source)
             look = self._first_look(survey)
             looks.append(look)
             own = {} if isinstance(look, Survey) or team.rank else look[0].files(self._main_dtype(*look))
@@ -167,13 +165,11 @@ class Publisher(ClosingAfterCommits):
             self._writer._fail_publish(error)
             raise
         try:
-            commit = self._writer.publish(
+            return self._writer.publish(
                 step=step, version=version, meta=meta, pin=pin, move_pin=move_pin, timeout=timeout
             )
         finally:
             binding.let_go()
-        self._following.note_publish()
-        return commit
 
     def close(self, timeout: float | None = None) -> None:
         """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet."""
@@ -206,8 +202,6 @@ class Publisher(ClosingAfterCommits):
         arrays.check_declarable(list(self._aliases.items()), world_size)
 
     def _look(self) -> Scan:
-        self._following.follow(self._source)
-        self._following.refuse_old_copies(self._source)
         found = resolve_source(self._source)
         if isinstance(found, torch.nn.Module | Mapping) == (self._copies is not None):
             raise InvalidArgument(

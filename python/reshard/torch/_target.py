@@ -17,7 +17,7 @@ from ._keys import Keys, match
 from ._loading import Loader
 from ._modules import plain_state_dict
 from ._offloading import named, refuse_offloaded, with_elements
-from ._owners import Owner, following, reload
+from ._owners import Owner, reload
 from ._ownership import lasting, refuse_orphans
 from ._state import Found, Scan, Scanner, State, resolve
 
@@ -95,7 +95,7 @@ class Target:
         #: The one reference to the target. Until the constructor has returned, its caller has another.
         self._holder = [state]
         self._owner_checked = False
-        self._owner, self._following = Owner(), following(state)
+        self._owner = Owner()
         #: The version that the tensors hold, or None if there is none or they hold only part of one.
         self.version: int | None = None
         self._open: tuple[Reader, Binding] | None = None
@@ -111,7 +111,6 @@ class Target:
     def look(self) -> Look:
         """Notice tensors that were replaced. If their boxes changed too, this closes staged versions."""
         _, binding = self._opened()
-        self._following.follow(self._holder[0])
         if not self._owner_checked:
             refuse_orphans(self._holder, (shard.array for shard in binding.shards))
             self._owner_checked = True
