@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Hashable, Iterator, Mapping
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, TypeAlias, cast
 
 import torch
 
@@ -23,6 +23,14 @@ if TYPE_CHECKING:
     from ._lora import Merge
 
 Names: TypeAlias = Literal["module", "checkpoint"]
+
+
+class _WithoutConfig(str):
+    __slots__ = ()
+
+
+#: The checkpoint's names without its config files, for a caller who has asked for neither.
+WITHOUT_CONFIG = cast("Names", _WithoutConfig("checkpoint"))
 
 
 class _Form(NamedTuple):
@@ -44,25 +52,33 @@ def scanner(names: Names, *, publishes: bool, merge_lora: bool = False) -> Scann
         raise refuse("names", '"module" or "checkpoint"', names)
     if names == "module" and not merge_lora:
         return Scan
-    return _Naming(names == "checkpoint", publishes, merge_lora).scan
+    return _Naming(names == "checkpoint", publishes, merge_lora, names is not WITHOUT_CONFIG).scan
 
 
-def is_saved_otherwise(module: torch.nn.Module) -> bool:
-    """Whether it is a model of transformers whose checkpoint has its tensors under other names."""
+def saved_otherwise(module: torch.nn.Module) -> dict[str, list[str]]:
+    """Each of a checkpoint's names, with the bare model's keys that it is made of.
+
+    It is empty unless this is a model of transformers whose checkpoint has other names than it does.
+    """
     if not _pretrained.is_without_adapter(unwrapped(module)):
-        return False
+        return {}
     model = Bare(at_rest(module)).module
-    tensors = {**dict(model.named_parameters()), **persistent_buffers(model)}
+    tensors = {**dict(model.named_parameters(remove_duplicate=False)), **persistent_buffers(model)}
     inputs = {key: stand_in(at, tuple(it.shape), it.dtype) for at, (key, it) in enumerate(tensors.items())}
     try:
-        return not _pretrained.saved_form(model, inputs).keys() <= tensors.keys()
+        saved = _pretrained.saved_form(model, inputs)
     except InvalidArgument:
-        return False
+        return {}
+    if saved.keys() <= tensors.keys():
+        return {}
+    keys = list(tensors)
+    return {name: [keys[at] for at in sorted(inputs_of(it.origins))] for name, it in saved.items()}
 
 
 class _Naming:
-    def __init__(self, as_checkpoint: bool, publishes: bool, merge_lora: bool) -> None:
+    def __init__(self, as_checkpoint: bool, publishes: bool, merge_lora: bool, has_config: bool) -> None:
         self.as_checkpoint, self.publishes, self._merge_lora = as_checkpoint, publishes, merge_lora
+        self.has_config = as_checkpoint and has_config
         #: The last plan, with what it was made for. Tensors that were only reloaded keep it.
         self._planned: tuple[tuple[list[_Form], tuple[str, ...]], _Plan] | None = None
 
@@ -142,7 +158,7 @@ class _RenamedScan(Scan):
         return _pretrained.ties(self._bare().module)
 
     def files(self, dtype: torch.dtype | None) -> dict[str, str]:
-        if not self._naming.as_checkpoint:
+        if not self._naming.has_config:
             return {}
         return _pretrained.config_files(self._bare().module, dtype, self._adapted())
 

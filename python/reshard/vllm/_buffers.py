@@ -39,10 +39,14 @@ def meta_for(endings: set[str]) -> dict[str, list[str]] | None:
     return {META_KEY: sorted(endings)} if endings else None
 
 
+def marks_of(info: reshard.Info) -> list[str]:
+    listed = info.meta.get(META_KEY) if isinstance(info.meta, dict) else None
+    return listed if isinstance(listed, list) else []
+
+
 def unfamiliar(model: torch.nn.Module, info: reshard.Info, known: Iterable[str]) -> set[str]:
     """The version's buffers that neither the model nor its checkpoint has, under a name that ends alike."""
-    listed = info.meta.get(META_KEY) if isinstance(info.meta, dict) else None
-    if not isinstance(listed, list):
+    if not (listed := marks_of(info)):
         return set()
     own = itertools.chain(known, dict(model.named_parameters()), persistent_buffers(model))
     familiar = set(map(ending, own))

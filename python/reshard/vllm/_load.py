@@ -53,6 +53,7 @@ class Load:
         known: Mapping[str, Form],
     ) -> None:
         self._model, self._layout, self._tensors = model, info.layout, _forms(info)
+        self._known, self._marks = known, _buffers.marks_of(info)
         self.shards: list[reshard.Shard] = []
         self.streamed: set[str] = set()
         #: The names under which the model is given those.
@@ -88,10 +89,13 @@ class Load:
         self.shards += self._head.shards if self._head else []
 
     def fits(self, info: reshard.Info) -> bool:
-        """Whether a version has the same tensors, however its trainer cut them."""
+        """Whether a version has the same tensors, however its trainer cut them, and the same own buffers."""
         if info.layout != self._layout and _forms(info) != self._tensors:
             return False
-        self._layout = info.layout
+        marks = _buffers.marks_of(info)
+        if marks != self._marks and _buffers.unfamiliar(self._model, info, self._known) != self._offered:
+            return False
+        self._layout, self._marks = info.layout, marks
         return True
 
     def check(self, version: int) -> None:

@@ -19,10 +19,10 @@ from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactor
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard.torch import Publisher
-from reshard.torch._naming import is_saved_otherwise
 from reshard.torch._team import Call, Team
 
 from . import _buffers, _questions
+from ._renaming import with_checkpoints_names
 from ._sources import module_of, publishable, whole_buffers
 from ._stamp import stamp_of
 
@@ -152,8 +152,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         options = dict(init.publisher)
 
         def choose() -> None:
-            if module is not None and "names" not in options and is_saved_otherwise(module):
-                options["names"] = "checkpoint"
+            if "names" not in options:
+                options.update(with_checkpoints_names(self.source, options.get("store_as")))
             sources.append(publishable(self.source, rank, of_others, options.get("names") == "checkpoint"))
 
         call.agree(choose)

@@ -373,9 +373,9 @@ def test_a_module_source_gives_the_buffers_that_a_checkpoint_has():
     assert publishable(ModuleSource(trainer), 0)().keys() == trainer.state_dict().keys() - {"lm_head.weight"}
 
 
-def sent(model: str, source) -> int:
+def sent(model: str, source, **publisher) -> int:
     """The version that a trainer's engine publishes. The test makes the calls to the workers itself."""
-    engine = TrainerEngine(ReshardTrainerInitInfo(model, rank=0), mock.Mock(), source)
+    engine = TrainerEngine(ReshardTrainerInitInfo(model, rank=0, publisher=publisher), mock.Mock(), source)
     try:
         return engine.send_weights()
     finally:
@@ -415,6 +415,49 @@ def test_a_model_is_sent_under_its_checkpoints_names(pair, model, publish, famil
     (_, first), (_, folder) = publish(family(0)), publish(family(1))
     pair.run(rank.boot, first, {"model": model}, mode="layerwise")
     pair.run(rank.update, sent(model, source(family(1))))
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
+@pytest.mark.parametrize(
+    ("source", "wrap"), [(ModuleSource, None), (lambda it: it, None), (ModuleSource, torch.nn.DataParallel)]
+)
+def test_store_as_is_given_the_modules_names(store, model, source, wrap):
+    trainer = wrap(mixtral(1).float()) if wrap else mixtral(1).float()
+    exact = {name for name, _ in trainer.named_parameters() if ".mlp.gate." in name}
+    chosen = {name: None if name in exact else torch.bfloat16 for name, _ in trainer.named_parameters()}
+    tensors = store.info(model, sent(model, source(trainer), store_as=chosen.__getitem__)).tensors
+    routers = {name for name in tensors if ".block_sparse_moe.gate." in name}
+    assert len(routers) == len(exact) > 0
+    assert {name for name, it in tensors.items() if it.dtype != "bf16"} == routers
+
+
+def test_store_as_is_given_the_checkpoints_names_if_the_caller_asks_for_those(store, model):
+    def store_as(name):
+        return torch.float16 if ".block_sparse_moe.gate." in name else None
+
+    info = store.info(model, sent(model, ModuleSource(mixtral(1)), store_as=store_as, names="checkpoint"))
+    assert info.tensors["model.layers.0.block_sparse_moe.gate.weight"].dtype == "f16"
+
+
+@pytest.mark.parametrize("source", [ModuleSource, lambda it: it])
+def test_a_config_that_cannot_be_saved_is_no_obstacle(store, model, source):
+    trainer = mixtral(1)
+    trainer.config.device, trainer.generation_config = torch.device("cpu"), None
+    info = store.info(model, sent(model, source(trainer)))
+    assert "model.layers.0.block_sparse_moe.gate.weight" in info.tensors
+
+
+def test_each_version_says_for_itself_which_tensors_are_buffers(pair, model, publish, start):
+    trainer = llama(1)
+    _, folder = publish(trainer)
+    trainer.model.layers[0].mlp.register_buffer("gain", torch.ones(4))
+    pair.run(rank.boot, start, {"model": model})
+    assert type(None) not in errors(pair, sent(model, trainer.state_dict()))
+    pair.run(rank.update, sent(model, ModuleSource(trainer)))
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+    trainer = llama(2)
+    trainer.model.layers[0].mlp.gain = torch.nn.Parameter(torch.ones(4))
+    assert type(None) not in errors(pair, sent(model, ModuleSource(trainer)))
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
