@@ -35,7 +35,7 @@ pub struct RepairOrder {
     /// so versions that share a chain cost one reading of it.
     pub wanted_for: Duration,
     /// Whether the extent lacks its second copy, and every store that could take that has failed to. The store then
-    /// takes it even if that leaves no room for the next publishes.
+    /// takes it even if that leaves room for only one publish.
     pub insists: bool,
 }
 

@@ -72,7 +72,11 @@ fn bytes(sequence: u64) -> Vec<u8> {
 }
 
 fn seal(sequence: u64) -> Seal {
-    Seal::of(ExtentId { publish: PublishId { group: 1, sequence }, index: 0 }, &bytes(sequence))
+    seal_of(0, sequence)
+}
+
+fn seal_of(index: u32, sequence: u64) -> Seal {
+    Seal::of(ExtentId { publish: PublishId { group: 1, sequence }, index }, &bytes(sequence))
 }
 
 fn state(sequence: u64) -> State {
@@ -123,23 +127,28 @@ impl Rig {
     }
 
     async fn add_chain(&self, last: u64, durability: Durability) {
-        let mut arrival = self.store.buffer_for(&seal(0)).await.unwrap();
+        self.add_chain_of(0, last, durability).await;
+    }
+
+    async fn add_chain_of(&self, index: u32, last: u64, durability: Durability) {
+        let mut arrival = self.store.buffer_for(&seal_of(index, 0)).await.unwrap();
         arrival.buffer.copy_from_slice(&bytes(0));
-        self.store.save(seal(0), arrival, durability).await.unwrap();
+        self.store.save(seal_of(index, 0), arrival, durability).await.unwrap();
         for sequence in 1..=last {
-            self.add_with(sequence, &bytes(sequence), durability).await;
+            self.add_with(index, sequence, &bytes(sequence), durability).await;
         }
     }
 
     /// Adds a delta that claims to lead to the state `sequence`, and really leads to `new`.
     async fn add(&self, sequence: u64, new: &[u8]) {
-        self.add_with(sequence, new, Durability::Disk).await;
+        self.add_with(0, sequence, new, Durability::Disk).await;
     }
 
-    async fn add_with(&self, sequence: u64, new: &[u8], durability: Durability) {
+    async fn add_with(&self, index: u32, sequence: u64, new: &[u8], durability: Durability) {
         let delta = changes::encode(&Lanes::uniform(1, LEN), &bytes(sequence - 1), new).unwrap();
         let (count, len, sum) = (sequence as u32, delta.len() as u32, checksum(&delta));
-        let link = Link { seal: seal(sequence), parent: state(sequence - 1), count, len, sum };
+        let parent = State::of(&seal_of(index, sequence - 1));
+        let link = Link { seal: seal_of(index, sequence), parent, count, len, sum };
         let mut arrival = self.store.buffer_for_delta(&link).await.unwrap();
         arrival.buffer[DeltaFrame::of(&link).delta()].copy_from_slice(&delta);
         let copy = ExtentCopy::of_delta(link, arrival.buffer);
@@ -432,4 +441,31 @@ async fn a_stop_saves_the_live_versions_although_the_deltas_of_deleted_ones_do_n
     for sequence in 27..=30 {
         assert!(rig.read(sequence).await == Some(bytes(sequence)), "version {sequence}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_is_insisted_on_still_leaves_room_for_one_publish() {
+    /// The least `--disk` with which a store that has live chains takes another base.
+    async fn least_disk(save: fn(&Store, &ExtentCopy) -> Result<()>) -> u64 {
+        let other = Seal::of(ExtentId { publish: PublishId { group: 2, sequence: 0 }, index: 0 }, &bytes(0));
+        for disk_bytes in (0..1 << 20).step_by(8192) {
+            let rig = Rig::open(tempfile::tempdir().unwrap(), false);
+            // One publish's deltas must outweigh the base for which compaction keeps room.
+            for index in 0..3 {
+                rig.add_chain_of(index, 1, Durability::Disk).await;
+            }
+            let rig = Rig::open_within(disk_bytes, rig.dir, false);
+            rig.store.open_groups.send_replace([1].into());
+            let mut arrival = rig.store.buffer_for(&other).await.unwrap();
+            arrival.buffer.copy_from_slice(&bytes(0));
+            if save(&rig.store, &ExtentCopy::of_whole(other.clone(), arrival.buffer)).is_ok() {
+                return disk_bytes;
+            }
+        }
+        panic!("no disk took it")
+    }
+    let just_fits = least_disk(|store, copy| store.save_making_room(copy, 0)).await;
+    let insisted = least_disk(|store, copy| store.save_copied(copy, 0, true)).await;
+    let offered = least_disk(|store, copy| store.save_copied(copy, 0, false)).await;
+    assert!(just_fits < insisted && insisted < offered, "{just_fits}, {insisted}, {offered}");
 }

@@ -42,7 +42,7 @@ struct Goal {
     durability: Durability,
     /// Which of the files that are already here are read back.
     check: Check,
-    /// Whether no other store will take it, so that it may have the room of the next publishes.
+    /// Whether no other store will take it, so that it need only leave room for one publish.
     insists: bool,
 }
 

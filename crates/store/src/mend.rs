@@ -205,10 +205,7 @@ impl Store {
         }
         self.blocking(move |store| {
             let _counted = counted;
-            let saved = match insists {
-                true => store.save_making_room(&copy, credit_bytes),
-                false => store.save_copied(&copy, credit_bytes),
-            };
+            let saved = store.save_copied(&copy, credit_bytes, insists);
             saved.is_ok().then(|| store.read_back_if_suspect(&copy)).transpose()?;
             match saved {
                 Err(error) if durability == Durability::Disk => {

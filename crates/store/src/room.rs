@@ -131,7 +131,8 @@ impl Store {
 
     /// [`Self::save_making_room`] for a copy from another store. A base that replaces no damaged file must leave room for
     /// the next deltas of the chains that are here. Those would be handed to other stores too, and fill them in turn.
-    pub(super) fn save_copied(&self, copy: &ExtentCopy, credit_bytes: u64) -> Result<()> {
+    /// If the sender `insists`, room for one publish is enough.
+    pub(super) fn save_copied(&self, copy: &ExtentCopy, credit_bytes: u64, insists: bool) -> Result<()> {
         if copy.link.is_some() || credit_bytes > 0 {
             return self.save_making_room(copy, credit_bytes);
         }
@@ -139,7 +140,8 @@ impl Store {
         {
             let mut incoming_bytes = self.room.incoming_bytes.lock();
             let [disk, _] = self.take_stock()?;
-            if disk.wanted_bytes > 0 && disk.room_bytes() < *incoming_bytes + len + disk.wanted_bytes {
+            let wanted_bytes = if insists { disk.wanted_bytes / PUBLISHES_AHEAD } else { disk.wanted_bytes };
+            if wanted_bytes > 0 && disk.room_bytes() < *incoming_bytes + len + wanted_bytes {
                 let (kept, capacity) = (disk.kept_bytes, disk.capacity_bytes());
                 return Err(Error::full(format!(
                     "another chain doesn't fit in the store's --disk: {kept} of {capacity} bytes are in use"
