@@ -38,6 +38,20 @@ def loadable(model: torch.nn.Module) -> dict[tuple[str, ...], torch.Tensor]:
     return {name.rpartition(".")[::2]: it for name, it in direct.loadable_tensors(model)}
 
 
+def add_heads_bias(model: Any, config: ModelConfig, names: Iterable[str]) -> None:
+    """After a dummy start, vLLM's back end for transformers has no bias for its head until a load brings one.
+
+    A layerwise reload would drop that again. Zeros change no answer meanwhile.
+    """
+    head: Any = getattr(model, "lm_head", None)
+    lacks_bias = hasattr(head, "_register_bias") and head.bias is None
+    is_loaded = any(name.endswith("lm_head.bias") for name in names)
+    if lacks_bias and is_loaded and config.using_transformers_backend() and not is_direct(model):
+        with next(head.parameters()).device:
+            head._register_bias()
+        head.bias.zero_()
+
+
 def keep_biases(model: torch.nn.Module) -> None:
     """Have loaders write to a head's bias. vLLM's back end for transformers makes a new one for each load.
 

@@ -311,6 +311,14 @@ def test_a_heads_bias_is_left_alone_by_planning_and_loaded_by_each_update(pair, 
         assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
+def test_a_layerwise_update_gives_a_dummy_head_its_bias(pair, model, publish):
+    (_, first), *later = (publish(phi(seed)) for seed in range(3))
+    pair.run(rank.boot, first, {"model": model}, mode="layerwise", load_format="dummy")
+    for version, folder in later:
+        pair.run(rank.update, version)
+        assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+
+
 @pytest.mark.parametrize("mode", ["direct", "layerwise"])
 def test_a_tied_head_with_a_bias_equals_a_cold_start(pair, model, publish, mode):
     (_, first), *later = (publish(phi(seed, tie_word_embeddings=True)) for seed in range(3))
