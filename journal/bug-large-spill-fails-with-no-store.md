@@ -35,6 +35,7 @@ and undoing takes a copy of the old ones, for which there is no memory.
 
 In `python/tests/faults/test_open_edges.py`: `test_a_spill_file_that_fails_after_its_check_holds_the_read_until_it_is_whole` and `test_a_read_finishes_without_the_spill_disk_that_has_died_in_mid_write`.
 The first replaces an expected failure that asked for a `Timeout` with untouched arrays, which can't be had. `test_a_failed_read_of_a_large_spill_file_leaves_the_arrays_alone` covers the check.
+`test_a_read_whose_version_is_lost_while_its_spill_file_fails_leaves_one_version` shows what is left, and is expected to fail.
 
 ## Cost
 

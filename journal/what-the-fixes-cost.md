@@ -44,15 +44,29 @@ A third comparison set that code against the code with the later fixes, of which
 So sparse syncs take three and a half times as long there, and the others are within each other's ranges. The second read of a spill file and
 `iter_weights`' temporary file were not timed.
 
+A fourth comparison added the [second sync of each write to a voter's log](bug-live-backup-restored-after-a-crash.md), the [referee](bug-rank-dies-in-the-vote.md),
+and the room that stores keep for compaction.
+
+| | Before them, s | With them, s |
+|---|---|---|
+| `real-slice`, as above | 1.670, 1.610, 1.683 | 1.678, 1.791, 1.700 |
+| The same: worst sync | 1.920, 1.882, 2.008 | 1.965, 1.976, 2.013 |
+| `halvard`, as above | 6.57, 6.59, 6.57 | 6.59, 6.67, 6.66 |
+| `torch_sync.py`: sync | 0.273, 0.341, 0.378 | 0.349, 0.384, 0.349 |
+| The same: trainer blocked | 0.060, 0.062, 0.072 | 0.067, 0.071, 0.062 |
+
+The medians are 1 to 2% longer, and the ranges overlap or touch. The calls that a send to vLLM gained were not timed.
+
 ## Availability
 
 - A majority of voters whose folders were copied waits for an operator.
 - A holder that falls silent keeps its version for an hour, even if publishes then get `Full`.
+- A reader that [dies without a sign](bug-dead-readers-hold-waits.md) holds up waits without `count` for an hour.
 - A cluster's only voter needs an answer from another node before it starts, and waits for a store to have seen each commit.
 - `status --check` fails until every store has reported to the present leader.
 - A leader whose disk hangs, or that can't commit, steps down, which costs an election.
 
 ## Format and protocol
 
-The protocol's version went from 3 to 4, and the stored format from 2 to 3, once for the whole release. The upgrade stops all nodes, and earlier
+The protocol's version went from 3 to 5, and the stored format from 2 to 3. The upgrade stops all nodes, and earlier
 releases refuse the folders afterwards.

@@ -1,5 +1,6 @@
 """Leftover ranks, and spill files that fail with no store in reach."""
 
+import contextlib
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -83,6 +84,21 @@ def test_a_read_whose_spill_file_fails_after_its_check_outlasts_the_stop_of_ever
                 voter.start()
         write.result(PATIENCE)
     assert (out == 1).all()
+
+
+@known_bug("large-spill-fails-with-no-store")
+def test_a_read_whose_version_is_lost_while_its_spill_file_fails_leaves_one_version(make_cluster):
+    cluster, staged, out, file = spill(make_cluster, 16 << 20)
+    checked = staged._check(PATIENCE)
+    os.truncate(file, out.nbytes // 2)
+    # Their copies are only in memory.
+    for voter in cluster.of("voter"):
+        voter.stop()
+    for voter in cluster.of("voter"):
+        voter.start()
+    with contextlib.suppress(reshard.Error):
+        checked.write(PATIENCE)
+    assert out.all() or not out.any()
 
 
 def test_a_read_finishes_without_the_spill_disk_that_has_died_in_mid_write(make_cluster):
