@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 import pytest
+from known import known_bug
 
 import reshard
 from reshard import Shard
@@ -123,14 +124,20 @@ def test_ranks_that_reopen_in_two_epochs_pair_no_steps_of_both(cluster, model):
     assert Trainer(cluster.url, model, failing_step=9, new_epoch=11, steps=20).run()[-2:] == [19, 20]
 
 
-@pytest.mark.parametrize(("epoch", "failing_step"), [(3, 4), (3, 5), (3, 6), (4, 6), (5, 8)])
-def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch, failing_step):
+@pytest.mark.parametrize(
+    ("epoch", "failing_step", "failures"),
+    [
+        *[(3, 4, 1), (3, 5, 1), (3, 6, 1), (4, 6, 1), (5, 8, 1), (3, 4, 3), (6, 10, 3), (10, 15, 5)],
+        pytest.param(2, 4, 2, marks=known_bug("failures-in-a-row-mix-epochs")),
+    ],
+)
+def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch, failing_step, failures):
     """Each failure leaves such ranks one more step apart. Both stop once either has done its steps."""
-    opening = threading.Barrier(2)
+    opening, errors = threading.Barrier(2), []
 
     def train(rank):
         array, writer = np.zeros(1, np.int64), None
-        for step in range(failing_step + 20):
+        for step in range(failing_step + 40):
             array[:] = step
             if writer is None:
                 try:
@@ -140,11 +147,12 @@ def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch
                 shards = [Shard("w", array, (rank,), (2,))]
                 writer = store.writer(model, shards, rank=rank, world_size=2, run="run", timeout=PATIENCE)
             try:
-                meta = float("nan") if (rank, step) == (0, failing_step) else None
+                meta = float("nan") if rank == 0 and 0 <= step - failing_step < failures else None
                 commit = writer.publish(step=step % epoch, meta=meta, timeout=PATIENCE)
                 if rank == 0:
                     commit.wait(PATIENCE)
-            except reshard.Error:
+            except reshard.Error as error:
+                errors.append(str(error))
                 writer = None
         opening.abort()
         if writer is not None:
@@ -155,6 +163,8 @@ def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch
         list(pool.map(train, range(2)))
     saved = [set(store.get(model, "w", it).tolist()) for it in store.versions(model)]
     assert len(saved) >= failing_step and all(len(steps) == 1 for steps in saved), saved
+    has_recovered = max(saved[-1]) > failing_step + 30
+    assert has_recovered or any("count `step` across epochs" in it for it in errors)
 
 
 @pytest.mark.parametrize("habits", [{}, {"fault": "abandon"}, {"retries": True}], ids=str)

@@ -89,13 +89,15 @@ struct Passed {
     highest: i64,
     /// How often it has opened again. Each time may leave the ranks one more step apart.
     reopenings: u64,
+    /// How often its step has fallen.
+    falls: u64,
     /// Whether it has refused to skip, since its steps had begun again.
     has_refused: bool,
 }
 
 impl Passed {
     fn at(step: i64) -> Self {
-        Self { level: step, highest: step, reopenings: 0, has_refused: false }
+        Self { level: step, highest: step, reopenings: 0, falls: 0, has_refused: false }
     }
 }
 
@@ -126,10 +128,13 @@ impl Progress {
     /// Notes the step of a publish, whatever becomes of it. It fails if the ranks may have drifted a whole round
     /// of steps apart, since equal steps would then prove nothing.
     pub fn note_step(&mut self, step: i64) -> Result<()> {
+        let has_fallen = self.rounds.last_step.is_some_and(|last| step < last);
         self.rounds.note(step);
         let passed = self.passed.get_or_insert(Passed::at(step));
         passed.highest = passed.highest.max(step);
-        if passed.has_refused && passed.reopenings + 1 >= self.rounds.longest {
+        passed.falls += u64::from(has_fallen);
+        let has_gone_round = passed.falls >= 2 && passed.reopenings >= 2;
+        if has_gone_round || (passed.has_refused && passed.reopenings + 1 >= self.rounds.longest) {
             return Err(Error::invalid(
                 "this rank's steps repeat too soon to show how far apart the ranks are after a failure; \
                  count `step` across epochs, and start all ranks again",
