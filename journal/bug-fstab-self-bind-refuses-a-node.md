@@ -12,4 +12,4 @@
 
 **Test.** `test_a_folder_that_is_bound_onto_itself_meets_only_a_plan_for_just_that` in `python/tests/faults/test_absent_disks.py`. Subvolumes are tested only on mount tables, in `crates/node/src/folder/mounts.rs`.
 
-**Cost.** None. A line for such a subvolume must have `subvol=`, since `subvolid=` alone isn't compared.
+**Cost.** None.

@@ -24,6 +24,8 @@ struct Mount {
     /// The folder of its file system that it shows.
     root: PathBuf,
     point: PathBuf,
+    /// Those of its file system, which end the line.
+    options: String,
 }
 
 fn mounts() -> Result<Vec<Mount>> {
@@ -35,7 +37,8 @@ impl Mount {
     fn parse(line: &str) -> Option<Self> {
         let [id, parent, device, root, point, ..] = Vec::from_iter(line.split(' '))[..] else { return None };
         let [id, parent, device] = [id, parent, device].map(String::from);
-        Some(Self { id, parent, device, root: unescape(root), point: unescape(point) })
+        let options = line.rsplit(' ').next()?.to_owned();
+        Some(Self { id, parent, device, root: unescape(root), point: unescape(point), options })
     }
 
     /// Whether a later mount above its point hides it. The table goes on listing it then.
@@ -65,6 +68,9 @@ impl Mount {
     }
 }
 
+/// Options that only change how an existing mount is shared. Each has a recursive form, with an `r`.
+const PROPAGATIONS: [&str; 4] = ["shared", "slave", "private", "unbindable"];
+
 /// One line of [`PLANNED`].
 struct Plan<'a> {
     source: PathBuf,
@@ -78,7 +84,10 @@ impl<'a> Plan<'a> {
         let mut fields = line.split_whitespace();
         let (source, point) = (fields.next()?, fields.next()?);
         let options = Vec::from_iter(fields.nth(1).unwrap_or_default().split(','));
-        let is_meant = !source.starts_with('#') && !options.contains(&"noauto");
+        let is_propagation =
+            |option: &&str| PROPAGATIONS.contains(&option.strip_prefix('r').unwrap_or(option));
+        let plans_no_disk = source == "none" && options.iter().all(is_propagation);
+        let is_meant = !source.starts_with('#') && !options.contains(&"noauto") && !plans_no_disk;
         is_meant.then(|| Self { source: unescape(source), point: unescape(point), options })
     }
 
@@ -90,6 +99,10 @@ impl<'a> Plan<'a> {
                 let root = Path::new("/").join(unescape(name));
                 mounts.iter().any(|it| it.point == self.point && it.root == root && !it.is_covered(mounts))
             }
+            None if option.starts_with("subvolid=") => mounts.iter().any(|it| {
+                let is_it = it.point == self.point && it.options.split(',').any(|own| own == *option);
+                is_it && !it.is_covered(mounts)
+            }),
             None if matches!(*option, "bind" | "rbind") => {
                 inode(&self.point).is_some_and(|it| Some(it) == inode(&self.source))
             }
@@ -197,6 +210,13 @@ mod tests {
             ("UUID=1 /no-such xfs defaults", "2 1 8:1 /no-such /no-such", Some("/no-such")),
             ("UUID=1 /no-such btrfs subvol=no-such", "2 1 8:1 /no-such /no-such", None),
             ("UUID=1 /no-such btrfs subvol=other", "2 1 8:1 /no-such /no-such", Some("/no-such")),
+            ("UUID=1 /no-such btrfs subvolid=7", "2 1 8:1 /no-such /no-such - btrfs a rw,subvolid=7", None),
+            (
+                "UUID=1 /no-such btrfs subvolid=7",
+                "2 1 8:1 /no-such /no-such - btrfs a subvolid=5",
+                Some("/no-such"),
+            ),
+            ("none /no-such none rshared", "2 1 8:1 /no-such /no-such", None),
             ("/other /no-such none bind", "2 1 8:1 /no-such /no-such", Some("/no-such")),
             ("UUID=1 /no-such/my xfs defaults", "", None),
             ("UUID=1 /no-such xfs user,noauto", "", None),
