@@ -38,10 +38,11 @@ def loadable(model: torch.nn.Module) -> dict[tuple[str, ...], torch.Tensor]:
     return {name.rpartition(".")[::2]: it for name, it in direct.loadable_tensors(model)}
 
 
-def add_heads_bias(model: Any, config: ModelConfig, names: Iterable[str]) -> None:
+def add_heads_bias(model: Any, config: ModelConfig, names: Iterable[str], known: Iterable[str]) -> None:
     """After a dummy start, vLLM's back end for transformers has no bias for its head until a load brings one.
 
-    A layerwise reload would drop that again. Zeros change no answer meanwhile.
+    A layerwise reload would drop that again. Zeros change no answer meanwhile. Nor would it miss that bias,
+    so this raises for a version that lacks one which the checkpoint or an earlier version had.
     """
     head: Any = getattr(model, "lm_head", None)
     lacks_bias = hasattr(head, "_register_bias") and head.bias is None
@@ -50,6 +51,10 @@ def add_heads_bias(model: Any, config: ModelConfig, names: Iterable[str]) -> Non
         with next(head.parameters()).device:
             head._register_bias()
         head.bias.zero_()
+        head._reshard_added_bias = True
+    is_known = "lm_head.bias" in known and getattr(head, "bias", None) is not None
+    if not is_loaded and (is_known or hasattr(head, "_reshard_added_bias")):
+        raise reshard.InvalidArgument("the version has no tensor for the parameter 'lm_head.bias'")
 
 
 def keep_biases(model: torch.nn.Module) -> None:

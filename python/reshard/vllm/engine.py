@@ -204,8 +204,8 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         if self._known is None:
             self._known = _fit.forms_at_start(self.model_config)
         _fit.check_forms(self.model, self.model_config, info, self._known)
+        _reload.add_heads_bias(self.model, self.model_config, info.tensors, self._known)
         self._drop_load()
-        _reload.add_heads_bias(self.model, self.model_config, info.tensors)
         _reload.keep_biases(self.model)
         with set_current_vllm_config(self.vllm_config):
             load = Load(self.model, self.model_config, self.device, info, self._known)

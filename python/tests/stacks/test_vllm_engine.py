@@ -8,7 +8,9 @@ from unittest import mock
 import pytest
 import torch
 from conftest import listed
+from known import known_bug
 from safetensors.torch import load_file, save_file
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import apply_activation_checkpointing
 from vllm.distributed.weight_transfer import ModuleSource
 
 import reshard
@@ -311,12 +313,30 @@ def test_a_heads_bias_is_left_alone_by_planning_and_loaded_by_each_update(pair, 
         assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
 
 
-def test_a_layerwise_update_gives_a_dummy_head_its_bias(pair, model, publish):
+def test_a_layerwise_update_gives_a_dummy_head_its_bias(pair, store, model, publish):
     (_, first), *later = (publish(phi(seed)) for seed in range(3))
     pair.run(rank.boot, first, {"model": model}, mode="layerwise", load_format="dummy")
     for version, folder in later:
         pair.run(rank.update, version)
         assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+    without = {name: it for name, it in phi(3).state_dict().items() if name != "lm_head.bias"}
+    assert errors(pair, publish_source(store, model, without)) == [reshard.InvalidArgument] * 2
+
+
+def test_a_tied_head_needs_its_bias(pair, store, model, publish):
+    pair.run(rank.boot, publish(phi(0, tie_word_embeddings=True))[1], {"model": model}, mode="layerwise")
+    tensors = load_file(publish(phi(1, tie_word_embeddings=True))[1] / "model.safetensors")
+    del tensors["lm_head.bias"]
+    assert errors(pair, publish_source(store, model, tensors)) == [reshard.InvalidArgument] * 2
+
+
+def test_a_heads_bias_from_one_version_is_not_served_with_the_next(pair, store, model, publish):
+    options = {"tie_word_embeddings": False}
+    first, trainer = publish(llama(0, **options))[1], llama(1, **options)
+    pair.run(rank.boot, first, {"model": model}, mode="layerwise", model_impl="transformers")
+    biased = {**trainer.state_dict(), "lm_head.bias": trainer.lm_head.weight.detach()[:, 0].clone()}
+    pair.run(rank.update, publish_source(store, model, biased))
+    assert errors(pair, publish(trainer)[0]) == [reshard.InvalidArgument] * 2
 
 
 @pytest.mark.parametrize("mode", ["direct", "layerwise"])
@@ -437,6 +457,14 @@ def test_store_as_is_given_the_modules_names(store, model, source, wrap):
     routers = {name for name in tensors if ".block_sparse_moe.gate." in name}
     assert len(routers) == len(exact) > 0
     assert {name for name, it in tensors.items() if it.dtype != "bf16"} == routers
+
+
+@known_bug("vllm-module-source-keeps-checkpoint-wrappers")
+def test_a_module_source_with_activation_checkpointing_is_sent_without_its_wrappers(store, model):
+    trainer = mixtral(1)
+    apply_activation_checkpointing(trainer, check_fn=lambda it: it in trainer.model.layers)
+    tensors = store.info(model, sent(model, ModuleSource(trainer))).tensors
+    assert [name for name in tensors if "_checkpoint_wrapped_module" in name] == []
 
 
 def test_store_as_is_given_the_checkpoints_names_if_the_caller_asks_for_those(store, model):
