@@ -57,6 +57,14 @@ and the room that stores keep for compaction.
 
 The medians are 1 to 2% longer, and the ranges overlap or touch. The calls that a send to vLLM gained were not timed.
 
+All of it together, against the last release:
+
+| | 0.3.0, s | This code, s |
+|---|---|---|
+| `real-slice`, as above | 0.528, 0.592, 0.557 | 1.596, 1.666, 1.858 |
+| `halvard`, as above | 6.56, 6.57, 6.50 | 6.55, 6.66, 6.59 |
+| `small-version --versions 41` | 0.0063, 0.0068, 0.0076 | 0.0096, 0.0065, 0.0086 |
+
 ## Availability
 
 - A majority of voters whose folders were copied waits for an operator.

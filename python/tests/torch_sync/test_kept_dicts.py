@@ -153,3 +153,18 @@ def test_a_tensor_from_dlpack_is_published_after_a_lazy_clone_of_its_original(st
         publisher.publish().wait()
         _alive = torch._lazy_clone(original)
         assert store.get(model, "w", publisher.publish().wait())[0] == 1
+
+
+@pytest.mark.parametrize(
+    ("given", "value"),
+    [(lambda it: copy.deepcopy(it.state_dict()), 1), (lambda it: it.state_dict(keep_vars=True), 2)],
+    ids=["a snapshot stays one", "parameters are followed"],
+)
+def test_a_dict_whose_module_is_offloaded_and_trained(store, model, given, value):
+    trainer = filled(1)
+    with Publisher(store, model, given(trainer)) as publisher:
+        publisher.publish().wait()
+        offload_and_back(trainer)
+        trainer[0].weight.data.fill_(2)
+        publisher.publish().wait()
+    assert (store.get(model, "0.weight") == value).all()
