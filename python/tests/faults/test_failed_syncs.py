@@ -6,6 +6,7 @@ import re
 import signal
 
 import pytest
+from known import known_bug
 
 import reshard
 
@@ -16,12 +17,10 @@ needs_loop = pytest.mark.skipif(
 )
 
 
-@needs_loop
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_a_voter_builds_on_nothing_that_a_failed_sync_left_in_the_cache(make_cluster, is_restarted):
-    cluster = make_cluster(["catalog", "store", "store"])
+def fail_a_sync(cluster):
+    """Starts the cluster, and fills its first thin disk. Gives a client, and the pins confirmed."""
     voter, pool = cluster.hosts[0], cluster.folder / "pool"
-    image, log = pool / "disk.img", voter.folder / "catalog/log.redb"
+    image = pool / "disk.img"
     # A thin disk: only its free blocks lack room in the pool, so the file system's journal goes on working.
     shell(f"mkdir {pool}; mount -t tmpfs -o size=80m none {pool}; rm -f {voter.folder}/catalog/log.origin")
     shell(
@@ -40,6 +39,29 @@ def test_a_voter_builds_on_nothing_that_a_failed_sync_left_in_the_cache(make_clu
             confirmed.append(name)
         except (reshard.Timeout, reshard.Unavailable):
             pass
+    return client, confirmed
+
+
+@needs_loop
+@known_bug("thin-full-restart-keeps-the-store-down")
+def test_a_node_starts_while_its_voters_thin_disk_is_full(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"])
+    fail_a_sync(cluster)
+    voter = cluster.hosts[0]
+    voter.stop()
+    starts = voter.log.read_text().count("has started")
+    voter.start()
+    until(lambda: voter.node.poll() or voter.log.read_text().count("has started") > starts, "the start")
+    assert voter.node.poll() is None
+
+
+@needs_loop
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_voter_builds_on_nothing_that_a_failed_sync_left_in_the_cache(make_cluster, is_restarted):
+    cluster = make_cluster(["catalog", "store", "store"])
+    client, confirmed = fail_a_sync(cluster)
+    voter, pool = cluster.hosts[0], cluster.folder / "pool"
+    image, log = pool / "disk.img", voter.folder / "catalog/log.redb"
     if is_restarted:
         voter.stop()
     (pool / "filler").unlink()

@@ -53,6 +53,18 @@ def test_a_node_moves_whole_onto_its_disk(make_cluster, layout):
     assert_readable_after_a_restart(cluster)
 
 
+@known_bug("late-disk-hides-the-dirs-link")
+def test_a_store_keeps_its_files_when_a_disk_hides_the_link_to_them(make_cluster):
+    cluster = below_mount_points(make_cluster, ["catalog", "store", "store"])
+    for host in cluster.of("store"):
+        real = cluster.folder / f"{host.name}.real"
+        shell(f"mv {host.folder} {real}; ln -s {real} {host.folder}")
+    publish(cluster.up().connect(), "m", 1)
+    mount_over(cluster)
+    await_second_start(cluster.hosts)
+    assert cluster.connect().get("m", "w", timeout=30)[0] == 1
+
+
 @pytest.mark.parametrize("layout", ["bound", "hidden-link", "dots", "inner-link"])
 def test_a_version_in_memory_moves_with_a_folder_that_has_two_names(make_cluster, layout):
     cluster = below_mount_points(make_cluster, ["voter", "store"])
