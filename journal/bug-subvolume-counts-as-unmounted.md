@@ -8,6 +8,6 @@
 
 **Fix.** It must also be that very folder of the mount below it.
 
-**Test.** `a_subvolume_with_the_name_of_its_mount_point_is_a_disk`, in `crates/node/src/folder/mounts.rs`.
+**Test.** `only_a_mount_that_shows_the_folder_below_it_is_no_disk`, in `crates/node/src/folder/mounts.rs`.
 
 **Cost.** None.

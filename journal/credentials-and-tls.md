@@ -23,7 +23,7 @@ they do through a forwarded port, so the server's first answer now says, and TLS
 
 ## What TLS costs
 
-From `examples/measure.rs`: CPU-seconds per GB for both ends together, with GB/s in brackets. One request is in flight,
+From `crates/net/examples/measure.rs`: CPU-seconds per GB for both ends together, with GB/s in brackets. One request is in flight,
 and bytes come from and go to 256 MiB buffers, so they aren't in the cache.
 
 | Run | Parcel | TCP | TLS | Unix |

@@ -15,7 +15,7 @@ to the session, which sends it while the caller's thread is at the next one.
 |---|---|---|
 | One snapshot | 4.4 GB less on each trainer host, and no fresh pages after `open` | By construction. A unit test checks the address. |
 | Uploads during the comparison | Comparing takes about 0.6 s and sending 0.3 s. Overlapped, only the last of 17 extents is left to send. | Estimated, not timed |
-| Deltas for the host's own store | It is given the changes, where it took 4.4 GB for each version | `a_chain_moves_without_the_writers_link_and_stays_when_its_store_returns` |
+| Deltas for the host's own store | It is given the changes, where it took 4.4 GB for each version | `a_chain_moves_without_the_writers_link_and_drifts_back_when_its_store_returns` |
 | One thread for each 512 MiB, also for the first page faults | A rank of 4.4 GB uses 8 threads. One of 550 MB, of which eight share four cores, uses one. | Not timed |
 | Deltas announced every 80 ms, and the last at once | Growing batches were cut at 10%, 40% and 90% of the extents, or after 250 ms, so up to half of a version waited near the end. | From the rule |
 | A rank's receipts are 0.4 ms apart for each rank of its group | 256 ranks send about 1,800 early receipts, not 4,096 | From the rule |
