@@ -53,7 +53,10 @@ class Reader(Closing):
 
     @property
     def version(self) -> int | None:
-        """The version that the arrays hold, also after Ctrl-C. It is None until they have been filled."""
+        """The version that the arrays hold, also after Ctrl-C.
+
+        It is None until they have been filled, after `rebind`, and after a read that failed in mid-write.
+        """
         return self._arrays.version
 
     @property
@@ -75,7 +78,11 @@ class Reader(Closing):
         `version` is a number or a pin's name, and by default the latest. With `after`, it is the newest
         version that exists above that number, and the call waits for one, by default for ever. With a pin
         and `changed_from`, it waits in the same way until the pin names another version than that. A call
-        that times out leaves its work running, and the next one with the same arguments continues it.
+        that times out leaves its work running, and the next one with the same arguments continues it,
+        for which it may overrun its own timeout.
+
+        A failure leaves the arrays half written only in the rare cases that docs/guarantees.md lists, and
+        `Reader.version` is then None.
         """
         deadline = Deadline(read_timeout(timeout, selector(version, after, changed_from)), 0)
         with self.stage(version, after=after, changed_from=changed_from, timeout=timeout) as staged:
@@ -138,7 +145,7 @@ class Staged(Closing):
         """Bring the reader's arrays to this version, and return its number. It waits like `wait` first.
 
         If the arrays aren't as the reader left them, it pulls what they lack, within `timeout` or else
-        600 seconds. If it fails, they are as they were.
+        600 seconds. If it fails, they are as they were, with the exceptions of `Reader.fetch`.
         """
         left = self._wait_and_leave(timeout)
         self._native.copy(self._reader._arrays, None, left)
