@@ -31,4 +31,4 @@ In `python/tests/torch_sync/test_kept_dicts.py`: `test_an_average_that_a_module_
 
 ## Cost
 
-The older bug is open again.
+The older bug came back, until a refusal replaced the following.

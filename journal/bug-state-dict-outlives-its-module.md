@@ -1,6 +1,6 @@
 # A `state_dict()` that has parted from its module is published or filled in silence
 
-Open. One fix was tried and undone.
+Fixed for a module that is offloaded or moved after its dict was passed. [Three cases](#still-open) are open. An earlier fix was undone.
 
 ## Found by
 
@@ -25,15 +25,45 @@ keeps the old. It has no reference to its module. Only a subscriber looks for co
 - **Refusing the second publish of unchanged copies**, from a hook or FSDP1. For hooks, it [refused a dict of live weights](bug-shared-memory-targets-falsely-refused.md).
   For FSDP1, by reading, it also refused a snapshot that is published again on purpose, as after a failed commit. Both went with the following.
 
+## Fix
+
+The call is refused, since the caller may mean the module's weights or the dict's. The dict is never changed.
+
+We had believed that a dict which a module has left behind looks the same as one that it has borrowed and given back. It doesn't.
+`state_dict()` detaches, so each entry shares autograd's version counter with its tensor, and setting `data` neither begins nor ends that.
+When a dict with `_metadata` is first passed, `_parting.py` notes each module's tensor that has both an entry's counter and its memory.
+A later call is refused if those tensors all have other memory. A buffer counts even if it was replaced, as `to()` does.
+
+- A source passes while its bits equal the module's, so the caller may refresh it. `stage` passes, since it writes nothing.
+- Clones, borrowed tensors, `dict(state)`, a new dict for each call and a dict whose module is gone aren't watched.
+- The notes belong to the dict, or the new `Publisher` that follows the refusal would take it for a snapshot. vLLM's trainer makes them in `trainer_init`.
+
+## Still open
+
+Each looks exactly like a correct program that has a snapshot, which a refusal would break.
+
+| Case | Its correct twin |
+|---|---|
+| The module's parameters are replaced by other objects, as with `assign=True`. | The module had borrowed an average with `assign=True`, and gives it back. |
+| The dict had parted before it was first passed. | A loaded checkpoint was assigned to a model, which then moved. |
+| The dict has copies, from FSDP1 or a hook. | A reference model's snapshot is published again. |
+
 ## Rejected
 
 - Following without changing the dict would still publish the raw weights in place of an average.
 - Refusing every dict whose module has moved would refuse that average too.
 - Calling `state_dict()` again may be a collective, which `publish` must not make.
-
-A dict that a module has left behind looks the same as one that a module has borrowed and given back. They need opposite answers.
+- Raising one tensor's version to see whether another's rises could fail a backward pass on another thread. The counter's address is read instead.
+- Weak references to the parameters would make `to()` fail for DTensors.
 
 ## Tests
 
-Expected failures in `python/tests/torch_sync/test_kept_dicts.py`: `test_an_offloaded_trainer_publishes_its_new_weights`,
-`test_an_offloaded_worker_gets_the_new_weights` and `test_a_trainer_under_fsdp1_publishes_its_new_weights`. Each passes with the module.
+In `python/tests/torch_sync/test_kept_dicts.py`, `test_a_source_that_has_parted_is_refused_once_its_values_are_old`,
+`test_a_target_that_has_parted_is_refused_and_left_alone` and `test_dicts_under_fsdp2_outlast_forward_passes_but_not_a_move` failed before.
+The first two replace expected failures which wanted the dict to follow its module. Each open case has an expected failure there.
+
+## Cost
+
+A program that moves its module, fetches into the old `state_dict()` and loads that itself must pass `dict(state)`. So must one that publishes
+such a dict as a snapshot. The first use of a `state_dict()` searches the process's objects once, and each call on a kept one looks at each
+entry once more. Modules and other dicts pay nothing. Under inference mode tensors have no counter, so a borrowed dict is refused too.

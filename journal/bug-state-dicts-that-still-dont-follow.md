@@ -1,6 +1,6 @@
 # Following a module missed several kinds of state dict
 
-Open, as part of [a state dict that outlives its module](bug-state-dict-outlives-its-module.md).
+Part of [a state dict that outlives its module](bug-state-dict-outlives-its-module.md), and mostly fixed with it.
 
 ## Found by
 
@@ -21,7 +21,8 @@ After offloading, old weights were published under new numbers, and a fetch left
 ## What was done
 
 These gaps weren't closed, since following [proved unsafe](bug-following-overwrites-an-ema-dict.md) and was undone. No dict follows its module now.
+One that has parted is refused, in the first, second and fourth kind, and in the third if its buffers move too. A hook's copies are still open.
 
 ## Test
 
-The expected failures of the older bug, in `python/tests/torch_sync/test_kept_dicts.py`. These kinds have none of their own.
+Those of the older bug, in `python/tests/torch_sync/test_kept_dicts.py`, have the first, second and fourth kind.

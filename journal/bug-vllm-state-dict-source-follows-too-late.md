@@ -1,6 +1,6 @@
 # vLLM serves the first weights if the trainer's source is the `state_dict()` of an offloaded model
 
-Open, as part of [a state dict that outlives its module](bug-state-dict-outlives-its-module.md).
+Fixed with [a state dict that outlives its module](bug-state-dict-outlives-its-module.md).
 
 ## Found by
 
@@ -15,12 +15,11 @@ and 3, and the server stayed at 0.99.
 
 The trainer makes its publisher at the first send. The dict shared no memory with the module by then, so the older bug's fix took it for a snapshot.
 
-## What was done
+## Fix
 
-Following from `trainer_init` on wasn't tried, since following [proved unsafe](bug-following-overwrites-an-ema-dict.md) and was undone. An offload
-after the first send now has the same effect. The module, or a `ModuleSource`, is read anew at each send.
+Following [proved unsafe](bug-following-overwrites-an-ema-dict.md) and was undone. `trainer_init` now notes where the dict's tensors come from, and each
+send is refused once they have parted and differ. The module, or a `ModuleSource`, is read anew at each send.
 
 ## Test
 
-`test_an_offloaded_trainer_publishes_its_new_weights` in `python/tests/torch_sync/test_kept_dicts.py` is the expected failure for the publisher
-that the trainer uses. There is none through vLLM.
+`test_a_state_dict_whose_module_is_offloaded_before_the_first_send_is_refused` in `python/tests/stacks/test_vllm_engine.py`.

@@ -10,7 +10,7 @@ import copy
 import weakref
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeAlias
 
 import torch
 from torch.distributed._composable_state import _module_state_mapping
@@ -26,6 +26,8 @@ from ._values import storages
 
 #: Where FSDP2 keeps a parameter's copies, once it has made them: gathered over all ranks, or over some.
 GATHERED = ("_unsharded_param", "_sharded_post_forward_param")
+#: By a module's `id`, and then by the names of its own parameters.
+Shards: TypeAlias = dict[int, dict[str, Any]]
 
 
 class _Gathered(NamedTuple):
@@ -39,11 +41,15 @@ _gathered: weakref.WeakKeyDictionary[torch.UntypedStorage, _Gathered] = weakref.
 
 def at_rest(root: Module) -> Module:
     """A twin of the module that has the shards, and none of FSDP2's hooks. The module is left alone."""
-    shards: dict[int, dict[str, Any]] = {}
+    return _twin(root, shards) if (shards := shards_by_module()) else root
+
+
+def shards_by_module() -> Shards:
+    shards: Shards = {}
     for _, parameter in _parameters():
         for module, name in _places(parameter):
             shards.setdefault(id(module), {})[name] = _shard(parameter, module._parameters.get(name))
-    return _twin(root, shards) if shards else root
+    return shards
 
 
 def with_shards(state: Mapping[str, Any]) -> Mapping[str, Any]:

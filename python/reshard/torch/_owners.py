@@ -12,15 +12,16 @@ from typing import Any
 import torch
 from torch.nn import Module
 
-from reshard import InvalidArgument, _native
+from reshard import InvalidArgument
 
+from ._census import live_modules
 from ._fsdp import at_rest
 from ._loading import load_into
 from ._modules import has_load_code, plain_state_dict, state_dict_of
 from ._names import PARALLEL_CHILD, WRAPPED_CHILDREN, guesses
 from ._offloading import named
 from ._state import Scan
-from ._values import backing, storages
+from ._values import starts, storages
 
 
 class Owner:
@@ -44,7 +45,7 @@ class Owner:
             return (it for tree in trees for it in _having(tree, memory, modules))
 
         def search() -> list[Module]:
-            found = list(among(self._alive())) or list(among(_all_modules() + _frozen_modules()))
+            found = list(among(self._alive())) or list(among(live_modules()))
             return _closest(found, memory)
 
         if _are_rivals(closest := search()):
@@ -123,7 +124,7 @@ def reload(module: Module, target: Mapping[str, Any], written: Scan, filled: Col
     It gets only what was filled, since that code may convert each value that it is given. The dict's keys may
     have been renamed, so a tensor also counts as filled by its memory.
     """
-    memory = set().union(*(_starts(it) for name, it in named(written) if name in filled))
+    memory = set().union(*(starts(it) for name, it in named(written) if name in filled))
     shown, own = state_dict_of(module), set().union(*map(storages, _tensors(module)))
     given, has_code = _by_modules_keys(target, filled), has_load_code(module)
     state: Any = OrderedDict()
@@ -134,7 +135,7 @@ def reload(module: Module, target: Mapping[str, Any], written: Scan, filled: Col
                 # The module shows a copy, so only the target's copy has the new values.
                 state[key] = _copy(given[key])
             elif has_code and (
-                key in filled or (isinstance(value, torch.Tensor) and not memory.isdisjoint(_starts(value)))
+                key in filled or (isinstance(value, torch.Tensor) and not memory.isdisjoint(starts(value)))
             ):
                 state[key] = _copy(value)
     if hasattr(shown, "_metadata"):
@@ -154,38 +155,7 @@ def _by_modules_keys(target: Mapping[str, Any], filled: Collection[str]) -> dict
     return {name: tensors[key] for spelling in guesses(tensors)[::-1] for key, name in spelling.items()}
 
 
-def _starts(tensor: torch.Tensor) -> set[tuple[object, object]]:
-    """Where its memory begins. Parameters may be views of one flat buffer, of which only some were filled."""
-    return {(storage, it.storage_offset()) for it in backing(tensor) for storage in storages(it)}
-
-
 def _copy(value: Any) -> Any:
     if type(value) in (torch.Tensor, torch.nn.Parameter):
         return value.detach().to("cpu", copy=True)
     return value.detach().clone() if isinstance(value, torch.Tensor) else value
-
-
-def _all_modules() -> list[Module]:
-    """The steps are lazy, so that listing, sifting and dropping all objects is one call, under the GIL.
-
-    Another thread could otherwise run, and fail on a tuple that it is building and the list refers to.
-    """
-    objects: list[Any] = []
-    listing = map(objects.extend, map(gc.get_objects, [None]))
-    sifting = itertools.compress(objects, map(Module.__subclasscheck__, map(type, objects)))
-    dropping = map(list.clear, [objects])
-    return [it for it in list(itertools.chain(listing, sifting, dropping)) if it is not None]
-
-
-def _frozen_modules() -> list[Module]:
-    """Those that `gc.freeze()` has hidden. If it has hidden any, it has hidden their base class too."""
-    if not gc.get_freeze_count():
-        return []
-    classes: list[type] = [Module]
-    for known in classes:
-        classes += type.__subclasses__(known)
-    if (frozen := _native.instances_beside(Module, classes)) is None:
-        # Slower collections are the lesser harm than hooks that don't run.
-        gc.unfreeze()
-        return _all_modules()
-    return frozen

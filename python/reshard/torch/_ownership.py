@@ -15,6 +15,7 @@ from torch.distributed.tensor import DTensor
 
 from reshard import InvalidArgument
 
+from ._parting import watch_as
 from ._state import Found, Scan, State, resolve
 from ._values import backing
 
@@ -49,6 +50,7 @@ def refuse_orphans(holder: list[State], shards: Iterable[torch.Tensor]) -> None:
     tensors = {key: weakref.ref(it) for key, it in holder[0].items() if isinstance(it, torch.Tensor)}
     ours: Any = OrderedDict((key, _alias(it) if key in tensors else it) for key, it in holder[0].items())
     ours._metadata = holder[0]._metadata
+    watch_as(holder[0], ours)
     holder[0] = ours
     if (state := given()) is not None:
         holder[0] = state

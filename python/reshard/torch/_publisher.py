@@ -24,6 +24,7 @@ from ._binding import Binding
 from ._dtypes import CASTABLE
 from ._naming import Names, scanner
 from ._offloading import named, refuse_offloaded, with_elements
+from ._parting import refuse_parted, watch
 from ._state import Entry, Scan, Source, resolve_source, scan_of
 from ._team import Team
 from ._ties import agree_on_aliases
@@ -181,6 +182,7 @@ class Publisher(ClosingAfterCommits):
         found = survey or resolve_source(self._source)
         if isinstance(found, torch.nn.Module | Mapping):
             scan = scan_of(found, self._scanner)
+            watch(found)
             return scan, self._entries(scan)
         # This refuses the options that need a module.
         self._scanner({}, None)
@@ -208,6 +210,7 @@ class Publisher(ClosingAfterCommits):
                 "the source yields its tensors only at times; make a new Publisher for each"
             )
         if isinstance(found, torch.nn.Module | Mapping):
+            refuse_parted(found, is_source=True)
             return scan_of(found, self._scanner)
         assert self._copies is not None
         _refuse_changes(self._copies.fill(found))

@@ -207,7 +207,7 @@ class Subscriber(Closing):
 
             def agree() -> bool:
                 # Every rank resolves the version itself, so that none waits for another before it pulls.
-                look = self._target.look if applies else self._target.look_to_stage
+                look = self._target.look_to_fill if applies else self._target.look_to_stage
                 votes = call.agree(lambda: attempt(look(), choice))
                 if len(given := sorted({vote.name for vote in votes})) > 1:
                     raise InvalidArgument(f"a group is one reader, but its ranks have the names {given}")

@@ -19,6 +19,7 @@ from ._modules import plain_state_dict
 from ._offloading import named, refuse_offloaded, with_elements
 from ._owners import Owner, reload
 from ._ownership import lasting, refuse_orphans
+from ._parting import refuse_parted, watch
 from ._state import Found, Scan, Scanner, State, resolve
 
 #: The least seconds for holding a version that staging has just found, or a loop of short calls would stall.
@@ -105,8 +106,16 @@ class Target:
         self._preloaded: Staged | None = None
         #: The version and the twins that `check_ties` last found equal.
         self._tied: tuple[int, dict[str, str]] | None = None
-        self._bind(Look(lasting(state, resolve(state)), strict, scanner, None), None)
+        look = Look(lasting(state, resolve(state)), strict, scanner, None)
+        watch(look.state)
+        self._bind(look, None)
         self.let_go()
+
+    def look_to_fill(self) -> Look:
+        """Like `look`, for a call that writes to the target."""
+        look = self.look()
+        refuse_parted(look.state, is_source=False)
+        return look
 
     def look(self) -> Look:
         """Notice tensors that were replaced. If their boxes changed too, this closes staged versions."""
@@ -197,7 +206,7 @@ class Target:
         reader, _ = self._opened()
         # Copying nothing raises if it is closed.
         staged.copy([])
-        look = self.look()
+        look = self.look_to_fill()
         if self._matched is None or self._matched.layout != staged.info.layout:
             # A version with other tensors has been staged since.
             look.fit(staged.info)

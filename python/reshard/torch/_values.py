@@ -68,6 +68,11 @@ def storages(tensor: torch.Tensor) -> set[torch.UntypedStorage]:
     return {it.untyped_storage() for it in dense}
 
 
+def starts(tensor: torch.Tensor) -> frozenset[tuple[object, object]]:
+    """Where its memory begins. Parameters may be views of one flat buffer."""
+    return frozenset((storage, it.storage_offset()) for it in backing(tensor) for storage in storages(it))
+
+
 def identity(tensor: torch.Tensor) -> Hashable:
     """Equal for two live tensors only if they are the same memory, read the same way."""
     memory = tuple(

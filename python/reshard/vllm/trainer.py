@@ -19,6 +19,7 @@ from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactor
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline
 from reshard.torch import Publisher
+from reshard.torch._parting import watch
 from reshard.torch._team import Call, Team
 
 from . import _buffers, _questions
@@ -122,6 +123,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
             raise reshard.InvalidArgument(
                 f"`rank` is {self._init.rank}, but this is rank {self._team.rank} of the process group"
             )
+        # The module may be offloaded before the first send makes a publisher.
+        watch(self.source)
         self._store = reshard.connect(self._init.url)
         if self.is_sender:
             self.client.init_weight_transfer_engine(self._workers)

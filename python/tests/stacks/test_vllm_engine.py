@@ -459,6 +459,17 @@ def test_store_as_is_given_the_modules_names(store, model, source, wrap):
     assert {name for name, it in tensors.items() if it.dtype != "bf16"} == routers
 
 
+def test_a_state_dict_whose_module_is_offloaded_before_the_first_send_is_refused(store, model):
+    trainer = llama(1)
+    engine = TrainerEngine(ReshardTrainerInitInfo(model, rank=0), mock.Mock(), trainer.state_dict())
+    for parameter in trainer.parameters():
+        parameter.data = parameter.data + 1
+    for _ in range(2):
+        with pytest.raises(reshard.InvalidArgument, match="pass the module itself"):
+            engine.send_weights()
+    engine.shutdown()
+
+
 @known_bug("vllm-module-source-keeps-checkpoint-wrappers")
 def test_a_module_source_with_activation_checkpointing_is_sent_without_its_wrappers(store, model):
     trainer = mixtral(1)

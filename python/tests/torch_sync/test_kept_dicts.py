@@ -1,16 +1,20 @@
 """A dict stands for its own tensors, whatever becomes of a module that shares them."""
 
+import contextlib
 import copy
+from collections import OrderedDict
 
 import pytest
 import torch
+import torch.distributed as dist
 from known import known_bug
 from torch import nn
 
+from reshard import Conflict, InvalidArgument
 from reshard.torch import Publisher, Subscriber
 
 from .ranks import same_bits
-from .test_computing import layers, under_fsdp1
+from .test_computing import X, layers, sharded, under_fsdp1
 from .traits import publish
 
 
@@ -75,7 +79,7 @@ OUTLIVES = known_bug("state-dict-outlives-its-module", certain=True)
 WAYS = [
     pytest.param(lambda it: it, id="module"),
     pytest.param(lambda it: it.state_dict, id="function"),
-    pytest.param(nn.Module.state_dict, id="state_dict", marks=OUTLIVES),
+    pytest.param(lambda it: lambda: it.state_dict(), id="a new dict each time"),
 ]
 
 
@@ -97,6 +101,169 @@ def test_an_offloaded_worker_gets_the_new_weights(store, model, given):
             subscriber.fetch(publish(store, model, layers(seed)))
             assert same_bits(worker[0].weight, layers(seed)[0].weight)
             offload_and_back(worker)
+
+
+def parted(*others: type[Exception]):
+    return pytest.raises(
+        (InvalidArgument, *others), match=r"other memory since state_dict.*pass the module itself"
+    )
+
+
+def published(store, model, publisher: Publisher) -> float:
+    return float(store.get(model, "0.weight", publisher.publish().wait())[0, 0])
+
+
+def with_a_second_module(module: nn.Module) -> dict:
+    critic = vars(module)["critic"] = filled(7)
+    return critic.state_dict(destination=module.state_dict(), prefix="critic.")
+
+
+def behind_a_function(module: nn.Module):
+    state = module.state_dict()
+    return lambda: state
+
+
+KEPT = [nn.Module.state_dict, with_a_second_module, behind_a_function]
+
+
+@pytest.mark.parametrize("inference", [False, True])
+@pytest.mark.parametrize("given", KEPT)
+def test_a_source_that_has_parted_is_refused_once_its_values_are_old(store, model, given, inference):
+    with torch.inference_mode(inference):
+        source = given(trainer := filled(1))
+        with Publisher(store, model, source) as publisher:
+            offload_and_back(trainer)
+            assert published(store, model, publisher) == 1
+            trainer[0].weight.data.fill_(2)
+            with parted():
+                publisher.publish()
+        with Publisher(store, model, source) as publisher, parted():
+            publisher.publish()
+        with Publisher(store, model, dict(source() if callable(source) else source)) as publisher:
+            assert published(store, model, publisher) == 1
+
+
+def replace_a_buffer(module: nn.Module) -> None:
+    module[1].running_mean = module[1].running_mean + 1
+
+
+def leave_a_stand_in(module: nn.Module) -> None:
+    module[0].weight.data = torch.empty(0)
+
+
+@pytest.mark.parametrize("move", [offload_and_back, nn.Module.double, replace_a_buffer, leave_a_stand_in])
+@pytest.mark.parametrize("given", KEPT)
+def test_a_target_that_has_parted_is_refused_and_left_alone(store, model, given, move):
+    worker = filled(0)
+    first, second = (publish(store, model, given(filled(it))) for it in (1, 2))
+    own = worker[0].weight.detach()
+    with Subscriber(store, model, given(worker)) as subscriber:
+        subscriber.fetch(first)
+        move(worker)
+        with parted():
+            subscriber.fetch(second)
+        with subscriber.stage(second) as staged, parted():
+            staged.apply()
+        assert (subscriber.version, own[0, 0]) == (first, 1)
+
+
+def test_so_is_the_dict_of_a_module_that_was_made_in_inference_mode(store, model):
+    with torch.inference_mode():
+        worker = filled(0)
+    with Subscriber(store, model, _kept := worker.state_dict()) as subscriber:
+        with torch.inference_mode():
+            offload_and_back(worker)
+        with parted():
+            subscriber.fetch(publish(store, model, filled(1)))
+
+
+def test_a_target_is_filled_once_its_module_has_the_memory_back(store, model):
+    worker, version = filled(0), publish(store, model, filled(2))
+    state = worker.state_dict()
+    with Subscriber(store, model, state) as subscriber:
+        offload_and_back(worker)
+        with subscriber.stage(version) as staged:
+            lend_by_data(worker, state)
+            staged.apply()
+    assert worker[0].weight[0, 0] == 2
+
+
+def copy_into(state: dict, new: dict) -> None:
+    for key, tensor in new.items():
+        state[key].copy_(tensor)
+
+
+@pytest.mark.parametrize("refresh", [OrderedDict.update, copy_into])
+def test_a_source_is_published_for_as_long_as_its_caller_refreshes_it(store, model, refresh):
+    state = (trainer := filled(1)).state_dict()
+    with Publisher(store, model, state) as publisher:
+        for value in (2, 3):
+            offload_and_back(trainer)
+            trainer[0].weight.data.fill_(value)
+            refresh(state, trainer.state_dict())
+            assert published(store, model, publisher) == value
+        offload_and_back(trainer)
+        refresh(state, trainer.state_dict())
+        offload_and_back(trainer)
+        trainer[0].weight.data.fill_(4)
+        with parted():
+            publisher.publish()
+
+
+def test_a_dict_whose_entries_were_cloned_or_whose_module_is_gone_is_a_snapshot(store, model):
+    trainer = filled(1)
+    cloned, orphan = trainer.state_dict(), trainer.state_dict()
+    with Publisher(store, model, cloned) as first, Publisher(store, f"{model}-2", orphan) as second:
+        cloned.update({key: it.clone() for key, it in cloned.items()})
+        offload_and_back(trainer)
+        trainer[0].weight.data.fill_(2)
+        assert published(store, model, first) == 1
+        vars(trainer)["cycle"] = trainer
+        del trainer
+        assert published(store, f"{model}-2", second) == 1
+
+
+@torch.no_grad()
+def keep_dicts_under_fsdp2(store, model: str) -> None:
+    trainer, worker = sharded(layers(1)), sharded(layers(0))
+    with (
+        Publisher(store, model, trainer.state_dict()) as publisher,
+        Subscriber(store, model, worker.state_dict(), group=dist.group.WORLD) as subscriber,
+    ):
+        for step in (1, 2):
+            subscriber.fetch(publisher.publish(step=step).wait())
+            assert same_bits(worker(X), trainer(X))
+        for module in (trainer, worker):
+            module.reshard()
+            module.bfloat16()
+        with parted():
+            subscriber.fetch()
+        # A rank whose shards are empty hears of it from the others.
+        with parted(Conflict):
+            publisher.publish(step=3).wait()
+
+
+def test_dicts_under_fsdp2_outlast_forward_passes_but_not_a_move(ranks, model):
+    ranks.run(keep_dicts_under_fsdp2, model)
+
+
+@OUTLIVES
+def test_a_trainer_whose_parameters_are_replaced_publishes_no_old_weights(store, model):
+    trainer = filled(1)
+    with Publisher(store, model, trainer.state_dict()) as publisher, contextlib.suppress(InvalidArgument):
+        trainer.load_state_dict(
+            filled(2).state_dict(keep_vars=True) | dict(trainer.named_buffers()), assign=True
+        )
+        assert published(store, model, publisher) == 2
+
+
+@OUTLIVES
+def test_a_dict_that_parted_before_it_was_passed_publishes_no_old_weights(store, model):
+    state = (trainer := filled(1)).state_dict()
+    offload_and_back(trainer)
+    with Publisher(store, model, state) as publisher, contextlib.suppress(InvalidArgument):
+        trainer[0].weight.data.fill_(2)
+        assert published(store, model, publisher) == 2
 
 
 def train_under_fsdp1(store, model: str, as_dict: bool) -> tuple[float, float]:

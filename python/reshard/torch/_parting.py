@@ -1,0 +1,214 @@
+"""Noticing that what `state_dict()` returned has parted from its module, as offloading makes it do.
+
+The caller may mean the module's weights or the dict's, so the call is refused. The dict is never changed.
+
+Shared memory doesn't show where a dict came from, since a module may only have borrowed it. But `state_dict`
+detaches, which shares autograd's version counter as well. Setting `data` neither begins nor ends that.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import functools
+import gc
+import itertools
+import weakref
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
+
+import torch
+from torch.nn import Module
+from torch.utils.weak import WeakIdKeyDictionary
+
+from reshard import InvalidArgument
+
+from ._census import live_modules
+from ._fsdp import Shards, shards_by_module
+from ._values import backing, is_wrapper, starts, storages
+
+#: A `c10::TensorImpl` is longer than this, and points to its version counter from one of these words.
+HEAD_WORDS = 8
+
+
+class _Place(NamedTuple):
+    module: Module
+    table: str
+    name: str
+    tensor: torch.Tensor
+
+
+class _Origin(NamedTuple):
+    """Where an entry was detached from. A weak reference to the tensor itself would break `to()`."""
+
+    module: weakref.ref[Module]
+    table: str
+    name: str
+    counter: int
+    #: The `id` of a wrapper, such as a DTensor. `to()` swaps all that is inside one, its counter too.
+    wrapper: int | None
+
+    def tensor(self, shards: Shards) -> torch.Tensor | None:
+        """What is there now. It is None for another parameter, since a borrowed one is given back so."""
+        if (module := self.module()) is None:
+            return None
+        if self.name not in (table := vars(module)[self.table]):
+            return None
+        now: torch.Tensor | None = shards.get(id(module), {}).get(self.name, table[self.name])
+        if now is None or self.table == "_buffers":
+            return now
+        return now if id(now) == self.wrapper or _counter(now) == self.counter else None
+
+
+class _Link(NamedTuple):
+    """An entry's memory when it was last seen, and where it came from."""
+
+    memory: set[weakref.ref[torch.UntypedStorage]]
+    origins: list[_Origin]
+
+
+class _Watch:
+    def __init__(self, entries: dict[str, torch.Tensor]) -> None:
+        self._links: dict[str, _Link] = {}
+        #: Where a renewed entry's origin is sought, since a search of all modules is too slow for every call.
+        self._modules: dict[int, weakref.ref[Module]] = {}
+        self.link(entries, live_modules())
+
+    def link(
+        self, entries: dict[str, torch.Tensor], modules: Iterable[Module], renewed: bool = False
+    ) -> None:
+        """Add the origins that these modules have. `renewed` entries may have parted already."""
+        counters, memory = set(map(_counter, entries.values())), set().union(*map(storages, entries.values()))
+        by_counter: defaultdict[int, dict[int, list[_Place]]] = defaultdict(lambda: defaultdict(list))
+        by_view: defaultdict[Hashable, list[_Place]] = defaultdict(list)
+        for place in _places(modules):
+            if (counter := _counter(place.tensor)) in counters or not counter:
+                by_counter[counter][id(place.tensor)].append(place)
+                if not memory.isdisjoint(storages(place.tensor)):
+                    by_view[counter, starts(place.tensor)].append(place)
+        for key, entry in entries.items():
+            counter, link = _counter(entry), self._links.setdefault(key, _Link(_memory(entry), []))
+            # A tensor that was made in inference mode has no counter to share.
+            found = by_view[counter, starts(entry)] or by_view[0, starts(entry)]
+            # Views of one flat buffer may all have one counter. A hook may show another view of a tensor.
+            if not found and counter and len(by_counter[counter]) == 1:
+                (only,) = by_counter[counter].values()
+                found = [it for it in only if renewed or _shares(it.tensor, entry)]
+            for module, table, name, tensor in found:
+                # A buffer that is the entry itself may have been assigned from the dict.
+                if tensor is not entry:
+                    reference = self._modules[id(module)] = weakref.ref(module)
+                    wrapper = id(tensor) if is_wrapper(tensor) else None
+                    link.origins.append(_Origin(reference, table, name, _counter(tensor), wrapper))
+
+    def parted(self, entries: dict[str, torch.Tensor], unless_equal: bool) -> str | None:
+        """The first key whose origins all have other memory now."""
+        if not self._modules:
+            return None
+        self._links = {
+            key: it
+            for key, it in self._links.items()
+            if key in entries and it.memory == _memory(entries[key])
+        }
+        if renewed := {key: it for key, it in entries.items() if key not in self._links}:
+            modules = [one for known in self._modules.values() if (one := known()) is not None]
+            self.link(renewed, modules, renewed=True)
+        shards = shards_by_module()
+        for key, entry in entries.items():
+            now = [it for origin in self._links[key].origins if (it := origin.tensor(shards)) is not None]
+            if now and not any(_shares(it, entry) or (unless_equal and _equal(it, entry)) for it in now):
+                return key
+        return None
+
+
+#: By state dict, so that the new Publisher or Subscriber that follows a refusal is refused too.
+_watches: Any = WeakIdKeyDictionary()
+
+
+def watch(state: object) -> None:
+    """Note where a state dict's tensors come from, while they still share that memory."""
+    is_state_dict = isinstance(state, dict) and hasattr(state, "_metadata")
+    if is_state_dict and state not in _watches and _counters_word() is not None:
+        _watches[state] = _Watch(_entries(state))
+
+
+def watch_as(state: Mapping[str, Any], twin: Mapping[str, Any]) -> None:
+    """Let a dict with the same memory take the place of `state`."""
+    if state in _watches:
+        _watches[twin] = _watches[state]
+
+
+def refuse_parted(state: object, *, is_source: bool) -> None:
+    """A source may pass while its values are still the module's, since both meanings then agree."""
+    if not hasattr(state, "_metadata") or not isinstance(state, dict) or state not in _watches:
+        return
+    watched, entries = _watches[state], _entries(state)
+    if watched.parted(entries, is_source) is None:
+        return
+    # The module may be garbage, or have handed the memory to another.
+    gc.collect()
+    watched.link(entries, live_modules())
+    if (key := watched.parted(entries, is_source)) is not None:
+        harm = "has other values than the module" if is_source else "would be filled without the module"
+        raise InvalidArgument(
+            f"tensor {key!r}: its module has given it other memory since state_dict() was called, as "
+            f"offloading and to() do, so the state dict {harm}; pass the module itself, or dict(state) to "
+            "mean the dict's own tensors"
+        )
+
+
+def _entries(state: Any) -> dict[str, torch.Tensor]:
+    return {key: it for key, it in state.items() if isinstance(it, torch.Tensor)}
+
+
+def _places(modules: Iterable[Module]) -> Iterator[_Place]:
+    shards = shards_by_module()
+    for module, table in itertools.product(modules, ("_parameters", "_buffers")):
+        # A module that another thread is making has no attributes yet.
+        for name, own in list(vars(module).get(table, {}).items()):
+            if isinstance(tensor := shards.get(id(module), {}).get(name, own), torch.Tensor):
+                yield _Place(module, table, name, tensor)
+
+
+def _memory(tensor: torch.Tensor) -> set[weakref.ref[torch.UntypedStorage]]:
+    return set(map(weakref.ref, storages(tensor)))
+
+
+def _shares(one: torch.Tensor, other: torch.Tensor) -> bool:
+    return not storages(one).isdisjoint(storages(other))
+
+
+def _equal(own: torch.Tensor, entry: torch.Tensor) -> bool:
+    """Whether the entry has the bits that a copy of the module's tensor would give it."""
+    ours, theirs = list(backing(own)), list(backing(entry))
+    if [it.shape for it in ours] != [it.shape for it in theirs] or not all(map(_has_memory, ours + theirs)):
+        return False
+    return all(torch.equal(_bits(a.detach().to(b)), _bits(b)) for a, b in zip(ours, theirs, strict=True))
+
+
+def _has_memory(tensor: torch.Tensor) -> bool:
+    return not tensor.is_meta and (not tensor.numel() or any(it.nbytes() for it in storages(tensor)))
+
+
+def _bits(tensor: torch.Tensor) -> torch.Tensor:
+    return tensor.detach().resolve_conj().resolve_neg().unsqueeze(-1).view(torch.uint8)
+
+
+def _counter(tensor: torch.Tensor) -> int:
+    """The address of its version counter, or 0 in inference mode. Raising a count would upset autograd."""
+    return _head(tensor)[_counters_word() or 0]
+
+
+@functools.cache
+def _counters_word() -> int | None:
+    """The layout is private, so it is learnt from tensors of our own."""
+    with torch.inference_mode(False):
+        tensor = torch.empty(1, device="cpu")
+        tensors = tensor, tensor.detach(), tensor.data
+    words = enumerate(zip(*map(_head, tensors), strict=True))
+    return next((at for at, (own, detached, data) in words if at > 1 and own == detached != data), None)
+
+
+def _head(tensor: torch.Tensor) -> list[int]:
+    with torch._C.DisableTorchFunctionSubclass():
+        return list((ctypes.c_size_t * HEAD_WORDS).from_address(tensor._cdata))
