@@ -10,16 +10,18 @@ After `apply_activation_checkpointing`, the version's names had `_checkpoint_wra
 
 ## Cause
 
-By reading: the source's names keep that wrapper, and the table of the checkpoint's names is made without it.
+The source's tensors were listed with `named_parameters()`, which shows that wrapper, while the table of the checkpoint's names goes by a state dict's
+keys, which don't. A model that needs no such table, such as Llama, was sent with the names of every wrapper, DDP's too.
 
 ## Fix
 
-Open. None has been tried. Passing the module itself gives bare names.
+A `ModuleSource` is stored without its wrappers, as a module is. `store_as` still gets the names that the source has.
 
 ## Test
 
-The expected failure `test_a_module_source_with_activation_checkpointing_is_sent_without_its_wrappers`, in `python/tests/stacks/test_vllm_engine.py`.
+`test_a_module_source_with_activation_checkpointing_is_sent_without_its_wrappers`, in `python/tests/stacks/test_vllm_engine.py`. It failed before for
+Mixtral and for Llama. The expected failure that it replaces looked only at the names; this one has vLLM load them.
 
 ## Cost
 
-None.
+Each send of a `ModuleSource` walks its modules once more.

@@ -59,6 +59,11 @@ def key_prefix(path: str) -> str:
     return "".join(f"{part}." for part in path.split(".") if part and part not in HIDDEN_CHILDREN)
 
 
+def state_key(name: str) -> str:
+    """The state dict key of a tensor that `named_parameters` or `named_buffers` calls `name`."""
+    return key_prefix(name).removesuffix(".")
+
+
 def _parts(name: str) -> tuple[str, ...]:
     return tuple(part for part in name.split(".") if part not in WRAPPED_CHILDREN) if name else ()
 

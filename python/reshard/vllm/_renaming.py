@@ -16,7 +16,9 @@ from ._sources import module_of
 def with_checkpoints_names(source: Any, store_as: Any) -> dict[str, Any]:
     """The publisher's keywords for those names, if they differ. `store_as` still gets the module's."""
     module = module_of(source)
-    if module is None or not (keys := saved_otherwise(module)):
+    if module is None:
+        return {}
+    if not (keys := saved_otherwise(module)) and module is source:
         return {}
     # A `ModuleSource` has the wrappers in its names, and a module that is published itself doesn't.
     given = [] if module is source else [*dict(module.named_parameters()), *persistent_buffers(module)]
@@ -27,4 +29,5 @@ def with_checkpoints_names(source: Any, store_as: Any) -> dict[str, Any]:
         # Parts that are saved as one tensor need one dtype, and this one rounds none of them.
         return chosen.pop() if len(chosen) == 1 else torch.float32
 
-    return {"names": WITHOUT_CONFIG, "store_as": dtype_of if callable(store_as) else store_as}
+    options = {"store_as": dtype_of if callable(store_as) else store_as}
+    return {**options, "names": WITHOUT_CONFIG} if keys else options

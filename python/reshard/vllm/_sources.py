@@ -10,7 +10,7 @@ import torch
 from torch.distributed.tensor import DTensor
 from vllm.distributed.weight_transfer.base import ModuleSource, ParamMeta, Shard, WeightSource
 
-from reshard.torch import Part
+from reshard.torch import Part, _names
 from reshard.torch._fsdp import at_rest
 from reshard.torch._modules import persistent_buffers
 from reshard.torch._state import Chosen
@@ -38,7 +38,9 @@ def publishable(source: Any, rank: int, of_others: Collection[str] = (), renames
         # Its own iterators gather, and reshard can read any DTensor where it lies.
         def tensors() -> dict[str, torch.Tensor]:
             found = _parameters_and_buffers(at_rest(source._module), of_others)
-            return Chosen(source._module, found) if renames else found
+            if renames:
+                return Chosen(source._module, {_names.state_key(name): it for name, it in found.items()})
+            return {bare: found[name] for name, bare in _names.unwrapped(found, source._module).items()}
 
         return tensors
     if not isinstance(source, WeightSource):

@@ -8,7 +8,6 @@ from unittest import mock
 import pytest
 import torch
 from conftest import listed
-from known import known_bug
 from safetensors.torch import load_file, save_file
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import apply_activation_checkpointing
 from vllm.distributed.weight_transfer import ModuleSource
@@ -470,12 +469,23 @@ def test_a_state_dict_whose_module_is_offloaded_before_the_first_send_is_refused
     engine.shutdown()
 
 
-@known_bug("vllm-module-source-keeps-checkpoint-wrappers")
-def test_a_module_source_with_activation_checkpointing_is_sent_without_its_wrappers(store, model):
-    trainer = mixtral(1)
+def checkpointed(trainer: torch.nn.Module) -> torch.nn.Module:
     apply_activation_checkpointing(trainer, check_fn=lambda it: it in trainer.model.layers)
-    tensors = store.info(model, sent(model, ModuleSource(trainer))).tensors
-    assert [name for name in tensors if "_checkpoint_wrapped_module" in name] == []
+    return trainer
+
+
+@pytest.mark.parametrize(
+    ("family", "wrap"), [(mixtral, checkpointed), (llama, lambda it: torch.nn.DataParallel(checkpointed(it)))]
+)
+def test_a_module_source_with_activation_checkpointing_is_sent_without_its_wrappers(
+    pair, model, publish, family, wrap
+):
+    (_, first), (_, folder) = publish(family(0)), publish(family(1))
+    trainer, asked = wrap(family(1)), set()
+    pair.run(rank.boot, first, {"model": model}, mode="layerwise")
+    pair.run(rank.update, sent(model, ModuleSource(trainer), store_as=asked.add))
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
+    assert asked == dict(trainer.named_parameters()).keys()
 
 
 def test_store_as_is_given_the_checkpoints_names_if_the_caller_asks_for_those(store, model):
