@@ -236,7 +236,7 @@ impl<'a> Locked<'a> {
 
 impl Seen {
     fn check<'py>(&self, py: Python<'py>, dtype: DType, writable: bool) -> PyResult<Owner<'py>> {
-        let found = find(self.array.bind(py), dtype.size())?;
+        let found = find(self.array.bind(py), dtype.size(), writable)?;
         let (was, is) = (&self.geometry, &found.geometry);
         let change = if !found.dtype.is(&self.dtype) && !found.dtype.eq(&self.dtype)? {
             format!("its dtype has changed to {}", found.dtype)
@@ -262,7 +262,7 @@ fn examine((shard, dtype, store_as): &Entry<'_>, read_only: Option<&ReadOnly>) -
     let parse = |name: &Bound<'_, PyAny>| name.extract::<&str>()?.parse::<DType>().map_err(raise);
     let rest = || {
         let (dtype, array) = (parse(dtype)?, shard.getattr(intern!(py, "array"))?);
-        let found = find(&array, dtype.size())?;
+        let found = find(&array, dtype.size(), read_only.is_some())?;
         if let Some(read_only) = read_only
             && (!found.writable
                 || found.owner.may_be_read_only()? && found.geometry.reaches(read_only, dtype.size()))

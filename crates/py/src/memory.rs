@@ -68,11 +68,11 @@ impl Owner<'_> {
 }
 
 /// `array` is a NumPy array, or else a dense torch tensor in host memory. No Python code runs, except to probe the
-/// libraries once.
-pub fn find<'py>(array: &Bound<'py, PyAny>, element_bytes: usize) -> PyResult<Found<'py>> {
+/// libraries once. `writes` says that it is a destination.
+pub fn find<'py>(array: &Bound<'py, PyAny>, element_bytes: usize, writes: bool) -> PyResult<Found<'py>> {
     let (found, allocation) = match array.cast::<PyUntypedArray>() {
-        Ok(array) => find_ndarray(array)?,
-        Err(_) => find_tensor(array, element_bytes)?,
+        Ok(array) => find_ndarray(array, writes)?,
+        Err(_) => find_tensor(array, element_bytes, writes)?,
     };
     if allocation.is_some_and(|allocation| !found.geometry.lies_in(allocation, element_bytes)) {
         return Err(invalid("its memory was freed or resized"));
@@ -83,16 +83,19 @@ pub fn find<'py>(array: &Bound<'py, PyAny>, element_bytes: usize) -> PyResult<Fo
 /// An array, and the addresses that its owner has, if those can be known.
 type Allocated<'py> = (Found<'py>, Option<Range<usize>>);
 
-fn find_ndarray<'py>(array: &Bound<'py, PyUntypedArray>) -> PyResult<Allocated<'py>> {
+fn find_ndarray<'py>(array: &Bound<'py, PyUntypedArray>, writes: bool) -> PyResult<Allocated<'py>> {
     let Header { address, flags, .. } = header(array);
     let geometry = Geometry { address, size: array.shape().into(), strides: array.strides().into() };
-    let (owner, allocation) = owner_of(array.clone())?;
+    let (owner, allocation) = owner_of(array.clone(), writes)?;
     let writable = flags & NPY_ARRAY_WRITEABLE != 0;
     Ok((Found { geometry, dtype: array.dtype().into_any(), writable, owner }, allocation))
 }
 
 /// A view isn't told when the array that it is based on moves.
-fn owner_of(mut array: Bound<'_, PyUntypedArray>) -> PyResult<(Owner<'_>, Option<Range<usize>>)> {
+fn owner_of(
+    mut array: Bound<'_, PyUntypedArray>,
+    writes: bool,
+) -> PyResult<(Owner<'_>, Option<Range<usize>>)> {
     loop {
         let Header { address, flags, base } = header(&array);
         if flags & NPY_ARRAY_OWNDATA != 0 {
@@ -107,7 +110,7 @@ fn owner_of(mut array: Bound<'_, PyUntypedArray>) -> PyResult<(Owner<'_>, Option
             continue;
         }
         if torch.is_some_and(|torch| is_tensor(&base, &torch)) {
-            let (owner, allocation) = storage_of(&base)?;
+            let (owner, allocation) = storage_of(&base, writes)?;
             return Ok((owner, Some(allocation)));
         }
         // SAFETY: `base` is a live object, and the GIL is held.
@@ -149,10 +152,10 @@ fn is_tensor(object: &Bound<'_, PyAny>, torch: &Bound<'_, PyAny>) -> bool {
     class.is_ok_and(|class| object.get_type().mro().iter().any(|base| base.is(&class)))
 }
 
-fn storage_of<'py>(tensor: &Bound<'py, PyAny>) -> PyResult<(Owner<'py>, Range<usize>)> {
+fn storage_of<'py>(tensor: &Bound<'py, PyAny>, writes: bool) -> PyResult<(Owner<'py>, Range<usize>)> {
     let storage = tensor.call_method0(intern!(tensor.py(), "untyped_storage"))?;
     if let Some(torch) = torch(tensor.py())? {
-        origins::check(&storage, &torch)?;
+        origins::check(&storage, &torch, writes)?;
     }
     let (allocation, loan) = Loan::take(&storage)?;
     Ok((Owner::Storage(storage, loan), allocation))
@@ -173,9 +176,13 @@ fn header<'py>(array: &Bound<'py, PyUntypedArray>) -> Header<'py> {
     }
 }
 
-fn find_tensor<'py>(tensor: &Bound<'py, PyAny>, element_bytes: usize) -> PyResult<Allocated<'py>> {
+fn find_tensor<'py>(
+    tensor: &Bound<'py, PyAny>,
+    element_bytes: usize,
+    writes: bool,
+) -> PyResult<Allocated<'py>> {
     let py = tensor.py();
-    let (owner, allocation) = storage_of(tensor)?;
+    let (owner, allocation) = storage_of(tensor, writes)?;
     let dims = |tuple: Bound<'py, PyAny>| -> PyResult<Dims<usize>> {
         tuple.cast::<PyTuple>()?.iter_borrowed().map(|len| len.extract()).collect()
     };

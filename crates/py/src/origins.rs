@@ -9,7 +9,7 @@ use std::{fs::File, ops::Range, os::unix::fs::FileExt};
 
 use pyo3::{exceptions::PyException, intern, prelude::*, sync::PyOnceLock};
 
-use crate::{dlpack, error::invalid, storage_fields::OWNER_OFFSET};
+use crate::{dlpack, error::invalid, storage_fields::OWNER_OFFSET, storages::addresses};
 
 const WORD: usize = size_of::<usize>();
 
@@ -18,8 +18,9 @@ type Origin<'py> = Option<(usize, Bound<'py, PyAny>)>;
 
 /// Refuses a storage whose memory belonged to another when it was first seen, and no longer does.
 ///
-/// The exported tensor itself can't tell, since after `tensor.data = other` its old memory may well live on.
-pub fn check(storage: &Bound<'_, PyAny>, torch: &Bound<'_, PyAny>) -> PyResult<()> {
+/// The exported tensor itself can't tell, since after `tensor.data = other` its old memory may well live on. Memory that
+/// the owner shares with a lazy clone is refused only if the caller `writes`, since that would change the clone.
+pub fn check(storage: &Bound<'_, PyAny>, torch: &Bound<'_, PyAny>, writes: bool) -> PyResult<()> {
     let py = storage.py();
     if is_resizable(storage)? {
         return Ok(());
@@ -34,8 +35,8 @@ pub fn check(storage: &Bound<'_, PyAny>, torch: &Bound<'_, PyAny>) -> PyResult<(
         }
     };
     let Some((address, owner)) = origin else { return Ok(()) };
-    let ours = addresses(storage)?;
-    if ours.start == address && !covers(&addresses(&owner)?, &ours) {
+    let ours = addresses(storage, false)?;
+    if ours.start == address && !covers(&addresses(&owner, writes)?, &ours) {
         return Err(invalid("its memory was freed or resized"));
     }
     Ok(())
@@ -51,9 +52,9 @@ fn origin_of<'py>(storage: &Bound<'py, PyAny>, torch: &Bound<'py, PyAny>) -> PyR
     // SAFETY: the functions that free this storage are those of torch's import and torch's export, so the way leads to
     // the tensor that the export keeps alive. `storage` keeps the export.
     let tensor = unsafe { dlpack::wrap_tensor(torch, tensor) }?;
-    let (owner, ours) = (tensor.call_method0("untyped_storage")?, addresses(storage)?);
+    let (owner, ours) = (tensor.call_method0("untyped_storage")?, addresses(storage, false)?);
     // The memory of a storage that torch didn't allocate may outlast its move.
-    let owns = is_resizable(&owner)? && !ours.is_empty() && covers(&addresses(&owner)?, &ours);
+    let owns = is_resizable(&owner)? && !ours.is_empty() && covers(&addresses(&owner, false)?, &ours);
     Ok(owns.then_some((ours.start, owner)))
 }
 
@@ -110,11 +111,6 @@ fn or_default<T: Default>(py: Python<'_>, result: PyResult<T>) -> PyResult<T> {
 
 fn is_resizable(storage: &Bound<'_, PyAny>) -> PyResult<bool> {
     storage.call_method0(intern!(storage.py(), "resizable"))?.is_truthy()
-}
-
-fn addresses(storage: &Bound<'_, PyAny>) -> PyResult<Range<usize>> {
-    let start: usize = storage.call_method0(intern!(storage.py(), "data_ptr"))?.extract()?;
-    Ok(start..start + storage.call_method0(intern!(storage.py(), "nbytes"))?.extract::<usize>()?)
 }
 
 fn covers(outer: &Range<usize>, inner: &Range<usize>) -> bool {

@@ -1,6 +1,6 @@
-//! The two changes to a torch storage that its Python methods can't always make.
+//! What a torch storage's Python methods can't always do.
 //!
-//! They write to the `c10::StorageImpl` behind the Python object. Its layout is private, so it is first tried on
+//! This uses the `c10::StorageImpl` behind the Python object. Its layout is private, so it is first tried on
 //! storages of our own.
 
 use pyo3::{intern, prelude::*};
@@ -43,6 +43,13 @@ impl Fields {
         let differ =
             (owning.is_resizable, lent.is_resizable) == (1, 0) && owning.owner[1] != 0 && lent.owner[1] == 0;
         Ok((fits(&owning) && fits(&lent) && differ).then_some(Self(())))
+    }
+
+    /// Unlike `data_ptr()`, it doesn't move a storage that shares its memory with a lazy clone.
+    pub fn address(self, storage: &Bound<'_, PyAny>) -> PyResult<usize> {
+        let head = head(storage)?;
+        // SAFETY: the storage is live, and begins with a `Head`.
+        Ok(unsafe { (&raw const (*head).address).read() })
     }
 
     /// Has torch refuse or allow to resize `storage`, and gives what it did before.

@@ -110,6 +110,15 @@ impl Drop for Loan {
     }
 }
 
+/// The addresses of `storage`. Unless the caller `writes`, it stays on memory that it shares with a lazy clone.
+pub fn addresses(storage: &Bound<'_, PyAny>, writes: bool) -> PyResult<Range<usize>> {
+    let start = match Torch::get(storage)?.fields {
+        Some(fields) if !writes => fields.address(storage)?,
+        _ => storage.call_method0(intern!(storage.py(), "data_ptr"))?.extract()?,
+    };
+    Ok(start..start + storage.call_method0(intern!(storage.py(), "nbytes"))?.extract::<usize>()?)
+}
+
 /// What a loan needs of torch.
 struct Torch {
     /// The function that makes a storage from an address, and the device to give it.

@@ -69,6 +69,12 @@ def _gather(module: Module, prefix: str, state: dict[str, torch.Tensor], hooked:
     return True
 
 
+def only_contains(module: Module) -> bool:
+    """Whether it has no tensors, and no code for saving or loading, beside those of its children."""
+    has_code = _replaced_methods(type(module)) or not METHODS.isdisjoint(vars(module)) or _hooks(module)
+    return not (has_code or module._parameters or module._buffers)
+
+
 def state_dict_of(module: Module) -> Mapping[str, Any]:
     with torch.no_grad():
         is_replaced = getattr(module.state_dict, "__func__", None) is not Module.state_dict

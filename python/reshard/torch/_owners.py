@@ -6,7 +6,7 @@ import gc
 import itertools
 import weakref
 from collections import OrderedDict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -17,11 +17,11 @@ from reshard import InvalidArgument
 from ._census import live_modules
 from ._fsdp import at_rest
 from ._loading import load_into
-from ._modules import has_load_code, plain_state_dict, state_dict_of
+from ._modules import has_load_code, only_contains, plain_state_dict, state_dict_of
 from ._names import PARALLEL_CHILD, WRAPPED_CHILDREN, guesses
 from ._offloading import named
 from ._state import Scan
-from ._values import starts, storages
+from ._values import Start, starts, storages
 
 
 class Owner:
@@ -39,14 +39,15 @@ class Owner:
             return
         # The first path is the module's own, which is the `prefix` that `state_dict` was given.
         trees = _with_and_without_wrappers(_below(paths[0], paths))
-        memory = set().union(*map(storages, tensors))
+        views = set().union(*map(starts, tensors))
+        memory = {storage for storage, _ in views}
 
         def among(modules: list[Module]) -> Iterator[Module]:
             return (it for tree in trees for it in _having(tree, memory, modules))
 
         def search() -> list[Module]:
             found = list(among(self._alive())) or list(among(live_modules()))
-            return _closest(found, memory)
+            return _closest(found, views)
 
         if _are_rivals(closest := search()):
             # One of them may be garbage.
@@ -73,9 +74,11 @@ def _needs_loading(module: Module) -> bool:
     return has_load_code(module) or plain_state_dict(at_rest(module)) is None
 
 
-def _closest(modules: list[Module], memory: set[torch.UntypedStorage]) -> list[Module]:
-    """Those that have most of the memory. Models of one class may share their frozen layers."""
-    shares = [len(memory & set().union(*map(storages, _tensors(module)))) for module in modules]
+def _closest(modules: list[Module], views: set[Start]) -> list[Module]:
+    """Those that have most of the memory. Models may share their frozen layers, or lie in one flat buffer."""
+    memory = {storage for storage, _ in views}
+    owned = (set().union(*map(starts, _tensors(module))) for module in modules)
+    shares = [(len(memory & {storage for storage, _ in own}), len(views & own)) for own in owned]
     return [module for module, share in zip(modules, shares, strict=True) if share == max(shares)]
 
 
@@ -83,8 +86,15 @@ def _are_rivals(modules: list[Module]) -> bool:
     """Whether it matters which of them is loaded. A wrapper or a twin is no rival of its own module."""
     inside = [{id(it) for it in module.modules()} - {id(module)} for module in modules]
     known = set(map(id, modules))
-    innermost = {id(it._buffers) for it, own in zip(modules, inside, strict=True) if known.isdisjoint(own)}
+    innermost = {_loaded(it) for it, own in zip(modules, inside, strict=True) if known.isdisjoint(own)}
     return len(innermost) > 1 and any(map(_needs_loading, modules))
+
+
+def _loaded(module: Module) -> Hashable:
+    """Equal for modules whose loading does the same, such as a `Sequential` and a slice of all of it."""
+    if only_contains(module):
+        return tuple((name, id(child)) for name, child in module._modules.items())
+    return id(module._buffers)
 
 
 def _below(root: str, paths: Iterable[str]) -> set[str]:

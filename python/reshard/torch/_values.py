@@ -4,10 +4,14 @@ from __future__ import annotations
 
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
+from typing import TypeAlias
 
 import torch
 
 from reshard import InvalidArgument
+
+#: A storage, and an offset in it.
+Start: TypeAlias = tuple[torch.UntypedStorage, object]
 
 
 def is_wrapper(tensor: torch.Tensor) -> bool:
@@ -68,7 +72,7 @@ def storages(tensor: torch.Tensor) -> set[torch.UntypedStorage]:
     return {it.untyped_storage() for it in dense}
 
 
-def starts(tensor: torch.Tensor) -> frozenset[tuple[object, object]]:
+def starts(tensor: torch.Tensor) -> frozenset[Start]:
     """Where its memory begins. Parameters may be views of one flat buffer."""
     return frozenset((storage, it.storage_offset()) for it in backing(tensor) for storage in storages(it))
 

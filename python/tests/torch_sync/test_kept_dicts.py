@@ -283,11 +283,11 @@ def test_a_trainer_under_fsdp1_publishes_its_new_weights(ranks, model, as_dict):
     assert after == pytest.approx(before + 1)
 
 
-FALSELY_REFUSED = known_bug("shared-memory-targets-falsely-refused", certain=True)
-
-
 class WithLoadCode(nn.Linear):
+    loads = 0
+
     def _load_from_state_dict(self, *arguments):
+        self.loads += 1
         super()._load_from_state_dict(*arguments)
 
 
@@ -301,25 +301,45 @@ def in_one_flat_buffer(actor: nn.Module) -> nn.Module:
     "relative",
     [
         pytest.param(copy.deepcopy, id="copy"),
-        pytest.param(in_one_flat_buffer, id="flat", marks=FALSELY_REFUSED),
-        pytest.param(lambda it: it[:], id="slice", marks=FALSELY_REFUSED),
+        pytest.param(in_one_flat_buffer, id="flat"),
+        pytest.param(lambda it: it[:], id="slice"),
     ],
 )
 def test_a_dict_is_filled_beside_a_relative_of_its_module(store, model, relative):
     trainer, actor = (nn.Sequential(WithLoadCode(4, 4)) for _ in range(2))
-    version, _alive = publish(store, model, trainer), relative(actor)
+    version, other = publish(store, model, trainer), relative(actor)
     with Subscriber(store, model, actor.state_dict()) as subscriber:
         subscriber.fetch(version)
     assert same_bits(actor[0].weight, trainer[0].weight)
+    assert actor[0].loads == 1 and (other[0] is actor[0] or other[0].loads == 0)
 
 
-@known_bug("shared-memory-targets-falsely-refused")
+def test_a_slice_is_a_rival_of_a_module_that_has_a_hook_of_its_own(store, model):
+    actor = filled(1)
+    actor.register_load_state_dict_post_hook(lambda *_: None)
+    _alive = actor[:]
+    with pytest.raises(InvalidArgument, match="several modules"):
+        Subscriber(store, model, actor.state_dict())
+
+
 def test_a_tensor_from_dlpack_is_published_after_a_lazy_clone_of_its_original(store, model):
     original = torch.ones(64)
     with Publisher(store, model, {"w": torch.from_dlpack(original)}) as publisher:
         publisher.publish().wait()
         _alive = torch._lazy_clone(original)
         assert store.get(model, "w", publisher.publish().wait())[0] == 1
+        original.add_(1)
+        with pytest.raises(InvalidArgument, match="freed or resized"):
+            publisher.publish()
+
+
+def test_a_fetch_never_writes_to_a_lazy_clone(store, model):
+    original, version = torch.ones(64), publish(store, model, {"w": torch.zeros(64)})
+    with Subscriber(store, model, {"w": torch.from_dlpack(original)}) as subscriber:
+        clone = torch._lazy_clone(original)
+        with pytest.raises(InvalidArgument, match="freed or resized"):
+            subscriber.fetch(version)
+    assert clone.all()
 
 
 @pytest.mark.parametrize(
