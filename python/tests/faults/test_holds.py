@@ -6,6 +6,7 @@ import sys
 import time
 from types import SimpleNamespace
 
+from .clock import Clock
 from .rig import HERE, PATIENCE, Remote, publish, shell, until
 
 
@@ -99,7 +100,9 @@ def test_the_death_of_a_tunnel_is_not_that_of_its_reader(make_cluster):
     far.run(f"ip addr add {voter.ip}/32 dev lo")
     tunnel = far.popen([sys.executable, HERE / "tunnel.py", voter.address], stdout=subprocess.PIPE)
     assert tunnel.stdout.readline()
-    holders = [Remote(far), Remote(near), Remote(far)]
+    holders = [Remote(far), Remote(near)]
+    clock = Clock(far)
+    holders.append(Remote(far))
     for version, holder in enumerate(holders[:2], 1):
         publish(store, "m", version)
         assert holder("held = reshard.connect().hold('m')\nheld.version") == str(version)
@@ -112,7 +115,8 @@ def test_the_death_of_a_tunnel_is_not_that_of_its_reader(make_cluster):
         return [it.name for it in store.readers("m", timeout=PATIENCE)]
 
     until(lambda: names() == ["exits", "lives"], "both readers")
-    # With no lifeline, it must say itself that it has ended.
+    # With no lifeline, it must say itself that it has ended. It tries for only 2.5 s of its own clock.
+    clock.slow_down_at(time.monotonic())
     holders[2].process.stdin.close()
     until(lambda: names() == ["lives"], "the reader that has exited to leave")
     tunnel.kill()

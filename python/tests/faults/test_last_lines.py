@@ -5,10 +5,15 @@ import os
 import shutil
 import signal
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 
+from .clock import Clock
 from .rig import PATIENCE, until
+
+FLUSHED_WITHIN = 10
 
 
 class Pipe:
@@ -57,19 +62,39 @@ def test_a_node_that_stops_while_its_log_is_behind_writes_its_last_lines(make_cl
     until(lambda: "the node has stopped" in pipe.read(), "its last line")
 
 
+def waits_for_its_log(host) -> bool:
+    """A node has nothing else to wait for once its runtime's threads have ended."""
+    try:
+        threads = [it.read_text() for it in Path(f"/proc/{host.node.pid}/task").glob("*/stat")]
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return all("data" not in it and ") S " in it for it in threads)
+
+
 def test_a_node_that_is_stopped_while_it_restarts_waits_for_its_log_only_once(make_cluster):
     cluster = make_cluster(["voter", "store"], ["--threads", "1"])
     host = cluster.hosts[1]
-    pipe = Pipe(host)
+    pipe, clock = Pipe(host), Clock(host)
     cluster.up()
     pipe.fill()
+    moments = [time.monotonic() + 1]
+    clock.slow_down_at(moments[-1])
     shutil.rmtree(host.folder / "extents")
-    until(lambda: not host.socket.exists(), "the node to stop")
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        host.node.wait(2)
+
+    def has_begun_to_wait():
+        """Holds the node's clock back, so that its wait begins by the last of the moments."""
+        now = time.monotonic()
+        if not host.socket.exists() and waits_for_its_log(host):
+            return True
+        moments.append(now + 1)
+        clock.slow_down_at(moments[-1])
+        return False
+
+    until(has_begun_to_wait, "the node to stop")
     host.node.send_signal(signal.SIGTERM)
-    # One wait has 8 s left, and a second would make that 18 s.
-    assert host.node.wait(17) == 0
+    # Its clock gets the time for one wait. A second would outlast the test.
+    clock.slow_down_at(moments[-1] + FLUSHED_WITHIN + 1)
+    assert host.node.wait(PATIENCE) == 0
 
 
 def test_a_node_that_fails_exits_although_nobody_reads_its_log(make_cluster):
