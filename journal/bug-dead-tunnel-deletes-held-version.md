@@ -27,6 +27,7 @@ A proxy that calls from its client's own port, on purpose or by a chance of abou
 ## Test
 
 `test_the_death_of_a_tunnel_is_not_that_of_its_reader` in `python/tests/faults/test_holds.py`.
+The exiting reader's clock runs 50 times slower. On a real clock the test could fail on a stall of 2.5 s, and passed three times of three with the wait at exit removed. Now that fails three of three.
 
 ## Cost
 

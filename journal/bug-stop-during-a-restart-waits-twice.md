@@ -9,5 +9,6 @@
 **Fix.** Both waits share one deadline.
 
 **Test.** `test_a_node_that_is_stopped_while_it_restarts_waits_for_its_log_only_once`, in `python/tests/faults/test_last_lines.py`.
+It first allowed 17 s of wall time, which a busy machine could use up. Now the node's monotonic clock gets the time for one wait, and then crawls.
 
 **Cost.** None.

@@ -109,14 +109,15 @@ def test_the_death_of_a_tunnel_is_not_that_of_its_reader(make_cluster):
     opening = (
         "reader = reshard.connect().reader('m', [reshard.Shard('w', np.zeros(1024, np.int32))], name={!r})\n0"
     )
+    # An exit waits only 2.5 s for the leader. One that didn't wait would come in the pause after a report.
+    clock.slow_down_at(time.monotonic())
     assert [holders[0](opening.format("lives")), holders[2](opening.format("exits"))] == ["0", "0"]
 
     def names():
         return [it.name for it in store.readers("m", timeout=PATIENCE)]
 
     until(lambda: names() == ["exits", "lives"], "both readers")
-    # With no lifeline, it must say itself that it has ended. It tries for only 2.5 s of its own clock.
-    clock.slow_down_at(time.monotonic())
+    # With no lifeline, it must say itself that it has ended.
     holders[2].process.stdin.close()
     until(lambda: names() == ["lives"], "the reader that has exited to leave")
     tunnel.kill()
