@@ -1,9 +1,13 @@
 //! The commands that take nodes out of the cluster: `drain`, `remove-node` and `force-majority`.
 
-use std::{collections::BTreeSet, path::PathBuf, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    time::Duration,
+};
 
 use reshard_base::{Error, ErrorKind, NodeId, Result};
-use reshard_client::{NodeStatus, Store};
+use reshard_client::{ClusterStatus, NodeStatus, Store};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,7 +39,7 @@ pub struct DrainArgs {
 
 pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: DrainArgs) -> Result<()> {
     let store = client.connect().await?;
-    let id = find_node(&store, &node, &client).await?;
+    let id = the_one(&node, &find_ids(&store.status(client.timeout()).await?, &node)?)?;
     let json = json!({ "node": id.to_string(), "draining": !undo });
     if undo {
         store.undrain(id, client.timeout()).await?;
@@ -84,7 +88,20 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
 
 pub async fn remove_node(MemberArgs { node, client }: MemberArgs) -> Result<()> {
     let store = client.connect().await?;
-    let id = find_node(&store, &node, &client).await?;
+    let status = store.status(client.timeout()).await?;
+    let found = find_ids(&status, &node)?;
+    if !is_one_dead_node(&status, &found) {
+        the_one(&node, &found)?;
+    }
+    for &id in found.keys() {
+        remove(&store, id, &client).await?;
+    }
+    let ids = Vec::from_iter(found.keys().map(NodeId::to_string));
+    let json = json!({ "node": ids[0], "other_ids": ids[1..] });
+    client.format.announce(json, || format!("Removed node {}.", output::list(&ids)))
+}
+
+async fn remove(store: &Store, id: NodeId, client: &Client) -> Result<()> {
     // The leader takes a node that has said goodbye for gone only after a few seconds of silence.
     let is_leaving = |node: &NodeStatus| node.id == id && node.alive && !node.ready;
     let began = Instant::now();
@@ -93,27 +110,38 @@ pub async fn remove_node(MemberArgs { node, client }: MemberArgs) -> Result<()> 
     {
         sleep(POLL).await;
     }
-    store.remove_node(id, client.timeout()).await?;
-    client.format.announce(json!({ "node": id.to_string() }), || format!("Removed node {id}."))
+    store.remove_node(id, client.timeout()).await
 }
 
-async fn find_node(store: &Store, name: &str, client: &Client) -> Result<NodeId> {
-    let status = store.status(client.timeout()).await?;
+/// The ids that a name may stand for, each with its address. There is at least one.
+fn find_ids(status: &ClusterStatus, name: &str) -> Result<BTreeMap<NodeId, String>> {
     let nodes = status.nodes.iter().map(|node| (node.id, &node.address, node.host == name));
     let voters = status.voters.iter().map(|voter| (voter.id, &voter.address, false));
     let is_at =
         |address: &str| address == name || address.rsplit_once(':').is_some_and(|(host, _)| host == name);
-    let matches: BTreeSet<NodeId> = (nodes.chain(voters))
+    let found: BTreeMap<_, _> = (nodes.chain(voters))
         .filter(|&(id, address, on_host)| on_host || is_at(address) || id.to_string() == name)
-        .map(|(id, ..)| id)
+        .map(|(id, address, _)| (id, address.clone()))
         .collect();
-    match matches.first() {
-        None => Err(Error::not_found(format!("there is no node {name:?}; `reshard status` lists them"))),
-        Some(&id) if matches.len() == 1 => Ok(id),
-        Some(_) => {
-            Err(Error::invalid(format!("{name:?} could be any of {}; give the id", output::list(matches))))
+    if found.is_empty() {
+        return Err(Error::not_found(format!("there is no node {name:?}; `reshard status` lists them")));
+    }
+    Ok(found)
+}
+
+fn the_one(name: &str, found: &BTreeMap<NodeId, String>) -> Result<NodeId> {
+    match Vec::from_iter(found.keys())[..] {
+        [&id] => Ok(id),
+        ref ids => {
+            Err(Error::invalid(format!("{name:?} could be any of {}; give the id", output::list(ids))))
         }
     }
+}
+
+/// Whether these all had one address, and none runs. A node gets a new id with each new disk.
+fn is_one_dead_node(status: &ClusterStatus, found: &BTreeMap<NodeId, String>) -> bool {
+    let may_run = |node: &NodeStatus| found.contains_key(&node.id) && node.alive;
+    BTreeSet::from_iter(found.values()).len() == 1 && !status.nodes.iter().any(may_run)
 }
 
 #[derive(clap::Args)]

@@ -1,5 +1,6 @@
 """Drains that have nothing to move, or can't finish."""
 
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -35,3 +36,48 @@ def test_a_drain_does_not_count_on_a_store_that_was_just_killed(make_cluster):
     cluster.hosts[3].stop()
     cluster.cli("drain", "h1", timeout=5)
     assert not any(it["draining"] for it in until(cluster.status, "a status")["nodes"])
+
+
+def test_a_drained_store_that_goes_on_as_a_stager_can_be_stopped_for_good(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"]).up()
+    voter, host = cluster.hosts[0], cluster.hosts[3]
+    publish(cluster.connect(), "m", 1)
+    assert cluster.cli("drain", host.name, timeout=PATIENCE).returncode == 0
+    host.stop(signal.SIGTERM)
+    host.role = "stager"
+    cluster.up([host])
+    until(
+        lambda: not any(it["draining"] for it in until(cluster.status, "a status")["nodes"]),
+        "its store to go",
+    )
+    host.stop(signal.SIGTERM)
+    # A new leader knows only what the catalog says.
+    voter.stop(signal.SIGTERM)
+    cluster.up([voter])
+    assert host.address not in [it["address"] for it in until(cluster.status, "a status")["nodes"]]
+
+
+def test_a_host_that_dies_soon_after_a_new_disk_is_removed_by_its_name(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    host = cluster.hosts[2]
+
+    def its_stores():
+        nodes = until(cluster.status, "a status")["nodes"]
+        return [it for it in nodes if it["address"] == host.address and it["store"]]
+
+    # Its old self stays listed while no store has room for its copy.
+    store = cluster.connect()
+    publish(store, "m", 1, size=4 << 20)
+    host.stop()
+    shutil.rmtree(host.folder)
+    host.flags = ["--disk", "1MiB"]
+    host.start()
+    until(lambda: len(its_stores()) == 2, "its new self")
+    assert "could be any of" in cluster.cli("remove-node", host.name).stderr
+    host.stop()
+    until(lambda: not any(it["alive"] for it in its_stores()), "its death")
+    assert "still holds" in cluster.cli("remove-node", host.name).stderr
+
+    assert cluster.cli("rm", "m").returncode == 0
+    until(lambda: cluster.cli("remove-node", host.name).returncode == 0, "the removal")
+    assert its_stores() == []

@@ -441,7 +441,7 @@ impl State {
             }
             (Pending::RemoveNode(node, call), Event::Applied(_, outcome)) => {
                 // Otherwise its last heartbeat would keep it in the status, as a stager that is down.
-                if outcome.is_ok() {
+                if outcome.is_ok() && (call.is_some() || !self.nodes.is_alive(step, node)) {
                     self.nodes.forget(node);
                 }
                 if let Some(call) = call {

@@ -210,7 +210,7 @@ impl Repair {
         let shifted = shifted.filter(|(extent, _)| !self.waiting.contains_key(extent));
         self.wanted.extend(shifted.map(|(extent, from)| (Need::Levelling, Reverse(extent), from)));
         let emptied =
-            lost.into_iter().filter(|id| !self.load.contains_key(id) && nodes.can_forget(step, **id));
+            catalog.stores.keys().filter(|id| !self.load.contains_key(id) && nodes.can_forget(step, **id));
         for id in emptied.collect::<Vec<_>>() {
             let request = id.0 ^ step.unix_ms;
             let removal = Command::Change {

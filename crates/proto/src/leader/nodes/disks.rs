@@ -69,6 +69,13 @@ impl Nodes {
     pub fn can_forget(&self, step: &Step, id: NodeId) -> bool {
         let is_back = |other: &NodeId| self.is_alive(step, *other) || self.is_replaced(step, *other);
         self.is_replaced(step, id) && (!self.is_in_doubt(step, id) || step.catalog.stores.keys().all(is_back))
+            || self.has_given_up_storing(step, id)
+    }
+
+    /// Whether the store's own node runs without it, after a drain or for as long as it takes to count as lost.
+    fn has_given_up_storing(&self, step: &Step, id: NodeId) -> bool {
+        let is_draining = step.catalog.stores.get(&id).is_some_and(|store| store.draining);
+        self.is_alive(step, id) && !self.heard[&id].store && (is_draining || self.is_lost(step, id))
     }
 
     /// Whether this store has a successor that may stand on the mount point of its disk.
