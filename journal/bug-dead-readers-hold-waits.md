@@ -43,7 +43,8 @@ After SIGKILL, or with no leader to tell, the cases above are as they were. So i
 
 ## Test
 
-`test_a_node_that_stops_reports_the_readers_that_end_with_it_and_keeps_a_paused_one` in `python/tests/faults/test_paused_readers.py`. Without the fix it is a race, which the node can win.
+`test_a_node_that_stops_reports_the_readers_that_end_with_it_and_keeps_a_paused_one` in `python/tests/faults/test_paused_readers.py`. It ends the reader once the node has hung up on it. Its first version ended the reader earlier,
+and passed without the fix whenever the node saw that before the signal.
 In `crates/proto/tests/proto/fleets.rs`, `a_reader_that_is_killed_with_a_node_that_named_no_lifeline_leaves_the_list` and
 `a_dead_reader_leaves_the_list_when_its_node_comes_back_with_a_new_runtime_folder` are expected to fail.
 

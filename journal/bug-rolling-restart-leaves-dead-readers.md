@@ -17,8 +17,9 @@ A reader without a node shows its death by its lifeline, which goes to one leade
 
 ## What was tried
 
-A node that stops now [reports the readers that end with it](bug-dead-readers-hold-waits.md), which narrows the case of those that had one. Nothing was built for the others, for lack of time.
-A lifeline to every voter would show the death to the next leader, at a connection for each voter and process. Dropping such readers sooner would bring back
+A node that stops now [reports the readers that end with it](bug-dead-readers-hold-waits.md), which narrows the case of those that had one. Nothing was built for the others.
+A lifeline to every voter would show the death to the next leader, at a connection for each voter and process. But followers would have to keep lifelines and remember their ends, the copies
+of the list would have to name them, and a rolling restart breaks those too, so the gap would only narrow. A mistake there drops a live reader. Dropping such readers sooner would bring back
 [a wrong answer](bug-paused-reader-leaves-the-list.md).
 
 ## Test

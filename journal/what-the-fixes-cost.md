@@ -76,5 +76,5 @@ All of it together, against the last release:
 
 ## Format and protocol
 
-The protocol's version went from 3 to 5, and the stored format from 2 to 3. The upgrade stops all nodes, and earlier
+The protocol's version went from 3 to 6, and the stored format from 2 to 3. The upgrade stops all nodes, and earlier
 releases refuse the folders afterwards.

@@ -26,7 +26,7 @@ use crate::{
 mod tests;
 
 /// The version of everything that processes say to each other. Different versions refuse to talk.
-pub const PROTOCOL_VERSION: u16 = 5;
+pub const PROTOCOL_VERSION: u16 = 6;
 
 /// Each side starts with this and its version. That much must never change.
 const MAGIC: [u8; 8] = *b"reshard\0";

@@ -48,7 +48,7 @@ impl Parts {
             store.name_files(prefix);
         }
         let census = folder.as_ref().map(|folder| folder.census());
-        let server = |consensus| CatalogServer::new(consensus, peer.address.clone(), session.clone(), census);
+        let server = |consensus| CatalogServer::new(consensus, peer.clone(), session.clone(), census);
         let (catalog, lead) = consensus.map(server).unzip();
         let node = Node {
             peer,

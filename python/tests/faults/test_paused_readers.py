@@ -1,6 +1,10 @@
 """A reader that can't renew its own hold, or report its own version."""
 
+import contextlib
+import select
 import signal
+import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -106,6 +110,23 @@ def test_a_clean_stop_keeps_a_reader_that_has_just_opened(make_cluster):
     assert names(store) == ["paused"]
 
 
+def test_a_reader_that_opens_while_the_catalog_stalls_is_listed(make_cluster):
+    cluster = make_cluster(["voter", "store", "bare"]).up()
+    store, (voter, _, host) = cluster.connect(), cluster.hosts
+    paused = Remote(host)
+    assert paused("store = reshard.connect()\nstore.versions('m')") == "[]"
+    voter.node.send_signal(signal.SIGSTOP)
+    paused.send("reader = store.reader('m', [reshard.Shard('w', np.zeros(4, np.int32))], name='paused')\n0")
+    # The stall lasts for 3 s, or as long as the opening.
+    if not select.select([paused.process.stdout], [], [], 3)[0]:
+        voter.node.send_signal(signal.SIGCONT)
+    assert paused.receive() == "0"
+    paused.process.send_signal(signal.SIGSTOP)
+    voter.stop(signal.SIGTERM)
+    cluster.up([voter])
+    assert names(store) == ["paused"]
+
+
 def test_a_restarted_voter_passes_the_check_only_with_the_present_list(make_cluster):
     cluster = make_cluster(["voter"] * 3 + ["bare"]).up()
     store, leader = cluster.connect(), cluster.leader()
@@ -119,6 +140,43 @@ def test_a_restarted_voter_passes_the_check_only_with_the_present_list(make_clus
     assert any(b"newcomer" in it.read_bytes() for it in follower.folder.glob("census"))
 
 
+def test_a_leader_with_an_old_copy_of_the_list_takes_the_newer_one(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2 + ["bare"]).up()
+    store, leader, host = cluster.connect(), cluster.leader(), cluster.hosts[5]
+    voters = cluster.of("catalog")
+    informed = next(it for it in voters if it is not leader)
+    stale = [it for it in voters if it is not informed]
+    publish(store, "m", 7)
+
+    def has(voter, name):
+        return any(name in it.read_bytes() for it in voter.folder.glob("census"))
+
+    def blocks_draft(voter):
+        with contextlib.suppress(FileExistsError):
+            (voter.folder / "census.new").mkdir()
+            return True
+
+    closed = open_reader(host, "closed")
+    until(lambda: all(has(it, b"closed") for it in voters), "the copies")
+    # The drafts of their next copies can't be written.
+    for it in stale:
+        until(lambda it=it: blocks_draft(it), "the last save to end")
+    closed("reader.close()")
+    paused = open_reader(host, "paused")
+    until(lambda: has(informed, b"paused") and not has(informed, b"closed"), "a newer copy")
+    paused.process.send_signal(signal.SIGSTOP)
+    informed.stop(signal.SIGTERM)
+    # With the longer log, only a stale voter can be elected.
+    store.configure("m", retain=3, timeout=PATIENCE)
+    for it in stale:
+        it.node.kill()
+    for it in stale:
+        it.stop()
+        (it.folder / "census.new").rmdir()
+    assert cluster.up(voters).leader() in stale
+    assert names(store) == ["paused"]
+
+
 def test_a_node_that_stops_reports_the_readers_that_end_with_it_and_keeps_a_paused_one(make_cluster):
     cluster = make_cluster(["voter", "store", "stager"]).up()
     store, host = cluster.connect(), cluster.hosts[2]
@@ -127,10 +185,19 @@ def test_a_node_that_stops_reports_the_readers_that_end_with_it_and_keeps_a_paus
     # This keeps the node's lifeline open.
     assert paused("held = reshard.connect().hold('m')\nheld.version") == "1"
     store.wait_applied("m", 1, count=2, timeout=PATIENCE)
-    for process in paused.process, host.node:
-        process.send_signal(signal.SIGSTOP)
+    for it in paused, ending:
+        it.process.send_signal(signal.SIGSTOP)
+
+    # A node reports an earlier end like any other, so this one comes when it has hung up on its readers.
+    def connections():
+        sockets = Path(f"/proc/{paused.process.pid}/net/unix").read_text()
+        return sockets.count(str(host.socket))
+
+    before = connections()
+    host.node.terminate()
+    while connections() > before - 2:
+        time.sleep(0.001)
     ending.process.kill()
-    ending.process.wait()
-    host.stop(signal.SIGTERM)
+    host.node.wait()
     until(lambda: names(store) == ["paused"], "the dead reader to leave")
     assert [it["version"] for it in cluster.status()["holds"]] == [1]

@@ -138,7 +138,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
             lifeline: None,
         }),
         AwaitRoll { reporter: 1, heard: Default::default() },
-        Census { known: (0, 0) },
+        Census { voter: NodeId(1), known: (0, 0), readers: None },
         Revocations { known: [(1, Default::default())].into() },
         Revoke { credential: 1, warrant: Default::default() },
         Readers { model: model() },

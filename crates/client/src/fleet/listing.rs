@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_base::{Result, timing::PATIENCE};
+use reshard_base::{Result, timing::READER_LISTED_WITHIN};
 use reshard_proto::message::{ReaderReport, Subject};
 use reshard_session::Session;
 use tokio::{
@@ -127,7 +127,7 @@ impl Store {
         self.session().environment.name()
     }
 
-    /// Lists a reader that holds no version yet. It waits briefly for the leader to hear of it, and if that is out of
+    /// Lists a reader that holds no version yet. It waits up to 8 s for the voters to have it, and if they are out of
     /// reach goes on trying in the background.
     pub async fn listing(&self, model: &str, options: ListingOptions, timeout: Duration) -> Result<Listing> {
         let environment = &self.session().environment;
@@ -147,7 +147,7 @@ impl Store {
         let target = Arc::<Target>::default();
         let task = Some(environment.spawn(reports::run(self.clone(), report, target.clone())));
         let listing = Listing { name, target, session: self.session().clone(), task, _delays_close: None };
-        _ = tokio::time::timeout(timeout.min(PATIENCE), listing.target.is_listed.wait()).await;
+        _ = tokio::time::timeout(timeout.min(READER_LISTED_WITHIN), listing.target.is_listed.wait()).await;
         Ok(listing)
     }
 }

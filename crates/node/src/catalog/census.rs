@@ -9,7 +9,10 @@ use std::{
     },
 };
 
-use reshard_base::timing::{CENSUS_EVERY, CENSUS_SAVED_WITHIN};
+use reshard_base::{
+    NodeId,
+    timing::{CENSUS_EVERY, CENSUS_SAVED_WITHIN},
+};
 use reshard_proto::message::{CatalogRequest, CatalogResponse, Census};
 use reshard_session::Session;
 use tokio::{
@@ -32,8 +35,7 @@ pub(super) struct Copy {
 impl Copy {
     pub fn load(path: Option<PathBuf>) -> Self {
         let saved = path.as_ref().map(|path| summed::load(path, "which readers were open"));
-        // No leader has this revision, so the first call is answered at once.
-        let census = Census { revision: (0, 0), ..saved.unwrap_or_default() };
+        let census: Census = saved.unwrap_or_default();
         let written = watch::Sender::new(census.revision);
         Self { census: watch::Sender::new(census), written, is_fresh: AtomicBool::new(false), path }
     }
@@ -58,11 +60,13 @@ impl Copy {
     }
 
     /// Keeps the copy fresh, for ever. Saving is apart from that, since the disk may hang.
-    pub async fn follow(self: Arc<Self>, session: Arc<Session>) {
+    pub async fn follow(self: Arc<Self>, session: Arc<Session>, voter: NodeId) {
         let fetch = async {
+            let mut readers = None;
             loop {
                 let known = self.revision();
-                match session.call(&CatalogRequest::Census { known }).await {
+                match session.call(&CatalogRequest::Census { voter, known, readers: readers.take() }).await {
+                    Ok(CatalogResponse::CopyWanted) => readers = Some(self.get().readers),
                     Ok(CatalogResponse::Census(Some(census))) => {
                         let disk_keeps_up = *self.written.borrow() == known;
                         self.census.send_replace(census);
@@ -86,7 +90,7 @@ impl Copy {
         loop {
             let census = changes.borrow_and_update().clone();
             let (revision, to) = (census.revision, path.clone());
-            let written = match census.readers == saved.readers {
+            let written = match census == saved {
                 true => Ok(census),
                 false => {
                     session.environment.blocking(move || summed::save(&to, &census).map(|()| census)).await

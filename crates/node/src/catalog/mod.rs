@@ -38,7 +38,7 @@ use reshard_base::{
 };
 use reshard_net::{Access, Connection, Role};
 use reshard_proto::{
-    NodeStats,
+    NodeStats, Peer,
     catalog::{Catalog, Change, Command, Outcome},
     leader::{Call, Event},
     message::{CatalogRequest, CatalogResponse},
@@ -148,7 +148,7 @@ impl CatalogServer {
     /// Gives the server, and the task that leads whenever its voter does.
     pub fn new(
         voter: Arc<dyn Consensus>,
-        address: String,
+        Peer { id, address }: Peer,
         session: Arc<Session>,
         census_file: Option<PathBuf>,
     ) -> (Self, impl Future<Output = ()> + Send + use<>) {
@@ -161,7 +161,7 @@ impl CatalogServer {
         let lead = lead::run(environment, voter.clone(), routes.clone(), census.clone(), receiver);
         let callbacks = Arc::new(callbacks::Callbacks::new(routes.clone()));
         let lead =
-            futures::future::join3(lead, census.clone().follow(session.clone()), callbacks.clone().run())
+            futures::future::join3(lead, census.clone().follow(session.clone(), id), callbacks.clone().run())
                 .map(drop);
         let (calls, direct, answers, fences, credentials) = Default::default();
         (

@@ -213,9 +213,14 @@ impl Leader {
         Self { outbox: Outbox::default(), state }
     }
 
-    /// Takes over the readers that the last leader knew. It comes before any event.
-    pub fn inherit(&mut self, census: Census) {
-        self.state.fleets.inherit(census);
+    /// Starts the list of readers from this voter's copy. It comes before any event.
+    pub fn inherit(&mut self, raft_term: u64, census: Census) {
+        self.state.fleets.inherit(raft_term, census);
+    }
+
+    /// Says who has a vote, before any event and again after a change. A majority of them keeps the list of readers.
+    pub fn note_voters(&mut self, voters: Vec<NodeId>) {
+        self.state.fleets.note_voters(voters);
     }
 
     /// Takes one event, and returns what to do.

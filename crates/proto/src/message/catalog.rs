@@ -7,7 +7,7 @@ use reshard_base::{Hash, NodeId, Scope};
 use reshard_plan::Declaration;
 use serde::{Deserialize, Serialize};
 
-use super::{Census, Reading, Report, Roll, Roster, RosterKey, Shortfall, Subject};
+use super::{Census, ReaderReport, Reading, Report, Roll, Roster, RosterKey, Shortfall, Subject};
 use crate::{
     Among, Attempt, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus,
     HolderId, Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
@@ -108,7 +108,8 @@ pub enum CatalogRequest {
     /// Waits for a roll call after `heard` that concerns this reporter. Answered with `Roll`.
     AwaitRoll { reporter: u64, heard: Roll },
     /// Waits briefly for another revision than the `known` one. Answered with `Census`, which is empty if there is none.
-    Census { known: (u64, u64) },
+    /// A new leader may answer `CopyWanted` instead, and the voter then asks again with the `readers` of its copy.
+    Census { voter: NodeId, known: (u64, u64), readers: Option<Vec<(u64, ReaderReport)>> },
     /// Calls the roll of a model's readers. Answered with `Fleets`: that one, with all its readers.
     Readers { model: String },
     /// Answered with `Fleets`: a summary for each model, from the last reports.
@@ -191,6 +192,7 @@ pub enum CatalogResponse {
     Census(Option<Census>),
     Fleets(Vec<Fleet>),
     Shortfall(Shortfall),
+    CopyWanted,
 }
 
 /// One rank's wish to join a group.

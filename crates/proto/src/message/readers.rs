@@ -74,7 +74,7 @@ pub struct Report {
 /// The readers that a leader knows, without their versions. Voters keep a copy, so that the next leader misses none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Census {
-    /// The leader's term, and how often its list had changed.
+    /// A number that grows from leader to leader, and how often that one's list had changed.
     pub revision: (u64, u64),
     /// Each reader, after its reporter.
     pub readers: Vec<(u64, ReaderReport)>,

@@ -1,13 +1,13 @@
 //! Who has which version, and waits for that.
 
 use reshard_base::{
-    ErrorKind,
+    ErrorKind, NodeId,
     timing::{READER_FORGOTTEN_AFTER, READER_SILENT_AFTER, READERS_REPORT_WITHIN},
 };
 use reshard_proto::{
     Among, HoldId, HolderId, ReaderState,
     leader::{Call, Event},
-    message::{CatalogRequest, CatalogResponse, ReaderReport, Report, Roll, Shortfall},
+    message::{CatalogRequest, CatalogResponse, Census, ReaderReport, Report, Roll, Shortfall},
 };
 
 use crate::rig::*;
@@ -65,6 +65,10 @@ fn settled() -> Rig {
 fn wait(version: u64, count: Option<u64>, pattern: Option<&str>) -> CatalogRequest {
     let among = Among { count, pattern: pattern.map(String::from) };
     CatalogRequest::WaitApplied { model: MODEL.into(), version, among, within_ms: 1000 }
+}
+
+fn ask_for_copy(voter: u64, known: (u64, u64)) -> CatalogRequest {
+    CatalogRequest::Census { voter: NodeId(voter), known, readers: None }
 }
 
 /// Lets time pass until the call is answered, while these hosts answer every roll call.
@@ -159,15 +163,15 @@ fn a_new_leader_waits_for_the_readers_that_the_old_one_knew_and_for_those_that_i
     let (mut near, mut far) = (Host::new(1, &[("near", Some(1))]), Host::new(2, &[("far", Some(1))]));
     near.answer_roll(&mut rig);
     far.answer_roll(&mut rig);
-    let Ok(CatalogResponse::Census(Some(census))) = rig.ask(CatalogRequest::Census { known: (0, 0) }) else {
+    let Ok(CatalogResponse::Census(Some(census))) = rig.ask(ask_for_copy(1, (0, 0))) else {
         panic!("no census")
     };
     near.readers[0].version = Some(2);
     near.report(&mut rig);
-    let next = rig.send(CatalogRequest::Census { known: census.revision });
+    let next = rig.send(ask_for_copy(1, census.revision));
     assert_eq!(outcome(&mut rig, next, &mut []), CatalogResponse::Census(None));
     rig.change_leader();
-    rig.leader.inherit(census);
+    rig.leader.inherit(2, census);
 
     let partial = Report { follows: Some(1), ..near.next_report() };
     let response = rig.ask(CatalogRequest::Report(partial));
@@ -259,18 +263,18 @@ fn a_reader_hears_that_it_is_listed_once_the_voters_have_it_or_are_out_of_touch(
         CatalogResponse::Census(Some(census)) => census.revision,
         other => panic!("{other:?}"),
     };
-    let voters = [(); 2].map(|()| rig.send(CatalogRequest::Census { known: (1, 0) }));
+    let voters = [1, 2].map(|voter| (voter, rig.send(ask_for_copy(voter, (1, 0)))));
     let opening = rig.send(CatalogRequest::Report(Host::new(1, &[("a", None)]).next_report()));
-    let voters = voters.map(|call| {
+    let voters = voters.map(|(voter, call)| {
         assert_eq!(rig.reply(opening), None);
         let known = copy(&mut rig, call);
-        rig.send(CatalogRequest::Census { known })
+        rig.send(ask_for_copy(voter, known))
     });
     assert!(rig.reply(opening).is_some());
 
     let opening = rig.send(CatalogRequest::Report(Host::new(2, &[("b", None)]).next_report()));
     let known = copy(&mut rig, voters[0]);
-    rig.send(CatalogRequest::Census { known });
+    rig.send(ask_for_copy(1, known));
     assert_eq!(rig.reply(opening), None);
     rig.pass(2, &[]);
     assert!(rig.reply(opening).is_some());
@@ -281,14 +285,14 @@ fn a_reporter_hears_that_a_reader_has_closed_once_the_voters_know_it() {
     let mut rig = settled();
     let mut host = Host::new(1, &[("a", None)]);
     host.report(&mut rig);
-    let voter = rig.send(CatalogRequest::Census { known: (1, 1) });
+    let voter = rig.send(ask_for_copy(1, (1, 1)));
     host.readers.clear();
     let closing = rig.send(CatalogRequest::Report(host.next_report()));
     assert_eq!(rig.reply(closing), None);
     let CatalogResponse::Census(Some(census)) = outcome(&mut rig, voter, &mut []) else {
         panic!("no census")
     };
-    rig.send(CatalogRequest::Census { known: census.revision });
+    rig.send(ask_for_copy(1, census.revision));
     assert!(census.readers.is_empty() && rig.reply(closing).is_some());
 }
 
@@ -299,11 +303,11 @@ fn a_reader_without_a_node_that_ends_during_an_election_leaves_the_list() {
     let mut rig = settled();
     rig.send(CatalogRequest::Lifeline(9));
     Host { lifeline: Some(9), ..Host::new(1, &[("dead", Some(1))]) }.report(&mut rig);
-    let Ok(CatalogResponse::Census(Some(census))) = rig.ask(CatalogRequest::Census { known: (0, 0) }) else {
+    let Ok(CatalogResponse::Census(Some(census))) = rig.ask(ask_for_copy(1, (0, 0))) else {
         panic!("no census")
     };
     rig.change_leader();
-    rig.leader.inherit(census);
+    rig.leader.inherit(2, census);
     rig.pass(100, &[]);
     assert_eq!(names(&mut rig), [""; 0], "a dead reader is still listed");
 }
@@ -332,20 +336,101 @@ fn a_dead_reader_leaves_the_list_when_its_node_comes_back_with_a_new_runtime_fol
     assert_eq!(names(&mut rig), [""; 0], "a dead reader is still listed");
 }
 
+fn copy_of_list(rig: &mut Rig) -> Census {
+    let call = rig.send(ask_for_copy(9, (0, 0)));
+    let CatalogResponse::Census(Some(census)) = outcome(rig, call, &mut []) else { panic!("no census") };
+    rig.pass(2, &[]);
+    census
+}
+
+/// Has voter 1 of three lead, from this copy.
+fn elect(rig: &mut Rig, own: Census) {
+    rig.change_leader();
+    rig.leader.inherit(2, own);
+    rig.leader.note_voters([1, 2, 3].map(NodeId).into());
+}
+
+fn hand_in(rig: &mut Rig, voter: u64, Census { revision: known, readers }: Census) -> Call {
+    assert_eq!(rig.ask(ask_for_copy(voter, known)), Ok(CatalogResponse::CopyWanted));
+    rig.send(CatalogRequest::Census { voter: NodeId(voter), known, readers: Some(readers) })
+}
+
+#[test]
+fn a_voter_that_leads_before_it_has_renewed_its_copy_knows_a_paused_reader() {
+    let mut rig = settled();
+    let [mut running, mut closed, mut late] =
+        [(1, "running"), (2, "closed"), (3, "late")].map(|(id, name)| Host::new(id, &[(name, Some(1))]));
+    running.report(&mut rig);
+    closed.report(&mut rig);
+    let old = copy_of_list(&mut rig);
+    closed.readers.clear();
+    closed.report(&mut rig);
+    late.report(&mut rig);
+    Host::new(4, &[("paused", Some(1))]).report(&mut rig);
+    let new = copy_of_list(&mut rig);
+
+    elect(&mut rig, old.clone());
+    late.readers.clear();
+    rig.send(CatalogRequest::Report(late.next_report()));
+    // However long it takes, the leader neither trusts its own copy nor hands it on.
+    let own = rig.send(ask_for_copy(1, old.revision));
+    assert_eq!(outcome(&mut rig, own, &mut []), CatalogResponse::Again);
+    rig.pass(60, &[]);
+    assert!(shortfall(&mut rig, wait(1, None, Some("running")), &mut [&mut running]).unwrap().is_settling);
+    assert_eq!(behind(&mut rig, wait(1, Some(1), None), &mut [&mut running]), None);
+
+    let call = hand_in(&mut rig, 2, new.clone());
+    let CatalogResponse::Census(Some(merged)) = outcome(&mut rig, call, &mut []) else { panic!("no census") };
+    assert!(merged.revision > new.revision);
+    assert_eq!(names(&mut rig), ["paused", "running"]);
+    assert_eq!(behind(&mut rig, wait(1, None, None), &mut [&mut running]).unwrap(), "paused");
+}
+
+#[test]
+fn a_copy_beyond_the_majority_counts_only_if_it_is_newer_and_comes_at_once() {
+    for (seconds, revision, expected) in
+        [(1, (1, 9), "theirs"), (1, (1, 1), "own"), (1, (u64::MAX, 9), "own"), (60, (1, 9), "own")]
+    {
+        let mut rig = settled();
+        let copy = |id, name, revision| Census {
+            revision,
+            readers: vec![(id, Host::new(id, &[(name, None)]).readers.remove(0))],
+        };
+        elect(&mut rig, copy(1, "own", (1, 5)));
+        _ = [1, 2].map(|voter| rig.send(ask_for_copy(voter, (1, 5))));
+        rig.pass(seconds, &[]);
+        let readers = Some(copy(2, "theirs", revision).readers);
+        rig.send(CatalogRequest::Census { voter: NodeId(3), known: revision, readers });
+        assert_eq!(names(&mut rig), [expected], "{revision:?} after {seconds} s");
+    }
+}
+
+#[test]
+fn a_new_leader_acknowledges_a_reader_once_a_majority_has_it() {
+    let mut rig = settled();
+    elect(&mut rig, Census::default());
+    let opening = rig.send(CatalogRequest::Report(Host::new(1, &[("a", None)]).next_report()));
+    assert_eq!(rig.reply(opening), None);
+    for (voter, call) in [1, 2].map(|voter| (voter, rig.send(ask_for_copy(voter, (0, 0))))) {
+        let CatalogResponse::Census(Some(copy)) = outcome(&mut rig, call, &mut []) else { panic!("no copy") };
+        assert_eq!(rig.reply(opening), None);
+        rig.send(ask_for_copy(voter, copy.revision));
+    }
+    assert!(rig.reply(opening).is_some());
+}
+
 /// An open bug, which `journal/bug-stale-census.md` describes.
 #[test]
 #[should_panic(expected = "a live reader left the list")]
-fn a_voter_that_leads_before_it_has_renewed_its_copy_knows_a_paused_reader() {
+fn a_paused_reader_that_no_voter_has_saved_is_still_waited_for() {
     let mut rig = settled();
-    Host::new(1, &[("early", Some(1))]).report(&mut rig);
-    let Ok(CatalogResponse::Census(Some(old))) = rig.ask(CatalogRequest::Census { known: (0, 0) }) else {
-        panic!("no census")
-    };
-    rig.pass(2, &[]);
-    Host::new(2, &[("paused", Some(1))]).report(&mut rig);
-    rig.change_leader();
-    rig.leader.inherit(old);
-    assert_eq!(names(&mut rig), ["early", "paused"], "a live reader left the list");
+    elect(&mut rig, Census::default());
+    let opening = rig.send(CatalogRequest::Report(Host::new(1, &[("paused", Some(1))]).next_report()));
+    rig.pass(3, &[]);
+    let is_acknowledged = rig.reply(opening).is_some();
+    elect(&mut rig, Census::default());
+    _ = [1, 2].map(|voter| rig.send(ask_for_copy(voter, (0, 0))));
+    assert!(!is_acknowledged || names(&mut rig) == ["paused"], "a live reader left the list");
 }
 
 const NODE: HolderId = HolderId(7);
@@ -383,11 +468,11 @@ fn a_dead_nodes_readers_stay_until_the_last_of_them_has_closed_its_lifeline() {
 fn a_restarted_node_tells_a_new_leader_which_of_its_readers_live() {
     let mut rig = settled();
     node_with(&["dead", "paused"]).report(&mut rig);
-    let Ok(CatalogResponse::Census(Some(census))) = rig.ask(CatalogRequest::Census { known: (0, 0) }) else {
+    let Ok(CatalogResponse::Census(Some(census))) = rig.ask(ask_for_copy(1, (0, 0))) else {
         panic!("no census")
     };
     rig.change_leader();
-    rig.leader.inherit(census);
+    rig.leader.inherit(2, census);
     rig.pass(600, &[]);
     assert_eq!(names(&mut rig), ["dead", "paused"]);
     rig.pass(600, &[renewal(&[1], None)]);

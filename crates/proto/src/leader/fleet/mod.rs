@@ -4,6 +4,7 @@
 //! before the leader answers, it *calls the roll*, and counts only the readers that have spoken since.
 
 mod copies;
+mod inheritance;
 mod register;
 mod view;
 
@@ -13,9 +14,10 @@ use std::{
 };
 
 use copies::Copies;
+use inheritance::Inheritance;
 use register::Register;
 use reshard_base::{
-    Error, ErrorKind, Result, Scope,
+    Error, ErrorKind, NodeId, Result, Scope,
     timing::{PATIENCE, READERS_REPORT_WITHIN, REPORT_REPEATED_WITHIN, ROLL_CALL_LASTS},
 };
 use view::Listed;
@@ -75,6 +77,7 @@ impl<'a> Tally<'a> {
 pub(super) struct Fleets {
     register: Register,
     copies: Copies,
+    inheritance: Inheritance,
     questions: BTreeMap<Call, Question>,
     began: Time,
     /// Until then there may be readers that this leader doesn't know. It is worked out at the first tick.
@@ -86,11 +89,36 @@ pub(super) struct Fleets {
 impl Fleets {
     pub fn new(term: u64, now: Time) -> Self {
         let (register, copies, questions) = (Register::new(term), Copies::default(), BTreeMap::new());
-        Self { register, copies, questions, began: now, settles: None, next_scan: now, has_news: false }
+        let inheritance = Inheritance::new(0, Census::default());
+        Self {
+            register,
+            copies,
+            inheritance,
+            questions,
+            began: now,
+            settles: None,
+            next_scan: now,
+            has_news: false,
+        }
     }
 
-    pub fn inherit(&mut self, census: Census) {
-        self.register.inherit(census, self.began);
+    pub fn inherit(&mut self, raft_term: u64, own: Census) {
+        self.register.inherit(&Census::default(), &own, self.began);
+        self.inheritance = Inheritance::new(raft_term, own);
+    }
+
+    pub fn note_voters(&mut self, voters: Vec<NodeId>) {
+        self.copies.voters = voters;
+    }
+
+    /// Whether the list has all readers that earlier leaders have acknowledged.
+    fn has_inherited(&mut self) -> bool {
+        self.inheritance.reign(&self.copies.voters).is_some()
+    }
+
+    fn settle_copies(&mut self, step: &mut Step) {
+        let reign = self.inheritance.reign(&self.copies.voters);
+        self.copies.settle(step, &self.register, reign);
     }
 
     pub fn forget_lifeline(&mut self, name: u64) {
@@ -112,26 +140,39 @@ impl Fleets {
         match request {
             CatalogRequest::Report(report) => {
                 self.has_news = true;
-                let before = self.register.revision();
+                let before = self.register.changes();
                 let response = self.register.report(step.now, holds, report);
                 // No wait may take "all readers" for those that there was room for.
                 if response.as_ref().is_err_and(|error| error.kind == ErrorKind::Full) {
                     self.settles = Some(step.now + REPORT_REPEATED_WITHIN);
                 }
                 match response {
-                    Ok(response) if self.register.revision() != before => {
-                        self.copies.reply_once_copied(call, self.register.revision(), response)
+                    Ok(response) if self.register.changes() != before => {
+                        self.copies.reply_once_copied(step.now, call, self.register.changes(), response)
                     }
                     response => step.reply(call, response),
                 }
-                self.copies.settle(step, &self.register);
+                self.settle_copies(step);
             }
             CatalogRequest::AwaitRoll { reporter, heard } => {
                 self.register.listen(step, call, reporter, heard)
             }
-            CatalogRequest::Census { known } => {
-                self.copies.ask(step.now, call, known);
-                self.copies.settle(step, &self.register);
+            CatalogRequest::Census { voter, known, readers } => {
+                // A copy beyond the majority's may have a reader that the others' disks were too slow for. But one that
+                // comes long after would bring back the dead.
+                let is_in_time = step.now < self.began + READERS_REPORT_WITHIN || !self.has_inherited();
+                if is_in_time && self.inheritance.lacks(known) {
+                    let Some(readers) = readers else {
+                        step.reply(call, Ok(CatalogResponse::CopyWanted));
+                        return Ok(());
+                    };
+                    let newer = Census { revision: known, readers };
+                    self.register.inherit(&self.inheritance.newest, &newer, self.began);
+                    self.inheritance.newest = newer;
+                }
+                self.inheritance.note_compared(voter);
+                self.copies.ask(step, call, voter, known);
+                self.settle_copies(step);
             }
             CatalogRequest::Readers { model } => confirm_lead(step, call, model, None, PATIENCE)?,
             CatalogRequest::WaitApplied { model, version, among, within_ms } => {
@@ -178,7 +219,7 @@ impl Fleets {
             self.register.expire(step, holds);
             (self.next_scan, self.has_news) = (step.now + SCAN_EVERY, true);
         }
-        self.copies.settle(step, &self.register);
+        self.settle_copies(step);
         let is_due = self.questions.values().any(|question| step.now >= question.until);
         if (std::mem::take(&mut self.has_news) || is_due) && !self.questions.is_empty() {
             self.answer(step, is_settling);
@@ -186,6 +227,8 @@ impl Fleets {
     }
 
     fn answer(&mut self, step: &mut Step, is_settling: bool) {
+        let has_inherited = self.has_inherited();
+        let is_settling = is_settling || !has_inherited;
         let asked: BTreeSet<_> = self.questions.values().map(|question| question.model.clone()).collect();
         let models = view::by_model(self.register.members(step.now), |model| asked.contains(model));
         let (mut tallies, mut to_call) = (BTreeMap::new(), BTreeSet::new());
@@ -204,6 +247,7 @@ impl Fleets {
             }
             let response = match tally {
                 Some(tally) => question.verdict(step, tally, is_settling),
+                None if !has_inherited && step.now < question.until => None,
                 None => question.list(step, listed),
             };
             response.map(|response| step.reply(*call, Ok(response))).is_none()

@@ -62,23 +62,37 @@ impl Register {
         Self { roll: Roll { term, number: 0 }, revision: 0, entries, reporters }
     }
 
-    /// Takes over the last leader's readers. Each gets the full time to be heard from.
-    pub fn inherit(&mut self, census: Census, now: Time) {
-        for (reporter, report) in census.readers {
-            self.reporters.insert(reporter, Reporter { heard: now, ..Reporter::default() });
-            self.entries.insert(report.id, Entry { reporter, report });
+    /// Takes over what an earlier leader changed between two copies of its list. A reporter that this leader has heard
+    /// knows better, and the others get the full time to be heard from.
+    pub fn inherit(&mut self, older: &Census, newer: &Census, now: Time) {
+        let key = |(reporter, report): &(u64, ReaderReport)| (*reporter, report.id, report.claim);
+        let [had, has] = [older, newer].map(|census| BTreeSet::from_iter(census.readers.iter().map(key)));
+        for (reporter, id, _) in had.difference(&has) {
+            if !self.has_heard(*reporter) {
+                self.close(*reporter, *id);
+            }
+        }
+        for (reporter, report) in newer.readers.iter().filter(|reader| !had.contains(&key(reader))) {
+            if !self.has_heard(*reporter) {
+                self.reporters.entry(*reporter).or_insert(Reporter { heard: now, ..Reporter::default() });
+                self.update(*reporter, report.clone());
+            }
         }
     }
 
-    pub fn revision(&self) -> (u64, u64) {
-        (self.roll.term, self.revision)
+    fn has_heard(&self, reporter: u64) -> bool {
+        self.reporters.get(&reporter).is_some_and(|reporter| reporter.sequence.is_some())
     }
 
-    pub fn census(&self) -> Census {
+    pub fn changes(&self) -> u64 {
+        self.revision
+    }
+
+    pub fn census(&self) -> Vec<(u64, ReaderReport)> {
         let copy = |Entry { reporter, report }: &Entry| {
             (*reporter, ReaderReport { version: None, roll: Roll::default(), ..report.clone() })
         };
-        Census { revision: self.revision(), readers: self.entries.values().map(copy).collect() }
+        self.entries.values().map(copy).collect()
     }
 
     pub fn report(&mut self, now: Time, holds: &Holds, report: Report) -> Result<CatalogResponse> {
@@ -110,20 +124,23 @@ impl Register {
             let own = self.entries.iter().filter(|(_, entry)| entry.reporter == reporter);
             closed = own.map(|(id, _)| *id).filter(|id| !open.contains(id)).collect();
         }
-        for id in closed {
-            if self.entries.get(&id).is_some_and(|entry| entry.reporter == reporter) {
-                self.entries.remove(&id);
-                self.revision += 1;
-            }
+        closed.into_iter().for_each(|id| self.close(reporter, id));
+        changed.into_iter().for_each(|report| self.update(reporter, report));
+    }
+
+    fn close(&mut self, reporter: u64, id: u64) {
+        if self.entries.get(&id).is_some_and(|entry| entry.reporter == reporter) {
+            self.entries.remove(&id);
+            self.revision += 1;
         }
-        for report in changed {
-            let known = self.entries.get(&report.id);
-            if known.is_none_or(|known| known.report.sequence <= report.sequence) {
-                let is_same =
-                    known.is_some_and(|it| (it.reporter, it.report.claim) == (reporter, report.claim));
-                self.revision += u64::from(!is_same);
-                self.entries.insert(report.id, Entry { reporter, report });
-            }
+    }
+
+    fn update(&mut self, reporter: u64, report: ReaderReport) {
+        let known = self.entries.get(&report.id);
+        if known.is_none_or(|known| known.report.sequence <= report.sequence) {
+            let is_same = known.is_some_and(|it| (it.reporter, it.report.claim) == (reporter, report.claim));
+            self.revision += u64::from(!is_same);
+            self.entries.insert(report.id, Entry { reporter, report });
         }
     }
 
