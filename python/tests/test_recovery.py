@@ -124,20 +124,16 @@ def test_ranks_that_reopen_in_two_epochs_pair_no_steps_of_both(cluster, model):
     assert Trainer(cluster.url, model, failing_step=9, new_epoch=11, steps=20).run()[-2:] == [19, 20]
 
 
-@pytest.mark.parametrize(
-    ("epoch", "failing_step", "failures"),
-    [
-        *[(3, 4, 1), (3, 5, 1), (3, 6, 1), (4, 6, 1), (5, 8, 1), (3, 4, 3), (6, 10, 3), (10, 15, 5)],
-        pytest.param(2, 4, 2, marks=known_bug("failures-in-a-row-mix-epochs")),
-    ],
-)
-def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch, failing_step, failures):
-    """Each failure leaves such ranks one more step apart. Both stop once either has done its steps."""
-    opening, errors = threading.Barrier(2), []
+def train_in_epochs(store, model, epoch, failing_step, failures, *, first=0, retries=False, skips=False):
+    """Give each version's steps, and the errors. Only rank 0 waits for commits, and only it fails.
+
+    The ranks reopen after any error, unless it is one of the `skips`.
+    """
+    opening, errors, last_commits = threading.Barrier(2), [], {}
 
     def train(rank):
-        array, writer = np.zeros(1, np.int64), None
-        for step in range(failing_step + 40):
+        array, writer, step, to_fail = np.zeros(1, np.int64), None, first, failures * (rank == 0)
+        while step < failing_step + 40:
             array[:] = step
             if writer is None:
                 try:
@@ -147,13 +143,19 @@ def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch
                 shards = [Shard("w", array, (rank,), (2,))]
                 writer = store.writer(model, shards, rank=rank, world_size=2, run="run", timeout=PATIENCE)
             try:
-                meta = float("nan") if rank == 0 and 0 <= step - failing_step < failures else None
-                commit = writer.publish(step=step % epoch, meta=meta, timeout=PATIENCE)
+                meta = None
+                if to_fail and step >= failing_step:
+                    meta, to_fail = float("nan"), to_fail - 1
+                commit = last_commits[rank] = writer.publish(step=step % epoch, meta=meta, timeout=PATIENCE)
                 if rank == 0:
                     commit.wait(PATIENCE)
             except reshard.Error as error:
-                errors.append(str(error))
-                writer = None
+                errors.append(cause := str(error))
+                if not (skips and "the writer is still open" in cause):
+                    writer = None
+                if retries and "count `step` across epochs" not in cause:
+                    continue
+            step += 1
         opening.abort()
         if writer is not None:
             writer.abandon("the job is over")
@@ -161,10 +163,40 @@ def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch
     store.configure(model, retain=100)
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(train, range(2)))
+    # Closing the store would raise a failure that nobody has seen.
+    for commit in last_commits.values():
+        try:
+            commit.wait(PATIENCE)
+        except reshard.Error as error:
+            errors.append(str(error))
     saved = [set(store.get(model, "w", it).tolist()) for it in store.versions(model)]
+    return saved, errors
+
+
+@pytest.mark.parametrize(
+    ("epoch", "failing_step", "failures"),
+    [
+        *[(3, 4, 1), (3, 5, 1), (3, 6, 1), (4, 6, 1), (5, 8, 1), (3, 4, 3), (6, 10, 3), (10, 15, 5)],
+        pytest.param(2, 4, 2, marks=known_bug("failures-in-a-row-mix-epochs")),
+    ],
+)
+def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch, failing_step, failures):
+    """Each failure leaves such ranks one more step apart. Both stop once either has done its steps."""
+    saved, errors = train_in_epochs(store, model, epoch, failing_step, failures)
     assert len(saved) >= failing_step and all(len(steps) == 1 for steps in saved), saved
     has_recovered = max(saved[-1]) > failing_step + 30
     assert has_recovered or any("count `step` across epochs" in it for it in errors)
+
+
+@pytest.mark.parametrize(("epoch", "failing_step", "failures"), [(3, 4, 3), (5, 7, 5)])
+def test_ranks_that_retry_their_steps_pair_no_two_epochs(store, model, epoch, failing_step, failures):
+    saved, _ = train_in_epochs(store, model, epoch, failing_step, failures, retries=True)
+    assert len(saved) >= failing_step and all(len(steps) == 1 for steps in saved), saved
+
+
+def test_a_job_that_was_resumed_near_the_end_of_an_epoch_gets_over_a_failure(store, model):
+    saved, errors = train_in_epochs(store, model, 20, 18, 1, first=17, skips=True)
+    assert all(len(steps) == 1 for steps in saved) and max(saved[-1]) > 50, (saved, errors)
 
 
 @pytest.mark.parametrize("habits", [{}, {"fault": "abandon"}, {"retries": True}], ids=str)

@@ -68,16 +68,27 @@ struct Rounds {
     current: u64,
     /// The most that it has given from one fall to the next.
     longest: u64,
+    /// The size of their last fall, and of their largest rise.
+    fall: u64,
+    rise: u64,
 }
 
 impl Rounds {
     fn note(&mut self, step: i64) {
         match self.last_step.replace(step) {
             Some(last) if step == last => {}
-            Some(last) if step < last => self.current = 1,
-            _ => self.current += 1,
+            Some(last) if step < last => (self.current, self.fall) = (1, last.abs_diff(step)),
+            last => {
+                self.current += 1;
+                self.rise = self.rise.max(last.map_or(0, |last| last.abs_diff(step)));
+            }
         }
         self.longest = self.longest.max(self.current);
+    }
+
+    /// How many steps a round has. A job that was resumed has given only the end of its first, but the fall shows the rest.
+    fn length(&self) -> u64 {
+        self.longest.max(self.fall.checked_div(self.rise).map_or(0, |rises| rises.saturating_add(1)))
     }
 }
 
@@ -133,8 +144,11 @@ impl Progress {
         let passed = self.passed.get_or_insert(Passed::at(step));
         passed.highest = passed.highest.max(step);
         passed.falls += u64::from(has_fallen);
-        let has_gone_round = passed.falls >= 2 && passed.reopenings >= 2;
-        if has_gone_round || (passed.has_refused && passed.reopenings + 1 >= self.rounds.longest) {
+        let (reopenings, length) = (passed.reopenings, self.rounds.length());
+        // Another rank may have stayed where they were level, if it retries its step.
+        let is_back = passed.falls == 1 && step >= passed.level && reopenings >= length;
+        let has_gone_round = (passed.falls >= 2 || is_back) && reopenings >= 2;
+        if has_gone_round || (passed.has_refused && reopenings + 1 >= length) {
             return Err(Error::invalid(
                 "this rank's steps repeat too soon to show how far apart the ranks are after a failure; \
                  count `step` across epochs, and start all ranks again",
