@@ -33,18 +33,25 @@ pub(crate) fn recall(folder: &Folder, dir: &Path, cluster: u64) {
 
 /// They are in force already, so a disk that fails or hangs holds up nothing but this.
 pub(crate) async fn keep(folder: Arc<Folder>, dir: PathBuf, session: Arc<Session>) {
-    let mut revoked = session.endpoint.revoked();
+    let (mut revoked, mut warrants) = (session.endpoint.revoked(), session.warrants());
     let (cluster, from) = (session.endpoint.url().cluster_id(), dir.clone());
-    let saved = spawn_blocking(move || load(&from, cluster).0).await.expect("loading doesn't panic");
+    let saved = spawn_blocking(move || load(&from, cluster)).await.expect("loading doesn't panic");
     let (mut saved, mut has_failed) = (saved, false);
-    while let Ok(now) = revoked.wait_for(|now| *now != saved).await.map(|now| now.clone()) {
-        let (folder, path, warrants) = (folder.clone(), dir.join(FILE), session.warrants());
+    loop {
+        let ids = revoked.borrow_and_update().clone();
+        let now = (ids, warrants.borrow_and_update().clone());
+        if now == saved {
+            // The session keeps both senders alive.
+            tokio::select! {
+                _ = revoked.changed() => continue,
+                _ = warrants.changed() => continue,
+            }
+        }
+        let (folder, path) = (folder.clone(), dir.join(FILE));
         let save = move || {
-            folder.revoke(&now, &warrants);
+            folder.revoke(&now.0, &now.1);
             folder.save()?;
-            summed::save(&path, &(cluster, (&now, &warrants)))
-                .context(|| format!("cannot write {path:?}"))
-                .map(|()| now)
+            summed::save(&path, &(cluster, &now)).context(|| format!("cannot write {path:?}")).map(|()| now)
         };
         match spawn_blocking(save).await.expect("saving doesn't panic") {
             Ok(now) => (saved, has_failed) = (now, false),

@@ -11,6 +11,7 @@ use reshard_proto::{
     catalog::Warrants,
     message::{CatalogRequest, CatalogResponse},
 };
+use tokio::sync::watch;
 
 use super::Session;
 
@@ -22,7 +23,7 @@ pub fn fingerprint(revoked: &BTreeSet<u64>) -> u64 {
 /// The fingerprints of the catalog's lists, and a node's warrants.
 #[derive(Default)]
 pub(super) struct Revocations {
-    warrants: Mutex<Warrants>,
+    warrants: watch::Sender<Warrants>,
     heard: Mutex<Option<u64>>,
     fetched: Mutex<Option<u64>>,
 }
@@ -45,29 +46,39 @@ impl Session {
 
     /// Puts revocations in force. Whoever sees them in [`reshard_net::Endpoint::revoked`] finds their warrants here.
     pub fn take_revocations(&self, revoked: &BTreeSet<u64>, warrants: &Warrants) {
-        if !revoked.is_subset(&self.endpoint.revoked().borrow()) {
-            self.revocations.warrants.lock().extend(warrants.clone());
-            self.endpoint.revoke(revoked);
+        if !warrants.keys().all(|id| self.has_warrant(id)) {
+            self.revocations.warrants.send_modify(|known| known.extend(warrants.clone()));
         }
+        self.endpoint.revoke(revoked);
     }
 
-    /// The warrants that came with the revocations.
-    pub fn warrants(&self) -> Warrants {
-        self.revocations.warrants.lock().clone()
+    /// Follows the warrants of the revocations. A node that was a stager gets them later than their ids.
+    pub fn warrants(&self) -> watch::Receiver<Warrants> {
+        self.revocations.warrants.subscribe()
+    }
+
+    fn has_warrant(&self, id: &u64) -> bool {
+        self.revocations.warrants.borrow().contains_key(id)
+    }
+
+    /// Whether the catalog gives this process the warrants, and takes them back after a forced majority.
+    fn keeps_warrants(&self) -> bool {
+        self.endpoint.url().access().covers(Role::Node)
     }
 
     pub(super) fn lacks_revocations(&self, theirs: u64) -> bool {
-        // A process may know more than the catalog does after a forced majority, and then asks only once.
-        theirs != self.revocations() && *self.revocations.fetched.lock() != Some(theirs)
+        let lacks_a_warrant = || !self.endpoint.revoked().borrow().iter().all(|id| self.has_warrant(id));
+        // It asks only once, since the catalog may know less after a forced majority, and has no warrants from format 2.
+        (theirs != self.revocations() || self.keeps_warrants() && lacks_a_warrant())
+            && *self.revocations.fetched.lock() != Some(theirs)
     }
 
     /// Takes the catalog's revocations. A voter or a store also gives its own, which a forced majority may have lost.
     pub(super) async fn exchange_revocations(&self) {
-        let is_believed = self.endpoint.url().access().covers(Role::Node);
         let mut known = Warrants::new();
-        if is_believed {
+        if self.keeps_warrants() {
             known.extend(self.endpoint.revoked().borrow().iter().map(|id| (*id, Default::default())));
-            known.extend(self.warrants());
+            known.extend(self.warrants().borrow().clone());
         }
         if let Ok(CatalogResponse::Revocations(revoked, warrants)) =
             self.search_and_ask(&CatalogRequest::Revocations { known }, &mut 0).await

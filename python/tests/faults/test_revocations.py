@@ -135,6 +135,28 @@ def test_a_revoked_reader_finds_no_later_version_in_the_memory_that_it_has_mappe
         assert not is_mapped(value)
 
 
+def test_a_store_that_heard_of_a_revocation_as_a_stager_brings_it_back_after_a_force(make_cluster):
+    cluster = make_cluster(["catalog"] * 3 + ["store"] * 2 + ["stager"]).up()
+    (survivor, *lost), host = cluster.hosts[:-1], cluster.hosts[-1]
+    url = issue(cluster, "reader", "team")
+    survivor.stop(signal.SIGTERM)
+    revoke(cluster, url)
+    until(lambda: saved(host), "the stager to hear")
+    host.stop(signal.SIGTERM)
+    host.role, host.url_file = "store", survivor.url_file
+    host.start()
+    until(lambda: json.loads((host.folder / "node.json").read_text()).get("warrants"), "its warrant")
+    for node in [*lost, host]:
+        node.stop()
+
+    subprocess.run([*COMMAND, "force-majority", "--dir", survivor.folder], check=True)
+    survivor.start()
+    host.start()
+    until(lambda: cluster.status().get("revoked"), "the catalog to list it")
+    with pytest.raises(reshard.Denied):
+        cluster.connect(url.read_text()).latest("m", timeout=PATIENCE)
+
+
 def test_a_forced_majority_takes_the_revocations_that_any_store_knows(make_cluster):
     cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
     survivor, *lost = cluster.of("catalog")
