@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 import torch
 from conftest import listed
+from known import known_bug
 from safetensors.torch import load_file, save_file
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import apply_activation_checkpointing
 from vllm.distributed.weight_transfer import ModuleSource
@@ -502,6 +503,21 @@ def test_a_config_that_cannot_be_saved_is_no_obstacle(store, model, source):
     trainer.config.device, trainer.generation_config = torch.device("cpu"), None
     info = store.info(model, sent(model, source(trainer)))
     assert "model.layers.0.block_sparse_moe.gate.weight" in info.tensors
+
+
+@pytest.mark.parametrize("source", [ModuleSource, lambda it: it])
+@known_bug("vllm-trainer-keeps-its-buffer-marks", certain=True)
+def test_a_buffer_that_becomes_a_parameter_between_two_sends_loses_its_mark(store, model, source):
+    trainer = llama(1)
+    trainer.register_buffer("gain", torch.ones(4))
+    engine = TrainerEngine(ReshardTrainerInitInfo(model, rank=0), mock.Mock(), source(trainer))
+    try:
+        before = store.info(model, engine.send_weights()).meta
+        trainer.gain = torch.nn.Parameter(trainer.gain)
+        after = store.info(model, engine.send_weights()).meta
+    finally:
+        engine.shutdown()
+    assert (before, after) == ({"reshard.buffers": ["gain"]}, None)
 
 
 def test_each_version_says_for_itself_which_tensors_are_buffers(pair, model, publish, start):
