@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -59,4 +60,9 @@ def test_a_moving_pin_is_never_missing(store, model):
                 assert held.get("w").tolist() == [held.version] * 4
                 seen.append(held.version)
         moving.result()
+    # The last hold may be on version 39, and the catalog hears of its end in the background.
+    deadline = time.monotonic() + 90
+    while (versions := list(store.versions(model))) != [40]:
+        assert time.monotonic() < deadline, versions
+        time.sleep(0.01)
     assert seen == sorted(seen) and pins(store, model) == {40: ("last",)}
