@@ -106,7 +106,20 @@ async fn a_damaged_spill_file_with_no_store_in_reach_leaves_the_arrays_alone() {
     staged.set_timeout(Duration::from_millis(300));
     damage(&rig, false);
     (0..2).for_each(|store| rig.pause(store));
-    let error = staged.apply(&mut destinations(&mut worker.arrays)).unwrap_err();
+    let (has_returned, returned) = std::sync::mpsc::channel::<()>();
+    let outcome = std::thread::scope(|scope| {
+        let rig = &rig;
+        // A write that has begun waits for the stores for ever, which would hang this test.
+        scope.spawn(move || {
+            if returned.recv_timeout(WAIT).is_err() {
+                (0..2).for_each(|store| rig.resume(store));
+            }
+        });
+        let outcome = staged.apply(&mut destinations(&mut worker.arrays));
+        _ = has_returned.send(());
+        outcome
+    });
+    let error = outcome.unwrap_err();
     assert_eq!((error.kind, worker.reader.version()), (ErrorKind::Timeout, Some(1)), "{error}");
     tensors::assert_filled(&worker.arrays, &cut(&models[0], &[]));
 
