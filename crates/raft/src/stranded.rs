@@ -14,7 +14,10 @@ use std::{
 };
 
 use redb::{StorageBackend, backends::FileBackend};
-use rustix::fs::{Advice, fadvise};
+use rustix::{
+    fs::{Advice, OFlags, fadvise, fcntl_setfl},
+    io::Errno,
+};
 
 use crate::{
     file::{DATABASE, Failure},
@@ -46,11 +49,9 @@ fn write_file_again(file: &File) -> io::Result<()> {
     file.sync_data()?;
     let len = file.metadata()?.len();
     for start in (0..len).step_by(SPAN_BYTES.get() as usize) {
-        let read_and_forget = || {
-            let blocks = read_blocks(file, start, SPAN_BYTES.get().min(len - start) as usize);
-            fadvise(file, start, Some(SPAN_BYTES), Advice::DontNeed).map(|()| blocks)
-        };
-        let (mut stranded, on_disk) = (read_and_forget()?, read_and_forget()?);
+        let span_len = SPAN_BYTES.get().min(len - start) as usize;
+        let mut stranded = read_blocks(file, start, span_len);
+        let on_disk = read_from_the_disk(file, start, span_len)?;
         stranded.retain(|at, block| on_disk.get(at) != Some(block));
         if !stranded.is_empty() {
             stranded.iter().try_for_each(|(at, block)| file.write_all_at(block, *at))?;
@@ -60,13 +61,41 @@ fn write_file_again(file: &File) -> io::Result<()> {
     Ok(())
 }
 
+/// Leaves the cache as it is, where the file system allows. If a stranded page left it and the process was then killed,
+/// ext4 would give an error for that page until it is mounted again.
+fn read_from_the_disk(file: &File, start: u64, len: usize) -> io::Result<BTreeMap<u64, Vec<u8>>> {
+    if fcntl_setfl(file, OFlags::DIRECT).is_ok() {
+        let is_refused =
+            read_aligned(file, start, 1).is_err_and(|it| Errno::from_io_error(&it) == Some(Errno::INVAL));
+        let blocks = (!is_refused).then(|| read_blocks(file, start, len));
+        fcntl_setfl(file, OFlags::empty())?;
+        if let Some(blocks) = blocks {
+            return Ok(blocks);
+        }
+    }
+    fadvise(file, start, Some(SPAN_BYTES), Advice::DontNeed)?;
+    Ok(read_blocks(file, start, len))
+}
+
 /// The blocks that can be read, by their offsets. A bad sector is left to whoever needs it.
 fn read_blocks(file: &File, start: u64, len: usize) -> BTreeMap<u64, Vec<u8>> {
-    let mut bytes = vec![0; len];
-    let is_whole = file.read_exact_at(&mut bytes, start).is_ok();
-    let blocks = (start..).step_by(BLOCK_BYTES).zip(bytes.chunks_mut(BLOCK_BYTES));
-    let readable = |(at, block): (u64, &mut [u8])| {
-        (is_whole || file.read_exact_at(block, at).is_ok()).then(|| (at, block.to_vec()))
+    let whole = read_aligned(file, start, len).ok();
+    let readable = |offset: usize| {
+        let (at, len) = (start + offset as u64, BLOCK_BYTES.min(len - offset));
+        let block = whole.as_ref().map(|bytes| bytes[offset..][..len].to_vec());
+        Some((at, block.or_else(|| read_aligned(file, at, len).ok())?))
     };
-    blocks.filter_map(readable).collect()
+    (0..len).step_by(BLOCK_BYTES).filter_map(readable).collect()
+}
+
+/// Reads whole blocks into memory that is aligned to them, as a direct read needs, and gives the first `len` bytes.
+fn read_aligned(file: &File, start: u64, len: usize) -> io::Result<Vec<u8>> {
+    let padded_len = len.next_multiple_of(BLOCK_BYTES);
+    let mut memory = vec![0; padded_len + BLOCK_BYTES];
+    let skipped = memory.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    let blocks = &mut memory[skipped..][..padded_len];
+    match file.read_at(blocks, start)? >= len {
+        true => Ok(blocks[..len].to_vec()),
+        false => Err(ErrorKind::UnexpectedEof.into()),
+    }
 }
