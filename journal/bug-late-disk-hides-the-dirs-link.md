@@ -10,12 +10,19 @@ A developer by reading, and then an independent tester of the fixes for mounts (
 
 ## Cause
 
-By reading: `Opened::if_hidden` looks only at the real path, which is still in reach, and not at where `--dir` now leads.
+`Opened::if_hidden` looked only at the real path, which was still in reach, and not at where `--dir` now led. Links named `extents` or `catalog` had the same fault, if the new disk had folders of those names.
 
 ## Fix
 
-Open. None has been tried.
+A node notes each link on the way to its folders, with the mount that holds it. A folder also counts as hidden if its name leads elsewhere and one of those mounts has changed.
+If `--dir` leads nowhere, the links are made again on the new disk, and the files stay. If the disk has something in their place, the files move there.
+
+Comparing only where the name leads would be shorter, but would empty a folder whose link an operator has turned on purpose. Nothing moves while the node waits for a covered disk, since the link returns with that.
 
 ## Test
 
-The expected failure `test_a_store_keeps_its_files_when_a_disk_hides_the_link_to_them`, in `python/tests/faults/test_late_disks.py`.
+`test_a_node_keeps_its_files_when_a_disk_hides_the_link_to_them`, in `python/tests/faults/test_late_disks.py`. The two tests after it cover the cases in which nothing may move.
+
+## Cost
+
+An empty folder on the new disk, in the place of a link, draws the files off the disk that the link led to.

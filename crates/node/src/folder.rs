@@ -2,6 +2,7 @@
 
 mod extents;
 mod hidden;
+mod links;
 mod mounts;
 mod record;
 mod watch;
@@ -117,6 +118,17 @@ impl Folder {
     /// What the names of its extent files start with, once it has joined a cluster.
     pub fn extent_prefix(&self) -> Option<String> {
         self.record.lock().cluster.map(extents::prefix_of)
+    }
+
+    /// Gives the test for whether `extents/` is another cluster's now. One file of this store's would make it pass for its own.
+    pub fn test_for_foreign_extents(&self) -> impl Fn() -> bool + use<> {
+        let (extents, cluster) = (self.extents(), self.record.lock().cluster);
+        move || cluster.is_some_and(|own| extents::check_cluster(&extents, own).is_err())
+    }
+
+    /// Whether a voter has begun a log here.
+    pub fn has_log(&self) -> bool {
+        !matches!(self.log, Ok(LogState::Absent))
     }
 
     /// The log as it was found, if it was sound.

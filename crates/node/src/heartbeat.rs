@@ -40,6 +40,8 @@ const GOODBYE_TIME: Duration = Duration::from_millis(300);
 pub(crate) struct Pulse {
     answered: Mutex<Option<Instant>>,
     stopping: AtomicBool,
+    /// Set if the node is meant to vote, and the disk kept its log from opening.
+    lacks_its_voter: AtomicBool,
 }
 
 impl Pulse {
@@ -53,6 +55,14 @@ impl Pulse {
 
     pub fn is_stopping(&self) -> bool {
         self.stopping.load(Relaxed)
+    }
+
+    pub fn note_lack_of_voter(&self) {
+        self.lacks_its_voter.store(true, Relaxed);
+    }
+
+    pub fn lacks_its_voter(&self) -> bool {
+        self.lacks_its_voter.load(Relaxed)
     }
 }
 

@@ -126,7 +126,7 @@ pub fn survey(dir: &Path) -> Result<Survey> {
 pub enum Ending {
     /// It got SIGTERM or SIGINT.
     Stopped,
-    /// Its folder was lost, or its log was damaged. A new process with the same settings mends that.
+    /// Its folder was lost, or its log was damaged or couldn't be opened. A new process with the same settings mends that.
     NeedsRestart,
 }
 
@@ -190,10 +190,14 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
         let config = voter_config(&folder, &node.peer, &node.session, node.pulse.clone());
         Some(voter_failure::keep_open(voter.as_ref()?, config, &lanes.raft).await)
     };
+    let log_opens = OptionFuture::from(
+        node.pulse.lacks_its_voter().then(|| voter_failure::await_the_disk(folder.catalog())),
+    );
     let result = tokio::select! {
         _ = terminate.recv() => Ok(Ending::Stopped),
         _ = interrupt.recv() => Ok(Ending::Stopped),
         Some(error) = voter_failed => Err(error),
+        Some(()) = log_opens => Ok(Ending::NeedsRestart),
         Some(Ok(error)) = beating.join_next() => Err(error),
         path = folder_lost => {
             tracing::error!("{path:?} was deleted or replaced, so the node starts again");
@@ -299,12 +303,14 @@ impl Node {
         }
         let address = config.advertise.clone().unwrap_or_else(|| advertised(&config, &tcp));
         Url::check_address(&address).context(|| format!("cannot advertise {address:?}"))?;
+        let mut has_voter = false;
         if config.voter {
             let seen = seen::load(&config.dir).voters;
             // The URL may still list voters that have left, so it counts only for a node that has seen no catalog.
             let voters = if seen.is_empty() { config.url.addresses() } else { &seen };
             let is_alone = voters.iter().all(|voter| *voter == address);
-            folder.prepare_log(&Seat { address: &address, is_alone, id: config.voter_id })?;
+            let prepared = folder.prepare_log(&Seat { address: &address, is_alone, id: config.voter_id });
+            has_voter = voter_failure::unless_the_disk_refuses(&folder, prepared)?.is_some();
             folder.prepare_catalog()?;
         }
         config.store.then(|| folder.prepare_extents()).transpose()?;
@@ -330,15 +336,21 @@ impl Node {
         let store = config.store.then(|| {
             let memory = Budget::new("the store's --store-memory", config.store_memory.unwrap_or(memory / 4));
             let disk = Budget::new("the store's --disk", config.disk.unwrap_or(u64::MAX));
-            Store::open(folder.id, &folder.extents(), memory, disk)
+            Store::open(folder.id, &folder.extents(), folder.test_for_foreign_extents(), memory, disk)
         });
         let store = store.transpose()?;
         store.iter().filter(|_| config.trust_disk).for_each(|store| store.trust_disk());
         let pulse = Arc::<Pulse>::default();
-        let voter = match config.voter {
-            true => Some(start_voter(voter_config(&folder, &peer, &session, pulse.clone()), lanes).await?),
+        let voter = match has_voter {
+            true => {
+                let started = start_voter(voter_config(&folder, &peer, &session, pulse.clone()), lanes).await;
+                voter_failure::unless_the_disk_refuses(&folder, started)?
+            }
             false => None,
         };
+        if config.voter && voter.is_none() {
+            pulse.note_lack_of_voter();
+        }
         let consensus = voter.clone().map(|voter| voter as _);
         let parts = Parts { peer, host, session, stage_budget, spill, relay: config.relay, store, consensus };
         let (node, lead) = parts.assemble(Some(folder.clone()), pulse);
@@ -348,7 +360,9 @@ impl Node {
 
     /// Whether it is stopping, or has a voter that doesn't count yet.
     fn is_in_transit(&self) -> bool {
-        self.pulse.is_stopping() || self.catalog.as_ref().is_some_and(|catalog| !catalog.has_caught_up())
+        self.pulse.is_stopping()
+            || self.pulse.lacks_its_voter()
+            || self.catalog.as_ref().is_some_and(|catalog| !catalog.has_caught_up())
     }
 
     /// Whether it does its whole job, so that a rolling restart may go on to the next node.

@@ -74,6 +74,8 @@ async fn serve(
     }
     match (connection.lane(), voter) {
         (Lane::Raft, Some(voter)) => voter.get().serve(connection).await,
+        // Its log may have promised what a witness would not tell, so to the other voters it is down.
+        (Lane::Raft, None) if node.pulse.lacks_its_voter() => {}
         _ => serve_lane(node, connection).await?,
     }
     Ok(())

@@ -1,6 +1,10 @@
-//! What a node does once its voter can't write its log.
+//! What a node does when its voter can't write or open its log.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_raft::{LogState, VoterConfig};
@@ -53,6 +57,36 @@ pub(crate) async fn keep_open(voter: &Arc<CurrentVoter>, config: VoterConfig, la
         }
         tracing::warn!("the disk has room, so the voter starts again");
     }
+}
+
+/// Gives `None` if the disk keeps a log from opening, so that the rest of the node starts without its voter.
+pub(crate) fn unless_the_disk_refuses<T>(folder: &Folder, opened: Result<T>) -> Result<Option<T>> {
+    match opened {
+        Err(error) if is_the_disks(&error) && folder.has_log() => {
+            tracing::error!("{error}; the node runs without its voter, and starts again once the log opens");
+            Ok(None)
+        }
+        opened => opened.map(Some),
+    }
+}
+
+/// Resolves once the disk no longer keeps the log in `dir` from opening. Only a new start can then give the node its voter.
+pub(crate) async fn await_the_disk(dir: PathBuf) {
+    let mut pause = LOOK_EVERY;
+    loop {
+        sleep(pause).await;
+        let dir = dir.clone();
+        let is_refused = move || reshard_raft::inspect(&dir).is_err_and(|error| is_the_disks(&error));
+        if !spawn_blocking(is_refused).await.expect("looking doesn't panic") {
+            return tracing::warn!("the disk is well again, so the node starts again with its voter");
+        }
+        pause = LONGEST_PAUSE.min(2 * pause);
+    }
+}
+
+/// A thin disk whose pool is full gives either error.
+fn is_the_disks(error: &Error) -> bool {
+    error.kind == ErrorKind::Full || error.message.ends_with(&rustix::io::Errno::IO.to_string())
 }
 
 fn has_room(dir: &Path) -> bool {

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::Result;
-use rustix::fs::{Advice, OFlags, fadvise, fstatvfs};
+use rustix::fs::{Advice, Mode, OFlags, fadvise, fstatvfs, openat};
 
 use super::direct::{self, write_from_start};
 
@@ -88,6 +88,8 @@ pub struct Space {
 pub struct Folder {
     dir: PathBuf,
     handle: File,
+    /// Whether a folder that has taken this one's name must get no file.
+    is_replacement_foreign: Box<dyn Fn() -> bool + Send + Sync>,
     /// How many syncs of the names have begun.
     name_syncs: AtomicU64,
     /// The number of the last that succeeded. It is locked during a sync.
@@ -101,9 +103,26 @@ impl Folder {
         Ok(Self {
             dir: dir.to_owned(),
             handle: File::open(dir)?,
+            is_replacement_foreign: Box::new(|| false),
             name_syncs: 0.into(),
             names_synced: 0.into(),
         })
+    }
+
+    /// While another folder has this one's name and `is_foreign` says so of it, new files go on coming here.
+    pub fn avoiding(self, is_foreign: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { is_replacement_foreign: Box::new(is_foreign), ..self }
+    }
+
+    /// The folder is opened first, so that the file goes into the very one that was looked at.
+    fn create(&self, path: &Path) -> io::Result<File> {
+        let named = File::options().read(true).custom_flags(OFlags::PATH.bits() as i32).open(&self.dir)?;
+        let inode = |folder: &File| folder.metadata().map(|it| (it.dev(), it.ino()));
+        let is_foreign = inode(&named)? != inode(&self.handle)? && (self.is_replacement_foreign)();
+        let (folder, name) =
+            (if is_foreign { &self.handle } else { &named }, path.file_name().unwrap_or_default());
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        Ok(openat(folder, name, flags, Mode::RUSR | Mode::WUSR)?.into())
     }
 }
 
@@ -126,7 +145,7 @@ impl Disk for Folder {
     }
 
     fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {
-        let file = File::options().write(true).create_new(new).mode(0o600).open(path)?;
+        let file = if new { self.create(path) } else { File::options().write(true).open(path) }?;
         write_from_start(&file, parts)?;
         let stamp = file.metadata()?.into();
         file.sync_data()?;

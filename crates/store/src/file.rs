@@ -153,6 +153,11 @@ impl Files {
         self.disk.dir()
     }
 
+    /// Whether no folder has its name, as after it was deleted or hidden.
+    pub fn is_folder_gone(&self) -> bool {
+        self.disk.stamp(self.dir()).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+    }
+
     /// Writes a small file, reads it back and deletes it, to see whether that works and how long it takes. If a crash
     /// leaves it behind, its name shows that it is no damaged extent.
     pub fn probe(&self) {

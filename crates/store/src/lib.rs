@@ -53,6 +53,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 pub use audit::Audit;
@@ -72,6 +73,9 @@ use reshard_session::serve::Failure;
 use reshard_source::{Outlet, Workshop};
 use tokio::sync::{Semaphore, watch};
 use tokio_util::task::TaskTracker;
+
+/// The pauses between a stopping store's tries to save what it has only in memory.
+const SAVE_AGAIN_AFTER_MS: [u64; 4] = [500, 1000, 2000, 4000];
 
 impl From<Fault> for Failure {
     fn from(fault: Fault) -> Self {
@@ -121,9 +125,17 @@ pub struct Store {
 }
 
 impl Store {
-    /// Lists the extents on the disk, and starts the background work.
-    pub fn open(id: NodeId, dir: &Path, memory: Arc<Budget>, disk: Arc<Budget>) -> Result<Arc<Self>> {
-        let open = |folder| Self::open_on(Environment::real(), Box::new(folder), id, memory, disk);
+    /// Lists the extents on the disk, and starts the background work. `is_foreign` is for [`Folder::avoiding`].
+    pub fn open(
+        id: NodeId,
+        dir: &Path,
+        is_foreign: impl Fn() -> bool + Send + Sync + 'static,
+        memory: Arc<Budget>,
+        disk: Arc<Budget>,
+    ) -> Result<Arc<Self>> {
+        let open = |folder: Folder| {
+            Self::open_on(Environment::real(), Box::new(folder.avoiding(is_foreign)), id, memory, disk)
+        };
         let store = Folder::open(dir).and_then(open).context(|| format!("the store's folder {dir:?}"))?;
         store.watches_the_machine.store(true, Relaxed);
         Ok(store)
@@ -237,10 +249,16 @@ impl Store {
     /// cleanly loses no copy.
     pub async fn stop(self: &Arc<Self>) {
         self.stopping.store(true, Relaxed);
-        self.blocking(Self::save_all).await;
+        let mut pauses = SAVE_AGAIN_AFTER_MS.into_iter().map(Duration::from_millis);
+        while self.blocking(Self::save_all).await
+            && let Some(pause) = pauses.next()
+        {
+            tokio::time::sleep(pause).await;
+        }
     }
 
-    fn save_all(&self) {
+    /// Says whether another try might save more.
+    fn save_all(&self) -> bool {
         // The headroom is left for the bases that make room.
         if self
             .copies()
@@ -249,11 +267,14 @@ impl Store {
         {
             self.fold_all_onto_the_disk();
         }
+        let mut may_pass = false;
         for copy in self.copies() {
             if let Err(error) = copy.save(&self.files, file::HEADROOM_ONLY) {
                 tracing::warn!(%error, "can't save {}", copy.seal.id);
+                may_pass |= error.kind != reshard_base::ErrorKind::Full;
             }
         }
+        may_pass && !self.files.is_folder_gone()
     }
 
     fn check_running(&self) -> Result<()> {

@@ -12,7 +12,13 @@ const LEN: usize = 4096;
 
 /// A store with memory for one extent.
 fn open(dir: &Path) -> Result<Arc<Store>> {
-    Store::open(NodeId(1), dir, Budget::new("its memory", LEN as u64), Budget::new("its disk", u64::MAX))
+    Store::open(
+        NodeId(1),
+        dir,
+        || false,
+        Budget::new("its memory", LEN as u64),
+        Budget::new("its disk", u64::MAX),
+    )
 }
 
 fn seal(index: u32) -> Seal {

@@ -154,6 +154,24 @@ def test_a_version_outlasts_disks_that_are_mounted_over_running_stores(make_clus
     assert client.get("m", "w", timeout=PATIENCE)[0] == 1
 
 
+def test_a_stopping_store_saves_its_memory_after_a_passing_error(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"])
+    _, store, twin = cluster.hosts
+    extents = store.folder / "extents"
+    shell(f"mkdir -m 700 {store.folder} {extents}; mount -t tmpfs -o mode=700 none {extents}")
+    client = cluster.up().connect()
+    client.configure("m", durability="memory")
+    publish(client, "m", 1)
+    shell(f"mount -o remount,bind,ro {extents}")
+    twin.stop()
+    store.node.terminate()
+    until(lambda: "can't save" in store.log.read_text(), "the error")
+    shell(f"mount -o remount,bind,rw {extents}")
+    store.node.wait(PATIENCE)
+    assert list(extents.glob("*.extent"))
+    assert cluster.up([store, twin]).connect().get("m", "w", timeout=PATIENCE)[0] == 1
+
+
 def await_second_start(hosts):
     until(lambda: all(it.log.read_text().count("the node has started") > 1 for it in hosts), "new starts")
 

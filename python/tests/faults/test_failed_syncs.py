@@ -6,7 +6,6 @@ import re
 import signal
 
 import pytest
-from known import known_bug
 
 import reshard
 
@@ -42,17 +41,69 @@ def fail_a_sync(cluster):
     return client, confirmed
 
 
+def restart(host):
+    host.stop()
+    starts = host.log.read_text().count("has started")
+    host.start()
+    until(lambda: host.node.poll() or host.log.read_text().count("has started") > starts, "the start")
+    assert host.node.poll() is None
+
+
 @needs_loop
-@known_bug("thin-full-restart-keeps-the-store-down")
 def test_a_node_starts_while_its_voters_thin_disk_is_full(make_cluster):
     cluster = make_cluster(["catalog", "store", "store"])
-    fail_a_sync(cluster)
+    client, confirmed = fail_a_sync(cluster)
+    voter = cluster.hosts[0]
+    restart(voter)
+
+    (cluster.folder / "pool/filler").unlink()
+    assert publish(client, "m", 2) == 2
+    shown = cluster.cli("show", "m", 1, "--json", timeout=PATIENCE).stdout
+    assert all(name in shown for name in confirmed)
+
+
+@needs_loop
+def test_a_voter_that_is_killed_as_it_writes_stranded_pages_again_returns(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"])
+    client, _ = fail_a_sync(cluster)
     voter = cluster.hosts[0]
     voter.stop()
-    starts = voter.log.read_text().count("has started")
+    enter, log, trace = voter.enter, voter.folder / "catalog/log.redb", cluster.folder / "trace"
+    voter.enter = [*enter, "strace", "-f", "-P", log, "-o", trace, "--inject=pwrite64:error=EIO:signal=KILL"]
     voter.start()
-    until(lambda: voter.node.poll() or voter.log.read_text().count("has started") > starts, "the start")
-    assert voter.node.poll() is None
+    assert voter.node.wait(PATIENCE) == -signal.SIGKILL
+    (cluster.folder / "pool/filler").unlink()
+    assert log.read_bytes()
+    voter.enter = enter
+    voter.start()
+    assert publish(client, "m", 2) == 2
+
+
+def test_a_node_starts_while_its_voters_log_gives_an_io_error(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"]).up()
+    voter = cluster.hosts[0]
+    publish(cluster.connect(), "m", 1)
+    log, trace = voter.folder / "catalog/log.redb", cluster.folder / "trace"
+    voter.enter += ["strace", "-f", "-P", log, "-o", trace, "--inject=fdatasync:error=EIO"]
+    restart(voter)
+    assert "Input/output error (os error 5); the node runs without its voter" in voter.log.read_text()
+
+
+@needs_loop
+def test_a_store_serves_while_its_voters_thin_disk_is_full(make_cluster):
+    cluster = make_cluster(["voter", "catalog", "catalog", "store"])
+    client, _ = fail_a_sync(cluster)
+    voter, other, _, twin = cluster.hosts
+    restart(voter)
+    assert not cluster.is_healthy()
+    twin.stop()
+    assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 1
+
+    (cluster.folder / "pool/filler").unlink()
+    cluster.up([twin])
+    # The catalog now needs the voter that has returned.
+    other.stop()
+    assert publish(client, "m", 2) == 2
 
 
 @needs_loop

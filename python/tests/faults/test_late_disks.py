@@ -1,11 +1,11 @@
 """Disks that are mounted over running nodes whose folders are laid out in other ways."""
 
+import itertools
 import os
 import shutil
 import signal
 
 import pytest
-from known import known_bug
 
 from .rig import PATIENCE, publish, shell, until
 from .test_absent_disks import await_second_start
@@ -53,16 +53,50 @@ def test_a_node_moves_whole_onto_its_disk(make_cluster, layout):
     assert_readable_after_a_restart(cluster)
 
 
-@known_bug("late-disk-hides-the-dirs-link")
-def test_a_store_keeps_its_files_when_a_disk_hides_the_link_to_them(make_cluster):
-    cluster = below_mount_points(make_cluster, ["catalog", "store", "store"])
-    for host in cluster.of("store"):
-        real = cluster.folder / f"{host.name}.real"
-        shell(f"mv {host.folder} {real}; ln -s {real} {host.folder}")
-    publish(cluster.up().connect(), "m", 1)
+@pytest.mark.parametrize("is_prepared", [False, True], ids=["empty", "prepared"])
+@pytest.mark.parametrize("parts", [[""], ["extents", "catalog"]], ids=["folder", "parts"])
+def test_a_node_keeps_its_files_when_a_disk_hides_the_link_to_them(make_cluster, parts, is_prepared):
+    cluster = below_mount_points(make_cluster, ["voter", "store"])
+    for host, part in itertools.product(cluster.hosts, parts):
+        place, real = host.folder / part, cluster.folder / f"{host.name}.real{part}"
+        shell(f"mkdir -p -m 700 {place}; mv {place} {real}; ln -s {real} {place}")
+        if is_prepared:
+            shell(f"mkdir -p -m 700 {host.folder.parent}.disk/reshard/{part}")
+    client = cluster.up().connect()
+    client.configure("memory", durability="memory")
+    publish(client, "m", 1)
+    publish(client, "memory", 2)
     mount_over(cluster)
     await_second_start(cluster.hosts)
-    assert cluster.connect().get("m", "w", timeout=30)[0] == 1
+    for host, part in itertools.product(cluster.hosts, parts):
+        assert (host.folder / part).is_symlink() != is_prepared
+        assert list(host.folder.glob("extents/*.extent"))
+    assert_readable_after_a_restart(cluster)
+    assert cluster.connect().get("memory", "w", timeout=PATIENCE)[0] == 2
+
+
+def test_files_stay_where_they_are_when_an_operator_turns_the_link_to_them(make_cluster):
+    cluster = make_cluster(["voter", "store"])
+    store, old, new = cluster.hosts[1], cluster.folder / "old", cluster.folder / "new"
+    shell(f"mkdir -m 700 {old} {new}; ln -s {old} {store.folder}")
+    publish(cluster.up().connect(), "m", 1)
+    shell(f"ln -sfn {new} {store.folder}")
+    await_second_start([store])
+    assert (old / "node.json").exists() and list(old.glob("extents/*.extent"))
+
+
+def test_linked_extents_stay_while_the_disk_with_their_link_is_covered(make_cluster):
+    cluster = below_mount_points(make_cluster, ["voter", "store"])
+    store, own, real = cluster.hosts[1], cluster.folder / "own", cluster.folder / "real"
+    shell(f"mkdir {own} {real}; mount -t tmpfs -o mode=700 none {own}; ln -s {real} {own}/extents")
+    shell(f"mount --bind {own} {store.folder}")
+    publish(cluster.up().connect(), "m", 1)
+    mount_over(cluster)
+    until(lambda: "mounted there again" in store.log.read_text(), "the store to wait")
+    assert list(real.glob("*.extent"))
+    shell(f"mkdir -p {store.folder}; mount --bind {own} {store.folder}")
+    await_second_start(cluster.hosts)
+    assert_readable_after_a_restart(cluster)
 
 
 @pytest.mark.parametrize("layout", ["bound", "hidden-link", "dots", "inner-link"])
@@ -127,9 +161,7 @@ def test_a_disk_that_a_new_one_covers_keeps_its_files(make_cluster, part):
     assert_readable_after_a_restart(cluster)
 
 
-@pytest.mark.parametrize(
-    "durability", ["disk", pytest.param("memory", marks=known_bug("late-old-disk-is-freed"))]
-)
+@pytest.mark.parametrize("durability", ["disk", "memory"])
 def test_a_store_keeps_off_a_late_disk_with_another_clusters_files(make_cluster, durability):
     cluster = make_cluster(["catalog", "store", "store"]).up()
     client, store, disk = cluster.connect(), cluster.hosts[1], cluster.folder / "disk"

@@ -20,6 +20,7 @@ use reshard_store::Store;
 use super::{
     CATALOG, EXTENTS, Folder,
     extents::check_cluster,
+    links::Link,
     mounts,
     record::{self, Found, Record},
 };
@@ -31,9 +32,20 @@ struct Route {
     to: PathBuf,
 }
 
+impl Route {
+    /// A link that has been made again may lead to the files where they are.
+    fn is_needed(&self) -> bool {
+        let [from, to] = [&self.from, &self.to].map(|path| fs::metadata(path).ok().map(inode));
+        from != to
+    }
+}
+
 /// A folder that stays within reach whatever is mounted over it.
 pub(super) struct Opened {
     handle: File,
+    /// Where the next start looks for it.
+    name: PathBuf,
+    links: Vec<Link>,
     real_path: PathBuf,
     /// The mount point of its disk, when it was opened.
     mount: Option<PathBuf>,
@@ -42,29 +54,54 @@ pub(super) struct Opened {
 impl Opened {
     pub fn new(dir: &Path) -> io::Result<Self> {
         let (handle, real_path) = (File::open(dir)?, dir.canonicalize()?);
-        Ok(Self { handle, mount: mounts::point_of(&real_path), real_path })
+        let (name, links) = (dir.to_owned(), Link::on_the_way_to(dir));
+        Ok(Self { handle, name, links, mount: mounts::point_of(&real_path), real_path })
     }
 
     /// Its mount point, if a disk further up hides that. Its own disk will be back on top after a reboot, so its files must stay.
     fn covered_mount(&self) -> Option<&PathBuf> {
-        let now = self.if_hidden().and_then(|_| mounts::point_of(&self.real_path))?;
+        let now = self.if_covered().and_then(|_| mounts::point_of(&self.real_path))?;
         self.mount.as_ref().filter(|then| !now.starts_with(then))
     }
 
-    /// Where its files are and where they belong, if they are hidden and can move. The next start looks for them at `name`.
-    fn route(&self, name: PathBuf) -> Option<Route> {
+    /// Where its files are and where they belong, if they are hidden and can move.
+    fn route(&self) -> Option<Route> {
         let from = self.if_hidden().filter(|_| self.covered_mount().is_none())?;
-        Some(Route { from, to: name })
+        Some(Route { from, to: self.name.clone() })
     }
 
     /// A path to it, if it is where it was and its name now leads elsewhere. One that was moved or deleted isn't hidden.
     fn if_hidden(&self) -> Option<PathBuf> {
+        let if_unlinked = || self.if_not_at(&self.name).filter(|_| self.links.iter().any(Link::is_hidden));
+        self.if_covered().or_else(if_unlinked)
+    }
+
+    /// The same, if a disk hides the folder itself and not only a link to it.
+    fn if_covered(&self) -> Option<PathBuf> {
+        self.if_not_at(&self.real_path)
+    }
+
+    fn if_not_at(&self, path: &Path) -> Option<PathBuf> {
         let link = PathBuf::from(format!("/proc/self/fd/{}", self.handle.as_raw_fd()));
-        let is_covered = match fs::metadata(&self.real_path) {
+        let leads_elsewhere = match fs::metadata(path) {
             Ok(named) => inode(named) != inode(self.handle.metadata().ok()?),
             Err(error) => error.kind() == io::ErrorKind::NotFound,
         };
-        (is_covered && fs::read_link(&link).ok()? == self.real_path).then_some(link)
+        (leads_elsewhere && fs::read_link(&link).ok()? == self.real_path).then_some(link)
+    }
+
+    /// Makes its hidden links again on the new disk, if its name leads nowhere and its files can stay where they are.
+    fn link_again(&self) -> io::Result<()> {
+        if self.if_hidden().is_none() || self.if_covered().is_some() || self.name.try_exists()? {
+            return Ok(());
+        }
+        let mut copy = Copying::default();
+        for link in self.links.iter().filter(|link| link.is_hidden()) {
+            copy.create(link.folder())?;
+            copy.link(&link.target, link.path.clone())?;
+            File::open(link.folder())?.sync_all()?;
+        }
+        Ok(())
     }
 }
 
@@ -118,6 +155,11 @@ impl Folder {
             return Ok(());
         }
         let [dir, extents, catalog] = self.opened.each_ref().map(Option::as_ref);
+        let relinked = dir.map_or(Ok(()), Opened::link_again);
+        relinked.context(|| format!("cannot make the link {:?} again, which a disk hides", self.dir))?;
+        // Links that were on a covered disk return with it.
+        let awaits_a_disk = self.check_own_disks().is_err();
+        let route = |it: &Opened| it.route().filter(|_| !awaits_a_disk || it.if_covered().is_some());
         let has_another_log = catalog.is_none_or(|it| it.if_hidden().is_some())
             && reshard_raft::log_files(&self.catalog()).iter().any(|file| file.exists());
         let (is_new, is_own) = match Record::read(&self.dir)? {
@@ -125,13 +167,13 @@ impl Folder {
             Found::Sound(record) => (false, record.id == self.id),
             Found::Damaged(_) => (false, false),
         };
-        let extents = extents.and_then(|it| it.route(self.extents()));
+        let extents = extents.and_then(route);
         if let Some((Route { to, .. }, cluster)) = extents.as_ref().zip(self.record.lock().cluster) {
             // With this node's files among them, another cluster's would pass for its own at the next start.
             check_cluster(to, cluster)?;
         }
-        let catalog = catalog.filter(|_| is_own && !has_another_log).and_then(|it| it.route(self.catalog()));
-        let dir = dir.filter(|_| is_new && !has_another_log).and_then(|it| it.route(self.dir.clone()));
+        let catalog = catalog.filter(|_| is_own && !has_another_log).and_then(route);
+        let dir = dir.filter(|_| is_new && !has_another_log).and_then(route);
 
         let parts = self.opened[1..].iter().flatten().filter_map(|it| it.handle.metadata().ok());
         let places = self.opened.iter().flatten().map(|it| it.real_path.clone()).collect();
@@ -150,7 +192,7 @@ impl Folder {
         tracing::warn!("a disk was mounted over files in {to:?}, so they were moved onto that disk");
         // A record that stayed behind would let the mount point pass for this node's disk.
         let delete = || copy.originals.iter().try_for_each(fs::remove_file);
-        let finished = match &catalog {
+        let finished = match &catalog.filter(Route::is_needed) {
             Some(Route { from, to }) => reshard_raft::finish_move(from, to, delete),
             None => delete(),
         };
@@ -178,18 +220,14 @@ struct Copying {
 
 impl Copying {
     /// Copies the node's folder around its parts. Links to those come first, since they say where the parts go.
-    fn node<'a>(
-        &mut self,
-        dir: Option<&Route>,
-        mut parts: impl Iterator<Item = &'a Route>,
-    ) -> io::Result<()> {
+    fn node<'a>(&mut self, dir: Option<&Route>, parts: impl Iterator<Item = &'a Route>) -> io::Result<()> {
         if let Some(Route { from, to }) = dir {
             self.create(to)?;
             for part in [EXTENTS, CATALOG].into_iter().filter(|part| from.join(part).is_symlink()) {
-                self.link(&from.join(part), to.join(part))?;
+                self.link(&fs::read_link(from.join(part))?, to.join(part))?;
             }
         }
-        parts.try_for_each(|Route { from, to }| self.folder(from, to, &[]))?;
+        parts.filter(|it| it.is_needed()).try_for_each(|Route { from, to }| self.folder(from, to, &[]))?;
         dir.map_or(Ok(()), |Route { from, to }| self.folder(from, to, &[EXTENTS, CATALOG]))
     }
 
@@ -215,9 +253,9 @@ impl Copying {
         }
     }
 
-    fn link(&mut self, old: &Path, new: PathBuf) -> io::Result<()> {
+    fn link(&mut self, target: &Path, new: PathBuf) -> io::Result<()> {
         if !new.is_symlink() && !new.exists() {
-            std::os::unix::fs::symlink(fs::read_link(old)?, &new)?;
+            std::os::unix::fs::symlink(target, &new)?;
             self.made.push(new);
         }
         Ok(())
@@ -245,7 +283,7 @@ impl Copying {
             } else if kind.is_dir() {
                 self.folder(&old, &new, &[])?;
             } else if kind.is_symlink() {
-                self.link(&old, new)?;
+                self.link(&fs::read_link(old)?, new)?;
             } else if kind.is_file() && !new.exists() {
                 self.file(old, new)?;
             } else if kind.is_file() && new.extension().is_some_and(|suffix| suffix == "extent") {

@@ -127,6 +127,11 @@ pub(super) fn point_of(path: &Path) -> Option<PathBuf> {
     Some(disk_of(path, &mounts().ok()?)?.point.clone())
 }
 
+/// The number of that mount.
+pub(super) fn id_of(path: &Path) -> Option<String> {
+    Some(disk_of(path, &mounts().ok()?)?.id.clone())
+}
+
 /// Where a folder is, unless it or the table of mounts can't be found.
 pub(super) fn site_of(dir: &Path) -> Option<Site> {
     let (folder, mounts) = (dir.canonicalize().ok()?, mounts().ok()?);
