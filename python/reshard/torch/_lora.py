@@ -26,6 +26,7 @@ from reshard import InvalidArgument
 from . import _names
 from ._bare import Bare, inside_torch_wrapper, with_tensors
 from ._boxes import Box, Cut, cut_of, views, whole_cut
+from ._saving import EarlierSaves
 from ._values import values_of
 
 #: The layers whose `merge` adds to plain weights. Those for quantised weights would quantise the sum again.
@@ -192,6 +193,9 @@ def _gathered(tensors: Mapping[str, torch.Tensor]) -> dict[str, torch.Tensor]:
     for (mesh, cutting, _), group in alike.items():
         flat = torch.cat(group)
         for dim in itertools.compress(range(mesh.ndim), cutting):
+            if flat.is_cpu:
+                # A save's collectives use only the group's back end for the host.
+                EarlierSaves(mesh.get_group(dim)).wait(None)
             # Each byte is zero on all ranks but one, so the sum is exact.
             dist.all_reduce(flat.view(torch.uint8), group=mesh.get_group(dim))
         for whole, values in zip(group, torch.split(flat, [len(it) for it in group]), strict=True):

@@ -15,7 +15,7 @@ import contextlib
 import threading
 import time
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import torch.distributed as dist
 from torch._C._distributed_c10d import Store
@@ -34,6 +34,10 @@ COUNT_KEY = "reshard/meeting"
 MIN_WAIT_S = 2.0
 #: The pause between two looks at the count is this share of the time waited, within these bounds.
 POLL_SHARE, MIN_POLL_S, MAX_POLL_S = 0.05, 0.0005, 0.1
+
+
+class _Ending(Protocol):
+    def is_completed(self) -> bool: ...
 
 
 class _Count(NamedTuple):
@@ -190,10 +194,10 @@ class Meetings:
         return _Count(*divmod(rest, self._size + 1), arrived)
 
 
-def wait_for(collective: dist.Work, timeout: float | None, lapse: str) -> BaseException | None:
+def wait_for(work: _Ending, timeout: float | None, lapse: str) -> BaseException | None:
     """It returns what ended the wait early, if anything. A timeout says `lapse` of the missing rank."""
     began = time.monotonic()
-    while not collective.is_completed():
+    while not work.is_completed():
         waited = time.monotonic() - began
         if timeout is not None and waited >= max(timeout, MIN_WAIT_S):
             return reshard.Timeout(f"a rank of the group {lapse}; call again")

@@ -11,7 +11,7 @@ import math
 import threading
 import weakref
 from collections.abc import Callable, Hashable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
 
 import torch
@@ -24,6 +24,7 @@ from reshard._arguments import Deadline
 from . import _roll
 from ._meeting import Meetings, wait_for
 from ._referee import Referee
+from ._saving import EarlierSaves
 from ._signals import deferred, interruptible
 
 T = TypeVar("T")
@@ -58,6 +59,9 @@ class _Standing:
     meetings: Meetings
     #: The calls that this rank has left without a vote that counted, since the last one that did.
     missed_calls: int = 0
+    #: For each call that gave up while it waited for asynchronous saves, their threads. It counts as missed
+    #: only after their votes, as it does on a rank whose saves had ended.
+    missed_behind: list[list[threading.Thread]] = field(default_factory=list)
     has_lost_touch: bool = False
     #: How many votes this rank has joined, whatever came of them. It is the same on all ranks.
     votes: int = 0
@@ -65,6 +69,12 @@ class _Standing:
     left_behind: dist.Work | None = None
     #: All ranks get one in the same call, before their first write.
     referee: Referee | None = None
+
+    def count_calls_missed_behind_saves(self) -> None:
+        for threads in self.missed_behind.copy():
+            if threading.current_thread() not in threads:
+                self.missed_behind.remove(threads)
+                self.missed_calls += 1
 
 
 _standings: weakref.WeakKeyDictionary[dist.ProcessGroup, _Standing] = weakref.WeakKeyDictionary()
@@ -94,16 +104,28 @@ class Team:
         return _get_process_group_store(self.group).compare_set(f"reshard/{key}", "", value).decode()
 
     def call(self, name: str, timeout: float | None = None, detail: Hashable = None) -> Call:
-        """Begin a call that all ranks make.
+        """Begin a call that all ranks make, once this rank's asynchronous saves on the group have ended.
 
         Args:
             name: The operation and the model, as an error message would put them.
-            timeout: Seconds from the start of the first step. Without one, a late rank is awaited up to the
-                process group's timeout.
+            timeout: Seconds for those saves and the first step. Without one, a late rank is awaited up to
+                the process group's timeout.
             detail: What tells this call from others of the same name. Ranks that are known to be in step
                 may differ in it.
         """
-        return Call(self, name, timeout, detail)
+        return Call(self, name, self._after_saves(timeout), detail)
+
+    def _after_saves(self, timeout: float | None) -> float | None:
+        """It returns what is left of the timeout."""
+        if self.group is None or self._standing is None or not (saves := EarlierSaves(self.group)).threads:
+            return timeout
+        try:
+            deadline = None if timeout is None else Deadline(timeout, 0)
+            saves.wait(None if deadline is None else deadline.left())
+        except BaseException:
+            self._standing.missed_behind.append(saves.threads)
+            raise
+        return None if deadline is None else deadline.left()
 
     def _gather(self, standing: _Standing, ballot: _Ballot, timeout: float | None) -> list[_Ballot]:
         assert self.group is not None
@@ -155,7 +177,8 @@ class Call:
     """The votes of one call. Whether to hold another must follow from the earlier ones alone."""
 
     def __init__(self, team: Team, name: str, timeout: float | None, detail: Hashable) -> None:
-        self._team, self._name, self._timeout, self._detail = team, name, timeout, detail
+        self._team, self._name, self._detail = team, name, detail
+        self.timeout = timeout
         self._votes = 0
 
     def agree(
@@ -233,9 +256,10 @@ class Call:
 
     def _deadline(self) -> Deadline | None:
         """After the first vote all ranks are known to be in the call, so none is given up on."""
-        return None if self._timeout is None or self._votes else Deadline(self._timeout, math.inf)
+        return None if self.timeout is None or self._votes else Deadline(self.timeout, math.inf)
 
     def _vote(self, standing: _Standing, value: object, deadline: Deadline | None) -> list[Any]:
+        standing.count_calls_missed_behind_saves()
         mine = _Ballot(self._name, self._detail, self._votes, standing.missed_calls, value)
         if not self._votes:
             standing.missed_calls += 1
