@@ -174,7 +174,8 @@ class Subscriber(Closing):
         # A rank that a signal took out of the call after its vote would stay behind the others.
         with self._turns.take(timeout) as left, deferred() if self._team.size > 1 else nullcontext():
             try:
-                yield self._team.call(name, left, detail), left
+                call = self._team.call(name, left, detail)
+                yield call, call.timeout
             finally:
                 self._target.let_go()
 
