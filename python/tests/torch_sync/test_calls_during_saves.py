@@ -1,6 +1,7 @@
 """Collective calls while `dcp.async_save` is running on the same process group."""
 
 import threading
+import time
 
 import peft
 import pytest
@@ -16,6 +17,20 @@ from .ranks import PATIENCE, WORLD
 from .test_checkpoint_saves import Slow, at, history
 
 PATIENT = PATIENCE.total_seconds()
+
+
+class Uneven(dcp.DefaultSavePlanner):
+    """Unless it waits, a call comes after the save's next collective on even ranks, and before it on odd."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.began = threading.Event()
+
+    def create_local_plan(self):
+        plan = super().create_local_plan()
+        self.began.set()
+        time.sleep(0.5 * (dist.get_rank() % 2))
+        return plan
 
 
 def writer_of(kind: str, store, model: str, folder):
@@ -42,8 +57,7 @@ def call_during_saves(store, model: str, kind: str, folder) -> None:
         assert target["w"][0] == 8
 
     for step, call in enumerate((publish, fetch, save, load)):
-        # The odd ranks' saves get to their next collective after the call's first.
-        planner = Slow(0.3 * (dist.get_rank() % 2))
+        planner = Uneven()
         writer = writer_of(kind, store, model, folder / str(step))
         saving = dcp.async_save(at(step), storage_writer=writer, planner=planner)
         if step % 2:
@@ -66,7 +80,7 @@ def merge_during_a_save(store, model: str) -> None:
     fully_shard(adapted, mesh=dist.DeviceMesh.from_group(dist.group.WORLD, "cpu"))
     with Publisher(store, model, adapted, merge_lora=True) as publisher:
         publisher.publish(step=1).wait()
-        planner = Slow(0.3 * (dist.get_rank() % 2))
+        planner = Uneven()
         saving = dcp.async_save(
             at(1), storage_writer=CheckpointWriter(store, f"{model}-saved"), planner=planner
         )
