@@ -22,4 +22,4 @@ Cases of the unit test of `missing_mount`, in `crates/node/src/folder/mounts.rs`
 
 ## Cost
 
-None.
+It let [another disk's subvolume pass for mounted](bug-subvolid-of-another-disk-passes-for-mounted.md), until that was fixed too.

@@ -1,5 +1,6 @@
 //! A node's folder: its identity, and a lock so that only one process uses it.
 
+mod btrfs;
 mod extents;
 mod hidden;
 mod links;

@@ -11,6 +11,8 @@ use std::{
 use reshard_base::{Context, Error, Result};
 use reshard_proto::Site;
 
+use super::btrfs;
+
 const PLANNED: &str = "/etc/fstab";
 const MOUNTED: &str = "/proc/self/mountinfo";
 /// Mount points of the system's own disk. A container gets the second from its host's.
@@ -24,6 +26,8 @@ struct Mount {
     /// The folder of its file system that it shows.
     root: PathBuf,
     point: PathBuf,
+    /// The device that it was mounted from, or one of them.
+    source: PathBuf,
     /// Those of its file system, which end the line.
     options: String,
 }
@@ -37,8 +41,19 @@ impl Mount {
     fn parse(line: &str) -> Option<Self> {
         let [id, parent, device, root, point, ..] = Vec::from_iter(line.split(' '))[..] else { return None };
         let [id, parent, device] = [id, parent, device].map(String::from);
-        let options = line.rsplit(' ').next()?.to_owned();
-        Some(Self { id, parent, device, root: unescape(root), point: unescape(point), options })
+        let mut from_the_end = line.rsplit(' ');
+        let (options, source) = (from_the_end.next()?.to_owned(), unescape(from_the_end.next()?));
+        Some(Self { id, parent, device, root: unescape(root), point: unescape(point), source, options })
+    }
+
+    /// Whether it shows all of the subvolume that an option of [`PLANNED`] names, and not a folder within one.
+    fn shows_subvolume(&self, option: &str) -> bool {
+        let is_root = |name: &str| Path::new("/").join(unescape(name)) == self.root;
+        let is_named = match option.strip_prefix("subvol=") {
+            Some(name) => is_root(name),
+            None => self.options.split(',').any(|own| own == option),
+        };
+        is_named && self.options.split_once("subvol=").is_none_or(|(_, own)| is_root(own))
     }
 
     /// Whether a later mount above its point hides it. The table goes on listing it then.
@@ -83,31 +98,29 @@ impl<'a> Plan<'a> {
     fn parse(line: &'a str) -> Option<Self> {
         let mut fields = line.split_whitespace();
         let (source, point) = (fields.next()?, fields.next()?);
-        let options = Vec::from_iter(fields.nth(1).unwrap_or_default().split(','));
+        let kind = fields.next();
+        let options = Vec::from_iter(fields.next().unwrap_or_default().split(','));
         let is_propagation =
             |option: &&str| PROPAGATIONS.contains(&option.strip_prefix('r').unwrap_or(option));
-        let plans_no_disk = source == "none" && options.iter().all(is_propagation);
+        let plans_no_disk = source == "none" && (kind == Some("none") || options.iter().all(is_propagation));
         let is_meant = !source.starts_with('#') && !options.contains(&"noauto") && !plans_no_disk;
         is_meant.then(|| Self { source: unescape(source), point: unescape(point), options })
     }
 
     /// Whether its point shows the folder or the subvolume that it names already, so that it has nothing to hide.
-    fn is_in_place(&self, mounts: &[Mount]) -> bool {
+    fn is_in_place(&self, mounts: &[Mount], system: &Path) -> bool {
         let inode = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
-        self.options.iter().any(|option| match option.strip_prefix("subvol=") {
-            Some(name) => {
-                let root = Path::new("/").join(unescape(name));
-                mounts.iter().any(|it| it.point == self.point && it.root == root && !it.is_covered(mounts))
-            }
-            None if option.starts_with("subvolid=") => mounts.iter().any(|it| {
-                let is_it = it.point == self.point && it.options.split(',').any(|own| own == *option);
-                is_it && !it.is_covered(mounts)
-            }),
-            None if matches!(*option, "bind" | "rbind") => {
-                inode(&self.point).is_some_and(|it| Some(it) == inode(&self.source))
-            }
-            None => false,
-        })
+        if self.options.iter().any(|option| matches!(*option, "bind" | "rbind")) {
+            return inode(&self.point).is_some_and(|it| Some(it) == inode(&self.source));
+        }
+        let is_subvolume = |option: &&&str| option.starts_with("subvol=") || option.starts_with("subvolid=");
+        let names = Vec::from_iter(self.options.iter().filter(is_subvolume));
+        let mut here = mounts.iter().filter(|it| it.point == self.point && !it.is_covered(mounts));
+        !names.is_empty()
+            && here.any(|it| {
+                names.iter().all(|name| it.shows_subvolume(name))
+                    && !btrfs::is_another(system, &self.source, &it.source)
+            })
     }
 }
 
@@ -148,7 +161,7 @@ pub(super) fn check_mounted(dir: &Path) -> Result<()> {
     // A container has no such table, and gets its volumes before it starts.
     let Ok(planned) = fs::read_to_string(PLANNED) else { return Ok(()) };
     let real_dir = dir.canonicalize().context(|| format!("the folder {dir:?}"))?;
-    missing_mount(&real_dir, &planned, &mounts()?).map_or(Ok(()), |point| {
+    missing_mount(&real_dir, &planned, &mounts()?, "/".as_ref()).map_or(Ok(()), |point| {
         Err(Error::unavailable(format!(
             "{PLANNED} has a disk for {point:?} that isn't mounted, and that would hide the folder {dir:?}. Mount it, or \
              if it isn't to come, remove its line"
@@ -156,7 +169,8 @@ pub(super) fn check_mounted(dir: &Path) -> Result<()> {
     })
 }
 
-fn missing_mount(dir: &Path, planned: &str, mounts: &[Mount]) -> Option<PathBuf> {
+/// `system` is the folder that has `sys` and `dev`.
+fn missing_mount(dir: &Path, planned: &str, mounts: &[Mount], system: &Path) -> Option<PathBuf> {
     let visible = mounts.iter().filter(|it| !it.is_covered(mounts));
     let mounted = Vec::from_iter(visible.map(|it| &it.disk(mounts).point));
     let plans = planned.lines().filter_map(Plan::parse);
@@ -164,7 +178,7 @@ fn missing_mount(dir: &Path, planned: &str, mounts: &[Mount]) -> Option<PathBuf>
     let absent = plans.filter(|it| it.point.is_absolute() && !mounted.contains(&&it.point));
     let resolved = absent.map(|it| Plan { point: it.point.canonicalize().unwrap_or(it.point), ..it });
     let above = resolved.filter(|it| it.point.parent().is_some() && dir.starts_with(&it.point));
-    let point = above.filter(|it| !it.is_in_place(mounts)).map(|it| it.point).max()?;
+    let point = above.filter(|it| !it.is_in_place(mounts, system)).map(|it| it.point).max()?;
     // A mount at or below the planned point gives the folder its disk, whatever becomes of that plan.
     (!mounted.iter().any(|it| it.starts_with(&point) && dir.starts_with(it))).then_some(point)
 }
@@ -222,6 +236,8 @@ mod tests {
                 Some("/no-such"),
             ),
             ("none /no-such none rshared", "2 1 8:1 /no-such /no-such", None),
+            ("none /no-such none rshared,nofail", "2 1 8:1 /no-such /no-such", None),
+            ("none /no-such tmpfs rshared,size=1g", "2 1 8:1 /no-such /no-such", Some("/no-such")),
             ("/other /no-such none bind", "2 1 8:1 /no-such /no-such", Some("/no-such")),
             ("UUID=1 /no-such/my xfs defaults", "", None),
             ("UUID=1 /no-such xfs user,noauto", "", None),
@@ -231,8 +247,46 @@ mod tests {
                 "/no-such/my disk/node".as_ref(),
                 &[root, planned].concat(),
                 &Vec::from_iter(["1 1 8:1 / /", mounted].into_iter().filter_map(Mount::parse)),
+                "/no-such".as_ref(),
             );
             assert_eq!(found, missing.map(PathBuf::from), "{planned}");
         }
+    }
+
+    #[test]
+    fn a_subvolume_is_in_place_only_if_it_is_whole_and_of_the_planned_disk() {
+        let system = tempfile::tempdir().unwrap();
+        let at = |path: &str| system.path().join(path);
+        for folder in ["sys/fs/btrfs/ab-1/devices/a", "sys/fs/btrfs/ab-1/devices/b", "dev/disk/by-partuuid"] {
+            fs::create_dir_all(at(folder)).unwrap();
+        }
+        for (file, text) in
+            [("sys/fs/btrfs/ab-1/label", "my disk\n"), ("dev/a", ""), ("dev/b", ""), ("dev/c", "")]
+        {
+            fs::write(at(file), text).unwrap();
+        }
+        std::os::unix::fs::symlink("../../b", at("dev/disk/by-partuuid/p")).unwrap();
+        let is_missed = |source: &str, options: &str, mounted: &str| {
+            let table = ["1 1 0:9 / /", &format!("2 1 0:9 /no-such /no-such - btrfs {mounted}")];
+            let (mounts, planned) =
+                (table.map(|it| Mount::parse(it).unwrap()), format!("{source} /no-such btrfs {options}"));
+            missing_mount("/no-such".as_ref(), &planned, &mounts, system.path()).is_some()
+        };
+
+        let whole = "/dev/a rw,subvolid=256,subvol=/no-such";
+        for options in ["subvolid=256", "subvol=no-such", "nofail,subvolid=256,subvol=/no-such"] {
+            for source in
+                ["UUID=ab-1", "UUID=\"AB-1\"", "LABEL=my\\040disk", "PARTUUID=p", "/dev/a", "/dev/b"]
+            {
+                assert!(!is_missed(source, options, whole), "{source} {options}");
+            }
+            for source in ["UUID=ab-2", "LABEL=other", "PARTUUID=q", "/dev/c", "/dev/absent"] {
+                assert!(is_missed(source, options, whole), "{source} {options}");
+                // A service may be shown no devices, and the names are then all that can be compared.
+                assert!(!is_missed(source, options, &whole.replace("/dev/a", "/dev/hidden")));
+            }
+            assert!(is_missed("UUID=ab-1", options, "/dev/a rw,subvolid=256,subvol=/"), "{options}");
+        }
+        assert!(is_missed("UUID=ab-1", "subvolid=256,subvol=/data", whole));
     }
 }
