@@ -65,6 +65,10 @@ spec:
             - { name: RESHARD_HOST_ID, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
           # With no request, a store would be the first pod to be evicted. Its cache takes a quarter of the limit.
           resources: { requests: { cpu: 8, memory: 128G }, limits: { memory: 128G } }
+          # A store answers only once it has read the header of each of its files. Killing it would begin that again,
+          # so it gets a day.
+          startupProbe:
+            { httpGet: { scheme: HTTPS, path: /healthz, port: 7480 }, timeoutSeconds: 5, failureThreshold: 8640 }
           livenessProbe:
             { httpGet: { scheme: HTTPS, path: /healthz, port: 7480 }, timeoutSeconds: 5, failureThreshold: 12 }
           readinessProbe: { httpGet: { scheme: HTTPS, path: /readyz, port: 7480 }, timeoutSeconds: 5 }

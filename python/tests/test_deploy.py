@@ -113,6 +113,19 @@ def test_the_pods_pass_their_probes_with_the_certificate_that_prometheus_needs()
                 wait_for_success(f"{probe.get('scheme', 'HTTP').lower()}://127.0.0.1:{http}{probe['path']}")
 
 
+def test_a_starting_store_has_time_to_read_its_files_on_a_slow_disk():
+    # It answers no probe until it has read each file's header. A million take 10 ms each on a spinning disk.
+    (node,) = PODS["StatefulSet"]["containers"]
+    probe = node.get("startupProbe", node["livenessProbe"])
+    assert probe.get("periodSeconds", 10) * probe["failureThreshold"] >= 1_000_000 * 0.010
+    # A store with a lost version never gets ready, and must still get its liveness probe.
+    assert probe["httpGet"]["path"] == "/healthz"
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(ROOT / "deploy/systemd/reshard.service")
+    # systemd limits the start of other types.
+    assert unit["Service"].get("Type", "simple") == "simple"
+
+
 def test_systemd_never_gives_up_on_a_node():
     unit = configparser.ConfigParser(interpolation=None)
     unit.read(ROOT / "deploy/systemd/reshard.service")

@@ -6,7 +6,11 @@ mod ports;
 mod process;
 mod seats;
 
-use std::{ffi::OsString, path::PathBuf, time::Duration};
+use std::{
+    ffi::OsString,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use futures::future::join_all;
 use reshard_base::{Error, Result};
@@ -24,6 +28,8 @@ use crate::{
 };
 
 const START_TIME: Duration = Duration::from_secs(120);
+/// A starting store reads the header of each of its files. This allows for a spinning disk.
+const START_TIME_PER_FILE: Duration = Duration::from_millis(20);
 /// The longest that one question to a starting cluster may hide a node's death.
 const PROBE_TIME: Duration = Duration::from_millis(500);
 const PROBE_PAUSE: Duration = Duration::from_millis(20);
@@ -113,8 +119,14 @@ async fn serve(folder: &Folder, nodes: &mut [Node], format: Format) -> Result<()
     }
 }
 
+/// The time for the nodes in these folders to start. They share one disk.
+fn start_time<'a>(dirs: impl Iterator<Item = &'a Path>) -> Duration {
+    let files: usize = dirs.filter_map(|dir| dir.join("extents").read_dir().ok()).map(Iterator::count).sum();
+    START_TIME + START_TIME_PER_FILE * files.try_into().unwrap_or(u32::MAX)
+}
+
 async fn wait_until_ready(folder: &Folder, nodes: &mut [Node]) -> Result<()> {
-    let deadline = Instant::now() + START_TIME;
+    let deadline = Instant::now() + start_time(nodes.iter().map(|node| node.dir.as_ref()));
     let options = ConnectOptions { url: Some(folder.admin.reveal()), no_node: true, ..Default::default() };
     loop {
         let status =
@@ -172,4 +184,20 @@ fn describe(folder: &Folder, nodes: &[Node]) -> String {
         page.unwrap_or_default(),
         output::escape(&shell_words::quote(&admin_file))
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn each_file_of_a_store_adds_to_the_time_for_its_start() {
+        let (new, used) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        fs::create_dir(used.path().join("extents")).unwrap();
+        (0..100).for_each(|name| fs::write(used.path().join(format!("extents/{name}.extent")), "").unwrap());
+        assert_eq!(start_time([new.path()].into_iter()), START_TIME);
+        assert_eq!(start_time([new.path(), used.path()].into_iter()), START_TIME + Duration::from_secs(2));
+    }
 }
