@@ -35,6 +35,13 @@ def guide(heading):
     return re.findall(r"```sh\n(.*?)```", section[1], re.S)
 
 
+def row(task, host):
+    """The commands in a row of the guide's table of changes."""
+    text = (REPOSITORY / "docs/operations.md").read_text()
+    cell = re.search(rf"^\| {re.escape(task)} \|(.*)\|$", text, re.M)[1]
+    return "\n".join(re.findall(r"`(.*?)`", cell)).replace("HOST", host)
+
+
 class Site:
     """It must be made in new network, mount and PID namespaces, which take everything with them."""
 
@@ -116,6 +123,12 @@ class Site:
 
     def start(self, host):
         run(f"ssh {host} systemctl start reshard")
+
+    def reboot(self, host):
+        run(f"ssh {host} 'systemctl stop reshard; ! systemctl is-enabled reshard || systemctl start reshard'")
+
+    def runs(self, host):
+        return self.shell(f"ssh {host} flock --nonblock /run/service true", check=False).returncode != 0
 
     def lose_disk(self, host):
         self.crash(host)

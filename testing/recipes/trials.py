@@ -6,7 +6,7 @@ import sys
 import traceback
 
 import numpy as np
-from hosts import HOSTS, WAIT_SECONDS, Site, guide, run, until
+from hosts import HOSTS, WAIT_SECONDS, Site, guide, row, run, until
 from load import MODEL, WORDS, Load, first_bytes
 
 import reshard
@@ -81,10 +81,12 @@ def watching_then_the_leader(site, load):
 @trial()
 def remove_a_store_and_a_voter_then_a_disk(site, load):
     for host in ["trainer-7", "trainer-2"]:
-        site.shell(
-            f"reshard drain {host}; ssh root@{host} systemctl stop reshard; reshard remove-node {host}"
-        )
-    site.shell("ssh root@infer-1 systemctl stop reshard")
+        site.shell(row("Remove a store or a voter", host))
+    site.shell(row("Remove a stager", "infer-1"))
+    for host in ["trainer-7", "trainer-2", "infer-1", "trainer-8"]:
+        site.reboot(host)
+        assert site.runs(host) == (host == "trainer-8"), f"{host} after a reboot"
+    site.wait_for_check()
     replace_disk(site, "trainer-1")
 
 
@@ -93,7 +95,7 @@ def remove_one_of_two_voters_then_the_leader_restarts(site, load):
     site.shell("""reshard drain trainer-1
         ssh root@trainer-1 'sed -i "s/store = true/store = false/" /etc/reshard/node.toml
                             systemctl restart reshard'
-        reshard remove-node trainer-1; ssh root@trainer-1 systemctl stop reshard""")
+        reshard remove-node trainer-1; ssh root@trainer-1 systemctl disable --now reshard""")
     assert site.voters() == ["trainer-0"]
     site.crash("trainer-0")
     site.start("trainer-0")
@@ -104,7 +106,7 @@ def replace_every_voter_then_the_leader(site, load):
     for old, new in [("trainer-1", "trainer-5"), ("trainer-2", "trainer-6"), ("trainer-0", "trainer-7")]:
         site.shell(f"enroll voter {new}; ssh root@{new} systemctl restart reshard")
         site.wait_for_check()
-        site.shell(f"reshard drain {old}; ssh root@{old} systemctl stop reshard; reshard remove-node {old}")
+        site.shell(row("Remove a store or a voter", old))
         # New commands need one live voter in their URL.
         site.shell(f"export RESHARD_URL=${{RESHARD_URL/{old}/{new}}}")
         site.shell(f"sed -i s/{old}/{new}/ ~/reshard-urls/*.url")
@@ -447,6 +449,45 @@ def folders_on_data_disks_are_restored_twice_then_the_leader(site, load):
         check_pins(site, load, kept)
     run("ssh trainer-5 test -L /var/lib/reshard; ssh trainer-6 test -L /var/lib/reshard/extents")
     run("ssh trainer-6 tar -tf /var/lib/backup.tar | grep extents/marker >/dev/null")
+    crash_leader(site, load)
+
+
+@trial(may_fail=True, may_lose=True)
+def a_restored_voter_is_made_a_store_then_the_leader(site, load):
+    site.shell("""reshard drain trainer-1
+        ssh root@trainer-1 'sed -i "s/store = true/store = false/" /etc/reshard/node.toml
+                            systemctl stop reshard; rm -r /var/lib/reshard/extents
+                            systemctl start reshard'""")
+    site.wait_for_check()
+    site.shell(guide("Taking a backup")[0])
+    site.shell(guide("Restoring every node")[0])
+    starts = site.log("trainer-1").count("the node has started")
+    site.shell("enroll voter trainer-1; ssh root@trainer-1 systemctl restart reshard")
+
+    def has_started():
+        assert "Permission denied" not in site.log("trainer-1")
+        return site.log("trainer-1").count("the node has started") > starts
+
+    until("it starts with its store", has_started)
+    site.wait_for_check()
+    crash_leader(site, load)
+
+
+@trial(may_fail=True, may_lose=True)
+def a_backup_from_before_two_forces_is_restored_onto_new_disks_then_the_leader(site, load):
+    kept = list(load.pinned)
+    site.shell(guide("Taking a backup")[0])
+    for era in 1, 2, 3:
+        if era == 3:
+            for host in HOSTS[:10]:
+                site.lose_disk(host)
+        site.shell(guide("Restoring every node")[0])
+        assert site.status()["numbers_above"] // 10**12 == era
+        load.advance()
+        until(
+            "every node has joined", lambda: sum(it["alive"] for it in site.status()["nodes"]) == len(HOSTS)
+        )
+    check_pins(site, load, kept)
     crash_leader(site, load)
 
 

@@ -45,6 +45,9 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         }
         Stats => reply(connection, DataResponse::Stats(node.stats()), &[]).await,
         Voters => {
+            if let Some(refusal) = node.session.refusal().filter(|_| !node.pulse.reaches_leader()) {
+                return Err(refusal.into());
+            }
             // A node that is stranded may know former voters only. Without a list, its clients ask for themselves.
             let mut voters = node.session.sighting().borrow().voters.clone();
             voters.retain(|_| node.pulse.reaches_leader());

@@ -84,7 +84,10 @@ pub(crate) async fn run(node: Arc<Node>) -> Error {
             Ok(Ok(())) => {}
             Ok(Err(error)) if error.kind == ErrorKind::Conflict => return error,
             Ok(Err(error)) => tracing::warn!(%error, "a heartbeat failed"),
-            Err(_) => tracing::warn!("the catalog has no leader that this node can reach"),
+            Err(_) => match node.session.refusal() {
+                Some(error) => tracing::warn!(%error, "the catalog's leader refuses this node"),
+                None => tracing::warn!("the catalog has no leader that this node can reach"),
+            },
         }
         sleep(QUICK_HEARTBEAT).await;
         let quick = sent.changed.is_some_and(|changed| changed.elapsed() < QUICK_FOR);

@@ -21,7 +21,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{CatalogCall, CatalogReply, Errand, Session, Signed, search::LeaderSearch};
+use super::{
+    CatalogCall, CatalogReply, Errand, Session, Signed, envelope::tells_of_older_catalog,
+    search::LeaderSearch,
+};
 
 /// The pause before trying again, times the failures so far.
 const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
@@ -40,6 +43,8 @@ pub(super) struct Bearings {
     seen: watch::Sender<Sighting>,
     /// Whether the leader has answered since an idle client last looked.
     answered: AtomicBool,
+    /// The last refusal by a catalog that is older than `seen`, unless a leader has answered since.
+    refusal: Mutex<Option<Error>>,
 }
 
 impl Bearings {
@@ -48,12 +53,18 @@ impl Bearings {
             search: Arc::new(Mutex::new(LeaderSearch::new(addresses))),
             seen: watch::Sender::default(),
             answered: AtomicBool::new(false),
+            refusal: Mutex::default(),
         }
     }
 
     /// Bearings that learn whatever these do, and the other way round.
     pub fn shared(&self) -> Self {
-        Self { search: self.search.clone(), seen: self.seen.clone(), answered: AtomicBool::new(false) }
+        Self {
+            search: self.search.clone(),
+            seen: self.seen.clone(),
+            answered: AtomicBool::new(false),
+            refusal: Mutex::default(),
+        }
     }
 
     /// Takes in the leader's reply to a call that said `sent`. The leader has checked that it descends from that.
@@ -76,6 +87,7 @@ impl Bearings {
             return Err(Error::unavailable("another catalog answered while this call was on its way"));
         }
         self.answered.store(true, Relaxed);
+        *self.refusal.lock() = None;
         Ok(())
     }
 }
@@ -205,6 +217,9 @@ impl Session {
         {
             self.revocations.hear(revocations);
         }
+        if let Some(error) = response.as_ref().err().filter(|error| tells_of_older_catalog(error)) {
+            *self.bearings.refusal.lock() = Some(error.clone());
+        }
         let mut search = self.bearings.search.lock();
         search.heard(address);
         if sighting.stamp == Stamp::default() {
@@ -249,6 +264,11 @@ impl Session {
         self.bearings.seen.subscribe()
     }
 
+    /// Why this process gets no answers, if the last leader that it reached has an older catalog than it has seen.
+    pub fn refusal(&self) -> Option<Error> {
+        self.bearings.refusal.lock().clone()
+    }
+
     /// Starts from what an earlier process on the same folder had seen. It comes before any call.
     pub fn recall(&self, sighting: Sighting) {
         self.bearings.search.lock().add_hints(&sighting.voters);
@@ -267,14 +287,20 @@ impl Session {
     }
 
     async fn refresh_voters(&self, node: Option<&Address>) {
-        if let Some(node) = node
-            && let Ok(DataResponse::Voters(voters, revocations)) =
-                self.ask(node, &DataRequest::Voters, PATIENCE).await
-            && !voters.is_empty()
-            && !self.lacks_revocations(revocations)
-        {
-            // The node may know less than this client does, so only a leader's list replaces the voters.
-            return self.bearings.search.lock().add_hints(&voters);
+        if let Some(node) = node {
+            match self.ask(node, &DataRequest::Voters, PATIENCE).await {
+                Ok(DataResponse::Voters(voters, revocations))
+                    if !voters.is_empty() && !self.lacks_revocations(revocations) =>
+                {
+                    // The node may know less than this client does, so only a leader's list replaces the voters.
+                    return self.bearings.search.lock().add_hints(&voters);
+                }
+                // Reads through that node only wait, so their timeouts have nothing else to name.
+                Err(error) if tells_of_older_catalog(&error) => {
+                    self.note(&error.context("this host's node is refused"));
+                }
+                _ => {}
+            }
         }
         _ = timeout(FOLLOW_FOR, self.call_leader(&CatalogRequest::Ping, &mut 0)).await;
     }

@@ -10,8 +10,11 @@ from known import known_bug
 
 import reshard
 
-from .rig import PATIENCE, publish, shell, until, within
+from .rig import PATIENCE, Remote, publish, shell, until, within
 from .test_revocations import issue, revoke, saved
+
+OLDER = "is older than one that this process has seen"
+FETCH = "store.reader('m', [reshard.Shard('w', np.zeros(1024, np.int32))]).fetch(timeout={})"
 
 
 def first_of_era(cluster, era: int) -> int:
@@ -66,11 +69,12 @@ def test_a_backup_that_is_written_over_the_folders_waits_for_a_force(make_cluste
     assert publish(cluster.up(voters).connect(), "m", 9) == first_of_era(cluster, 1)
 
 
-def restore_and_force(cluster, *, keeps_seen: bool) -> None:
-    """The steps of the guide."""
-    for host in cluster.hosts:
+def restore_and_force(cluster, *, keeps_seen: bool, witness=None) -> None:
+    """The steps of the guide. The forced voter borrows what the stager `witness` has seen."""
+    voters = cluster.of("voter")
+    for host in voters:
         host.stop(signal.SIGTERM)
-    for host in cluster.hosts:
+    for host in voters:
         seen = {it: it.read_bytes() for it in host.folder.glob("seen*") if keeps_seen}
         host.restore(host.folder.with_suffix(".backup"))
         for path, kept in seen.items():
@@ -80,9 +84,11 @@ def restore_and_force(cluster, *, keeps_seen: bool) -> None:
         ran = cluster.offline("force-majority", "--dir", host.folder, "--dry-run")
         return [int(it) for it in ran.stdout.split()[1::2]]
 
-    *others, newest = sorted(cluster.hosts, key=end)
+    *others, newest = sorted(voters, key=end)
     for host in others:
         shutil.rmtree(host.folder / "catalog")
+    if witness:
+        shutil.copy(witness.folder / "seen", newest.folder)
     assert cluster.offline("force-majority", "--dir", newest.folder).returncode == 0
     cluster.up([*others, newest])
 
@@ -105,6 +111,63 @@ def test_a_backup_that_is_restored_twice_keeps_its_last_commit_and_gives_no_numb
             assert store.get("m", "w", 1, timeout=PATIENCE)[0] == 7
             assert publish(store, "m", 8) == first_of_era(cluster, era) > highest
             highest = publish(store, "m", 9)
+
+
+def restored_onto_new_disks(make_cluster, *, borrows: bool):
+    """A cluster whose backup is from before two forces, which only its stager has seen. That is stopped."""
+    cluster = make_cluster(["voter", "voter", "stager"]).up()
+    (stager,) = cluster.of("stager")
+    with cluster.connect() as store:
+        assert publish(store, "m", 7) == 1
+    for host in cluster.hosts:
+        host.stop(signal.SIGTERM)
+        shutil.copytree(host.folder, host.folder.with_suffix(".backup"))
+    for _ in range(2):
+        restore_and_force(cluster, keeps_seen=True)
+    cluster.up([stager])
+    # The leader lists it before it has had the answer.
+    worker = Remote(stager)
+    assert worker(f"store = reshard.connect(timeout={PATIENCE})\n{FETCH.format(PATIENCE)}") == "1"
+    stager.stop(signal.SIGTERM)
+    restore_and_force(cluster, keeps_seen=False, witness=stager if borrows else None)
+    return cluster, stager
+
+
+def first_answer(stager) -> str:
+    """What a new reader on the stager's host gets, apart from timeouts that name no cause."""
+    stager.log.write_text("")
+    stager.start()
+    until(lambda: "the node has started" in stager.log.read_text(), "the stager's start")
+    worker = Remote(stager)
+    assert worker(f"store = reshard.connect(timeout={PATIENCE})\n0") == "0"
+
+    def answer():
+        text = worker(FETCH.format(1))
+        return (not text.startswith("Timeout") or OLDER in text) and text
+
+    return until(answer, "a version, or the reason for none")
+
+
+@pytest.mark.parametrize(
+    "borrows",
+    [True, pytest.param(False, marks=known_bug("restore-on-new-disks-strands-stagers"))],
+)
+def test_a_stager_joins_a_cluster_that_is_restored_onto_new_disks(make_cluster, borrows):
+    cluster, stager = restored_onto_new_disks(make_cluster, borrows=borrows)
+    assert first_answer(stager) == "1"
+    assert first_of_era(cluster, 3)
+
+
+def test_a_stager_that_refuses_a_restored_catalog_says_why_and_so_does_its_reader(make_cluster):
+    _, stager = restored_onto_new_disks(make_cluster, borrows=False)
+    assert OLDER in first_answer(stager)
+    until(lambda: OLDER in stager.log.read_text(), "the reason in the stager's log")
+
+    # The guide's way out.
+    stager.stop(signal.SIGTERM)
+    for name in "seen", "seen.later":
+        (stager.folder / name).unlink(missing_ok=True)
+    assert first_answer(stager) == "1"
 
 
 def test_a_restore_of_every_node_undoes_no_revocation(make_cluster):

@@ -339,14 +339,7 @@ impl CatalogServer {
         if !self.leads() {
             return Some(self.elsewhere());
         }
-        if is_in_order {
-            return None;
-        }
-        let error = Error::unavailable(format!(
-            "the catalog at {} is older than one that this process has seen, or has forked from it",
-            self.address
-        ));
-        Some(CatalogReply::unstamped(Err(error), Vec::new()))
+        (!is_in_order).then(|| CatalogReply::older(&self.address))
     }
 
     fn leads(&self) -> bool {
