@@ -152,6 +152,8 @@ pub const LAST_REPORT_WITHIN: Duration = Duration::from_secs(2);
 pub const CENSUS_COPIED_WITHIN: Duration = Duration::from_secs(1);
 /// The longest that a report waits for a majority of the voters to have its change. The reporter's next waits behind it.
 pub const CENSUS_MAJORITY_WITHIN: Duration = Duration::from_secs(2);
+/// How long a reader that opens leaves it to its node to have it listed. It then also reports by itself.
+pub const NODE_LISTS_READER_WITHIN: Duration = Duration::from_secs(1);
 /// How long a reader that opens waits to be listed. It then opens all the same.
 pub const READER_LISTED_WITHIN: Duration = Duration::from_secs(8);
 /// How long a new leader waits for readers that opened too late to be in its copy of the list.
@@ -162,8 +164,11 @@ const _: () = {
     assert!(2 * ms(READER_REPORTS_EVERY) + ms(PATIENCE) < ms(READER_SILENT_AFTER));
     // Nor because one waited for the voters.
     assert!(ms(CENSUS_MAJORITY_WITHIN) + ms(READER_REPORTS_EVERY) < ms(READER_SILENT_AFTER));
-    // An opening outlasts a silent voter, which its lifeline and its report may each try first.
-    assert!(2 * ms(PATIENCE) + ms(CENSUS_MAJORITY_WITHIN) < ms(READER_LISTED_WITHIN));
+    // An opening outlasts a silent node and a silent voter, which its lifeline and its report may each try first.
+    assert!(
+        ms(NODE_LISTS_READER_WITHIN) + 2 * ms(PATIENCE) + ms(CENSUS_MAJORITY_WITHIN)
+            < ms(READER_LISTED_WITHIN)
+    );
     // A reader whose node falls silent has reported by itself before a leader stops waiting for it.
     assert!(ms(READER_REPORTS_EVERY) + ms(NODE_PATIENCE) < ms(READERS_REPORT_WITHIN));
     assert!(ms(READERS_REPORT_WITHIN) + 4 * ms(PATIENCE) < ms(REPORT_REPEATED_WITHIN));

@@ -94,8 +94,12 @@ impl LocalNode {
         Ok(claim)
     }
 
+    pub fn is_silent(&self) -> bool {
+        self.is_silent.load(Relaxed)
+    }
+
     pub async fn connect(&self) -> Result<Connection> {
-        if self.is_silent.load(Relaxed) {
+        if self.is_silent() {
             return Err(Error::unavailable("it has fallen silent"));
         }
         self.watched(self.session.endpoint.connect(&self.address, Lane::Data, NODE_PATIENCE)).await

@@ -3,7 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_base::{Result, timing::READER_LISTED_WITHIN};
+use reshard_base::{
+    Result,
+    timing::{NODE_LISTS_READER_WITHIN, READER_LISTED_WITHIN},
+};
 use reshard_proto::message::{ReaderReport, Subject};
 use reshard_session::Session;
 use tokio::{
@@ -145,7 +148,8 @@ impl Store {
         // The leader would refuse it, and the reports of this process's other readers with it.
         Subject::Model(model.to_owned()).check_alone(self.url().scope())?;
         let target = Arc::<Target>::default();
-        let task = Some(environment.spawn(reports::run(self.clone(), report, target.clone())));
+        let head_start = NODE_LISTS_READER_WITHIN.min(timeout / 2);
+        let task = Some(environment.spawn(reports::run(self.clone(), report, target.clone(), head_start)));
         let listing = Listing { name, target, session: self.session().clone(), task, _delays_close: None };
         _ = tokio::time::timeout(timeout.min(READER_LISTED_WITHIN), listing.target.is_listed.wait()).await;
         Ok(listing)

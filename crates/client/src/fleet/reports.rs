@@ -1,6 +1,7 @@
-//! Reporting on one reader: through its host's node, or straight to the leader while there is none that answers.
+//! Reporting on one reader: through its host's node, or straight to the leader while there is none that answers
+//! and has had the reader listed.
 
-use std::{convert::Infallible, pin::pin, sync::Arc};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use reshard_base::{
     Result,
@@ -9,7 +10,7 @@ use reshard_base::{
 use reshard_net::{Connection, Lane, SocketFd};
 use reshard_proto::message::{DataRequest, DataResponse, ReaderReport, Roll};
 use reshard_session::{Session, expect};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::listing::Target;
 use crate::{Store, local::LocalNode};
@@ -26,10 +27,13 @@ struct Reports {
     claim: Vec<Arc<SocketFd>>,
     /// Whether the node that gave the claim has hung up.
     has_lost_node: bool,
+    /// If the node hasn't had the reader listed by then, this process reports too.
+    due: Instant,
 }
 
-/// Reports until it is dropped.
-pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>) {
+/// Reports until it is dropped. A node that isn't known to be silent gets `head_start` to have the reader listed.
+pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>, head_start: Duration) {
+    let head_start = if store.node().is_some_and(|it| it.is_silent()) { Duration::ZERO } else { head_start };
     let mut reports = Reports {
         session: store.session().clone(),
         target,
@@ -38,11 +42,12 @@ pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>) 
         direct_edit: 0,
         claim: Vec::new(),
         has_lost_node: false,
+        due: Instant::now() + head_start,
     };
     let Some(node) = store.node() else { return reports.directly_until(std::future::pending()).await };
     let (endpoint, model) = (&store.session().endpoint, reports.last.model.clone());
     let connect = || endpoint.connect(&node.address, Lane::Data, NODE_PATIENCE);
-    let mut connected = connect().await;
+    let mut connected = reports.unlisted_until(connect()).await;
     loop {
         if let Ok(connection) = connected.and_then(|connection| connection.trusted_with(Some(&model))) {
             reports.has_lost_node = false;
@@ -71,7 +76,8 @@ impl Reports {
     /// Returns only when the node has hung up or refused. It never gives up on a silent node: one that woke up would
     /// take the end of the connection for the reader's.
     async fn through_node(&mut self, node: &LocalNode, mut connection: Connection) -> Result<Infallible> {
-        let (mut roll, mut has_changed_ways) = (Roll::default(), true);
+        let mut roll = self.introduce(node, &mut connection).await?;
+        let mut has_changed_ways = self.direct.is_some();
         loop {
             connection.send(&DataRequest::Report(self.refresh(roll, has_changed_ways))).await?;
             has_changed_ways = timeout(NODE_PATIENCE, connection.has_news()).await.is_err();
@@ -83,7 +89,7 @@ impl Reports {
             while roll == self.last.roll {
                 tokio::select! {
                     biased;
-                    () = connection.has_news() => roll = self.hear(node, &mut connection).await?,
+                    () = connection.has_news() => (roll, _) = self.hear(node, &mut connection).await?,
                     () = self.target.changed.notified() => break,
                     () = &mut period => break,
                 }
@@ -91,7 +97,24 @@ impl Reports {
         }
     }
 
-    async fn hear(&mut self, node: &LocalNode, connection: &mut Connection) -> Result<Roll> {
+    /// Waits until the leader has heard of the reader from this node, which may be out of its reach for ever.
+    async fn introduce(&mut self, node: &LocalNode, connection: &mut Connection) -> Result<Roll> {
+        let report = DataRequest::Report(self.refresh(Roll::default(), true));
+        connection.send(&report).await?;
+        loop {
+            self.unlisted_until(connection.has_news()).await;
+            if let (roll, true) = self.hear(node, connection).await? {
+                return Ok(roll);
+            }
+            // A node tells a silent reader nothing. The report keeps its sequence, so a direct one outranks it.
+            if self.unlisted_until(timeout(READER_REPORTS_EVERY, connection.has_news())).await.is_err() {
+                connection.send(&report).await?;
+            }
+        }
+    }
+
+    /// Gives the node's last roll call, and whether the leader has had any of its reports of this reader.
+    async fn hear(&mut self, node: &LocalNode, connection: &mut Connection) -> Result<(Roll, bool)> {
         let (claim, roll, listed, host) = expect!(connection.recv::<Result<_>>().await??,
             DataResponse::Heard { claim, roll, listed, host } => (claim, roll, listed, host))?;
         if claim > 0 {
@@ -104,11 +127,22 @@ impl Reports {
         if self.direct.take_if(|direct| listed > *direct).is_some() {
             self.session.withdraw_reader(self.last.id);
         }
-        Ok(roll)
+        Ok((roll, listed > 0))
+    }
+
+    /// Waits for a node that has yet to have the reader listed, and reports directly once that is due.
+    async fn unlisted_until<T>(&mut self, end: impl Future<Output = T>) -> T {
+        let mut end = pin!(end);
+        if self.direct.is_none()
+            && let Ok(output) = timeout_at(self.due, &mut end).await
+        {
+            return output;
+        }
+        self.directly_until(end).await
     }
 
     async fn directly_until<T>(&mut self, end: impl Future<Output = T>) -> T {
-        let (mut end, mut news, mut edit) = (pin!(end), self.session.heard(), 0);
+        let (mut end, mut news, mut edit) = (pin!(end), self.session.heard(), self.direct_edit);
         loop {
             let heard = *news.borrow_and_update();
             let report = self.refresh(heard.roll, self.direct != Some(self.last.sequence));
