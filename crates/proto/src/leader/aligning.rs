@@ -41,7 +41,9 @@ impl Alignment {
     /// closed gave no step, or was let go on by an earlier leader, so it won't ask.
     pub fn answer(&mut self, step: &mut Step, group: &NewGroup, closings: &BTreeMap<u32, Closing>) {
         let Some(ahead) = self.ahead.filter(|_| !self.calls.is_empty()) else { return };
-        let newest = step.catalog.models.get(&group.model).and_then(|model| model.visible().next_back());
+        // A revert has the step of its original, but is no publish of these ranks.
+        let model = step.catalog.models.get(&group.model);
+        let newest = model.and_then(|model| model.visible().rfind(|it| it.info.reverted_to.is_none()));
         let newest =
             newest.map(|version| &version.info).filter(|info| is_of_launch(step.catalog, info, group));
         for (call, behind) in self.calls.extract_if(.., |_, own| *own < ahead) {

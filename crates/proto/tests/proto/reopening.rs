@@ -2,12 +2,12 @@
 
 use reshard_base::ErrorKind::*;
 use reshard_proto::{
-    Attempt, PublishId, PublishOptions, Rendezvous,
+    Attempt, PublishId, PublishOptions, Rendezvous, Selector,
     message::{CatalogRequest, CatalogResponse, Opening},
     rejoin::Footing,
 };
 
-use crate::rig::{FIRST, Rig, assert_refused, closing, opening, reopening};
+use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, opening, reopening};
 
 const REOPENED: PublishId = PublishId { group: 2, sequence: 0 };
 
@@ -43,6 +43,17 @@ fn a_rank_that_is_behind_is_sent_on_until_it_is_level() {
     assert_eq!(rig.reply(ahead), None);
     assert_eq!(rig.ask(align(0, 12)), Ok(CatalogResponse::Done));
     assert_eq!(rig.reply(ahead), Some(Ok(CatalogResponse::Done)));
+}
+
+#[test]
+fn a_rank_that_is_behind_gets_the_number_of_its_publish_and_not_of_a_revert() {
+    let mut rig = reopened();
+    let selector = Selector::Number(1);
+    rig.send(CatalogRequest::Revert { request: 1.into(), model: MODEL.into(), selector });
+    rig.confirm_all();
+    assert_eq!(rig.catalog.latest(MODEL), Some(2));
+    rig.send(align(1, 12));
+    assert_eq!(rig.ask(align(0, 10)), Ok(CatalogResponse::Behind { ahead: 12, saved_as: Some(1) }));
 }
 
 #[test]
