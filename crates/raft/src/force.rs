@@ -74,7 +74,8 @@ impl Contents {
             log_id: LogId { index, ..log_id },
             payload: EntryPayload::Normal(batch),
         };
-        let entries = Vec::from_iter((log_id.index + 1..).zip(carry_over(state, doubtful)?).map(rewrite));
+        let entries =
+            Vec::from_iter((log_id.index + 1..).zip(carry_over(state, era, doubtful)?).map(rewrite));
         state.note_lost_commands(era);
 
         // The era keeps the lost voters' logs out. Without those they may join again.
@@ -112,11 +113,18 @@ impl Contents {
 }
 
 /// The commands of the `entries` that follow `state`, in a form that does after a force what they would have done here.
-fn carry_over<'a>(state: &dyn State, entries: impl Iterator<Item = &'a Entry>) -> Result<Vec<Batch>> {
-    let unforced = state.blank();
-    unforced.load(&state.freeze()())?;
+fn carry_over<'a>(
+    state: &dyn State,
+    era: Era,
+    entries: impl Iterator<Item = &'a Entry>,
+) -> Result<Vec<Batch>> {
+    let (unforced, forced, saved) = (state.blank(), state.blank(), state.freeze()());
+    unforced.load(&saved)?;
+    forced.load(&saved)?;
+    forced.note_lost_commands(era);
     let carry = |command: &Bytes| {
-        let carried = unforced.carry_over(command)?;
+        let carried = unforced.carry_over(command, &*forced)?;
+        forced.apply(&carried)?;
         unforced.apply(command).map(|_| carried)
     };
     let batches = entries.filter_map(|entry| match &entry.payload {

@@ -1,6 +1,7 @@
 //! Applies the log to the caller's state machine, and takes its snapshots.
 
 use std::{
+    any::Any,
     collections::{BTreeMap, VecDeque},
     fmt::Debug,
     io,
@@ -71,7 +72,8 @@ pub trait Machine: Default + Saved + Send + Sync + 'static {
     fn note_lost_commands(&mut self, _era: Era) {}
 
     /// Rewrites a command that would come next, so that it still takes effect after [`Self::note_lost_commands`].
-    fn carry_over(&self, command: Self::Command) -> Self::Command {
+    /// `forced` is the state to which the result will be applied.
+    fn carry_over(&self, command: Self::Command, _forced: &Self) -> Self::Command {
         command
     }
 
@@ -87,12 +89,12 @@ pub trait Machine: Default + Saved + Send + Sync + 'static {
 }
 
 /// A [`Machine`] seen as bytes, which keeps its type out of the rest of this crate.
-pub(crate) trait State: Send + Sync {
+pub(crate) trait State: Any + Send + Sync {
     fn apply(&self, command: &[u8]) -> Result<Bytes>;
     fn freeze(&self) -> Frozen;
     fn load(&self, saved: &[u8]) -> Result<()>;
     fn note_lost_commands(&self, era: Era);
-    fn carry_over(&self, command: &[u8]) -> Result<Bytes>;
+    fn carry_over(&self, command: &[u8], forced: &dyn State) -> Result<Bytes>;
     fn reach(&self) -> u64;
     fn witnesses(&self) -> BTreeMap<NodeId, String>;
     /// Another state of the same type, to which nothing has been applied.
@@ -119,8 +121,9 @@ impl<M: Machine> State for RwLock<M> {
         self.write().note_lost_commands(era);
     }
 
-    fn carry_over(&self, command: &[u8]) -> Result<Bytes> {
-        Ok(self.read().carry_over(M::Command::load(command)?).save().into())
+    fn carry_over(&self, command: &[u8], forced: &dyn State) -> Result<Bytes> {
+        let forced: &Self = (forced as &dyn Any).downcast_ref().expect("a voter's states have one type");
+        Ok(self.read().carry_over(M::Command::load(command)?, &forced.read()).save().into())
     }
 
     fn reach(&self) -> u64 {

@@ -68,8 +68,8 @@ impl Machine for Replicated {
         self.0.skip_lost_names(era);
     }
 
-    fn carry_over(&self, Logged(command): Logged) -> Logged {
-        Logged(self.0.carry_over(command))
+    fn carry_over(&self, Logged(command): Logged, forced: &Self) -> Logged {
+        Logged(self.0.carry_over(command, &forced.0))
     }
 
     fn reach(&self) -> u64 {

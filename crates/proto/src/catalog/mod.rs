@@ -171,15 +171,36 @@ impl Catalog {
 
     /// Rewrites a command that would come next, so that it still takes effect after [`Self::skip_lost_names`].
     ///
-    /// A commit gives up the number that it asked for, which the lost voters may have given to other contents.
-    pub fn carry_over(&self, mut command: Command) -> Command {
-        if let Command::Commit(commit) = &mut command
-            && let Ok(group) = self.group(commit.publish.group)
-        {
-            let free = self.next_number(&group.sealed.model)..=MAX_VERSION;
-            commit.options.version.take_if(|number| free.contains(number));
+    /// A commit gives up the number that it asked for, which the lost voters may have given to other contents. A change
+    /// to a version follows it to its number in `forced`, which has skipped and then applied the commands before.
+    pub fn carry_over(&self, mut command: Command, forced: &Self) -> Command {
+        match &mut command {
+            Command::Commit(commit) => {
+                if let Ok(group) = self.group(commit.publish.group) {
+                    let free = self.next_number(&group.sealed.model)..=MAX_VERSION;
+                    commit.options.version.take_if(|number| free.contains(number));
+                }
+            }
+            Command::Revert { model, version, .. }
+            | Command::Change {
+                change:
+                    Change::Pin { model, version, .. }
+                    | Change::MovePin { model, version, .. }
+                    | Change::Remove { model, version: Some(version) },
+                ..
+            } => *version = self.number_in(forced, model, *version).unwrap_or(*version),
+            _ => {}
         }
         command
+    }
+
+    /// The number that the same commit or revert has in `other`.
+    fn number_in(&self, other: &Self, model: &str, number: u64) -> Option<u64> {
+        let identity =
+            |Version { info, .. }: &Version| (info.publish, info.time_ms, info.reverted_to.is_some());
+        let wanted = identity(self.models.get(model)?.versions.get(&number)?);
+        let mut from_it_on = other.models.get(model)?.versions.range(number..);
+        from_it_on.find(|(_, version)| identity(version) == wanted).map(|(number, _)| *number)
     }
 
     /// Whether release 0.3 has forced a majority, and new models don't leap until a [`Command::NoteLoss`].

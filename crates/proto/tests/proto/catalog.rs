@@ -316,8 +316,9 @@ fn a_commit_that_a_force_carries_over_gives_up_its_number_unless_that_was_refuse
     for (wanted, outcome) in [(200, Some(BAND + 1)), (2, None)] {
         let mut catalog = Subject::with_versions(2).catalog;
         let options = PublishOptions { version: Some(wanted), ..Default::default() };
-        let carried = catalog.carry_over(Command::Commit(Commit { options, ..commit(1, 2) }));
+        let unforced = catalog.clone();
         catalog.skip_lost_names(forced_after(0));
+        let carried = unforced.carry_over(Command::Commit(Commit { options, ..commit(1, 2) }), &catalog);
         assert_eq!(catalog.apply(carried).ok(), outcome.map(Outcome::Version));
         assert_eq!(catalog.next_number("unheard"), BAND + 1);
     }
