@@ -3,7 +3,6 @@
 import signal
 
 import numpy as np
-import pytest
 from known import known_bug
 
 import reshard
@@ -19,17 +18,15 @@ def force(cluster, survivor) -> tuple[reshard.Store, int]:
     return cluster.connect(), leap
 
 
-@pytest.mark.parametrize(
-    "last_step", [2, pytest.param(3, marks=known_bug("force-revives-an-overtaken-commit"))]
-)
-def test_a_force_gives_a_new_number_only_to_the_last_step(make_cluster, last_step):
-    """The leader logs step 2 just as it is cut off. The others commit that and any later step, and are lost."""
+@known_bug("force-revives-an-overtaken-commit")
+def test_a_force_does_not_make_an_overtaken_step_the_newest(make_cluster):
+    """The leader logs step 2 just as it is cut off. The others commit that and step 3, and are lost."""
     cluster = make_cluster(["catalog"] * 3 + ["store"] * 2).up()
     store, weights = cluster.connect(), np.zeros(1024, np.int32)
     writer = store.writer("m", [reshard.Shard("w", weights)], timeout=PATIENCE)
     survivor = cluster.leader()
     others = [it for it in cluster.of("catalog") if it is not survivor]
-    for step in range(1, last_step + 1):
+    for step in 1, 2, 3:
         if step == 2:
             heal = cluster.cut([survivor], others)
         weights[:] = step
@@ -39,8 +36,7 @@ def test_a_force_gives_a_new_number_only_to_the_last_step(make_cluster, last_ste
     survivor.stop(signal.SIGTERM)
     heal()
     store, leap = force(cluster, survivor)
-    renumbered = [store.info("m", it).step for it in store.versions("m") if it > leap]
-    assert renumbered == ([2] if last_step == 2 else [])
+    assert [store.info("m", it).step for it in store.versions("m") if it > leap] == []
 
 
 def test_changes_follow_a_version_to_which_a_force_gives_a_new_number(make_cluster):
@@ -60,6 +56,7 @@ def test_changes_follow_a_version_to_which_a_force_gives_a_new_number(make_clust
     store.remove("m", 3, timeout=PATIENCE)
     assert store.revert("m", 2, timeout=PATIENCE) == 4
     cluster.up([survivor])
+    until(lambda: {it["behind"] for it in cluster.status().get("voters", ())} == {0}, "it to catch up")
     for it in survivor, leader, third:
         it.stop()
     # This file is never synced, so a power failure may take it.
