@@ -1,24 +1,40 @@
 # One file, mapped for two tensors that differ
 
-**Open. Found by** an auditor of the documents (a model). The cases without an error were found by the developer who took it up (a model).
+**Found by** an auditor of the documents (a model). The cases without an error were found by the developers who took it up (models).
 
-**How it shows.** Two of a reader's arrays are shared mappings of the same bytes of a file, and the version gives them different values. No read could be right.
+**How it showed.** Two of a reader's arrays are shared mappings of the same bytes of a file, and the version gives them different values. No read could be right.
 
 | The read | Result |
 |---|---|
-| A plain `fetch` or `apply` | It writes the arrays, and then raises `InvalidArgument`. `reader.version` is `None`. A failed read should leave them alone. |
-| One that casts or has shards that overlap, or a `staged.copy` | No error. Both arrays have one tensor's values. |
+| A plain `fetch` or `apply` | It wrote the arrays, and then raised `InvalidArgument`. A failed read should leave them alone. |
+| One that casts or has shards that overlap, a `staged.copy` or a `held.read` | No error. Both arrays had one tensor's values. |
 
-**Cause.** The clash is found by summing the arrays after the write (`compare_aliases` in `crates/client/src/reader/checked.rs`). Those sums need arrays that are one to one with the stored
-bytes, and all of the view. Arrays that overlap at the same addresses are refused beforehand.
+**Cause.** The clash was found by summing the arrays after the write (`compare_aliases` in `crates/client/src/reader/checked.rs`). Those sums need arrays that are one to one with the stored
+bytes, and all of the view.
 
-**Why it is open.** These designs were worked out, and none was built:
+**Fix.** The write is rehearsed first (`crates/client/src/rehearsal.rs`). The kernel's table of mappings gives the addresses that are the same bytes of a file. The copy's own plan gives the
+value that each would get, after strides and casts. If one byte would get two values, the read raises and has written nothing.
+
+The table alone would refuse reads that work, so a pair counts only if it is certainly one memory (`crates/memory/src/twins.rs`):
+
+| Alike in the table | Why they may differ |
+|---|---|
+| Private mappings of one file | A write copies the page. |
+| Files of two Btrfs subvolumes | They share the device's number, and may share the inode's. `stat` tells them apart, or the path if they are deleted. |
+| A device, such as a GPU's | Its driver may give each mapping other memory. |
+
+So a device that does map the same memory twice, or a file that was mapped by two names and then lost one, has only the sums after a plain `fetch` or `apply`.
+A `staged.copy` or `held.read` with one array isn't rehearsed either, even if that array lies across two mappings of the same bytes.
+
+**What else was weighed.**
 
 | Design | Why not |
 |---|---|
-| Refuse all arrays that are mapped twice | Tied tensors with equal values work today. |
-| Compare the values beforehand, by the kernel's table of mappings | The table only says that two arrays *may* be one memory. Two private mappings of one file look alike there, and were seen to take different values correctly. It would have to tell those apart, and follow strides and casts. |
-| Keep a copy, and undo the write | It needs memory for the whole view in every such read, and the undo would overwrite what other processes have written meanwhile. |
-| Where there are no sums, fill private arrays too and compare after the write | It would make the silent cases an error, and is the next thing to try. It needs a comparison of strided arrays. There was no time to build and test it. |
+| Refuse all arrays that are mapped twice | Tied tensors with equal values work. |
+| Keep a copy, and undo the write | It needs memory for the whole view, and the undo would overwrite what other processes have written meanwhile. |
+| Fill private arrays too, and compare after the write | The failed read would still change the arrays, and another process's write would look like a clash. |
 
-**Test.** `test_one_file_mapped_for_two_tensors_that_differ_is_refused_unwritten` in `python/tests/test_patching.py`, expected to fail.
+**Test.** `python/tests/test_mapped_twice.py`, of which 19 cases fail without the fix. The other three have mappings that look alike and must work.
+
+**Cost.** None for arrays that NumPy or torch allocated. A `staged.copy` or `held.read` into several other arrays, or from Rust, reads the table once, as `apply` does. Arrays that are mapped twice are compared
+on one thread in each pause, in up to four passes with scratch memory of half the doubled bytes. Each pass reads a spill file again.

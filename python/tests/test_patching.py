@@ -273,16 +273,3 @@ def test_a_call_that_continues_overtaken_work_keeps_its_timeout(store, model, tr
             trainer.step()
             with pytest.raises(reshard.Timeout):
                 reader.stage(after=0, timeout=0).close()
-
-
-@known_bug("failed-read-changes-a-file-mapped-twice", certain=True)
-@pytest.mark.parametrize("dtype", [np.float32, np.float16], ids=["as stored", "cast"])
-def test_one_file_mapped_for_two_tensors_that_differ_is_refused_unwritten(store, model, tmp_path, dtype):
-    values = [Shard(name, np.full(4096, value, np.float32)) for name, value in (("a", 2), ("b", 3))]
-    with store.writer(model, values) as writer:
-        writer.publish().wait()
-    np.ones(4096, dtype).tofile(tmp_path / "file")
-    shards = [Shard(name, np.memmap(tmp_path / "file", dtype), cast=True) for name in "ab"]
-    with store.reader(model, shards) as reader, pytest.raises(reshard.InvalidArgument, match="mapped twice"):
-        reader.fetch()
-    assert (np.fromfile(tmp_path / "file", dtype) == 1).all()

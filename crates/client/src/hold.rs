@@ -14,6 +14,7 @@ use crate::{
     Store,
     errands::Errands,
     local::{Kept, NodeError},
+    rehearsal::refuse_clashes,
     store::private_pool,
     turns::Turns,
 };
@@ -138,6 +139,9 @@ impl Held {
                 (plan_for(&staging)?, self.pulls.begin(environment, key, self.fill(staging), identity).await?)
             }
         };
+        if destinations.may_be_mapped_twice() {
+            refuse_clashes(destinations, |rehearse| rehearse(&apply, staging.buffer()))?;
+        }
         let turns = Turns::of(&self.store.session().environment);
         let _turn = turns.to_write(destinations);
         apply.run(staging.buffer(), destinations)

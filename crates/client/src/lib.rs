@@ -30,6 +30,7 @@ mod fleet;
 mod hold;
 mod local;
 mod reader;
+mod rehearsal;
 mod revert;
 mod store;
 mod turns;

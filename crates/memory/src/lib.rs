@@ -5,9 +5,11 @@ mod heap;
 mod limit;
 mod mapping;
 mod sharing;
+mod twins;
 
 pub use buffers::{Budget, Buffer, Pool};
 pub use heap::{limit_heap_slack, trim_heap};
 pub use limit::{memory_available, memory_limit};
 pub use mapping::{HUGE_PAGE_BYTES, Mapping, Memory};
 pub use sharing::{Sharing, read_only_addresses};
+pub use twins::Twin;

@@ -21,34 +21,57 @@ impl Sharing {
     }
 
     fn by_maps(maps: &str, spans: &[Range<usize>]) -> Option<Self> {
-        // Each entry is a file, and a range of offsets in it that some span reaches.
-        let mut reached = Vec::new();
-        for line in maps.lines() {
-            let mut fields = line.split_ascii_whitespace();
-            let (start, end) = fields.next()?.split_once('-')?;
-            let (start, end) = (hex(start)?, hex(end)?);
-            let later = &spans[spans.partition_point(|span| span.end <= start)..];
-            if later.first().is_none_or(|span| span.start >= end) {
-                continue;
-            }
-            let (mode, offset) = (fields.next()?, hex(fields.next()?)?);
-            let file @ (_device, inode) = (fields.next()?, fields.next()?);
-            // A private mapping of a file counts as shared, since each page follows the file until it is written.
-            if mode.ends_with('p') && inode == "0" {
-                continue;
-            }
-            let in_file = |address: usize| offset.wrapping_add(address.clamp(start, end) - start);
-            let inside = later.iter().take_while(|span| span.start < end);
-            reached.extend(inside.map(|span| (file, in_file(span.start), in_file(span.end))));
-        }
-        reached.sort_unstable();
-        let is_aliased = reached.windows(2).any(|pair| pair[0].0 == pair[1].0 && pair[1].1 < pair[0].2);
+        let reached = reaches(maps, spans)?;
+        let meet =
+            |pair: &[Reach<'_>]| pair[0].file == pair[1].file && pair[1].offsets.start < pair[0].offsets.end;
+        let is_aliased = reached.windows(2).any(meet);
         Some(match is_aliased {
             true => Self::Aliased,
             false if reached.is_empty() => Self::Private,
             false => Self::Shared,
         })
     }
+}
+
+/// A part of a file that some span reaches.
+#[derive(Clone)]
+pub(crate) struct Reach<'a> {
+    /// Its device and inode.
+    pub file: (&'a str, &'a str),
+    pub path: &'a str,
+    pub offsets: Range<usize>,
+    /// That of the first offset.
+    pub address: usize,
+    /// Whether writes go to the file.
+    pub is_shared: bool,
+}
+
+/// All that the spans reach, sorted by file and offset.
+pub(crate) fn reaches<'a>(maps: &'a str, spans: &[Range<usize>]) -> Option<Vec<Reach<'a>>> {
+    let mut reached = Vec::new();
+    for line in maps.lines() {
+        let mut fields = line.splitn(6, ' ');
+        let (start, end) = fields.next()?.split_once('-')?;
+        let (start, end) = (hex(start)?, hex(end)?);
+        let later = &spans[spans.partition_point(|span| span.end <= start)..];
+        if later.first().is_none_or(|span| span.start >= end) {
+            continue;
+        }
+        let (is_shared, offset) = (!fields.next()?.ends_with('p'), hex(fields.next()?)?);
+        let file @ (_device, inode) = (fields.next()?, fields.next()?);
+        // A private mapping of a file counts, since each page follows the file until it is written.
+        if !is_shared && inode == "0" {
+            continue;
+        }
+        let path = fields.next().unwrap_or_default().trim_start();
+        let in_file = |address: usize| offset.wrapping_add(address.clamp(start, end) - start);
+        reached.extend(later.iter().take_while(|span| span.start < end).map(|span| {
+            let offsets = in_file(span.start)..in_file(span.end);
+            Reach { file, path, offsets, address: span.start.max(start), is_shared }
+        }));
+    }
+    reached.sort_unstable_by_key(|it| (it.file, it.offsets.start));
+    Some(reached)
 }
 
 /// The addresses that are mapped but can't be written, in order. It is empty if the kernel can't be asked.
@@ -61,7 +84,7 @@ pub fn read_only_addresses() -> Vec<Range<usize>> {
     read_maps().unwrap_or_default().lines().filter_map(read_only).collect()
 }
 
-fn read_maps() -> Option<String> {
+pub(crate) fn read_maps() -> Option<String> {
     fs::read("/proc/thread-self/maps").ok().map(|maps| String::from_utf8_lossy(&maps).into_owned())
 }
 

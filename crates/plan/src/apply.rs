@@ -99,11 +99,7 @@ impl ApplyPlan {
 
     /// [`ApplyPlan::run`] on so many threads, whatever the view's size.
     pub fn run_on(&self, threads: usize, staged: &[u8], destinations: &mut Destinations<'_>) -> Result<()> {
-        if (staged.len() as u64) < self.staged_bytes {
-            let (len, needed) = (staged.len(), self.staged_bytes);
-            return Err(Error::invalid(format!("the staging buffer has {len} of {needed} bytes")));
-        }
-        self.check(destinations)?;
+        self.check_both(staged, destinations)?;
         let arrays = destinations.held_mut(&self.forms);
         let slices = Mutex::new(self.slices(threads));
         let work = || {
@@ -118,6 +114,30 @@ impl ApplyPlan {
             work();
         });
         Ok(())
+    }
+
+    /// Shows what [`ApplyPlan::run`] would write at the `wanted` addresses, which must be sorted and apart. `visit` gets
+    /// an index in `wanted`, an offset in those addresses, and the bytes from there on.
+    pub fn preview(
+        &self,
+        staged: &[u8],
+        destinations: &Destinations<'_>,
+        wanted: &[Range<usize>],
+        mut visit: impl FnMut(usize, usize, &[u8]),
+    ) -> Result<()> {
+        self.check_both(staged, destinations)?;
+        for (bundle, batch) in transfer::batches(&self.bundles) {
+            bundle.preview((batch, staged), destinations.held(&self.forms), wanted, &mut visit);
+        }
+        Ok(())
+    }
+
+    fn check_both(&self, staged: &[u8], destinations: &Destinations<'_>) -> Result<()> {
+        if (staged.len() as u64) < self.staged_bytes {
+            let (len, needed) = (staged.len(), self.staged_bytes);
+            return Err(Error::invalid(format!("the staging buffer has {len} of {needed} bytes")));
+        }
+        self.check(destinations)
     }
 
     /// All batches, with those that are a large share of the view cut up for several threads.

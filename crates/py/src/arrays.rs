@@ -32,6 +32,8 @@ struct Seen {
     array: Py<PyAny>,
     dtype: Py<PyAny>,
     geometry: Geometry,
+    /// Whether it is a destination whose memory may be from elsewhere than NumPy's or torch's allocator.
+    is_foreign: bool,
 }
 
 enum Pointers {
@@ -69,12 +71,15 @@ impl Arrays {
             strides: geometry.strides.to_vec(),
         };
         let raw = seen.iter().map(raw).collect();
+        let foreign = seen.iter().filter(|seen| seen.is_foreign).count();
         // SAFETY: the shards were made from these arrays. The pointers are only reached through `Locked`,
         // which shows that they are still right and keeps their memory in place. As with NumPy's own
         // operations, keeping other threads off the elements meanwhile is the caller's part.
         let pointers = unsafe {
             match writable {
-                true => Pointers::Destinations(Destinations::strided(&shards, raw).map_err(raise)?.into()),
+                true => Pointers::Destinations(
+                    Destinations::strided(&shards, raw).map_err(raise)?.with_mapped_at_most(foreign).into(),
+                ),
                 false => Pointers::Sources(Sources::strided(raw)),
             }
         };
@@ -263,9 +268,9 @@ fn examine((shard, dtype, store_as): &Entry<'_>, read_only: Option<&ReadOnly>) -
     let rest = || {
         let (dtype, array) = (parse(dtype)?, shard.getattr(intern!(py, "array"))?);
         let found = find(&array, dtype.size(), read_only.is_some())?;
+        let is_foreign = read_only.is_some() && found.owner.may_be_read_only()?;
         if let Some(read_only) = read_only
-            && (!found.writable
-                || found.owner.may_be_read_only()? && found.geometry.reaches(read_only, dtype.size()))
+            && (!found.writable || is_foreign && found.geometry.reaches(read_only, dtype.size()))
         {
             return Err(invalid("the destination is read-only"));
         }
@@ -278,7 +283,10 @@ fn examine((shard, dtype, store_as): &Entry<'_>, read_only: Option<&ReadOnly>) -
             cast: field(shard, intern!(py, "cast"), "cast must be True or False")?,
             store_as: store_as.as_ref().map(parse).transpose()?,
         };
-        Ok((shard, Seen { array: array.unbind(), dtype: found.dtype.unbind(), geometry: found.geometry }))
+        Ok((
+            shard,
+            Seen { array: array.unbind(), dtype: found.dtype.unbind(), geometry: found.geometry, is_foreign },
+        ))
     };
     rest().map_err(|error| about(py, &name, error))
 }

@@ -16,7 +16,10 @@ use super::{
     stage::Stage,
     whole::Whole,
 };
-use crate::turns::Watch;
+use crate::{
+    rehearsal::{contradiction, refuse_clashes},
+    turns::Watch,
+};
 
 /// The sums that arrays had when they were checked.
 #[derive(Clone)]
@@ -89,9 +92,7 @@ impl Written {
             Self::Unfinished(_) => {
                 Err(Error::unavailable(format!("{SPILL_FAILED}; apply the version again")))
             }
-            Self::Contradictory => Err(Error::invalid(
-                "some arrays are one memory that is mapped twice, but the version gives them different values",
-            )),
+            Self::Contradictory => Err(contradiction()),
         }
     }
 }
@@ -130,6 +131,9 @@ impl Checked {
 
     /// An error means that nothing was written.
     pub(super) fn try_write(self, destinations: &mut Destinations<'_>) -> Result<Written> {
+        if !self.rehearse(destinations)? {
+            return Ok(Written::Lacking { is_torn: false });
+        }
         let turn = self.standing.turns.to_read(destinations);
         let is_as_found = matches!(&self.work, Work::Patch(_, found) if turn.finds_unwritten(&found.watch));
         turn.begin_writing();
@@ -148,6 +152,20 @@ impl Checked {
         };
         self.note(&written);
         Ok(written)
+    }
+
+    /// Refuses arrays that are one memory and would get different values. It tells whether it had all their bytes.
+    fn rehearse(&self, arrays: &Destinations<'_>) -> Result<bool> {
+        let mut is_whole = true;
+        match &self.work {
+            _ if !self.sharing.map_or(arrays.may_be_mapped_twice(), |it| it == Sharing::Aliased) => {}
+            Work::FromMirror(mirror, apply) => refuse_clashes(arrays, |it| it(apply, mirror.bytes()))?,
+            Work::FromWhole { whole, view, pieces, apply } => refuse_clashes(arrays, |it| {
+                whole.rehearse((view, pieces), apply, it).map(|missing| is_whole &= missing.is_empty())
+            })?,
+            Work::Nothing(_) | Work::Patch(..) | Work::Rest(_) => {}
+        }
+        Ok(is_whole)
     }
 
     fn bound(&self) -> &Bound {
@@ -250,7 +268,8 @@ impl Checked {
         written
     }
 
-    /// Where two arrays are one memory, the later write has replaced the earlier, so they must have been equal.
+    /// Where two arrays are one memory, the later write has replaced the earlier, so they must have been equal. This finds
+    /// what [`Self::rehearse`] can't be sure of, such as a device that is mapped twice.
     fn compare_aliases(&self, expected: &[Sum], arrays: &Destinations<'_>) -> Written {
         let plan = (self.sharing == Some(Sharing::Aliased)).then(|| self.bound().in_arrays()).flatten();
         match plan.is_some_and(|plan| self.bound().sums(plan, arrays) != expected) {

@@ -225,9 +225,9 @@ impl<'a> Sources<'a> {
     }
 }
 
-/// A reader's arrays, one for each shard, in the shards' order.
+/// A reader's arrays, one for each shard, in the shards' order. The count is of those that may lie in a file's mapping.
 #[derive(Debug)]
-pub struct Destinations<'a>(pub(crate) Arrays, Arc<[Range<usize>]>, PhantomData<&'a mut [u8]>);
+pub struct Destinations<'a>(pub(crate) Arrays, Arc<[Range<usize>]>, PhantomData<&'a mut [u8]>, usize);
 
 impl<'a> Destinations<'a> {
     /// Row-major arrays.
@@ -260,7 +260,19 @@ impl<'a> Destinations<'a> {
             }
             touches
         });
-        Self(arrays, spans.into(), PhantomData)
+        let maybe_mapped = arrays.all.len();
+        Self(arrays, spans.into(), PhantomData, maybe_mapped)
+    }
+
+    /// Says that all but so many of the arrays are from an allocator, and lie in no file's mapping.
+    pub fn with_mapped_at_most(mut self, count: usize) -> Self {
+        self.3 = count;
+        self
+    }
+
+    /// Whether two of the arrays may be mappings of one file. Only the kernel knows more, and is slow to ask.
+    pub fn may_be_mapped_twice(&self) -> bool {
+        self.3 > 1
     }
 
     /// The addresses that the arrays reach into, gaps between their elements included: sorted, and apart from each

@@ -162,5 +162,6 @@ async fn one_file_mapped_for_two_tensors_gets_deltas_while_they_are_equal() {
     commit(&mut ranks, &model).await;
     let error = reader.fetch(Selector::Latest, &mut mapped(&mut maps), WAIT).await.unwrap_err();
     assert!(error.kind == ErrorKind::InvalidArgument && error.message.contains("mapped twice"), "{error}");
-    assert_eq!(reader.version(), None);
+    assert_eq!(reader.version(), Some(4));
+    assert!(maps[0][..] == model["w"].bytes);
 }
