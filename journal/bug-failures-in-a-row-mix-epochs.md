@@ -36,11 +36,38 @@ The model ran 33,960 cases: epochs of 2 to 20 steps, 1 to 10 failures in a row, 
 | Only the count of falls, with no length | 1,018 | 2,776 | 30,136, and 30 never ended |
 | Note the steps of calls that fail before they are sent, and end any rank that is back at its level step after two reopenings | 0 | 6,743 | 27,217 |
 
+## Third fix
+
+The rules above were replaced, after they [ended jobs that go back twice](bug-two-rollbacks-end-the-job.md) and [mixed uneven epochs](bug-one-failure-mixes-uneven-epochs.md).
+No rule in one rank can be right, since a rank sees the same calls whether the other has kept up or not. So each rank now keeps its *trail*: the step of every call since all were level, failed calls too.
+The leader compares trails (`crates/proto/src/rejoin/trail.rs`). All ranks run one loop, so a rank's place is the number of falls in its trail, and then its step.
+
+| What stopped this before | Answer |
+|---|---|
+| Ranks differ in which commit they last heard of. | A trail names the publish of each step, and both are read from the later commit. |
+| A return to a checkpoint may be a fall on only some ranks. | Ranks that begin a group with one step are level, unless both may have got there by moving on, or both by retrying, with one a round ahead. Then the job ends. |
+| A call that fails early never showed its step. | Python and the torch publisher now note it. |
+
+`crates/proto/tests/proto/trails.rs` searches all histories of two ranks with up to three failures in a row, of four kinds, on either rank, from twelve places, whichever ranks wait.
+
+| Job | Mixes | Ends |
+|---|---|---|
+| Steps never begin again. Ranks move on, retry or go back. | Never | Never, but see the cost |
+| Epochs of 8 or more. Ranks move on, or retry. | Never | Never |
+| Epochs of 2 or more, even or not, without `abandon`. Ranks go back. | Never | Never |
+| The same, and ranks move on, or retry. | Never | Sometimes, in the short epochs |
+
+My first version didn't note `abandon`. One of them then mixed epochs of two steps, which had been right, and ended jobs that went back to the turn of an epoch.
+
 ## What stays open
 
-**Short epochs.** Of the 104, all but 4 have an epoch of two steps. The rank that is ahead sends only every second one, and sees no fall, just like a rank that retries one step through an outage.
-The table's last rule tells them apart, but ends 2,848 runs that the first fix let recover. No rule in one rank can do better on both: it sees the same calls whether the other has kept up or not.
-Comparing the ranks' counts of falls at the leader could, and was not built. Ranks differ in which commit they last heard of, and in whether a return to a checkpoint was a fall.
+In these cases the trails are those of a job that went back to a checkpoint, and such a job comes first:
+
+- **An epoch of one step** repeats a step, as a retry does. One failure can mix.
+- **`abandon` gives no step.** It can mix if failures also leave the ranks a whole epoch apart. The search found that with epochs of up to five steps.
+- **Some ranks retry while others move on,** until they are an epoch apart.
+
+A trail has at most 4,096 steps. After some 2,000 failures in a row in which the ranks never meet, they count as restarted.
 
 **A restarted rank** remembers nothing, so it is levelled with whichever epoch the others are in. It sends the same messages from step 3 of any epoch, so no rule can refuse the wrong one and take the right one.
 Refusing every step that repeats would also refuse a job that goes back to a checkpoint.
@@ -48,8 +75,10 @@ Refusing every step that repeats would also refuse a job that goes back to a che
 ## Test
 
 In `python/tests/test_recovery.py`: `test_ranks_that_retry_their_steps_pair_no_two_epochs`, `test_a_job_that_was_resumed_near_the_end_of_an_epoch_gets_over_a_failure`, and the cases with several failures of
-`test_short_epochs_pair_no_steps_when_only_one_rank_waits`. The one with an epoch of two steps is expected to fail.
+`test_short_epochs_pair_no_steps_when_only_one_rank_waits`. The one with an epoch of one step is expected to fail.
 
 ## Cost
 
-A job whose steps begin again is ended once its publishes have failed for a whole epoch, even if its ranks have kept level. One whose steps fall all the time is ended by two failures in a row.
+A job whose steps begin again is ended if its ranks reopen a whole epoch apart. It may also be if a rank calls `abandon` at the turn of an epoch and all go back across that turn.
+Where ranks abandon in turn, go back, and then retry different steps, they get `Conflict` until they agree on one, as before.
+The request `Align` has changed, within protocol 6. Each publish notes its step in a short list.

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
 from . import _native
@@ -121,7 +122,7 @@ class Writer(ClosingAfterCommits):
             self._store._last_commits.note(self._seat, commit)
             return Commit(commit)
         except BaseException as error:
-            self._fail_publish(error)
+            self._fail_publish(error, step)
             raise
 
     def rebind(self, shards: Iterable[Shard]) -> None:
@@ -143,7 +144,11 @@ class Writer(ClosingAfterCommits):
         if self._last is not None:
             self._last.finish(deadline.left())
 
-    def _fail_publish(self, error: BaseException) -> None:
+    def _fail_publish(self, error: BaseException, step: int | None) -> None:
+        if step is not None:
+            # The step itself may be what was wrong.
+            with suppress(Exception):
+                self._native.note_failed_step(integer("step", step))
         self.abandon(str(error) if isinstance(error, Error) else repr(error))
 
     def _like_opened(self, shards: Iterable[Shard]) -> _native.Arrays:

@@ -124,12 +124,13 @@ def test_ranks_that_reopen_in_two_epochs_pair_no_steps_of_both(cluster, model):
     assert Trainer(cluster.url, model, failing_step=9, new_epoch=11, steps=20).run()[-2:] == [19, 20]
 
 
-def train_in_epochs(store, model, epoch, failing_step, failures, *, first=0, retries=False, skips=False):
+def train_in_epochs(store, model, epoch, failing_step, failures, *, first=0, retries=False):
     """Give each version's steps, and the errors. Only rank 0 waits for commits, and only it fails.
 
-    The ranks reopen after any error, unless it is one of the `skips`.
+    The ranks reopen after any error, unless it is a skip. `epoch` may be the lengths of the epochs in turn.
     """
     opening, errors, last_commits = threading.Barrier(2), [], {}
+    steps = [step for length in np.atleast_1d(epoch) for step in range(length)]
 
     def train(rank):
         array, writer, step, to_fail = np.zeros(1, np.int64), None, first, failures * (rank == 0)
@@ -146,15 +147,16 @@ def train_in_epochs(store, model, epoch, failing_step, failures, *, first=0, ret
                 meta = None
                 if to_fail and step >= failing_step:
                     meta, to_fail = float("nan"), to_fail - 1
-                commit = last_commits[rank] = writer.publish(step=step % epoch, meta=meta, timeout=PATIENCE)
+                given = steps[step % len(steps)]
+                commit = last_commits[rank] = writer.publish(step=given, meta=meta, timeout=PATIENCE)
                 if rank == 0:
                     commit.wait(PATIENCE)
             except reshard.Error as error:
                 errors.append(cause := str(error))
-                if not (skips and "the writer is still open" in cause):
+                if "the writer is still open" not in cause:
                     writer = None
-                if retries and "count `step` across epochs" not in cause:
-                    continue
+                    if retries and "count `step` across epochs" not in cause:
+                        continue
             step += 1
         opening.abort()
         if writer is not None:
@@ -177,7 +179,8 @@ def train_in_epochs(store, model, epoch, failing_step, failures, *, first=0, ret
     ("epoch", "failing_step", "failures"),
     [
         *[(3, 4, 1), (3, 5, 1), (3, 6, 1), (4, 6, 1), (5, 8, 1), (3, 4, 3), (6, 10, 3), (10, 15, 5)],
-        pytest.param(2, 4, 2, marks=known_bug("failures-in-a-row-mix-epochs")),
+        *[(2, 4, 2), ((10, 2, 10), 10, 1), ((10, 2, 10), 8, 1)],
+        pytest.param((10, 1, 10), 9, 1, marks=known_bug("failures-in-a-row-mix-epochs")),
     ],
 )
 def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch, failing_step, failures):
@@ -185,7 +188,8 @@ def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch
     saved, errors = train_in_epochs(store, model, epoch, failing_step, failures)
     assert len(saved) >= failing_step and all(len(steps) == 1 for steps in saved), saved
     has_recovered = max(saved[-1]) > failing_step + 30
-    assert has_recovered or any("count `step` across epochs" in it for it in errors)
+    is_an_epoch_apart = failures == epoch
+    assert has_recovered or (is_an_epoch_apart and any("count `step` across epochs" in it for it in errors))
 
 
 @pytest.mark.parametrize(("epoch", "failing_step", "failures"), [(3, 4, 3), (5, 7, 5)])
@@ -195,7 +199,7 @@ def test_ranks_that_retry_their_steps_pair_no_two_epochs(store, model, epoch, fa
 
 
 def test_a_job_that_was_resumed_near_the_end_of_an_epoch_gets_over_a_failure(store, model):
-    saved, errors = train_in_epochs(store, model, 20, 18, 1, first=17, skips=True)
+    saved, errors = train_in_epochs(store, model, 20, 18, 1, first=17)
     assert all(len(steps) == 1 for steps in saved) and max(saved[-1]) > 50, (saved, errors)
 
 
@@ -224,6 +228,22 @@ def test_a_trainer_that_goes_back_to_a_checkpoint_skips_nothing(store, model):
         second.publish(step=51)
     commits = [writer.publish(step=40) for writer in open_two(store, model)]
     assert [commit.wait() for commit in commits] == [1, 1]
+
+
+@pytest.mark.parametrize("others_wait", [True, False])
+@pytest.mark.parametrize("checkpoints", [(41, 31, 21, 11), (50, 50, 50, 50)], ids=str)
+def test_a_trainer_goes_back_to_checkpoints_again_and_again(store, model, checkpoints, others_wait):
+    writers = open_two(store, model)
+    assert [commit.wait(PATIENCE) for commit in [writer.publish(step=49) for writer in writers]] == [1, 1]
+    for step in 50, *checkpoints[:-1]:
+        commit = writers[1].publish(step=step)
+        with pytest.raises(reshard.InvalidArgument, match="meta"):
+            writers[0].publish(step=step, meta=float("nan"))
+        with pytest.raises(reshard.Conflict):
+            commit.wait(PATIENCE) if others_wait else writers[1].publish(step=step + 1)
+        writers = open_two(store, model)
+    commits = [writer.publish(step=checkpoints[-1]) for writer in writers]
+    assert [commit.wait(PATIENCE) for commit in commits] == [2, 2]
 
 
 def test_a_skipped_publish_is_caught_by_its_step(store, model):

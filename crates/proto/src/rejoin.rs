@@ -2,11 +2,16 @@
 //!
 //! A rank hears of another's failure only when it waits for its commit or publishes again, so ranks can leave a
 //! group one step apart. Each rank therefore keeps a [`Progress`], tells the leader its [`Past`] when it opens
-//! again, and the new group gets a [`Footing`]. This only spares the group another failure: what keeps two steps
-//! out of one version is that every rank names its step, and the leader compares them.
+//! again, and the new group gets a [`Footing`]. What keeps two steps out of one version is that every rank names its
+//! step, and the leader compares them. Where steps begin again, it takes their [`Trail`]s too.
+
+mod trail;
 
 use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
+
+pub use self::trail::Trail;
+use crate::PublishId;
 
 /// The most publishes in a row that a rank skips to catch up. One failure leaves it one or two behind.
 pub const MAX_SKIPS: u64 = 16;
@@ -56,110 +61,51 @@ pub struct Progress {
     failed: bool,
     /// The publish whose commit the caller has waited for in vain.
     unconfirmed: Option<u64>,
-    passed: Option<Passed>,
-    rounds: Rounds,
-}
-
-/// How a rank's steps begin again, as they may in each epoch.
-#[derive(Clone, Copy, Debug, Default)]
-struct Rounds {
-    last_step: Option<i64>,
-    /// How many different steps it has given since they last fell.
-    current: u64,
-    /// The most that it has given from one fall to the next.
-    longest: u64,
-    /// The size of their last fall, and of their largest rise.
-    fall: u64,
-    rise: u64,
-}
-
-impl Rounds {
-    fn note(&mut self, step: i64) {
-        match self.last_step.replace(step) {
-            Some(last) if step == last => {}
-            Some(last) if step < last => (self.current, self.fall) = (1, last.abs_diff(step)),
-            last => {
-                self.current += 1;
-                self.rise = self.rise.max(last.map_or(0, |last| last.abs_diff(step)));
-            }
-        }
-        self.longest = self.longest.max(self.current);
-    }
-
-    /// How many steps a round has. A job that was resumed has given only the end of its first, but the fall shows the rest.
-    fn length(&self) -> u64 {
-        self.longest.max(self.fall.checked_div(self.rise).map_or(0, |rises| rises.saturating_add(1)))
-    }
-}
-
-/// The steps that a rank has given since it last knew all ranks to be level.
-#[derive(Clone, Copy, Debug)]
-struct Passed {
-    /// Where they were level, or else its first step.
-    level: i64,
-    highest: i64,
-    /// How often it has opened again. Each time may leave the ranks one more step apart.
-    reopenings: u64,
-    /// How often its step has fallen.
-    falls: u64,
-    /// Whether it has refused to skip, since its steps had begun again.
-    has_refused: bool,
-}
-
-impl Passed {
-    fn at(step: i64) -> Self {
-        Self { level: step, highest: step, reopenings: 0, falls: 0, has_refused: false }
-    }
+    /// The group's next publish, which is how many have committed.
+    sequence: u64,
+    trail: Trail,
 }
 
 impl Progress {
     /// Starts the count in a group that has just opened.
     pub fn new(group: u64, footing: Footing) -> Self {
-        let rounds = Rounds::default();
-        Self {
-            group,
-            footing,
-            publishes: 0,
-            skips: 0,
-            failed: false,
-            unconfirmed: None,
-            passed: None,
-            rounds,
-        }
+        let trail = Trail::default();
+        Self { group, footing, publishes: 0, skips: 0, failed: false, unconfirmed: None, sequence: 0, trail }
     }
 
     /// Takes over the steps that the rank gave to its last writer, unless the ranks start together.
     pub fn follow(&mut self, last: &Self) {
         if self.must_align() {
-            self.passed = last.passed.map(|passed| Passed { reopenings: passed.reopenings + 1, ..passed });
-            self.rounds = last.rounds;
+            self.trail = last.trail.clone();
         }
     }
 
-    /// Notes the step of a publish, whatever becomes of it. It fails if the ranks may have drifted a whole round
-    /// of steps apart, since equal steps would then prove nothing.
-    pub fn note_step(&mut self, step: i64) -> Result<()> {
-        let has_fallen = self.rounds.last_step.is_some_and(|last| step < last);
-        self.rounds.note(step);
-        let passed = self.passed.get_or_insert(Passed::at(step));
-        passed.highest = passed.highest.max(step);
-        passed.falls += u64::from(has_fallen);
-        let (reopenings, length) = (passed.reopenings, self.rounds.length());
-        // Another rank may have stayed where they were level, if it retries its step.
-        let is_back = passed.falls == 1 && step >= passed.level && reopenings >= length;
-        let has_gone_round = (passed.falls >= 2 || is_back) && reopenings >= 2;
-        if has_gone_round || (passed.has_refused && reopenings + 1 >= length) {
-            return Err(Error::invalid(
-                "this rank's steps repeat too soon to show how far apart the ranks are after a failure; \
-                 count `step` across epochs, and start all ranks again",
-            ));
+    /// Notes the step of a call to publish, whatever becomes of it. Noting it again changes nothing.
+    pub fn note_step(&mut self, step: i64) {
+        let starts_together = !self.must_align() && self.sequence == 0 && self.trail.step().is_none();
+        self.trail.note(self.group, step);
+        if starts_together {
+            self.trail.note_sent(0);
+            self.note_level();
         }
-        Ok(())
     }
 
-    /// Notes that all ranks have given this step.
-    pub fn note_level(&mut self, step: Option<i64>) {
-        self.passed = step.map(Passed::at);
+    /// Notes the step of a call that has failed.
+    pub fn note_failed_step(&mut self, step: i64) {
+        self.note_step(step);
+        self.failed = true;
+    }
+
+    /// Notes that `step` goes into the group's next publish. Gives what to show the leader first, if anything.
+    pub fn send_step(&mut self, step: i64) -> Option<Trail> {
+        self.note_step(step);
+        self.trail.note_sent(self.sequence);
+        self.must_align().then(|| self.trail.clone())
+    }
+
+    /// Notes that all ranks are level in the group's next publish.
+    pub fn note_level(&mut self) {
+        self.trail.note_level(PublishId { group: self.group, sequence: self.sequence });
     }
 
     /// How many publishes have begun.
@@ -191,6 +137,9 @@ impl Progress {
 
     /// Notes that the caller has given up.
     pub fn abandon(&mut self) {
+        if !self.has_failed() {
+            self.trail.note_left_out();
+        }
         self.failed = true;
     }
 
@@ -205,17 +154,7 @@ impl Progress {
     }
 
     /// Notes that the rank was behind, with `step` against `ahead`. It fails once it has been for too long.
-    ///
-    /// It also fails if this rank's steps have begun again and the other's may not have. Skipping would then pair
-    /// two rounds of steps, and the leader would see no difference.
     pub fn skip(&mut self, step: i64, ahead: i64) -> Result<()> {
-        if let Some(passed) = self.passed.as_mut().filter(|it| step < it.highest && it.level <= ahead) {
-            passed.has_refused = true;
-            return Err(Error::conflict(format!(
-                "this rank has gone back to step {step} and another is at step {ahead}, so it isn't known \
-                 which is behind; open a new writer on every rank and go on, or bring all ranks to one step"
-            )));
-        }
         if self.skips == MAX_SKIPS {
             return Err(Error::invalid(format!(
                 "this rank is at step {step} and another at step {ahead}, though {MAX_SKIPS} publishes were \
@@ -227,9 +166,10 @@ impl Progress {
     }
 
     /// Notes a commit, which shows that the ranks are in step.
-    pub fn note_commit(&mut self, step: Option<i64>) {
+    pub fn note_commit(&mut self) {
         self.footing = Footing::Together;
-        self.note_level(step);
+        self.note_level();
+        self.sequence += 1;
     }
 
     /// What to tell the leader when the rank opens again. A new run name claims a new launch, and only a failure
@@ -290,35 +230,17 @@ mod tests {
     }
 
     #[test]
-    fn a_rank_whose_steps_began_again_skips_only_to_a_step_of_the_new_round() {
+    fn a_rank_whose_steps_began_again_skips_to_a_restarted_one_only_in_the_new_round() {
         let mut last = Progress::new(1, Together);
-        last.note_commit(Some(7));
-        last.note_step(8).unwrap();
+        last.send_step(7);
+        last.note_commit();
+        last.note_step(8);
         for (step, ahead, may_skip) in [(0, 9, false), (0, 7, false), (0, 1, true), (8, 9, true)] {
             let mut progress = Progress::new(2, Reopened);
             progress.follow(&last);
-            progress.note_step(step).unwrap();
-            assert_eq!(progress.skip(step, ahead).is_ok(), may_skip, "{step} against {ahead}");
-        }
-    }
-
-    #[test]
-    fn reopening_ends_before_the_ranks_can_be_a_round_apart() {
-        for (round, may_go_on) in [(3, false), (10, true)] {
-            let mut progress = Progress::new(1, Together);
-            for step in 0..round {
-                progress.note_step(step).unwrap();
-                progress.note_commit(Some(step));
-            }
-            let reopen = |last: &Progress| {
-                let mut next = Progress::new(2, Reopened);
-                next.follow(last);
-                next
-            };
-            progress = reopen(&progress);
-            progress.note_step(0).unwrap();
-            assert!(progress.skip(0, round - 1).is_err());
-            assert_eq!(reopen(&progress).note_step(2).is_ok(), may_go_on);
+            let restarted = Trail::at(PublishId { group: 2, sequence: 0 }, ahead);
+            let order = progress.send_step(step).unwrap().compare(&restarted).ok();
+            assert_eq!(order, may_skip.then_some(std::cmp::Ordering::Less), "{step} against {ahead}");
         }
     }
 

@@ -63,6 +63,10 @@ impl Writer {
         self.tell(client::Writer::vouch);
     }
 
+    fn note_failed_step(&self, step: i64) {
+        self.tell(move |writer| writer.note_failed_step(step));
+    }
+
     fn abandon(&self, reason: String) {
         self.tell(move |writer| writer.abandon(&reason));
     }

@@ -163,7 +163,7 @@ class Publisher(ClosingAfterCommits):
             self._binding = binding = self._follow(scan, self._binding)
             binding.download(scan)
         except BaseException as error:
-            self._writer._fail_publish(error)
+            self._writer._fail_publish(error, step)
             raise
         try:
             return self._writer.publish(

@@ -101,7 +101,7 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
         opening(model(), 1),
         Attend { group, rank: 0, stores: Hash::default(), own_store: None },
         Leave { group, rank: 0, reason: "left".into(), lacks_room: false },
-        Align { publish: next, rank: 0, step: 0 },
+        Align { publish: next, rank: 0, trail: reshard_proto::rejoin::Trail::at(next, 0) },
         Receipt(self::Receipt { publish: next, rank: 0, extents: vec![], closing: None }),
         Awaited { model: model(), run: "run".into() },
         Resolve { model: model(), selector: selector(), hold: HoldId(1), by_node: false },

@@ -164,6 +164,7 @@ impl Writer {
         timeout: Duration,
     ) -> Result<Commit> {
         let number = self.rank.record.progress.lock().begin_publish();
+        options.step.inspect(|step| self.rank.record.progress.lock().note_step(*step));
         // Taken out until the job is sent, so that any other way out of this call ends the group.
         let jobs = self.jobs.take().ok_or_else(|| self.rank.ended())?;
         let commit = async {
@@ -233,11 +234,17 @@ impl Writer {
         let (ready, extents) = mpsc::unbounded_channel();
         let (finished, replicas) = oneshot::channel();
         let (outcome, receiver) = watch::channel(None);
-        jobs.try_send(Job { extents, options, replicas, outcome }).map_err(|_| self.rank.ended())?;
+        let trail = options.step.and_then(|step| self.rank.record.progress.lock().send_step(step));
+        jobs.try_send(Job { extents, options, trail, replicas, outcome }).map_err(|_| self.rank.ended())?;
         // A job that is skipped, or fails, stops listening, and its outcome says why.
         let updated = self.snapshot.update(sources, |extent| _ = ready.send(extent));
         _ = finished.send(updated.inspect_err(|error| self.rank.fail(error))?);
         Ok(Commit::new(self.launch.clone(), self.rank.record.clone(), number, receiver))
+    }
+
+    /// Notes the step of a publish that failed before it came to [`Self::publish`]. It helps to level the ranks again.
+    pub fn note_failed_step(&self, step: i64) {
+        self.rank.record.progress.lock().note_failed_step(step);
     }
 
     /// Ends the group in place of this rank's next publish. `reason` is shown to the others.

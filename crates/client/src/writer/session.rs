@@ -8,6 +8,7 @@ use reshard_plan::ReplicaSums;
 use reshard_proto::{
     Durability, Placed, PublishId, PublishOptions,
     message::{CatalogRequest, CatalogResponse, Closing},
+    rejoin::Trail,
 };
 use reshard_session::expect;
 use tokio::{
@@ -33,6 +34,8 @@ pub(super) struct Job {
     /// It has room for the rank's extents, each of which comes once.
     pub extents: mpsc::UnboundedReceiver<Packed>,
     pub options: PublishOptions,
+    /// The rank's steps up to this one, if it may be behind the others.
+    pub trail: Option<Trail>,
     /// They come last, once nothing can fail in the caller's thread any more.
     pub replicas: oneshot::Receiver<ReplicaSums>,
     pub outcome: watch::Sender<Option<Outcome>>,
@@ -83,11 +86,10 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
                 return;
             }
         };
-        let Some(Job { extents, options, replicas, outcome }) = job else { break };
-        let step = options.step;
+        let Some(Job { extents, options, trail, replicas, outcome }) = job else { break };
         let behind = tokio::select! {
             biased;
-            behind = align(&rank, publish, step) => behind.unwrap_or_else(|error| Some(Outcome::Failed(error))),
+            behind = align(&rank, publish, trail) => behind.unwrap_or_else(|error| Some(Outcome::Failed(error))),
             ended = &mut attending => Some(Outcome::Failed(ended)),
         };
         if let Some(behind) = behind {
@@ -112,7 +114,7 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
         let failed = result.is_err();
         if !failed {
             upload.note_commit();
-            rank.record.progress.lock().note_commit(step);
+            rank.record.progress.lock().note_commit();
         }
         // The snapshot is let go first, since the next publish writes to it as soon as it hears.
         drop(upload);
@@ -129,17 +131,13 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
 }
 
 /// Waits until all ranks of a group that has reopened are at this step, or gives the outcome of being behind.
-async fn align(rank: &Rank, publish: PublishId, step: Option<i64>) -> Result<Option<Outcome>> {
-    let Some(step) = step else { return Ok(None) };
-    let noted = rank.record.progress.lock().note_step(step);
-    noted.inspect_err(|error| rank.fail(error))?;
-    if !rank.record.progress.lock().must_align() {
-        return Ok(None);
-    }
-    let response = rank.session.call(&CatalogRequest::Align { publish, rank: rank.rank, step }).await?;
+async fn align(rank: &Rank, publish: PublishId, trail: Option<Trail>) -> Result<Option<Outcome>> {
+    let Some((step, trail)) = trail.and_then(|trail| Some((trail.step()?, trail))) else { return Ok(None) };
+    let response = rank.session.call(&CatalogRequest::Align { publish, rank: rank.rank, trail }).await;
+    let response = response.inspect_err(|error| rank.fail(error))?;
     let CatalogResponse::Behind { ahead, saved_as } = response else {
         expect!(response, CatalogResponse::Done => ())?;
-        rank.record.progress.lock().note_level(Some(step));
+        rank.record.progress.lock().note_level();
         return Ok(None);
     };
     rank.record.progress.lock().skip(step, ahead).inspect_err(|error| rank.fail(error))?;

@@ -1,53 +1,76 @@
 //! Bringing a reopened group's ranks to one step before they store anything.
 //!
-//! This only spares the group a failure. What keeps two steps out of one version is the comparison of the
-//! closing receipts, so nothing here needs to outlive a leader.
+//! Nothing here needs to outlive a leader, since each question brings the rank's whole [`Trail`].
 
-use std::collections::BTreeMap;
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use reshard_base::{Error, Result};
 
 use super::{Call, Step};
 use crate::{
     VersionInfo,
     catalog::{Catalog, NewGroup},
     message::{CatalogResponse, Closing},
-    rejoin::Footing,
+    rejoin::{Footing, Trail},
 };
 
 /// The steps at which the ranks of one publish are.
 #[derive(Debug, Default)]
 pub(super) struct Alignment {
-    /// The highest that any rank has given.
-    ahead: Option<i64>,
-    /// Each rank's highest, so that a late copy of a request can't set it back.
-    steps: BTreeMap<u32, i64>,
-    /// The step that each waiting call gave.
-    pub calls: BTreeMap<Call, i64>,
+    /// The trail of the rank that is furthest on.
+    ahead: Option<Trail>,
+    /// The ranks that are level with it. A late copy of a request can't set one back.
+    ready: BTreeSet<u32>,
+    pub calls: BTreeMap<Call, Question>,
+}
+
+/// A call that waits for its answer.
+#[derive(Debug)]
+pub(super) struct Question {
+    /// The rank's step, unless that may be of another round than the newest version.
+    maybe_saved: Option<i64>,
+    is_behind: bool,
 }
 
 impl Alignment {
-    pub fn ask(&mut self, call: Call, rank: u32, training_step: i64) {
-        self.calls.insert(call, training_step);
-        let highest = self.steps.entry(rank).or_insert(training_step);
-        *highest = training_step.max(*highest);
-        self.ahead = self.ahead.max(Some(training_step));
+    /// Fails if it can't be known whether this rank is behind.
+    pub fn ask(&mut self, call: Call, rank: u32, trail: Trail) -> Result<()> {
+        let training_step = trail.step().ok_or_else(|| Error::invalid("a rank has given no step"))?;
+        let order = self.ahead.as_ref().map_or(Ok(Ordering::Greater), |ahead| trail.compare(ahead))?;
+        let maybe_saved = (!trail.has_fallen()).then_some(training_step);
+        if order.is_gt() {
+            self.ahead = Some(trail);
+            self.ready.clear();
+            self.calls.values_mut().for_each(|question| question.is_behind = true);
+        }
+        if order.is_ge() {
+            self.ready.insert(rank);
+        }
+        self.calls.insert(call, Question { maybe_saved, is_behind: order.is_lt() });
+        Ok(())
     }
 
-    /// Whether the rank is at the highest step, and so waits for the others.
+    /// Whether no rank is ahead of this one, which so waits for the others.
     pub fn is_ready(&self, rank: u32) -> bool {
-        self.ahead.is_some() && self.steps.get(&rank).copied() == self.ahead
+        self.ready.contains(&rank)
     }
 
     /// Sends back the ranks that are behind, and lets the rest go on once all are level. A rank that has
     /// closed gave no step, or was let go on by an earlier leader, so it won't ask.
     pub fn answer(&mut self, step: &mut Step, group: &NewGroup, closings: &BTreeMap<u32, Closing>) {
-        let Some(ahead) = self.ahead.filter(|_| !self.calls.is_empty()) else { return };
+        let ahead = self.ahead.as_ref().and_then(Trail::step);
+        let Some(ahead) = ahead.filter(|_| !self.calls.is_empty()) else { return };
         // A revert has the step of its original, but is no publish of these ranks.
         let model = step.catalog.models.get(&group.model);
         let newest = model.and_then(|model| model.visible().rfind(|it| it.info.reverted_to.is_none()));
         let newest =
             newest.map(|version| &version.info).filter(|info| is_of_launch(step.catalog, info, group));
-        for (call, behind) in self.calls.extract_if(.., |_, own| *own < ahead) {
-            let saved_as = newest.filter(|info| info.step == Some(behind)).map(|info| info.number);
+        for (call, Question { maybe_saved, .. }) in self.calls.extract_if(.., |_, it| it.is_behind) {
+            let saved = newest.filter(|info| maybe_saved.is_some() && info.step == maybe_saved);
+            let saved_as = saved.map(|info| info.number);
             step.reply(call, Ok(CatalogResponse::Behind { ahead, saved_as }));
         }
         if (0..group.tokens.len() as u32).all(|rank| self.is_ready(rank) || closings.contains_key(&rank)) {

@@ -273,9 +273,9 @@ impl State {
                 let kind = if lacks_room { ErrorKind::Full } else { ErrorKind::Conflict };
                 step.propose(Pending::Reply(call), presence::end(group, rank, kind, &reason))
             }
-            Align { publish, rank, step: training_step } => {
+            Align { publish, rank, trail } => {
                 presence::end_if_commit_lost(step, publish);
-                self.publishes.align(step, call, publish, rank, training_step)?
+                self.publishes.align(step, call, publish, rank, trail)?
             }
             Receipt(receipt) => {
                 presence::end_if_commit_lost(step, receipt.publish);

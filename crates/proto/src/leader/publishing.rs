@@ -11,6 +11,7 @@ use crate::{
     catalog::{Catalog, Command, Commit, NewGroup},
     limits::{MAX_VERSION, check_rank},
     message::{CatalogResponse, Closing, Occasion, Receipt},
+    rejoin::Trail,
 };
 
 #[derive(Debug, Default)]
@@ -199,7 +200,7 @@ impl Publishes {
         call: Call,
         id: PublishId,
         rank: u32,
-        training_step: i64,
+        trail: Trail,
     ) -> Result<()> {
         if let Some(response) = outcome(step.catalog, id) {
             step.reply(call, response);
@@ -208,7 +209,7 @@ impl Publishes {
         let group = &step.catalog.groups[&id.group].sealed;
         check_rank(rank, group.tokens.len() as u32)?;
         let publish = self.open.entry(id).or_default();
-        publish.alignment.ask(call, rank, training_step);
+        publish.alignment.ask(call, rank, trail)?;
         publish.alignment.answer(step, group, &publish.closings);
         Ok(())
     }

@@ -14,7 +14,7 @@ use crate::{
     Standing, SyncReport, Usage, VersionInfo,
     catalog::{Change, RequestId, Warrants},
     placement::{Shift, Stores},
-    rejoin::{Footing, Past},
+    rejoin::{Footing, Past, Trail},
 };
 
 /// A request to the leader.
@@ -28,9 +28,9 @@ pub enum CatalogRequest {
     Attend { group: u64, rank: u32, stores: Hash, own_store: Option<NodeId> },
     /// Ends a group. `reason` completes "rank N ...". The other ranks get `Full` if this one lacks room, or else `Conflict`.
     Leave { group: u64, rank: u32, reason: String, lacks_room: bool },
-    /// Gives a rank's training step, before the first publish of a group that has reopened. Answered with
-    /// `Done` once all ranks are at that step, or with `Behind`.
-    Align { publish: PublishId, rank: u32, step: i64 },
+    /// Gives a rank's training steps, before the first publish of a group that has reopened. Answered with
+    /// `Done` once all ranks are at the last of them, or with `Behind`.
+    Align { publish: PublishId, rank: u32, trail: Trail },
     /// Reports stored extents. The closing one is answered with `Committed`, `Redo` or `ReplicasDiffer`.
     Receipt(Receipt),
     /// Which ranks of a run the others are waiting for. Answered with `Numbers`.

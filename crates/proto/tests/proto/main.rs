@@ -17,4 +17,5 @@ mod reverts;
 mod rig;
 mod scopes;
 mod surplus;
+mod trails;
 mod upkeep;

@@ -4,7 +4,7 @@ use reshard_base::ErrorKind::*;
 use reshard_proto::{
     Attempt, PublishId, PublishOptions, Rendezvous, Selector,
     message::{CatalogRequest, CatalogResponse, Opening},
-    rejoin::Footing,
+    rejoin::{Footing, Trail},
 };
 
 use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, opening, reopening};
@@ -16,7 +16,7 @@ fn at(step: i64) -> PublishOptions {
 }
 
 fn align(rank: u32, step: i64) -> CatalogRequest {
-    CatalogRequest::Align { publish: REOPENED, rank, step }
+    CatalogRequest::Align { publish: REOPENED, rank, trail: Trail::at(REOPENED, step) }
 }
 
 /// Step 10 is version 1. Both ranks then failed.
@@ -116,8 +116,8 @@ fn a_step_that_an_earlier_launch_saved_under_the_same_run_name_is_not_this_ones(
         rig.send(reopening(2, rank, u64::from(rank) + 20));
     }
     let publish = PublishId { group: 3, sequence: 0 };
-    rig.send(CatalogRequest::Align { publish, rank: 1, step: 12 });
-    let answer = rig.ask(CatalogRequest::Align { publish, rank: 0, step: 10 });
+    rig.send(CatalogRequest::Align { publish, rank: 1, trail: Trail::at(publish, 12) });
+    let answer = rig.ask(CatalogRequest::Align { publish, rank: 0, trail: Trail::at(publish, 10) });
     assert_eq!(answer, Ok(CatalogResponse::Behind { ahead: 12, saved_as: None }));
 }
 
