@@ -62,6 +62,8 @@ pub async fn drain(DrainArgs { undo, member: MemberArgs { node, client } }: Drai
             let status = store.status(client.timeout()).await?;
             let left = match status.nodes.iter().find(|node| node.id == id) {
                 Some(node) if node.draining => node.extents,
+                // It has come back without its store, which was forgotten once it was empty.
+                Some(node) if !node.store && node.extents == 0 => 0,
                 _ => {
                     return Err(Error::conflict(format!(
                         "node {id} was removed meanwhile, or its drain was undone"
@@ -105,12 +107,17 @@ async fn remove(store: &Store, id: NodeId, client: &Client) -> Result<()> {
     // The leader takes a node that has said goodbye for gone only after a few seconds of silence.
     let is_leaving = |node: &NodeStatus| node.id == id && node.alive && !node.ready;
     let began = Instant::now();
-    while began.elapsed() < client.timeout()
-        && store.status(client.timeout()).await?.nodes.iter().any(is_leaving)
-    {
+    let mut nodes = store.status(client.timeout()).await?.nodes;
+    while began.elapsed() < client.timeout() && nodes.iter().any(is_leaving) {
         sleep(POLL).await;
+        nodes = store.status(client.timeout()).await?.nodes;
     }
-    store.remove_node(id, client.timeout()).await
+    let is_running = nodes.iter().any(|node| node.id == id && node.alive);
+    match store.remove_node(id, client.timeout()).await {
+        // It ended as a stager, and the catalog keeps nothing of those.
+        Err(error) if error.kind == ErrorKind::NotFound && !is_running => Ok(()),
+        removed => removed,
+    }
 }
 
 /// The ids that a name may stand for, each with its address. There is at least one.

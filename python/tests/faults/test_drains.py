@@ -57,6 +57,26 @@ def test_a_drained_store_that_goes_on_as_a_stager_can_be_stopped_for_good(make_c
     assert host.address not in [it["address"] for it in until(cluster.status, "a status")["nodes"]]
 
 
+def test_a_store_that_was_drained_as_a_stager_is_removed_like_any_other(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store", "store"]).up()
+    host = cluster.hosts[3]
+
+    def is_listed(**facts):
+        nodes = until(cluster.status, "a status")["nodes"]
+        return any(facts.items() <= it.items() for it in nodes if it["address"] == host.address)
+
+    host.stop(signal.SIGTERM)
+    host.role = "stager"
+    cluster.up([host])
+    ran = cluster.cli("drain", host.name, timeout=PATIENCE)
+    assert ran.returncode == 0, ran
+    until(lambda: is_listed(draining=False), "its store to go")
+    host.stop()
+    until(lambda: is_listed(alive=False), "its death")
+    ran = cluster.cli("remove-node", host.name, timeout=PATIENCE)
+    assert ran.returncode == 0, ran
+
+
 def test_a_host_that_dies_soon_after_a_new_disk_is_removed_by_its_name(make_cluster):
     cluster = make_cluster(["catalog", "store", "store"]).up()
     host = cluster.hosts[2]
