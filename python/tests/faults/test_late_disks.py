@@ -85,6 +85,19 @@ def test_files_stay_where_they_are_when_an_operator_turns_the_link_to_them(make_
     assert (old / "node.json").exists() and list(old.glob("extents/*.extent"))
 
 
+@pytest.mark.parametrize("part", ["", "extents"])
+def test_files_stay_where_they_are_when_the_disk_with_the_link_to_them_is_unmounted(make_cluster, part):
+    cluster = below_mount_points(make_cluster, ["voter", "store"])
+    store, real = cluster.hosts[1], cluster.folder / "real"
+    point, link = store.folder.parent, store.folder / part
+    shell(f"mount --bind {point}.disk {point}; mkdir -p -m 700 {real} {link.parent}; ln -s {real} {link}")
+    publish(cluster.up().connect(), "m", 1)
+    files = sorted(real.rglob("*.extent"))
+    shell(f"umount -l {point}")
+    until(lambda: store.node.poll() is not None or store.log.read_text().count("has started") > 1, "its end")
+    assert files and sorted(real.rglob("*.extent")) == files
+
+
 def test_linked_extents_stay_while_the_disk_with_their_link_is_covered(make_cluster):
     cluster = below_mount_points(make_cluster, ["voter", "store"])
     store, own, real = cluster.hosts[1], cluster.folder / "own", cluster.folder / "real"

@@ -41,8 +41,8 @@ impl Link {
         self.path.parent().expect("a link is in a folder")
     }
 
-    /// Whether another disk has taken its disk's place. One that an operator has deleted or changed isn't hidden.
+    /// Whether another disk lies over its own. One that an operator has deleted, changed or unmounted isn't hidden.
     pub fn is_hidden(&self) -> bool {
-        self.mount_id.as_ref().zip(mounts::id_of(&self.path)).is_some_and(|(then, now)| *then != now)
+        self.mount_id.as_ref().is_some_and(|id| mounts::is_overlaid(id, &self.path))
     }
 }

@@ -145,6 +145,14 @@ pub(super) fn id_of(path: &Path) -> Option<String> {
     Some(disk_of(path, &mounts().ok()?)?.id.clone())
 }
 
+/// Whether the mount with this id is still above a real path, which now leads to another.
+pub(super) fn is_overlaid(id: &str, path: &Path) -> bool {
+    mounts().is_ok_and(|all| {
+        all.iter().any(|it| it.id == id && path.starts_with(&it.point))
+            && disk_of(path, &all).is_some_and(|now| now.id != id)
+    })
+}
+
 /// Where a folder is, unless it or the table of mounts can't be found.
 pub(super) fn site_of(dir: &Path) -> Option<Site> {
     let (folder, mounts) = (dir.canonicalize().ok()?, mounts().ok()?);
