@@ -38,23 +38,35 @@ def loadable(model: torch.nn.Module) -> dict[tuple[str, ...], torch.Tensor]:
     return {name.rpartition(".")[::2]: it for name, it in direct.loadable_tensors(model)}
 
 
-def add_heads_bias(model: Any, config: ModelConfig, names: Iterable[str], known: Iterable[str]) -> None:
-    """After a dummy start, vLLM's back end for transformers has no bias for its head until a load brings one.
+def fit_heads_bias(model: Any, config: ModelConfig, names: Iterable[str], known: Iterable[str]) -> None:
+    """vLLM's back end for transformers has no bias for its head until a load brings one, and never misses it.
 
-    A layerwise reload would drop that again. Zeros change no answer meanwhile. Nor would it miss that bias,
-    so this raises for a version that lacks one which the checkpoint or an earlier version had.
+    So this raises for a version that lacks one which the checkpoint or a loaded version had. A bias is on
+    trial until `settle_heads_bias`, and any version without one takes it away again.
     """
     head: Any = getattr(model, "lm_head", None)
-    lacks_bias = hasattr(head, "_register_bias") and head.bias is None
-    is_loaded = any(name.endswith("lm_head.bias") for name in names)
-    if lacks_bias and is_loaded and config.using_transformers_backend() and not is_direct(model):
-        with next(head.parameters()).device:
-            head._register_bias()
-        head.bias.zero_()
-        head._reshard_added_bias = True
-    is_known = "lm_head.bias" in known and getattr(head, "bias", None) is not None
-    if not is_loaded and (is_known or hasattr(head, "_reshard_added_bias")):
+    state = getattr(head, "_reshard_bias", None)
+    if any(name.endswith("lm_head.bias") for name in names):
+        lacks_bias = hasattr(head, "_register_bias") and head.bias is None
+        if lacks_bias and config.using_transformers_backend():
+            head._reshard_bias = "on trial"
+            # A layerwise reload would drop the one that the loader makes. Zeros change no answer meanwhile.
+            if not is_direct(model):
+                with next(head.parameters()).device:
+                    head._register_bias()
+                head.bias.zero_()
+    elif state == "loaded" or ("lm_head.bias" in known and getattr(head, "bias", None) is not None):
         raise reshard.InvalidArgument("the version has no tensor for the parameter 'lm_head.bias'")
+    elif state == "on trial":
+        head.bias = head._reshard_bias = None
+        vars(head).pop("_register_bias", None)
+
+
+def settle_heads_bias(model: Any) -> None:
+    """For after a load that has succeeded."""
+    head: Any = getattr(model, "lm_head", None)
+    if getattr(head, "_reshard_bias", None) and head.bias is not None:
+        head._reshard_bias = "loaded"
 
 
 def keep_biases(model: torch.nn.Module) -> None:

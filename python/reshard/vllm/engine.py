@@ -140,6 +140,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             with _reload.abandoned_on_failure(self.model):
                 self._write(self._load, self._pending[1])
                 _reload.finish(self.model, self.model_config, self.device)
+            _reload.settle_heads_bias(self.model)
             self.torn, self._load.proven, self._loaded = False, True, self._pending[0]
             self._known = self._known or self._load.forms
         finally:
@@ -204,7 +205,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
         if self._known is None:
             self._known = _fit.forms_at_start(self.model_config)
         _fit.check_forms(self.model, self.model_config, info, self._known)
-        _reload.add_heads_bias(self.model, self.model_config, info.tensors, self._known)
+        _reload.fit_heads_bias(self.model, self.model_config, info.tensors, self._known)
         self._drop_load()
         _reload.keep_biases(self.model)
         with set_current_vllm_config(self.vllm_config):

@@ -28,6 +28,14 @@ def mixtral(seed: int) -> torch.nn.Module:
     return _random(transformers.MixtralConfig(**SIZES, **sizes), seed)
 
 
+def qwen3_vl_moe(seed: int) -> torch.nn.Module:
+    experts = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 96}
+    vision = {"depth": 1, "hidden_size": 64, "intermediate_size": 128, "num_heads": 2, "out_hidden_size": 256}
+    text = {**SIZES, **experts, "intermediate_size": 512, "num_key_value_heads": 2, "head_dim": 64}
+    config = transformers.Qwen3VLMoeConfig(text_config=text, vision_config=vision)
+    return _random(config, seed, transformers.AutoModelForImageTextToText)
+
+
 def exaone(seed: int) -> torch.nn.Module:
     """vLLM's loader passes over its router's bias, if that has the module's name for it."""
     sizes = {"intermediate_size": 512, "num_key_value_heads": 2, "head_dim": 64, "first_k_dense_replace": 1}

@@ -33,6 +33,7 @@ from .models import (
     mixture,
     nudge,
     phi,
+    qwen3_vl_moe,
 )
 from .pair import Pair
 
@@ -330,13 +331,31 @@ def test_a_tied_head_needs_its_bias(pair, store, model, publish):
     assert errors(pair, publish_source(store, model, tensors)) == [reshard.InvalidArgument] * 2
 
 
-def test_a_heads_bias_from_one_version_is_not_served_with_the_next(pair, store, model, publish):
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_a_heads_bias_from_one_version_is_not_served_with_the_next(pair, store, model, publish, mode):
     options = {"tie_word_embeddings": False}
     first, trainer = publish(llama(0, **options))[1], llama(1, **options)
-    pair.run(rank.boot, first, {"model": model}, mode="layerwise", model_impl="transformers")
+    pair.run(rank.boot, first, {"model": model}, mode=mode, model_impl="transformers")
     biased = {**trainer.state_dict(), "lm_head.bias": trainer.lm_head.weight.detach()[:, 0].clone()}
-    pair.run(rank.update, publish_source(store, model, biased))
+    for _ in range(2):
+        pair.run(rank.update, publish_source(store, model, biased))
     assert errors(pair, publish(trainer)[0]) == [reshard.InvalidArgument] * 2
+
+
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_a_heads_bias_that_was_never_served_is_not_missed(pair, store, model, publish, mode):
+    first, (version, folder) = (publish(llama(seed, tie_word_embeddings=False)) for seed in (0, 1))
+    pair.run(rank.boot, folder, {"model": model}, mode=mode, model_impl="transformers")
+    cold_start = pair.run(rank.weights)
+    pair.run(rank.boot, first[1], {"model": model}, mode=mode, model_impl="transformers")
+    other = llama(2, tie_word_embeddings=False, num_hidden_layers=1).state_dict()
+    foreign = publish_source(store, model, {**other, "lm_head.bias": other["lm_head.weight"][:, 0].clone()})
+    assert all(errors(pair, foreign))
+    pair.run(rank.update, version)
+    assert pair.run(rank.weights) == cold_start
+    pair.run(rank.initialise, {"model": model, "version": foreign})
+    pair.run(rank.update, version)
+    assert pair.run(rank.weights) == cold_start
 
 
 @pytest.mark.parametrize("mode", ["direct", "layerwise"])
@@ -518,6 +537,13 @@ def test_a_buffer_that_becomes_a_parameter_between_two_sends_loses_its_mark(stor
     finally:
         engine.shutdown()
     assert (before, after) == ({"reshard.buffers": ["gain"]}, None)
+
+
+@known_bug("qwen3-vl-moe-experts-are-transposed", certain=True)
+def test_the_experts_of_qwen3_vl_are_sent_as_vllms_loader_takes_them(store, model):
+    """That is as (experts, in, out), or else one tensor for each."""
+    tensors = store.info(model, sent(model, qwen3_vl_moe(1), names="checkpoint")).tensors
+    assert {it.shape for name, it in tensors.items() if name.endswith("experts.down_proj")} <= {(4, 96, 256)}
 
 
 def test_each_version_says_for_itself_which_tensors_are_buffers(pair, model, publish, start):
