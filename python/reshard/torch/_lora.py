@@ -143,9 +143,11 @@ class _Layer:
             return factors[key] if box is None else self._factor_for(box, key, factors[key])
 
         twin = with_tensors(self._live, self._path, tensor_of)
-        waiting = [name for name in twin.active_adapters if name not in twin.merged_adapters]
-        if waiting and not twin.disable_adapters:
-            twin.merge(adapter_names=waiting)
+        # This follows the layer's forward pass, which adds nothing to a weight that has any adapter in it.
+        if twin.merged and twin.disable_adapters:
+            twin.unmerge()
+        elif twin.active_adapters and not (twin.merged or twin.disable_adapters):
+            twin.merge(adapter_names=list(twin.active_adapters))
         merged = {
             key: getattr(twin.get_base_layer(), key.removeprefix(self._base_prefix)) for key in self.keys
         }

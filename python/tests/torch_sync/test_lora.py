@@ -144,6 +144,28 @@ def test_the_adapters_that_are_in_use_are_merged_once(store, model):
             torch.testing.assert_close(logits(worker), logits(trainer), rtol=0, atol=1e-3)
 
 
+@pytest.mark.parametrize("kind", ["plain", "dora", "dora on the embedding", "bias", "experts"])
+def test_an_adapter_that_was_merged_and_then_disabled_is_not_published(store, model, tmp_path, kind):
+    trainer = adapted(kind)
+    trainer.merge_adapter()
+    trainer.base_model.disable_adapter_layers()
+    before = wholes(copy.deepcopy(trainer))
+    publish(store, model, trainer, names="checkpoint", merge_lora=True)
+    assert_same(wholes(trainer), before)
+    # PEFT takes the adapter out of the weights in the next forward pass.
+    logits(trainer)
+    assert_same(stored(store, model), saved(trainer.unload(), tmp_path))
+
+
+def test_a_merged_layer_is_published_without_the_adapters_that_it_ignores(store, model):
+    trainer, worker = adapted("plain"), build("llama", 2, attention_bias=True)
+    trainer.add_adapter("other", peft.LoraConfig(target_modules=ATTENTION))
+    randomised(trainer).base_model.set_adapter(["default", "other"])
+    trainer.merge_adapter(["other"])
+    Subscriber(store, model, worker).fetch(publish(store, model, trainer, merge_lora=True))
+    torch.testing.assert_close(logits(worker), logits(trainer), rtol=0, atol=1e-3)
+
+
 def sync_adapter(store, model: str, kind: str) -> None:
     trainer, worker = under_fsdp(adapted(kind)), adapted(kind)
     with torch.no_grad():
