@@ -16,6 +16,7 @@ from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient
 
 import reshard
 from reshard.vllm._precision import Precision
+from reshard.vllm._questions import patience
 from reshard.vllm.trainer import ReshardTrainerInitInfo, TrainerEngine
 
 Trainer = TypeVar("Trainer")
@@ -30,7 +31,7 @@ def synced(
         trainer: Such as `GRPOTrainer` or `RLOOTrainer`.
         model: The name that its versions get in the store.
         url: The cluster's URL. The default is `$RESHARD_URL`.
-        timeout: Seconds for each wait of a sync.
+        timeout: Seconds for each wait of a sync, such as for the server to plan its first load.
     """
 
     def __init__(self: Any, *arguments: Any, **keywords: Any) -> None:
@@ -81,9 +82,12 @@ class _Sender:
             # No rank has plain boxes of these, so TRL gathers or dequantises each tensor in turn.
             source = lambda: precision.cast(generation._iter_named_params())  # noqa: E731
         else:
-            options = {"merge_lora": is_peft_model(source), "store_as": precision.store_as()}
+            # transformers' own `add_adapter` leaves the model unwrapped.
+            has_lora = is_peft_model(source) or getattr(source, "_hf_peft_config_loaded", False)
+            options = {"merge_lora": has_lora, "store_as": precision.store_as()}
             self._init.publisher = {"names": "checkpoint", **options}
-        return TrainerEngine(self._init, HTTPVLLMWeightSyncClient(self._url, timeout=None), source)
+        client = HTTPVLLMWeightSyncClient(self._url, timeout=patience(self._init.timeout))
+        return TrainerEngine(self._init, client, source)
 
 
 @contextlib.contextmanager

@@ -2,19 +2,42 @@
 
 from __future__ import annotations
 
+import contextlib
+import math
+import threading
+from collections.abc import Iterator
 from typing import Any
 
 import requests
 import torch
 from vllm.distributed.weight_transfer.clients import HTTPVLLMWeightSyncClient, RayVLLMWeightSyncClient
 
+import reshard
+from reshard._arguments import seconds
+from reshard.torch._meeting import MIN_WAIT_S
 
-def progress(client: object, version: int) -> list[dict[str, Any]]:
+
+def patience(timeout: float | None) -> float | None:
+    """A sync's timeout, as one for a request to vLLM. Without one, a load may take any time."""
+    limit = max(seconds(timeout, math.inf), MIN_WAIT_S)
+    return limit if limit < threading.TIMEOUT_MAX else None
+
+
+@contextlib.contextmanager
+def answered(outcome: str) -> Iterator[None]:
+    """Raise reshard's `Timeout` for a request's. `outcome` says what that leaves on the server."""
+    try:
+        yield
+    except requests.Timeout as error:
+        raise reshard.Timeout(f"vLLM hasn't answered in time, and {outcome}: {error}") from error
+
+
+def progress(client: object, version: int, timeout: float | None = None) -> list[dict[str, Any]]:
     """For each worker, the model that it has planned for, its version, and whether it is pulling this one.
 
     With a client that can't ask, the update itself waits for the rest of the pull.
     """
-    return _ask(client, "reshard_staging", str(version))
+    return _ask(client, "reshard_staging", str(version), timeout=patience(timeout))
 
 
 def served_dtype(client: object) -> torch.dtype:
@@ -48,16 +71,20 @@ def _replicas(client: object) -> list[Any]:
     return [client]
 
 
-def _ask(client: object, method: str, *arguments: str) -> list[dict[str, Any]]:
+def _ask(client: object, method: str, *arguments: str, timeout: float | None = None) -> list[dict[str, Any]]:
     call = {"method": method, "args": list(arguments)}
     if isinstance(client, HTTPVLLMWeightSyncClient):
-        response = requests.post(f"{client.base_url}/collective_rpc", json=call, timeout=client.timeout)
+        limit = client.timeout if timeout is None else min(timeout, client.timeout or timeout)
+        response = requests.post(f"{client.base_url}/collective_rpc", json=call, timeout=limit)
         response.raise_for_status()
         replicas = [response.json()["results"]]
     elif isinstance(client, RayVLLMWeightSyncClient):
         import ray
 
-        replicas = ray.get([handle.collective_rpc.remote(**call) for handle in client.handles])
+        try:
+            replicas = ray.get([it.collective_rpc.remote(**call) for it in client.handles], timeout=timeout)
+        except ray.exceptions.GetTimeoutError as error:
+            raise reshard.Timeout(f"vLLM's workers haven't answered in {timeout} s") from error
     else:
         return []
     return [worker for workers in replicas for worker in workers]

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, ClassVar, Self
 
+import requests
 import torch.distributed as dist
 from vllm.distributed.weight_transfer.base import (
     TrainerInitInfo,
@@ -29,6 +30,8 @@ from ._stamp import stamp_of
 
 #: The pause between two questions to the workers is this share of the time waited, within these bounds.
 POLL_SHARE, POLL_MIN_S, POLL_MAX_S = 0.05, 0.001, 0.1
+#: How a `Publisher` refuses other tensors than it was made for. The other ranks get only these words of it.
+CHANGED = "since the Publisher was made"
 
 
 @dataclass
@@ -101,6 +104,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         That number is also vLLM's `weight_version`. Resetting the prefix cache is the caller's part.
         """
         staged, self._staged = self._staged, None
+        if staged is not None:
+            self._meet("load")
         version = self._commit(step) if staged is None else staged
 
         def load() -> None:
@@ -115,8 +120,13 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._drop_publisher()
         self._store.close()
 
-    def _call(self, operation: str, timeout: float | None = None) -> Call:
-        return self._team.call(f"{operation} of model {self._init.model!r}", timeout)
+    def _call(self, operation: str, timeout: float | None = None, detail: int | None = None) -> Call:
+        return self._team.call(f"{operation} of model {self._init.model!r}", timeout, detail)
+
+    def _meet(self, operation: str) -> None:
+        """Give up on a rank that is late. Later votes have no timeout, since they wait for others' work."""
+        # The count keeps a late rank from taking the others' next send for its own.
+        self._call(operation, self._init.timeout, self._sends).agree(lambda: None)
 
     def _connect(self) -> None:
         if self._init.rank != self._team.rank:
@@ -127,20 +137,38 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         watch(self.source)
         self._store = reshard.connect(self._init.url)
         if self.is_sender:
-            self.client.init_weight_transfer_engine(self._workers)
+            with _questions.answered("keeps its weights"):
+                self.client.init_weight_transfer_engine(self._workers)
 
     def _commit(self, step: int | None) -> int:
         self._staged = None
         self._sends += 1
         try:
-            publisher, timeout = self._publisher or self._open(), self._init.timeout
+            self._meet("send")
             step = self._sends if step is None else step
-            return self._call("publish").agree(
-                lambda: publisher.publish(step=step, meta=self._meta, timeout=timeout).wait(timeout)
-            )[0]
+            if (publisher := self._publisher) is not None:
+                versions = self._call("publish").agree(lambda: self._publish_unless_changed(publisher, step))
+                if versions[0] is not None:
+                    return versions[0]
+                self._drop_publisher()
+            fresh = self._open()
+            return self._call("publish").agree(lambda: self._publish(fresh, step))[0]
         except BaseException:
             self._drop_publisher()
             raise
+
+    def _publish(self, publisher: Publisher, step: int) -> int:
+        timeout = self._init.timeout
+        return publisher.publish(step=step, meta=self._meta, timeout=timeout).wait(timeout)
+
+    def _publish_unless_changed(self, publisher: Publisher, step: int) -> int | None:
+        """None if a rank's tensors need a new publisher, as after the model was cast or sharded."""
+        try:
+            return self._publish(publisher, step)
+        except reshard.Error as error:
+            if CHANGED not in str(error):
+                raise
+            return None
 
     def _open(self) -> Publisher:
         """The publisher holds votes of its own, so it is made only once all ranks are known to come."""
@@ -179,26 +207,30 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
             self._prepared = False
             raise
 
+    @_questions.answered("keeps its weights")
     def _stage(self, version: int) -> None:
         start, deadline = time.monotonic(), Deadline(self._init.timeout, TRANSFER_TIMEOUT)
         self._stamp = stamp_of(self._store.info(self._init.model, version, timeout=deadline.left()))
-        workers = _questions.progress(self.client, version)
+        workers = _questions.progress(self.client, version, self._init.timeout)
         # A server that has restarted, or that another trainer has used, reads no model or another.
         if not self._prepared or any(it["model"] != self._init.model for it in workers):
             self.client.init_weight_transfer_engine({**self._workers, "version": version})
-            self._prepared, workers = True, _questions.progress(self.client, version)
+            self._prepared, workers = True, _questions.progress(self.client, version, self._init.timeout)
         while any(it["staging"] for it in workers):
             if not deadline.left():
                 raise reshard.Timeout(
                     f"vLLM's workers haven't staged version {version}, and keep their weights"
                 )
             time.sleep(min(max(POLL_MIN_S, POLL_SHARE * (time.monotonic() - start)), POLL_MAX_S))
-            workers = _questions.progress(self.client, version)
+            workers = _questions.progress(self.client, version, self._init.timeout)
 
+    @_questions.answered("may still load the version, so send again")
     def _update(self, version: int) -> None:
         update = {"version": version, "model": self._init.model, "stamp": self._stamp}
         try:
             self.client.start_weight_update()
+        except requests.Timeout:
+            raise
         except Exception:
             # An earlier trainer, or a failure on another replica, may have left an update open. This one
             # takes it over, since finishing it would load that one's version.

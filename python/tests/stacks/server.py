@@ -6,6 +6,7 @@ import os
 import signal
 import socket
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 
@@ -14,8 +15,20 @@ import torch
 
 
 class Server:
-    def __init__(self, url: str) -> None:
-        self.url = url
+    def __init__(self, url: str, group: int) -> None:
+        self.url, self._group = url, group
+
+    @contextlib.contextmanager
+    def paused(self) -> Iterator[None]:
+        """Stops its processes for the block, or for a minute if that waits for them."""
+        rescue = threading.Timer(60, os.killpg, (self._group, signal.SIGCONT))
+        os.killpg(self._group, signal.SIGSTOP)
+        rescue.start()
+        try:
+            yield
+        finally:
+            rescue.cancel()
+            os.killpg(self._group, signal.SIGCONT)
 
     def post(self, path: str, **body) -> dict | None:
         response = requests.post(f"{self.url}/{path}", json=body)
@@ -56,7 +69,7 @@ def serving(checkpoint, *options: str) -> Iterator[Server]:
     environment = {"VLLM_RELOAD_MODE": "direct", **os.environ, "VLLM_SERVER_DEV_MODE": "1"}
     with reserved, subprocess.Popen(command, env=environment, start_new_session=True) as process:
         try:
-            server = Server(f"http://127.0.0.1:{port}")
+            server = Server(f"http://127.0.0.1:{port}", process.pid)
             while not _is_up(server):
                 assert process.poll() is None, "vllm serve has exited"
                 time.sleep(0.2)

@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 from unittest import mock
 
+import peft
 import pytest
 import torch
 from transformers import AutoModelForCausalLM
@@ -77,6 +78,13 @@ def test_a_model_without_plain_shards_goes_through_trls_own_gathering(
     assert store.info(model).tensors["model.embed_tokens.weight"].dtype == "bf16"
 
 
+def test_a_lora_from_transformers_own_add_adapter_is_merged(server, checkpoint, model, tmp_path):
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "grpo")
+    trainer.model.add_adapter(peft.LoraConfig(target_modules="all-linear", init_lora_weights=False))
+    trainer.vllm_generation.sync_weights()
+    assert server.answers_as(trainer.model, [5, 17, 400]) and not server.answers_as(llama(0), [5, 17, 400])
+
+
 def test_a_failed_sync_stops_training_before_it_generates_and_is_made_again(
     server, checkpoint, model, tmp_path
 ):
@@ -91,6 +99,35 @@ def test_a_failed_sync_stops_training_before_it_generates_and_is_made_again(
     assert not generate.called
     trainer.train()
     assert server.answers_as(llama(6), [5, 17, 400])
+
+
+def test_an_evaluation_that_casts_the_model_is_synced(server, checkpoint, store, model, tmp_path):
+    options = {"max_steps": 1, "bf16": True, "bf16_full_eval": True, "per_device_eval_batch_size": 2}
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "grpo", **options)
+    trainer.train()
+    trainer.evaluate(trainer.train_dataset.select([0]))
+    assert {it.dtype for it in store.info(model).tensors.values()} == {"bf16"}
+    assert server.version() == str(store.latest(model)) and server.answers_as(trainer.model, [5, 17, 400])
+
+
+def test_a_sync_gives_up_on_a_server_that_stops_in_the_load_and_is_made_again(
+    server, checkpoint, store, model, tmp_path
+):
+    trainer = trl_job.make(checkpoint, server.url, model, tmp_path, "grpo", timeout=10)
+    finish = HTTPVLLMWeightSyncClient.finish_weight_update
+
+    def stopping(client, label):
+        with server.paused():
+            finish(client, label)
+
+    with (
+        mock.patch.object(HTTPVLLMWeightSyncClient, "finish_weight_update", stopping),
+        pytest.raises(reshard.Timeout, match="may still load"),
+    ):
+        trainer.vllm_generation.sync_weights()
+    trainer.model.load_state_dict(llama(7).state_dict())
+    trainer.vllm_generation.sync_weights()
+    assert server.version() == str(store.latest(model)) and server.answers_as(llama(7), [5, 17, 400])
 
 
 def test_a_trainer_that_cannot_sync_is_refused_with_the_remedy(server, checkpoint, model, tmp_path):

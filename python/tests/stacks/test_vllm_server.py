@@ -6,6 +6,7 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import requests
@@ -256,6 +257,32 @@ def test_an_fsdp2_module_is_sent_after_a_forward_pass(server, pair, model):
 def test_a_failure_on_one_rank_raises_on_both_and_the_next_send_works(server, pair, model):
     for errors in pair.run(trainers.send_after_failures, server.url, model, -1):
         assert len(errors) == 2 and "iter_full" in errors[0] and "update_weights" in errors[1]
+    assert server.checksums() == server.cold_start
+
+
+def test_a_module_that_is_sharded_or_cast_between_two_sends_is_sent(server, pair, model):
+    first, second = pair.run(trainers.send_after_changes, server.url, model, 0)
+    assert first == second == sorted(set(first)) and server.version() == str(first[-1])
+    assert server.checksums() == server.cold_start
+
+
+def test_a_late_rank_is_given_up_on_and_the_next_send_works(server, pair, model):
+    pair.run(trainers.send_with_a_late_rank, server.url, model, 0)
+    assert server.checksums() == server.cold_start
+
+
+def test_staging_gives_up_on_a_paused_server(server, trainer, engine):
+    engine.send_weights()
+    trainer.load_state_dict(llama(0).state_dict())
+    stage = engine._stage
+
+    def hastily(version):
+        with mock.patch.object(engine._init, "timeout", 2), server.paused():
+            stage(version)
+
+    with mock.patch.object(engine, "_stage", hastily), pytest.raises(reshard.Timeout):
+        engine.stage_weights()
+    engine.send_weights()
     assert server.checksums() == server.cold_start
 
 

@@ -1,8 +1,10 @@
 """Two ranks of a trainer, for a `Pair`."""
 
+from datetime import timedelta
 from functools import cached_property
 from unittest import mock
 
+import pytest
 import torch
 import torch.distributed as dist
 from torch.distributed.fsdp import fully_shard
@@ -10,6 +12,7 @@ from torch.distributed.tensor import DTensor, init_device_mesh
 from vllm.distributed.weight_transfer import HTTPVLLMWeightSyncClient, WeightTransferTrainerFactory
 from vllm.distributed.weight_transfer.base import ModuleSource, ParamMeta, Shard, WeightSource
 
+import reshard
 from reshard.vllm.trainer import ReshardTrainerInitInfo
 
 from .models import llama
@@ -70,8 +73,8 @@ class Stages(Whole):
         yield from ((name, self.tensors[name]) for name in self.owned_names(self.rank))
 
 
-def engine(rank: int, url: str, name: str, source, url_of_cluster: str | None = None):
-    init = ReshardTrainerInitInfo(name, url_of_cluster, rank=rank)
+def engine(rank: int, url: str, name: str, source, url_of_cluster: str | None = None, timeout=None):
+    init = ReshardTrainerInitInfo(name, url_of_cluster, timeout, rank=rank)
     return WeightTransferTrainerFactory.trainer_init(
         init, client=HTTPVLLMWeightSyncClient(url), source=source
     )
@@ -114,3 +117,33 @@ def send_after_failures(rank: int, url: str, name: str, seed: int) -> list[str]:
     sender.send_weights()
     sender.shutdown()
     return errors
+
+
+def send_after_changes(rank: int, url: str, name: str, seed: int) -> list[int]:
+    """The module is sharded, and then cast. All have one step, as evaluations around no training do."""
+    module = llama(seed)
+    sender = engine(rank, url, name, module)
+    versions = [sender.send_weights(7)]
+    fully_shard(module, mesh=init_device_mesh("cpu", (2,)))
+    versions.append(sender.send_weights(7))
+    module.to(torch.float32 if module.dtype == torch.bfloat16 else torch.bfloat16)
+    versions.append(sender.send_weights(7))
+    sender.shutdown()
+    return versions
+
+
+def send_with_a_late_rank(rank: int, url: str, name: str, seed: int) -> None:
+    """One rank comes only once the other has given up: before a first send, a later one, and a load."""
+    sender = engine(rank, url, name, llama(seed))
+    aside = dist.new_group(timeout=timedelta(seconds=60))
+    for late, before in [(1, lambda: None), (1, sender.send_weights), (0, sender.stage_weights)]:
+        before()
+        with mock.patch.object(sender._init, "timeout", 2):
+            if rank == late:
+                dist.barrier(aside)
+            with pytest.raises(reshard.Timeout):
+                sender.send_weights()
+            if rank != late:
+                dist.barrier(aside)
+    sender.send_weights()
+    sender.shutdown()

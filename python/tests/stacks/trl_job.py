@@ -12,7 +12,7 @@ import trl
 import reshard.trl
 
 
-def make(checkpoint, server, name, folder, kind, lora=False, **changes):
+def make(checkpoint, server, name, folder, kind, lora=False, timeout=None, **changes):
     trainer, config = (getattr(trl, f"{kind.upper()}{part}") for part in ("Trainer", "Config"))
     options = {"use_vllm": True, "vllm_mode": "server", "vllm_server_base_url": server, "max_steps": 3}
     options |= {"per_device_train_batch_size": 2, "num_generations": 2, "max_completion_length": 8}
@@ -23,7 +23,7 @@ def make(checkpoint, server, name, folder, kind, lora=False, **changes):
         "save_strategy": "no",
         "report_to": "none",
     }
-    return reshard.trl.synced(trainer, name)(
+    return reshard.trl.synced(trainer, name, timeout=timeout)(
         model=checkpoint,
         reward_funcs=lambda completion_ids, **_: [sum(it) / 1000 for it in completion_ids],
         args=config(folder, **{**options, **changes}),
