@@ -14,7 +14,7 @@ A Llama on the back end for transformers took one version with `lm_head.bias`. L
 
 ## Fix
 
-Once a head has been given a bias, a version without one is refused. The same goes for a bias that the checkpoint has, which the tester saw a tied Phi keep. Zeroing it instead would change a serving model before the update is known to succeed.
+Once a head has been given a bias, a version without one is refused. The same goes for a bias that the checkpoint has, which the tester saw a tied Phi keep. Zeroing it instead would change a serving model before the update is known to succeed. [A later fix](bug-vllm-direct-keeps-a-foreign-heads-bias.md) covers direct reloads.
 
 ## Test
 
