@@ -280,7 +280,7 @@ def test_staging_gives_up_on_a_paused_server(server, trainer, engine):
         with mock.patch.object(engine._init, "timeout", 2), server.paused():
             stage(version)
 
-    with mock.patch.object(engine, "_stage", hastily), pytest.raises(reshard.Timeout):
+    with mock.patch.object(engine, "_stage", hastily), pytest.raises(reshard.Timeout, match="answered"):
         engine.stage_weights()
     engine.send_weights()
     assert server.checksums() == server.cold_start
