@@ -68,7 +68,7 @@ def test_matrices_are_stored_in_the_dtype_that_the_replicas_name(store, model, s
     engine = CheckpointEngine(1, model)
     engine.configure_targets(replicas, [1] * len(replicas))
     # Ray doesn't run, so each answer stands for itself.
-    with mock.patch("ray.get", lambda answers: answers):
+    with mock.patch("ray.get", lambda answers, timeout=None: answers):
         asyncio.run(engine.send_weights(trainer))
         engine._shutdown_trainer_engine()
     assert {it.dtype for it in store.info(model).tensors.values() if len(it.shape) > 1} == {stored}
