@@ -57,6 +57,13 @@ and the room that stores keep for compaction.
 
 The medians are 1 to 2% longer, and the ranges overlap or touch. The calls that a send to vLLM gained were not timed.
 
+A fifth added the [voters' copies of the list of readers](bug-stale-census.md), and the checks on late disks.
+
+| | Before them, s | With them, s |
+|---|---|---|
+| `real-slice`, as above | 1.798, 2.186, 2.109 | 1.832, 2.136, 2.080 |
+| The same: worst sync | 2.01, 2.81, 2.73 | 1.97, 2.65, 2.49 |
+
 All of it together, against the last release:
 
 | | 0.3.0, s | This code, s |
