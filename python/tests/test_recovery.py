@@ -246,6 +246,17 @@ def test_a_trainer_goes_back_to_checkpoints_again_and_again(store, model, checkp
     assert [commit.wait(PATIENCE) for commit in commits] == [2, 2]
 
 
+@pytest.mark.parametrize("failures", [1000, 5000])
+def test_a_trainer_that_reopens_after_many_failed_steps_goes_on(store, model, failures):
+    writers, first = open_two(store, model), 2**62
+    for writer in writers:
+        for step in range(first, first + failures):
+            with pytest.raises(reshard.Error):
+                writer.publish(step=step, meta=float("nan"))
+    commits = [writer.publish(step=first + failures) for writer in open_two(store, model)]
+    assert [commit.wait(PATIENCE) for commit in commits] == [1, 1]
+
+
 def test_a_skipped_publish_is_caught_by_its_step(store, model):
     writers = open_two(store, model)
     for commit in [writer.publish(step=step) for step, writer in enumerate(writers)]:

@@ -5,6 +5,7 @@ use reshard_net::{Access, Connection};
 use reshard_proto::{
     limits::MAX_NAME_BYTES,
     message::{CatalogRequest, Subject},
+    rejoin::Trail,
 };
 use reshard_session::Signed;
 
@@ -100,11 +101,16 @@ fn check_lifeline(request: &CatalogRequest, from: &str) -> Result<()> {
 }
 
 /// Some names are checked only when their entry is applied, which is too late to keep a huge one out of the log.
+/// A request that holds a list, or any other part without a small bound, must be named here.
 fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
     use CatalogRequest::*;
     match request {
         Open(_) | Receipt(_) | Heartbeat(_) | Renew { .. } | Leave { .. } | Report(_) => Ok(()),
-        Revocations { .. } => Ok(()),
+        Census { .. } | Revocations { .. } => Ok(()),
+        Align { .. } if bytes <= MAX_SMALL_REQUEST_BYTES + Trail::MAX_BYTES => Ok(()),
+        Align { .. } => {
+            Err(Error::invalid(format!("a rank has given too many steps at once: {bytes} bytes")))
+        }
         _ if bytes <= MAX_SMALL_REQUEST_BYTES => Ok(()),
         _ => Err(Error::invalid(format!(
             "a name has at most {MAX_NAME_BYTES} bytes, and this request has {bytes}"

@@ -64,7 +64,7 @@ impl Copy {
         let fetch = async {
             let mut readers = None;
             loop {
-                let known = self.revision();
+                let (known, hands_in) = (self.revision(), readers.is_some());
                 match session.call(&CatalogRequest::Census { voter, known, readers: readers.take() }).await {
                     Ok(CatalogResponse::CopyWanted) => readers = Some(self.get().readers),
                     Ok(CatalogResponse::Census(Some(census))) => {
@@ -77,6 +77,10 @@ impl Copy {
                         }
                     }
                     Ok(CatalogResponse::Census(None)) => self.is_fresh.store(true, Relaxed),
+                    Err(error) if hands_in => {
+                        tracing::warn!("the leader doesn't take this voter's list of readers: {error}");
+                        sleep(CENSUS_EVERY).await;
+                    }
                     _ => sleep(CENSUS_EVERY).await,
                 }
             }

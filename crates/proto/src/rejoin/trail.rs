@@ -34,6 +34,9 @@ struct Given {
 }
 
 impl Trail {
+    /// The most that its steps take up in a message, in which a number has up to ten bytes.
+    pub const MAX_BYTES: u64 = MAX_STEPS as u64 * 40;
+
     /// The trail of a rank that remembers nothing before this step.
     pub fn at(publish: PublishId, step: i64) -> Self {
         let given = Given { group: publish.group, step, sequence: Some(publish.sequence), left_out: 0 };
