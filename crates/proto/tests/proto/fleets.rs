@@ -406,6 +406,29 @@ fn a_copy_beyond_the_majority_counts_only_if_it_is_newer_and_comes_at_once() {
 }
 
 #[test]
+fn a_late_copy_does_not_bring_back_a_reader_that_has_closed() {
+    // The copy has the reader under its process, which has since ended, or under a node that it has since left.
+    for reporter in [1, 2] {
+        let mut rig = settled();
+        let mut closed = Host { lifeline: Some(9), ..Host::new(1, &[("closed", None)]) };
+        let paused = Host::new(3, &[("paused", None)]).readers.remove(0);
+        let readers = vec![(reporter, closed.readers[0].clone()), (3, paused)];
+        elect(&mut rig, Census::default());
+        _ = [1, 2].map(|voter| rig.send(ask_for_copy(voter, (0, 0))));
+        let lifeline = rig.send(CatalogRequest::Lifeline(9));
+        if reporter == 2 {
+            rig.send(CatalogRequest::Report(closed.next_report()));
+        }
+        closed.readers.clear();
+        rig.send(CatalogRequest::Report(closed.next_report()));
+        rig.handle(Event::Hangup(lifeline));
+        rig.pass(1, &[]);
+        hand_in(&mut rig, 3, Census { revision: (1, 9), readers });
+        assert_eq!(names(&mut rig), ["paused"], "under reporter {reporter}");
+    }
+}
+
+#[test]
 fn a_new_leader_acknowledges_a_reader_once_a_majority_has_it() {
     let mut rig = settled();
     elect(&mut rig, Census::default());

@@ -116,6 +116,12 @@ impl Fleets {
         self.inheritance.reign(&self.copies.voters).is_some()
     }
 
+    /// A copy beyond the majority's may have a reader that the others' disks were too slow for. But one that comes long
+    /// after would bring back the dead.
+    fn takes_copies(&mut self, now: Time) -> bool {
+        now < self.began + READERS_REPORT_WITHIN || !self.has_inherited()
+    }
+
     fn settle_copies(&mut self, step: &mut Step) {
         let reign = self.inheritance.reign(&self.copies.voters);
         self.copies.settle(step, &self.register, reign);
@@ -158,10 +164,7 @@ impl Fleets {
                 self.register.listen(step, call, reporter, heard)
             }
             CatalogRequest::Census { voter, known, readers } => {
-                // A copy beyond the majority's may have a reader that the others' disks were too slow for. But one that
-                // comes long after would bring back the dead.
-                let is_in_time = step.now < self.began + READERS_REPORT_WITHIN || !self.has_inherited();
-                if is_in_time && self.inheritance.lacks(known) {
+                if self.takes_copies(step.now) && self.inheritance.lacks(known) {
                     let Some(readers) = readers else {
                         step.reply(call, Ok(CatalogResponse::CopyWanted));
                         return Ok(());
@@ -217,6 +220,9 @@ impl Fleets {
         let is_settling = step.now < *self.settles.get_or_insert(self.began + settling);
         if step.now >= self.next_scan {
             self.register.expire(step, holds);
+            if !self.takes_copies(step.now) {
+                self.register.forget_firsthand();
+            }
             (self.next_scan, self.has_news) = (step.now + SCAN_EVERY, true);
         }
         self.settle_copies(step);

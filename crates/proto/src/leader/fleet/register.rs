@@ -47,6 +47,25 @@ pub(super) struct Member<'a> {
     pub answered: u64,
 }
 
+/// What this leader has been told at first hand. It outlasts the readers and their reporters, which an earlier leader's
+/// copy would otherwise bring back.
+#[derive(Debug, Default)]
+struct Firsthand {
+    reporters: BTreeSet<u64>,
+    /// The sequence of each reader's newest report, since the copy may have it under another reporter.
+    readers: BTreeMap<u64, u64>,
+}
+
+impl Firsthand {
+    fn note(&mut self, report: &Report) {
+        self.reporters.insert(report.reporter);
+        for reader in &report.changed {
+            let newest = self.readers.entry(reader.id).or_default();
+            *newest = reader.sequence.max(*newest);
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Register {
     roll: Roll,
@@ -54,12 +73,13 @@ pub(super) struct Register {
     revision: u64,
     entries: BTreeMap<u64, Entry>,
     reporters: BTreeMap<u64, Reporter>,
+    firsthand: Firsthand,
 }
 
 impl Register {
     pub fn new(term: u64) -> Self {
-        let (entries, reporters) = Default::default();
-        Self { roll: Roll { term, number: 0 }, revision: 0, entries, reporters }
+        let (entries, reporters, firsthand) = Default::default();
+        Self { roll: Roll { term, number: 0 }, revision: 0, entries, reporters, firsthand }
     }
 
     /// Takes over what an earlier leader changed between two copies of its list. A reporter that this leader has heard
@@ -73,7 +93,8 @@ impl Register {
             }
         }
         for (reporter, report) in newer.readers.iter().filter(|reader| !had.contains(&key(reader))) {
-            if !self.has_heard(*reporter) {
+            let is_outdated = self.firsthand.readers.get(&report.id) > Some(&report.sequence);
+            if !self.has_heard(*reporter) && !is_outdated {
                 self.reporters.entry(*reporter).or_insert(Reporter { heard: now, ..Reporter::default() });
                 self.update(*reporter, report.clone());
             }
@@ -81,7 +102,12 @@ impl Register {
     }
 
     fn has_heard(&self, reporter: u64) -> bool {
-        self.reporters.get(&reporter).is_some_and(|reporter| reporter.sequence.is_some())
+        self.firsthand.reporters.contains(&reporter)
+    }
+
+    /// Frees what only `inherit` needs, which must not be called afterwards.
+    pub fn forget_firsthand(&mut self) {
+        self.firsthand = Firsthand::default();
     }
 
     pub fn changes(&self) -> u64 {
@@ -112,6 +138,7 @@ impl Register {
             if reporter.lifeline != report.lifeline {
                 reporter.lifeline = lifeline;
             }
+            self.firsthand.note(&report);
             self.take_in(report);
         }
         Ok(CatalogResponse::Reported { roll: self.roll, has_all, has_lifeline: lifeline.is_some() })
