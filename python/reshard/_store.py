@@ -298,9 +298,12 @@ class Store(ClosingAfterCommits):
         """The name that was given, or else the default."""
         return self._native.reader_name() if name is None else text("a reader's name", name)
 
-    def _listing(self, model: str, name: str | None = None, rank: int = 0, ranks: int = 1) -> _native.Listing:
+    def _listing(
+        self, model: str, name: str | None = None, rank: int = 0, ranks: int = 1, timeout: float | None = None
+    ) -> _native.Listing:
         """List a target that an adapter fills. Ranks that give one name are one reader."""
-        return self._native.listing(_model(model), self._reader_name(name), (rank, ranks), ASK_TIMEOUT)
+        wait = seconds(timeout, ASK_TIMEOUT)
+        return self._native.listing(_model(model), self._reader_name(name), (rank, ranks), wait)
 
     def _unlisted_reader(self, model: str, shards: Iterable[Shard], timeout: float | None = None) -> Reader:
         """Open a reader for an adapter that has a `_listing`, or that serves no version."""

@@ -58,7 +58,7 @@ def iter_weights(
         raise refuse("spool", "True, False or a folder", spool)
     with store.hold(model, version, timeout=timeout) as held:
         listings, key = _listings.setdefault(store, {}), (model, store._reader_name(name))
-        listing = listings.get(key) or listings.setdefault(key, store._listing(*key))
+        listing = listings.get(key) or listings.setdefault(key, store._listing(*key, timeout=timeout))
 
         def handed_over(item: tuple[str, torch.Tensor]) -> tuple[str, torch.Tensor]:
             listing.set(None)

@@ -142,6 +142,22 @@ def test_iter_weights_lists_its_engine_until_the_store_is_closed(cluster, store,
     listed(store, model, {})
 
 
+def test_iter_weights_waits_to_be_listed_no_longer_than_its_timeout(store, model, two_versions, monkeypatch):
+    native, limits = store._native, []
+
+    class Watched:
+        def __getattr__(self, name):
+            return getattr(native, name)
+
+        def listing(self, *arguments):
+            limits.append(arguments[-1])
+            return native.listing(*arguments)
+
+    monkeypatch.setattr(store, "_native", Watched())
+    assert len(dict(iter_weights(store, model, timeout=123))) == 2
+    assert limits == [123]
+
+
 @pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 def test_loading_a_checkpoint_is_no_reader_to_wait_for(store, model):
     class Planner(dcp.DefaultLoadPlanner):
