@@ -61,7 +61,8 @@ def test_a_moving_pin_is_never_missing(store, model):
                 seen.append(held.version)
         moving.result()
     # The last hold may be on version 39, and the catalog hears of its end in the background.
-    deadline = time.monotonic() + 90
+    # The wait must be shorter than the lease of 30 s, after which a hold that nobody released ends too.
+    deadline = time.monotonic() + 20
     while (versions := list(store.versions(model))) != [40]:
         assert time.monotonic() < deadline, versions
         time.sleep(0.01)
