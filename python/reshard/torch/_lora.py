@@ -165,7 +165,9 @@ class _Layer:
 
 
 def _inside_any_wrapper(module: Any) -> str | None:
-    if isinstance(module, PeftModel | PeftMixedModel) and not module.active_peft_config.is_prompt_learning:
+    if isinstance(module, PeftMixedModel):
+        return "base_model"
+    if isinstance(module, PeftModel) and not module.active_peft_config.is_prompt_learning:
         return "base_model"
     if isinstance(module, BaseTuner):
         return "model"

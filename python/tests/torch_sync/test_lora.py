@@ -166,6 +166,19 @@ def test_a_merged_layer_is_published_without_the_adapters_that_it_ignores(store,
     torch.testing.assert_close(logits(worker), logits(trainer), rtol=0, atol=1e-3)
 
 
+def test_the_loras_of_a_mixed_model_are_merged_and_its_other_adapters_refused(store, model):
+    config = peft.LoraConfig(target_modules=ATTENTION, modules_to_save=["lm_head"])
+    trainer, worker = peft.get_peft_model(build("llama", 1), config, mixed=True), build("llama", 2)
+    trainer.add_adapter("other", peft.LoraConfig(target_modules=["q_proj", "v_proj"]))
+    randomised(trainer).set_adapter(["default", "other"])
+    version = publish(store, model, trainer, names="checkpoint", merge_lora=True)
+    Subscriber(store, model, worker, names="checkpoint").fetch(version)
+    torch.testing.assert_close(logits(worker), logits(trainer), rtol=0, atol=1e-3)
+    trainer.add_adapter("third", peft.LoHaConfig(target_modules=["q_proj"]))
+    with pytest.raises(reshard.InvalidArgument, match="merges only LoRA"):
+        Publisher(store, model, trainer, merge_lora=True)
+
+
 def sync_adapter(store, model: str, kind: str) -> None:
     trainer, worker = under_fsdp(adapted(kind)), adapted(kind)
     with torch.no_grad():
@@ -187,6 +200,7 @@ def test_without_merging_the_checkpoint_is_the_adapter(ranks, store, model, tmp_
     [
         (None, "this one has none"),
         (peft.IA3Config(), "merges only LoRA"),
+        (peft.LoraConfig(target_modules=ATTENTION, trainable_token_indices=[1, 2]), "TrainableTokensWrapper"),
         (peft.PromptTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=2), "merges only LoRA"),
     ],
 )
