@@ -28,10 +28,10 @@ OF_A_WEIGHT = re.compile("weight|scale|zero|mask", re.IGNORECASE)
 
 def endings_of(module: torch.nn.Module) -> set[str]:
     """For each buffer, the shortest end of its name that no parameter's has."""
+    if not (buffers := persistent_buffers(module)):
+        return set()
     taken = {end for name, _ in module.named_parameters(remove_duplicate=False) for end in _ends(name)}
-    shortest = (
-        next((it for it in _ends(name) if it not in taken), None) for name in persistent_buffers(module)
-    )
+    shortest = (next((it for it in _ends(name) if it not in taken), None) for name in buffers)
     return set(filter(None, shortest))
 
 

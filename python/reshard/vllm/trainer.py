@@ -6,7 +6,7 @@ import contextlib
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any, ClassVar, Self
+from typing import Any, ClassVar, Self, TypeVar
 
 import requests
 import torch.distributed as dist
@@ -27,6 +27,8 @@ from . import _buffers, _questions
 from ._renaming import with_checkpoints_names
 from ._sources import module_of, publishable, whole_buffers
 from ._stamp import stamp_of
+
+T = TypeVar("T")
 
 #: The pause between two questions to the workers is this share of the time waited, within these bounds.
 POLL_SHARE, POLL_MIN_S, POLL_MAX_S = 0.05, 0.001, 0.1
@@ -69,6 +71,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._team = Team(dist.group.WORLD if init.group is None and dist.is_initialized() else init.group)
         self._publisher: Publisher | None = None
         self._meta: dict[str, list[str]] | None = None
+        #: What each rank's `_own_buffers` gave when the publisher was made.
+        self._buffers: list[tuple[set[str], set[str]]] = []
         self._sends = 0
         self._staged: int | None = None
         #: That of the version which the sender has last staged.
@@ -105,7 +109,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         """
         staged, self._staged = self._staged, None
         if staged is not None:
-            self._meet("load")
+            self._meet("load", lambda: None)
         version = self._commit(step) if staged is None else staged
 
         def load() -> None:
@@ -123,10 +127,10 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
     def _call(self, operation: str, timeout: float | None = None, detail: int | None = None) -> Call:
         return self._team.call(f"{operation} of model {self._init.model!r}", timeout, detail)
 
-    def _meet(self, operation: str) -> None:
+    def _meet(self, operation: str, look: Callable[[], T]) -> list[T]:
         """Give up on a rank that is late. Later votes have no timeout, since they wait for others' work."""
         # The count keeps a late rank from taking the others' next send for its own.
-        self._call(operation, self._init.timeout, self._sends).agree(lambda: None)
+        return self._call(operation, self._init.timeout, self._sends).agree(look)
 
     def _connect(self) -> None:
         if self._init.rank != self._team.rank:
@@ -144,7 +148,10 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._staged = None
         self._sends += 1
         try:
-            self._meet("send")
+            # A publisher sees no change if a buffer becomes a parameter, or the reverse.
+            if (buffers := self._meet("send", self._own_buffers)) != self._buffers:
+                self._drop_publisher()
+                self._buffers = buffers
             step = self._sends if step is None else step
             if (publisher := self._publisher) is not None:
                 versions = self._call("publish").agree(lambda: self._publish_unless_changed(publisher, step))
@@ -156,6 +163,11 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         except BaseException:
             self._drop_publisher()
             raise
+
+    def _own_buffers(self) -> tuple[set[str], set[str]]:
+        """The names of those that this rank has whole, and the endings that mark all."""
+        module = module_of(self.source)
+        return whole_buffers(self.source), set() if module is None else _buffers.endings_of(module)
 
     def _publish(self, publisher: Publisher, step: int) -> int:
         timeout = self._init.timeout
@@ -174,10 +186,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         """The publisher holds votes of its own, so it is made only once all ranks are known to come."""
         init, sources = self._init, []
         self._prepared = False
-        call, rank, module = self._call("first publish"), self._team.rank, module_of(self.source)
-        buffers = call.agree(
-            lambda: (whole_buffers(self.source), set() if module is None else _buffers.endings_of(module))
-        )
+        rank, buffers = self._team.rank, self._buffers
         self._meta = _buffers.meta_for({it for _, endings in buffers for it in endings})
         of_others = {name for whole, _ in buffers[:rank] for name in whole}
         options = dict(init.publisher)
@@ -187,7 +196,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
                 options.update(with_checkpoints_names(self.source, options.get("store_as")))
             sources.append(publishable(self.source, rank, of_others, options.get("names") == "checkpoint"))
 
-        call.agree(choose)
+        self._call("first publish").agree(choose)
 
         def make() -> None:
             self._publisher = Publisher(

@@ -525,7 +525,6 @@ def test_a_config_that_cannot_be_saved_is_no_obstacle(store, model, source):
 
 
 @pytest.mark.parametrize("source", [ModuleSource, lambda it: it])
-@known_bug("vllm-trainer-keeps-its-buffer-marks", certain=True)
 def test_a_buffer_that_becomes_a_parameter_between_two_sends_loses_its_mark(store, model, source):
     trainer = llama(1)
     trainer.register_buffer("gain", torch.ones(4))

@@ -249,6 +249,11 @@ def test_a_buffer_in_which_the_ranks_differ_is_the_first_ranks(server, pair, sto
     assert store.get(model, "tokens_seen") == 100
 
 
+def test_a_parameter_that_becomes_a_buffer_between_two_sends_is_marked(server, pair, store, model):
+    pair.run(trainers.send_after_a_parameter_becomes_a_buffer, server.url, model, 0)
+    assert server.checksums() == server.cold_start and store.get(model, "tokens_seen") == 100
+
+
 def test_an_fsdp2_module_is_sent_after_a_forward_pass(server, pair, model):
     pair.run(trainers.send_after_a_forward_pass, server.url, model, 0)
     assert server.version() == "2" and server.checksums() == server.cold_start

@@ -132,6 +132,18 @@ def send_after_changes(rank: int, url: str, name: str, seed: int) -> list[int]:
     return versions
 
 
+def send_after_a_parameter_becomes_a_buffer(rank: int, url: str, name: str, seed: int) -> None:
+    """vLLM has no place for it, so the parameter is only published. The ranks then differ in the buffer."""
+    module = llama(seed)
+    module.tokens_seen = torch.nn.Parameter(torch.zeros(()))
+    sender = engine(rank, url, name, ModuleSource(module))
+    sender._commit(None)
+    del module.tokens_seen
+    module.register_buffer("tokens_seen", torch.tensor(100.0 + rank))
+    sender.send_weights()
+    sender.shutdown()
+
+
 def send_with_a_late_rank(rank: int, url: str, name: str, seed: int) -> None:
     """One rank comes only once the other has given up: before a first send, a later one, and a load."""
     sender = engine(rank, url, name, llama(seed))
