@@ -1,6 +1,4 @@
-# vLLM refuses a Qwen3-VL-MoE that is sent under its checkpoint's names
-
-Open.
+# vLLM refused a Qwen3-VL-MoE that was sent under its checkpoint's names
 
 ## Found by
 
@@ -14,12 +12,16 @@ A tiny Qwen3-VL-MoE was sent to `vllm serve` 0.36 with `names="checkpoint"`, as 
 
 The model's published files have the experts as (experts, in, out), and vLLM's loader always transposes them. transformers transposes them on loading only if their shape isn't the module's, so its reverse does nothing. `save_pretrained` writes the module's layout, and so does `names="checkpoint"`.
 
-The update can't be taken wrongly: no sizes make both `gate_up_proj` and `down_proj` square.
+## Fix
 
-## What was weighed
+Each worker works out which way round a version has its experts, and switches off its loader's transposition while it plans and loads one that has the module's layout. It judges all the experts together, against the sizes in the config. `gate_up_proj` is square if the hidden size is twice the inner one, and `down_proj` if they are equal, so one of them always tells. A version whose experts don't all fit one layout is refused.
 
-No fix was run. Always transposing would make the version differ from `save_pretrained`'s files, and a `Subscriber` could no longer read those, or the versions that are stored already. A sound fix chooses the layout for each reader, or splits the experts for vLLM alone, as verl's own export does.
+Transposing in the trainer would have made versions differ from `save_pretrained`'s files, which a `Subscriber` reads.
 
 ## Test
 
-`test_the_experts_of_qwen3_vl_are_sent_as_vllms_loader_takes_them` in `python/tests/stacks/test_vllm_engine.py` is expected to fail.
+`test_the_experts_of_qwen3_vl_are_loaded_either_way_round` and `test_experts_of_qwen3_vl_that_fit_neither_way_are_refused`, in `python/tests/stacks/test_vllm_engine.py`. Both include square experts, and compare with a cold start from files in the published layout. They replace an expected failure that asked for a fix in the trainer.
+
+## Cost
+
+Two walks over the model's modules when a worker plans, and none for each update.

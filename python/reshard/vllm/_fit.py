@@ -22,6 +22,7 @@ import reshard
 from reshard.torch._dtypes import dtype_of
 from reshard.torch._modules import persistent_buffers
 
+from ._experts import Experts
 from ._prefixes import renamed
 
 HEAD = ("lm_head", "weight")
@@ -65,9 +66,11 @@ def check_forms(
 ) -> None:
     """Compare a version with tensors that are known to be the model's."""
     forms = forms_of(info)
-    known = renamed(known, forms)
+    known, either_way = renamed(known, forms), Experts(model, config, info).names
     for name in sorted(forms.keys() & known.keys()):
         ours, theirs = known[name], forms[name]
+        if name in either_way and ours.shape == (theirs.shape[0], *theirs.shape[:0:-1]):
+            continue
         if ours.is_unpacked == theirs.is_unpacked and _squeezed(ours.shape) != _squeezed(theirs.shape):
             raise reshard.InvalidArgument(
                 f"version {info.version} is of another model: tensor {name!r} has the shape {theirs.shape}, "

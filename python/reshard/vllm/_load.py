@@ -19,6 +19,7 @@ from reshard.torch._mirrors import Mirrors
 
 from . import _buffers, _reload
 from ._copies import Copies
+from ._experts import Experts
 from ._fit import Form, TiedHead, constants, ending, forms_of, head_from_embedding
 from ._follower import logger
 
@@ -70,6 +71,7 @@ class Load:
         #: One for each of the copies.
         self._places: list[_Place] = []
         self._head = TiedHead.of(model, config, info)
+        self._experts = Experts(model, config, info)
 
         tensors = (
             it for it in _of_checkpoint(model, info) if not (self._head and it.name == self._head.name)
@@ -80,7 +82,8 @@ class Load:
         for name, stored in self._stand_ins.items():
             metas.append(ParamMeta(name, dtype_of(info.tensors[stored]), info.tensors[stored].shape))
         needed = [it for it in metas if it.name not in self._offered]
-        plan, addresses = _plan(model, needed)
+        with self._experts.expected():
+            plan, addresses = _plan(model, needed)
         planned = {it.name: it for it in needed if plan is not None and plan.get_dest(it.name) is not None}
         self._copies = self._add_boxes(plan, addresses, planned.values(), device)
         self._add_whole([it for it in metas if it.name not in planned])
@@ -126,7 +129,8 @@ class Load:
                 else:
                     yield name, tensor
 
-        loaded = self._model.load_weights(needed())  # type: ignore[operator]
+        with self._experts.expected():
+            loaded = self._model.load_weights(needed())  # type: ignore[operator]
         taken = [name for it in offered for name in _buffers.offer(self._model, *it)]
         return None if loaded is None else self._written.union(loaded, taken)
 

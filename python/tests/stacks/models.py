@@ -28,11 +28,11 @@ def mixtral(seed: int) -> torch.nn.Module:
     return _random(transformers.MixtralConfig(**SIZES, **sizes), seed)
 
 
-def qwen3_vl_moe(seed: int) -> torch.nn.Module:
-    experts = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 96}
+def qwen3_vl_moe(seed: int, inner: int) -> torch.nn.Module:
+    experts = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": inner}
     vision = {"depth": 1, "hidden_size": 64, "intermediate_size": 128, "num_heads": 2, "out_hidden_size": 256}
     text = {**SIZES, **experts, "intermediate_size": 512, "num_key_value_heads": 2, "head_dim": 64}
-    config = transformers.Qwen3VLMoeConfig(text_config=text, vision_config=vision)
+    config = transformers.Qwen3VLMoeConfig(text_config={**text, "norm_topk_prob": True}, vision_config=vision)
     return _random(config, seed, transformers.AutoModelForImageTextToText)
 
 

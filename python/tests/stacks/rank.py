@@ -202,8 +202,8 @@ def weights(rank: int) -> dict:
     return digests(now.engine.model)
 
 
-def weights_of(rank: int, checkpoint: Path) -> dict:
-    return digests(cold_start(configure(checkpoint)))
+def weights_of(rank: int, checkpoint: Path, **options) -> dict:
+    return digests(cold_start(configure(checkpoint, **options)))
 
 
 def received(rank: int) -> int:

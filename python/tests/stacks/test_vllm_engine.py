@@ -8,7 +8,6 @@ from unittest import mock
 import pytest
 import torch
 from conftest import listed
-from known import known_bug
 from safetensors.torch import load_file, save_file
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import apply_activation_checkpointing
 from vllm.distributed.weight_transfer import ModuleSource
@@ -538,11 +537,51 @@ def test_a_buffer_that_becomes_a_parameter_between_two_sends_loses_its_mark(stor
     assert (before, after) == ({"reshard.buffers": ["gain"]}, None)
 
 
-@known_bug("qwen3-vl-moe-experts-are-transposed", certain=True)
-def test_the_experts_of_qwen3_vl_are_sent_as_vllms_loader_takes_them(store, model):
-    """That is as (experts, in, out), or else one tensor for each."""
-    tensors = store.info(model, sent(model, qwen3_vl_moe(1), names="checkpoint")).tensors
-    assert {it.shape for name, it in tensors.items() if name.endswith("experts.down_proj")} <= {(4, 96, 256)}
+#: The tiny model has no processor for images.
+TEXT_ONLY = {"language_model_only": True}
+
+
+def transposed(tensors: dict, *endings: str) -> dict:
+    return {name: it.mT.contiguous() if name.endswith(endings) else it for name, it in tensors.items()}
+
+
+def as_released(trainer: torch.nn.Module, folder):
+    """Saves a Qwen3-VL-MoE as its makers' files have it, which is the only way that vLLM starts from."""
+    trainer.save_pretrained(folder)
+    tensors = transposed(load_file(folder / "model.safetensors"), "experts.gate_up_proj", "experts.down_proj")
+    save_file(tensors, folder / "model.safetensors", {"format": "pt"})
+    return tensors
+
+
+# With 128 inner units `gate_up_proj` is square, and with 256 `down_proj` is.
+@pytest.mark.parametrize(
+    ("inner", "way"),
+    [(64, "planned"), (128, "planned"), (256, "planned"), (128, "layerwise"), (256, "no room")],
+)
+def test_the_experts_of_qwen3_vl_are_loaded_either_way_round(pair, store, model, tmp_path, inner, way):
+    as_released(qwen3_vl_moe(0, inner), tmp_path / "0")
+    pair.run(rank.boot, tmp_path / "0", {"model": model}, **WAYS[way][0], **TEXT_ONLY)
+    for seed in (1, 2, 3):
+        trainer, folder = qwen3_vl_moe(seed, inner), tmp_path / str(seed)
+        released = as_released(trainer, folder)
+        version = sent(model, released) if seed == 2 else sent(model, trainer, names="checkpoint")
+        pair.run(rank.update, version)
+        assert pair.run(rank.weights) == pair.run(rank.weights_of, folder, **TEXT_ONLY)
+
+
+@pytest.mark.parametrize("inner", [64, 128, 256])
+def test_experts_of_qwen3_vl_that_fit_neither_way_are_refused(pair, store, model, tmp_path, inner):
+    as_released(qwen3_vl_moe(0, inner), tmp_path)
+    (tmp_path / "model.safetensors").unlink()
+    pair.run(rank.boot, tmp_path, {"model": model}, load_format="dummy", **TEXT_ONLY)
+    old, tensors = pair.run(rank.weights), qwen3_vl_moe(1, inner).state_dict()
+    mixed = transposed(tensors, "0.mlp.experts.gate_up_proj", "0.mlp.experts.down_proj")
+    for misfit in (mixed, as_released(qwen3_vl_moe(1, inner // 2), tmp_path / "narrow")):
+        assert errors(pair, sent(model, misfit)) == [reshard.InvalidArgument] * 2
+        assert pair.run(rank.weights) == old
+    as_released(qwen3_vl_moe(1, inner), tmp_path / "cold")
+    pair.run(rank.update, sent(model, tensors))
+    assert pair.run(rank.weights) == pair.run(rank.weights_of, tmp_path / "cold", **TEXT_ONLY)
 
 
 def test_each_version_says_for_itself_which_tensors_are_buffers(pair, model, publish, start):
