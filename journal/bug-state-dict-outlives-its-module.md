@@ -1,6 +1,6 @@
 # A `state_dict()` that has parted from its module is published or filled in silence
 
-Fixed for a module that is offloaded or moved after its dict was passed. [Three cases](#still-open) are open. An earlier fix was undone.
+Fixed for a module that is offloaded or moved after its dict was passed. [Several cases](#still-open) are open. An earlier fix was undone.
 
 ## Found by
 
@@ -35,18 +35,26 @@ When a dict with `_metadata` is first passed, `_parting.py` notes each module's 
 A later call is refused if those tensors all have other memory. A buffer counts even if it was replaced, as `to()` does.
 
 - A source passes while its bits equal the module's, so the caller may refresh it. `stage` passes, since it writes nothing.
+- Of a target, only the entries that the version fills count. An entry passes while another module has taken its memory.
+- With `keep_vars=True` the parameters are the module's own. Such a source is refused once a replaced buffer has other values.
 - Clones, borrowed tensors, `dict(state)`, a new dict for each call and a dict whose module is gone aren't watched.
 - The notes belong to the dict, or the new `Publisher` that follows the refusal would take it for a snapshot. vLLM's trainer makes them in `trainer_init`.
 
 ## Still open
 
-Each looks exactly like a correct program that has a snapshot, which a refusal would break.
+Each looks like a correct program, which a refusal would break.
 
 | Case | Its correct twin |
 |---|---|
 | The module's parameters are replaced by other objects, as with `assign=True`. | The module had borrowed an average with `assign=True`, and gives it back. |
+| They are [swapped in place](bug-parting-misses-swapped-parameters.md), as `to()` does if torch is set to. | The same, under that setting. |
+| The module swaps its `data` with another module, and the weights that it got are meant. | An average is published while it is swapped with its model. |
+| A target is from `keep_vars=True`, and `to()` replaces its buffers. | Its buffers are constants, such as masks. |
 | The dict had parted before it was first passed. | A loaded checkpoint was assigned to a model, which then moved. |
 | The dict has copies, from FSDP1 or a hook. | A reference model's snapshot is published again. |
+
+A module that moves to another part of the same flat buffer is missed too, since whole storages are compared. Comparing offsets wasn't tried.
+A hook may show any view of a tensor, so it could refuse correct dicts.
 
 ## Rejected
 
@@ -59,11 +67,23 @@ Each looks exactly like a correct program that has a snapshot, which a refusal w
 ## Tests
 
 In `python/tests/torch_sync/test_kept_dicts.py`, `test_a_source_that_has_parted_is_refused_once_its_values_are_old`,
-`test_a_target_that_has_parted_is_refused_and_left_alone` and `test_dicts_under_fsdp2_outlast_forward_passes_but_not_a_move` failed before.
+`test_a_target_that_has_parted_is_refused_and_left_alone` and `test_dicts_under_fsdp2_outlast_forward_passes_but_not_a_move` failed before,
+as did `test_a_source_with_keep_vars_is_refused_once_its_buffers_are_old`.
 The first two replace expected failures which wanted the dict to follow its module. Each open case has an expected failure there.
 
 ## Cost
 
 A program that moves its module, fetches into the old `state_dict()` and loads that itself must pass `dict(state)`. So must one that publishes
 such a dict as a snapshot. The first use of a `state_dict()` searches the process's objects once, and each call on a kept one looks at each
-entry once more. Modules and other dicts pay nothing. Under inference mode tensors have no counter, so a borrowed dict is refused too.
+entry once more. Modules and other dicts pay nothing. The check [refused some correct programs](bug-parting-refuses-correct-dicts.md), and one in inference mode still is.
+
+For a kept dict of 2,000 tensors, a call takes two to three times the CPU time. These are milliseconds:
+
+| Call | Tester, before the check | Tester, with it | No check, loaded machine | First check, loaded | Present check, loaded |
+|---|---|---|---|---|---|
+| `publish` | 11 | 35 | 29 | 74 | 70 |
+| `fetch` | 19 | 46 | 50 | 100 | 86 |
+| `apply` | 18 | 43 | 51 | 101 | 91 |
+
+The last three columns are medians of `time.process_time()` over 21 calls, for 1,000 `Linear(4, 4)` layers and a local cluster, on 32 cores with a load
+average over 100. Compare them only with each other.

@@ -10,9 +10,16 @@ from torch.nn import Module
 
 from reshard import _native
 
+TABLES = ("_parameters", "_buffers", "_modules")
+
 
 def live_modules() -> list[Module]:
-    return _all_modules() + _frozen_modules()
+    return list(filter(_has_tables, _all_modules() + _frozen_modules()))
+
+
+def _has_tables(module: Module) -> bool:
+    """One that another thread is making has none yet. Another may use their names for something else."""
+    return all(hasattr(vars(module).get(it), "items") for it in TABLES)
 
 
 def _all_modules() -> list[Module]:

@@ -28,15 +28,15 @@ class Owner:
     """A state dict has no reference to its module, so that is sought among all objects, and remembered."""
 
     def __init__(self) -> None:
-        #: The module, and what it wraps. A wrapper may go before the dict does.
+        #: The module, its equals, and what they wrap. Any of them may go before the dict does.
         self._known: list[weakref.ref[Module]] = []
 
-    def find(self, state: Mapping[str, Any], tensors: Iterable[torch.Tensor]) -> None:
+    def find(self, state: Mapping[str, Any], tensors: Iterable[torch.Tensor]) -> list[Module]:
         """Look for the module that has the submodules which the dict lists, and some of its memory."""
         paths = list(getattr(state, "_metadata", None) or ())
         if not paths:
             self._known = []
-            return
+            return []
         # The first path is the module's own, which is the `prefix` that `state_dict` was given.
         trees = _with_and_without_wrappers(_below(paths[0], paths))
         views = set().union(*map(starts, tensors))
@@ -59,12 +59,18 @@ class Owner:
                     "for loading; pass the module itself, or dict(state) to run no such code"
                 )
         # A wrapper that is newer than `gc.freeze()` is found without the module inside it.
-        inside = among(list(closest[0].modules())) if closest else ()
-        self._known = [weakref.ref(it) for it in inside]
+        inside = {id(it): it for module in closest for it in among(list(module.modules()))}
+        self._known = [weakref.ref(it) for it in inside.values()]
+        return list(inside.values())
 
-    def with_load_code(self) -> Module | None:
+    def with_load_code(self, state: Mapping[str, Any], tensors: Iterable[torch.Tensor]) -> Module | None:
         """The module, unless filling its state dict is all that loading would do."""
-        return next(filter(_needs_loading, self._alive()[:1]), None)
+        modules = self._alive()
+        # Its children may live on in a new container, and equals may have come to differ.
+        if (self._known and not modules) or (len(modules) > 1 and _are_rivals(modules)):
+            modules.clear()
+            modules = self.find(state, tensors)
+        return next(filter(_needs_loading, modules[:1]), None)
 
     def _alive(self) -> list[Module]:
         return [module for reference in self._known if (module := reference()) is not None]
@@ -116,7 +122,7 @@ def _with_and_without_wrappers(tree: set[str]) -> list[set[str]]:
 def _having(tree: set[str], memory: set[torch.UntypedStorage], modules: list[Module]) -> Iterator[Module]:
     children = _children(tree)
     for module in modules:
-        # A module that another thread is making has no attributes yet.
+        # A traced module has no such table.
         own = {name for name, it in vars(module).get("_modules", {"": 0}).items() if it is not None}
         if own != children or {path for path, _ in module.named_modules(remove_duplicate=False)} != tree:
             continue

@@ -14,7 +14,7 @@ import gc
 import itertools
 import weakref
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator, Mapping
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import torch
@@ -25,6 +25,7 @@ from reshard import InvalidArgument
 
 from ._census import live_modules
 from ._fsdp import Shards, shards_by_module
+from ._state import PLAIN_CLASSES, stem
 from ._values import backing, is_wrapper, starts, storages
 
 #: A `c10::TensorImpl` is longer than this, and points to its version counter from one of these words.
@@ -45,19 +46,32 @@ class _Origin(NamedTuple):
     table: str
     name: str
     counter: int
-    #: The `id` of a wrapper, such as a DTensor. `to()` swaps all that is inside one, its counter too.
-    wrapper: int | None
+    #: The `__dict__` of a tensor with no counter, which tells it from a later one at the same address. It is
+    #: kept only if it is empty, as after `assign=True`, since attributes may keep their module alive.
+    attributes: dict[str, Any] | None
+    #: Whether it is a buffer that is the entry itself, as with `keep_vars`. One that was assigned from the
+    #: dict is that too, so it counts only while a parameter of its module is among `followed`.
+    is_entry: bool
 
-    def tensor(self, shards: Shards) -> torch.Tensor | None:
+    def tensor(self, shards: Shards, held: Any, followed: Collection[int]) -> torch.Tensor | None:
         """What is there now. It is None for another parameter, since a borrowed one is given back so."""
         if (module := self.module()) is None:
+            return None
+        if self.is_entry and not any(id(it) in followed for it in module._parameters.values()):
             return None
         if self.name not in (table := vars(module)[self.table]):
             return None
         now: torch.Tensor | None = shards.get(id(module), {}).get(self.name, table[self.name])
-        if now is None or self.table == "_buffers":
+        if now is None:
+            return None
+        if self.attributes is not None:
+            return now if vars(now) is self.attributes else None
+        if _counter(now) == self.counter:
             return now
-        return now if id(now) == self.wrapper or _counter(now) == self.counter else None
+        # `to()` replaces a buffer, and swaps all that is inside a wrapper, such as a DTensor. If torch is set
+        # to swap tensors, `assign=True` swaps a buffer.
+        is_swapped = held.get(module, {}).get(self.name) is now
+        return now if is_swapped != (self.table == "_buffers") else None
 
 
 class _Link(NamedTuple):
@@ -65,6 +79,15 @@ class _Link(NamedTuple):
 
     memory: set[weakref.ref[torch.UntypedStorage]]
     origins: list[_Origin]
+    #: The `id`s of the modules that shared the memory from the start.
+    sharers: set[int]
+    #: The modules that took it later, as when a model and its average swap weights.
+    takers: dict[int, weakref.ref[Module]]
+
+    def is_taken(self, entry: torch.Tensor) -> bool:
+        modules = (it for known in self.takers.values() if (it := known()) is not None)
+        tables = (table for module in modules for table in (module._parameters, module._buffers))
+        return any(it is not None and _shares(it, entry) for table in tables for it in table.values())
 
 
 class _Watch:
@@ -72,6 +95,8 @@ class _Watch:
         self._links: dict[str, _Link] = {}
         #: Where a renewed entry's origin is sought, since a search of all modules is too slow for every call.
         self._modules: dict[int, weakref.ref[Module]] = {}
+        #: By module and name, its buffers and wrappers. An `id` wouldn't do, since a later one may get it.
+        self._held: Any = WeakIdKeyDictionary()
         self.link(entries, live_modules())
 
     def link(
@@ -81,28 +106,47 @@ class _Watch:
         counters, memory = set(map(_counter, entries.values())), set().union(*map(storages, entries.values()))
         by_counter: defaultdict[int, dict[int, list[_Place]]] = defaultdict(lambda: defaultdict(list))
         by_view: defaultdict[Hashable, list[_Place]] = defaultdict(list)
+        holders: defaultdict[Hashable, dict[int, weakref.ref[Module]]] = defaultdict(dict)
         for place in _places(modules):
-            if (counter := _counter(place.tensor)) in counters or not counter:
+            if is_related := (counter := _counter(place.tensor)) in counters or not counter:
                 by_counter[counter][id(place.tensor)].append(place)
-                if not memory.isdisjoint(storages(place.tensor)):
-                    by_view[counter, starts(place.tensor)].append(place)
+            if (is_related or type(place.tensor) in PLAIN_CLASSES) and memory & storages(place.tensor):
+                by_view[counter, view := starts(place.tensor)].append(place)
+                holders[view][id(place.module)] = weakref.ref(place.module)
         for key, entry in entries.items():
-            counter, link = _counter(entry), self._links.setdefault(key, _Link(_memory(entry), []))
+            counter, view = _counter(entry), starts(entry)
+            link = self._links.setdefault(key, _Link(_memory(entry), [], set(holders[view]), {}))
+            link.takers.update(it for it in holders[view].items() if it[0] not in link.sharers)
             # A tensor that was made in inference mode has no counter to share.
-            found = by_view[counter, starts(entry)] or by_view[0, starts(entry)]
+            found = by_view[counter, view] or by_view[0, view]
             # Views of one flat buffer may all have one counter. A hook may show another view of a tensor.
             if not found and counter and len(by_counter[counter]) == 1:
                 (only,) = by_counter[counter].values()
                 found = [it for it in only if renewed or _shares(it.tensor, entry)]
-            for module, table, name, tensor in found:
-                # A buffer that is the entry itself may have been assigned from the dict.
-                if tensor is not entry:
-                    reference = self._modules[id(module)] = weakref.ref(module)
-                    wrapper = id(tensor) if is_wrapper(tensor) else None
-                    link.origins.append(_Origin(reference, table, name, _counter(tensor), wrapper))
+            link.origins.extend(
+                self._origin(it, entry) for it in found if it.tensor is not entry or it.table == "_buffers"
+            )
 
-    def parted(self, entries: dict[str, torch.Tensor], unless_equal: bool) -> str | None:
-        """The first key whose origins all have other memory now."""
+    def _origin(self, place: _Place, entry: torch.Tensor) -> _Origin:
+        module, table, name, tensor = place
+        reference = self._modules[id(module)] = weakref.ref(module)
+        counter, attributes = _counter(tensor), None
+        if table == "_buffers" or is_wrapper(tensor):
+            self._held.setdefault(module, {})[name] = tensor
+        elif not counter and not vars(tensor):
+            attributes = vars(tensor)
+        return _Origin(reference, table, name, counter, attributes, tensor is entry)
+
+    def let_go(self) -> None:
+        """Hold no tensor that its module has replaced."""
+        held = {id(it) for tensors in self._held.values() for it in tensors.values()}
+        places = [it for it in _places(list(self._held)) if id(it.tensor) in held]
+        self._held.clear()
+        for module, _, name, tensor in places:
+            self._held.setdefault(module, {})[name] = tensor
+
+    def parted(self, entries: dict[str, torch.Tensor], filled: Collection[str] | None) -> str | None:
+        """The first key that matters whose origins all have other memory now, unless a module took theirs."""
         if not self._modules:
             return None
         self._links = {
@@ -113,10 +157,19 @@ class _Watch:
         if renewed := {key: it for key, it in entries.items() if key not in self._links}:
             modules = [one for known in self._modules.values() if (one := known()) is not None]
             self.link(renewed, modules, renewed=True)
-        shards = shards_by_module()
+        shards, is_source = shards_by_module(), filled is None
+        # A target's parameters may be all that changes, so with `keep_vars` its buffers are passed over.
+        followed = set(map(id, entries.values())) if is_source else set()
+        matter = entries if filled is None else {*filled, *map(stem, filled)}
         for key, entry in entries.items():
-            now = [it for origin in self._links[key].origins if (it := origin.tensor(shards)) is not None]
-            if now and not any(_shares(it, entry) or (unless_equal and _equal(it, entry)) for it in now):
+            if key not in matter:
+                continue
+            link = self._links[key]
+            found = (origin.tensor(shards, self._held, followed) for origin in link.origins)
+            now = [it for it in found if it is not None]
+            if not now or any(_shares(it, entry) for it in now) or link.is_taken(entry):
+                continue
+            if not (is_source and any(_equal(it, entry) for it in now)):
                 return key
         return None
 
@@ -133,27 +186,31 @@ def watch(state: object) -> None:
 
 
 def watch_as(state: Mapping[str, Any], twin: Mapping[str, Any]) -> None:
-    """Let a dict with the same memory take the place of `state`."""
+    """Let a dict with the same memory take the place of `state`, before that memory's users are counted."""
     if state in _watches:
+        _watches[state].let_go()
         _watches[twin] = _watches[state]
 
 
-def refuse_parted(state: object, *, is_source: bool) -> None:
-    """A source may pass while its values are still the module's, since both meanings then agree."""
+def refuse_parted(state: object, *, filled: Collection[str] | None = None) -> None:
+    """Refuse a target if one of its `filled` keys has parted. Without those, it is a source.
+
+    A source may pass while its values are still the module's, since both meanings then agree.
+    """
     if not hasattr(state, "_metadata") or not isinstance(state, dict) or state not in _watches:
         return
     watched, entries = _watches[state], _entries(state)
-    if watched.parted(entries, is_source) is None:
+    if watched.parted(entries, filled) is None:
         return
     # The module may be garbage, or have handed the memory to another.
     gc.collect()
     watched.link(entries, live_modules())
-    if (key := watched.parted(entries, is_source)) is not None:
-        harm = "has other values than the module" if is_source else "would be filled without the module"
+    if (key := watched.parted(entries, filled)) is not None:
+        harm = "has other values than the module" if filled is None else "would be filled without the module"
         raise InvalidArgument(
             f"tensor {key!r}: its module has given it other memory since state_dict() was called, as "
-            f"offloading and to() do, so the state dict {harm}; pass the module itself, or dict(state) to "
-            "mean the dict's own tensors"
+            f"offloading and to() do, so the state dict {harm}; if you mean the dict's own tensors, pass "
+            "dict(state), and if you mean those that the module has at each call, pass the module itself"
         )
 
 
@@ -164,8 +221,7 @@ def _entries(state: Any) -> dict[str, torch.Tensor]:
 def _places(modules: Iterable[Module]) -> Iterator[_Place]:
     shards = shards_by_module()
     for module, table in itertools.product(modules, ("_parameters", "_buffers")):
-        # A module that another thread is making has no attributes yet.
-        for name, own in list(vars(module).get(table, {}).items()):
+        for name, own in list(vars(module)[table].items()):
             if isinstance(tensor := shards.get(id(module), {}).get(name, own), torch.Tensor):
                 yield _Place(module, table, name, tensor)
 

@@ -210,7 +210,7 @@ class Publisher(ClosingAfterCommits):
                 "the source yields its tensors only at times; make a new Publisher for each"
             )
         if isinstance(found, torch.nn.Module | Mapping):
-            refuse_parted(found, is_source=True)
+            refuse_parted(found)
             return scan_of(found, self._scanner)
         assert self._copies is not None
         _refuse_changes(self._copies.fill(found))

@@ -192,7 +192,7 @@ class Subscriber(Closing):
                 unless_returned.push(partial(_give_up, staged))
                 self._target.check_ties(look, staged, deadline.left())
                 self._target.preload(staged, deadline.left())
-                checked = self._target.check_tensors(staged, deadline.left()) if applies else None
+                checked = self._target.check_tensors(look, staged, deadline.left()) if applies else None
                 attempts.append(_Attempt(look, staged, checked))
                 return self._vote(attempts[-1], asked)
 
@@ -208,7 +208,7 @@ class Subscriber(Closing):
 
             def agree() -> bool:
                 # Every rank resolves the version itself, so that none waits for another before it pulls.
-                look = self._target.look_to_fill if applies else self._target.look_to_stage
+                look = self._target.look if applies else self._target.look_to_stage
                 votes = call.agree(lambda: attempt(look(), choice))
                 if len(given := sorted({vote.name for vote in votes})) > 1:
                     raise InvalidArgument(f"a group is one reader, but its ranks have the names {given}")
@@ -275,7 +275,7 @@ class Subscriber(Closing):
         def check() -> _Vote:
             deadline = Deadline(timeout, TRANSFER_TIMEOUT)
             look = self._target.check(staged, deadline.left())
-            attempts.append(_Attempt(look, staged, self._target.check_tensors(staged, deadline.left())))
+            attempts.append(_Attempt(look, staged, self._target.check_tensors(look, staged, deadline.left())))
             return self._vote(attempts[0], staged.version)
 
         may_fail = call.all_or_none(lambda: self._check(call, call.agree(check)))

@@ -111,12 +111,6 @@ class Target:
         self._bind(look, None)
         self.let_go()
 
-    def look_to_fill(self) -> Look:
-        """Like `look`, for a call that writes to the target."""
-        look = self.look()
-        refuse_parted(look.state, is_source=False)
-        return look
-
     def look(self) -> Look:
         """Notice tensors that were replaced. If their boxes changed too, this closes staged versions."""
         _, binding = self._opened()
@@ -132,7 +126,7 @@ class Target:
             self._bind(look, self._matched)
         else:
             binding.borrow(look.scan)
-        look.owner = self._owner.with_load_code()
+        look.owner = self._owner.with_load_code(look.state or {}, look.scan.tensors)
         return look
 
     def look_to_stage(self) -> Look:
@@ -206,7 +200,7 @@ class Target:
         reader, _ = self._opened()
         # Copying nothing raises if it is closed.
         staged.copy([])
-        look = self.look_to_fill()
+        look = self.look()
         if self._matched is None or self._matched.layout != staged.info.layout:
             # A version with other tensors has been staged since.
             look.fit(staged.info)
@@ -218,9 +212,10 @@ class Target:
         self.check_ties(look, staged, timeout)
         return look
 
-    def check_tensors(self, staged: Staged, timeout: float | None) -> _native.Checked | None:
+    def check_tensors(self, look: Look, staged: Staged, timeout: float | None) -> _native.Checked | None:
         """Pull whatever the tensors lack, so that `apply` needs no network. It is None if none is written."""
         began = time.monotonic()
+        refuse_parted(look.state, filled=self.keys.filled)
         checked = None if self._preloaded is staged else staged._check(timeout)
         self._check_s = time.monotonic() - began
         return checked

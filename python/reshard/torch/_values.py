@@ -69,7 +69,8 @@ def storages(tensor: torch.Tensor) -> set[torch.UntypedStorage]:
     dense = (
         it for it in backing(tensor) if it.layout is torch.strided and not torch.nn.parameter.is_lazy(it)
     )
-    return {it.untyped_storage() for it in dense}
+    # One that was made inside `vmap` has none.
+    return {it.untyped_storage() for it in dense if torch._C._has_storage(it)}
 
 
 def starts(tensor: torch.Tensor) -> frozenset[Start]:

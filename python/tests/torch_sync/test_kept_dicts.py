@@ -2,6 +2,8 @@
 
 import contextlib
 import copy
+import gc
+import weakref
 from collections import OrderedDict
 
 import pytest
@@ -188,6 +190,155 @@ def test_a_target_is_filled_once_its_module_has_the_memory_back(store, model):
     assert worker[0].weight[0, 0] == 2
 
 
+def test_a_source_with_keep_vars_is_refused_once_its_buffers_are_old(store, model):
+    trainer = filled(1)
+    with Publisher(store, model, trainer.state_dict(keep_vars=True)) as publisher:
+        trainer.double().float()[0].weight.data.fill_(2)
+        assert published(store, model, publisher) == 2
+        trainer[1].running_mean.add_(1)
+        with parted():
+            publisher.publish()
+
+
+def test_a_target_with_keep_vars_and_constant_buffers_is_filled_after_a_move(store, model):
+    worker = filled(0)
+    with Subscriber(store, model, _kept := worker.state_dict(keep_vars=True)) as subscriber:
+        worker.double().float()
+        subscriber.fetch(publish(store, model, filled(2)))
+    assert worker[0].weight[0, 0] == 2
+
+
+def test_a_kept_dict_keeps_no_tensor_of_a_module_that_is_gone(store, model):
+    trainer = filled(1)
+    with Publisher(store, model, trainer.state_dict()) as publisher:
+        buffer = weakref.ref(trainer[1].running_mean)
+        del trainer
+        gc.collect()
+        assert buffer() is None and published(store, model, publisher) == 1
+
+
+def test_a_borrowed_copy_of_a_dict_with_keep_vars_stays_the_callers(store, model):
+    average, trainer = copy.deepcopy(filled(1).state_dict(keep_vars=True)), filled(5)
+    trainer[1].running_mean.add_(1)
+    own = trainer.state_dict()
+    lend_by_assigning(trainer, average)
+    with Publisher(store, model, average) as publisher:
+        lend_by_assigning(trainer, own)
+        assert published(store, model, publisher) == 1
+
+
+def test_an_entry_that_has_parted_matters_only_to_a_version_that_fills_it(store, model):
+    worker = filled(0)
+    parameters, whole = (publish(store, model, it) for it in (dict(filled(1).named_parameters()), filled(2)))
+    with Subscriber(store, model, _kept := worker.state_dict(), strict=False) as subscriber:
+        replace_a_buffer(worker)
+        subscriber.fetch(parameters)
+        with subscriber.stage(parameters) as staged:
+            staged.apply()
+        with parted():
+            subscriber.fetch(whole)
+    assert worker[0].weight[0, 0] == 1
+
+
+def take_turns_with_two_dicts(store, model: str, make, lend) -> None:
+    worker = make(0)
+    states = [copy.deepcopy(worker.state_dict()) for _ in range(2)]
+    lend(worker, states[0])
+    with Subscriber(store, model, states[0]) as even, Subscriber(store, model, states[1]) as odd:
+        for step in range(1, 13):
+            (even, odd)[step % 2].fetch(publish(store, model, trainer := make(step)))
+            lend(worker, states[step % 2])
+            assert torch.equal(worker[0].weight, trainer[0].weight)
+
+
+REFUSES = known_bug("parting-refuses-correct-dicts", certain=True)
+
+
+@pytest.mark.parametrize("lend", [lend_by_assigning, pytest.param(lend_by_data, marks=REFUSES)])
+def test_a_worker_in_inference_mode_takes_turns_with_two_dicts(store, model, lend):
+    with torch.inference_mode():
+        take_turns_with_two_dicts(store, model, filled, lend)
+
+
+def test_so_does_a_worker_that_swaps_what_it_is_assigned(store, model, monkeypatch):
+    monkeypatch.setattr(torch.__future__, "_swap_module_params_on_conversion", True)
+    take_turns_with_two_dicts(store, model, filled, lend_by_assigning)
+
+
+def take_turns_under_fsdp2(store, model: str) -> None:
+    take_turns_with_two_dicts(store, model, lambda seed: sharded(layers(seed)), lend_by_assigning)
+
+
+def test_so_does_a_worker_under_fsdp2(ranks, model):
+    ranks.run(take_turns_under_fsdp2, model)
+
+
+def replace_before_the_first_fetch(store, model: str) -> None:
+    version, worker = publish(store, model, sharded(layers(1))), sharded(layers(0))
+    with Subscriber(store, model, worker.state_dict(), group=dist.group.WORLD) as subscriber:
+        lend_by_assigning(worker, sharded(layers(2)).state_dict())
+        gc.collect()
+        with pytest.raises(InvalidArgument, match="nothing else keeps"):
+            subscriber.fetch(version)
+
+
+def test_noting_where_a_dict_came_from_hides_no_orphans(store, model, ranks):
+    ranks.run(replace_before_the_first_fetch, f"{model}-sharded")
+    version, worker = publish(store, model, filled(1)), filled(0)
+    with Subscriber(store, model, worker.state_dict(keep_vars=True)) as subscriber:
+        replace_a_buffer(worker)
+        with pytest.raises(InvalidArgument, match="nothing else keeps"):
+            subscriber.fetch(version)
+
+
+def swap_weights(one: nn.Module, other: nn.Module) -> None:
+    for ours, theirs in zip(*(it.state_dict(keep_vars=True).values() for it in (one, other)), strict=True):
+        ours.data, theirs.data = theirs.data, ours.data
+
+
+def test_an_average_is_published_while_it_is_swapped_with_its_model(store, model):
+    trainer, average = filled(5), filled(1)
+    trainer[1].running_mean.add_(1)
+    with Publisher(store, model, average.state_dict()) as publisher:
+        for value in (2, 3):
+            average[0].weight.data.fill_(value)
+            swap_weights(trainer, average)
+            assert published(store, model, publisher) == value
+            swap_weights(trainer, average)
+        offload_and_back(average)
+        average[0].weight.data.fill_(4)
+        with parted():
+            publisher.publish()
+
+
+def test_a_module_that_shared_the_memory_all_along_hides_no_move(store, model):
+    state, worker = (trainer := filled(1)).state_dict(), filled(0)
+    lend_by_data(worker, state)
+    with Publisher(store, model, state) as publisher:
+        offload_and_back(trainer)
+        trainer[0].weight.data.fill_(2)
+        with parted():
+            publisher.publish()
+
+
+def use_the_name_of_a_table(module: nn.Module) -> None:
+    vars(module)["_buffers"] = []
+
+
+@torch.inference_mode()
+def keep_a_batched_tensor(module: nn.Module) -> None:
+    torch.vmap(lambda it: module.register_buffer("last", it) or it)(torch.ones(2, 2))
+
+
+@pytest.mark.parametrize("spoil", [use_the_name_of_a_table, keep_a_batched_tensor])
+def test_an_odd_module_elsewhere_in_the_process_is_passed_over(store, model, spoil):
+    spoil(_unrelated := nn.Identity())
+    trainer, worker = nn.Linear(4, 4), nn.Linear(4, 4)
+    with Subscriber(store, model, worker.state_dict()) as subscriber:
+        subscriber.fetch(publish(store, model, trainer.state_dict()))
+    assert same_bits(worker.weight, trainer.weight)
+
+
 def copy_into(state: dict, new: dict) -> None:
     for key, tensor in new.items():
         state[key].copy_(tensor)
@@ -257,6 +408,43 @@ def test_a_trainer_whose_parameters_are_replaced_publishes_no_old_weights(store,
         assert published(store, model, publisher) == 2
 
 
+@known_bug("parting-misses-swapped-parameters", certain=True)
+def test_a_trainer_whose_parameters_are_swapped_publishes_no_old_weights(store, model, monkeypatch):
+    monkeypatch.setattr(torch.__future__, "_swap_module_params_on_conversion", True)
+    trainer = filled(1)[:1]
+    with Publisher(store, model, trainer.state_dict()) as publisher, contextlib.suppress(InvalidArgument):
+        trainer.double().float()[0].weight.data.fill_(2)
+        assert published(store, model, publisher) == 2
+
+
+@OUTLIVES
+def test_a_trainer_that_moves_within_a_flat_buffer_publishes_no_old_weights(store, model):
+    trainer, flat = filled(1)[:1], torch.ones(40)
+    nn.utils.vector_to_parameters(flat[:20], trainer.parameters())
+    with Publisher(store, model, trainer.state_dict()) as publisher, contextlib.suppress(InvalidArgument):
+        nn.utils.vector_to_parameters(flat[20:].fill_(2), trainer.parameters())
+        assert published(store, model, publisher) == 2
+
+
+@OUTLIVES
+def test_a_trainer_that_swaps_with_another_module_publishes_no_old_weights(store, model):
+    trainer, other = filled(1), filled(2)
+    with Publisher(store, model, trainer.state_dict()) as publisher, contextlib.suppress(InvalidArgument):
+        swap_weights(trainer, other)
+        assert published(store, model, publisher) == 2
+
+
+@OUTLIVES
+def test_a_target_with_keep_vars_leaves_no_old_buffers(store, model):
+    trainer, worker = filled(1), filled(0)
+    trainer[1].running_mean.add_(1)
+    state = worker.state_dict(keep_vars=True)
+    with Subscriber(store, model, state) as subscriber, contextlib.suppress(InvalidArgument):
+        worker.double().float()
+        subscriber.fetch(publish(store, model, trainer))
+        assert worker[1].running_mean[0] == 1
+
+
 @OUTLIVES
 def test_a_dict_that_parted_before_it_was_passed_publishes_no_old_weights(store, model):
     state = (trainer := filled(1)).state_dict()
@@ -312,6 +500,31 @@ def test_a_dict_is_filled_beside_a_relative_of_its_module(store, model, relative
         subscriber.fetch(version)
     assert same_bits(actor[0].weight, trainer[0].weight)
     assert actor[0].loads == 1 and (other[0] is actor[0] or other[0].loads == 0)
+
+
+@pytest.mark.parametrize("change", [list.clear, lambda it: it[0].pop(1)], ids=["freed", "shortened"])
+@pytest.mark.parametrize("which", [0, 1])
+def test_load_code_still_runs_once_one_of_two_equal_containers_has_changed(store, model, which, change):
+    containers = [nn.Sequential(nn.Linear(4, 4), layer := WithLoadCode(4, 4))]
+    containers.append(containers[0][:])
+    version = publish(store, model, copy.deepcopy(containers[0]))
+    # The search meets the two in the collector's order, which must be the same for each `which`.
+    gc.collect()
+    with Subscriber(store, model, containers[0].state_dict()) as subscriber:
+        subscriber.fetch(version)
+        change(_other := [containers.pop(which)])
+        gc.collect()
+        subscriber.fetch(version)
+    assert layer.loads == 2
+
+
+def test_load_code_still_runs_in_a_container_that_is_newer_than_the_subscriber(store, model):
+    worker = nn.Sequential(WithLoadCode(4, 4))
+    with Subscriber(store, model, worker.state_dict()) as subscriber:
+        worker = worker[:]
+        gc.collect()
+        subscriber.fetch(publish(store, model, copy.deepcopy(worker)))
+    assert worker[0].loads == 1
 
 
 def test_a_slice_is_a_rival_of_a_module_that_has_a_hook_of_its_own(store, model):
