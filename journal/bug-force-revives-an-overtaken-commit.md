@@ -34,8 +34,26 @@ The second and third histories were run side by side on real processes, 12 times
 | Drop a commit that its holders lack | That mends only the first history, and only once they have freed it. They also lack it if a repair or a drain has moved it, or if a disk comes late, and those versions can be read again. The force would have to wait for every store, and the lost voters are mostly stores too. |
 | Have a client pass over a version whose publish precedes one that it has read | Only within one group is that certain, since a group that the lost voters fenced may publish on. A restarted rank knows nothing, so a replica's ranks would disagree. |
 
-What is left to try: stores keep on disk, by model, the newest publish that they were told is committed, and those that they were told are dead.
-The survivor asks for those before it leads, and drops only what they disprove. That changes the protocol and the stores' format, and helps only if such a store is up.
+## What was tried
+
+In the second history step 2 was acknowledged too, and it is the newest version that the survivor can save. So any rule that drops it loses a commit that
+is kept today. It has to stay under its old number, and that takes proof that the lost voters gave it the same one.
+
+A prototype took as proof that a store has extents of the group's next publish. It was a script around `force-majority`: it read the stores' extent headers,
+and if it found such a publish, it marked the survivor's whole log as final in `log.progress`. Each history ran once with it, on real processes.
+
+| What the others did | After the force |
+|---|---|
+| Committed step 2, and nothing more | Right. There is no proof, and step 2 gets a new number. |
+| Committed steps 2 and 3 | Right. Step 2 stays version 2. |
+| Committed step 2, and then step 3 from a new group | The bug stays. There is no proof, and step 2 is above the leap. |
+| Reverted to step 1 as version 2, and committed steps 2 and 3 as versions 3 and 4 | **Worse than the bug.** Version 2 now names step 2, where it had named step 1. |
+
+The stores have the same publishes in the second row and the last, and the survivor has the same commit in doubt. They show that it committed, and not under which number.
+So the prototype was dropped.
+
+What is left to try: stores keep on disk, by model, the numbers of the publishes that they were told are committed, and those that they were told are dead.
+The survivor asks for those before it leads, keeps the numbers that they confirm, and drops only what they disprove. That changes the protocol and the stores' format, and helps only if such a store is up.
 
 ## Test
 
