@@ -19,8 +19,7 @@ Those changes name a version by its number, and were applied with the old one.
 
 The force applies the entries to two copies of the state, of which one has leapt. A pin, a removal or a revert gets the number that its version has in that one.
 
-A commit is still lost if the survivor doesn't know its group's opening to be final either. The group then gets a new id, since the lost voters may have given out the old
-one, and the extents are stored under that. [A force may lose commits](../docs/operations.md#a-majority-of-voters-is-lost).
+[Holds](bug-force-drops-a-hold.md) and [the commits of a group that had just opened](bug-force-drops-a-new-groups-commits.md) were fixed later.
 
 ## Test
 

@@ -149,10 +149,10 @@ impl Held {
 
     fn fill(&self, staging: Loan) -> impl Future<Output = Result<Loan>> + use<> {
         let (session, resolved) = (self.store.session().clone(), self.resolved.clone());
-        let (model, number, id) = (self.model.clone(), self.version.number, self.id);
+        let (model, version, id) = (self.model.clone(), self.version.clone(), self.id);
         async move {
             let resolved =
-                resolved.get_or_try_init(|| Box::pin(session.resolve_again(&model, number, id))).await?;
+                resolved.get_or_try_init(|| Box::pin(session.resolve_same(&model, &version, id))).await?;
             Box::pin(staging.fill(id, resolved)).await.map(|()| staging)
         }
     }

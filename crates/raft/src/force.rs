@@ -69,7 +69,8 @@ impl Contents {
         let certain = self.certain_count(id);
         let mut applied = Applied::restore(state, self.snapshot.as_ref())?;
         apply_all(state, &mut applied, self.past_snapshot().filter(|entry| entry.log_id.index < certain))?;
-        let doubtful = self.past_snapshot().filter(|entry| entry.log_id.index >= certain);
+        let rest = Vec::from_iter(self.past_snapshot().filter(|entry| entry.log_id.index >= certain));
+        let doubtful = rest[apply_proven(state, &mut applied, &rest)?..].iter().copied();
         let rewrite = |(index, batch)| Entry {
             log_id: LogId { index, ..log_id },
             payload: EntryPayload::Normal(batch),
@@ -110,6 +111,21 @@ impl Contents {
     pub fn replay(&self, state: &dyn State) -> Result<()> {
         apply_all(state, &mut Applied::restore(state, self.snapshot.as_ref())?, self.past_snapshot())
     }
+}
+
+/// Applies the first of the `entries` that follow `state`, as far as later ones prove them committed. Returns how many.
+fn apply_proven(state: &dyn State, applied: &mut Applied, entries: &[&Entry]) -> Result<usize> {
+    let mut proven = 0;
+    for (place, entry) in entries.iter().enumerate() {
+        let EntryPayload::Normal(batch) = &entry.payload else { continue };
+        for command in batch.0.iter().filter(|command| name_in(command).is_none()) {
+            while proven < place && state.is_behind_proposer_of(command)? {
+                apply_all(state, applied, std::iter::once(entries[proven]))?;
+                proven += 1;
+            }
+        }
+    }
+    Ok(proven)
 }
 
 /// The commands of the `entries` that follow `state`, in a form that does after a force what they would have done here.

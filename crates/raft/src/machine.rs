@@ -71,6 +71,12 @@ pub trait Machine: Default + Saved + Send + Sync + 'static {
     /// of any other era below `era`.
     fn note_lost_commands(&mut self, _era: Era) {}
 
+    /// Whether `command` can only have been proposed from a later state than this one. Its proposer had then applied
+    /// the next entry, which is therefore committed.
+    fn is_behind_proposer_of(&self, _command: &Self::Command) -> bool {
+        false
+    }
+
     /// Rewrites a command that would come next, so that it still takes effect after [`Self::note_lost_commands`].
     /// `forced` is the state to which the result will be applied.
     fn carry_over(&self, command: Self::Command, _forced: &Self) -> Self::Command {
@@ -94,6 +100,7 @@ pub(crate) trait State: Any + Send + Sync {
     fn freeze(&self) -> Frozen;
     fn load(&self, saved: &[u8]) -> Result<()>;
     fn note_lost_commands(&self, era: Era);
+    fn is_behind_proposer_of(&self, command: &[u8]) -> Result<bool>;
     fn carry_over(&self, command: &[u8], forced: &dyn State) -> Result<Bytes>;
     fn reach(&self) -> u64;
     fn witnesses(&self) -> BTreeMap<NodeId, String>;
@@ -119,6 +126,10 @@ impl<M: Machine> State for RwLock<M> {
 
     fn note_lost_commands(&self, era: Era) {
         self.write().note_lost_commands(era);
+    }
+
+    fn is_behind_proposer_of(&self, command: &[u8]) -> Result<bool> {
+        Ok(self.read().is_behind_proposer_of(&M::Command::load(command)?))
     }
 
     fn carry_over(&self, command: &[u8], forced: &dyn State) -> Result<Bytes> {

@@ -21,7 +21,7 @@ use reshard_base::{
 };
 use reshard_net::Connection;
 use reshard_proto::{
-    HoldId, HolderId, Selector,
+    HoldId, HolderId, Selector, VersionInfo,
     message::{CatalogRequest, CatalogResponse, Resolved},
 };
 use tokio::{
@@ -185,7 +185,15 @@ impl Lease {
     async fn take_as(session: &Arc<Session>, id: HoldId, model: &str, selector: Selector) -> Result<Self> {
         // Made first, so that a call that is cancelled still releases.
         let renewal = Renewal::new(session, id, true);
-        let resolved = session.resolve(model, selector, id).await?;
+        let resolved = session.resolve(model, selector.clone(), id).await?;
+        // An earlier attempt took the hold, and a force has renumbered its version. This number may name other contents.
+        if let Selector::Number(number) = selector
+            && number != resolved.version.number
+        {
+            return Err(Error::not_found(format!(
+                "version {number} of model {model:?} is gone, since a majority was forced; hold another version"
+            )));
+        }
         renewal.set_version(model, resolved.version.number);
         _ = timeout(FIRST_HOLD_WAITS, session.keep_renewing().wait_for(|has_renewed| *has_renewed)).await;
         Ok(Self { resolved, renewal })
@@ -252,7 +260,21 @@ impl Session {
     }
 
     /// The current manifest of a version that was held. If the hold has lapsed, this takes it again.
-    pub async fn resolve_again(&self, model: &str, number: u64, hold: HoldId) -> Result<Resolved> {
+    ///
+    /// After a force the hold may be on other contents, which its survivor had logged under the same number.
+    pub async fn resolve_same(&self, model: &str, held: &VersionInfo, hold: HoldId) -> Result<Resolved> {
+        let resolved = self.resolve_again(model, held.number, hold).await?;
+        if resolved.version.publish != held.publish {
+            return Err(Error::not_found(format!(
+                "version {} of model {model:?} is gone, and another has taken its place; hold or stage again",
+                held.number
+            )));
+        }
+        Ok(resolved)
+    }
+
+    /// [`Self::resolve_same`], for a caller that knows only the number.
+    async fn resolve_again(&self, model: &str, number: u64, hold: HoldId) -> Result<Resolved> {
         self.resolve(model, Selector::Number(number), hold).await.map_err(|error| match error.kind {
             ErrorKind::NotFound => Error::not_found(format!(
                 "version {number} of model {model:?} is gone: either it was deleted while its hold had \

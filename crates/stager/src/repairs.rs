@@ -66,7 +66,7 @@ async fn follow_repairs(
             // The caller sees this too. The task has ended, which mustn't be taken for a failure.
             Progress::Complete => std::future::pending().await,
         };
-        let current = session.resolve_again(model, number, hold).await?.manifest;
+        let current = session.resolve_same(model, &resolved.version, hold).await?.manifest;
         let keeps_lacking = loss.next_round(&current, lacking.is_some());
         if let Some(index) = lacking.filter(|_| keeps_lacking) {
             let question = CatalogRequest::IsLost(ExtentId { publish, index });

@@ -158,14 +158,7 @@ impl Source {
     }
 
     async fn resolve_again(&self, hold: &Hold) -> Result<Resolved> {
-        let (model, number) = (&self.wanted.model, hold.version.number);
-        let resolved = self.session().resolve_again(model, number, hold.id).await?;
-        if resolved.version.publish != hold.version.publish {
-            return Err(Error::not_found(format!(
-                "version {number} of model {model:?} is gone, and another has its number; stage again"
-            )));
-        }
-        Ok(resolved)
+        self.session().resolve_same(&self.wanted.model, &hold.version, hold.id).await
     }
 
     /// Pulls the pieces whose patches were refused.

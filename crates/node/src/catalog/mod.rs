@@ -68,6 +68,10 @@ impl Machine for Replicated {
         self.0.skip_lost_names(era);
     }
 
+    fn is_behind_proposer_of(&self, Logged(command): &Logged) -> bool {
+        self.0.is_behind_proposer_of(command)
+    }
+
     fn carry_over(&self, Logged(command): Logged, forced: &Self) -> Logged {
         Logged(self.0.carry_over(command, &forced.0))
     }

@@ -169,10 +169,17 @@ impl Catalog {
         self.numbering.common_floor()
     }
 
+    /// Whether this commits in a group that has yet to open here. A leader proposes that only once it has applied the opening.
+    ///
+    /// The opening must come before [`Self::skip_lost_names`], since the commit's extents are stored under the group's id.
+    pub fn is_behind_proposer_of(&self, command: &Command) -> bool {
+        matches!(command, Command::Commit(commit) if commit.publish.group > self.last_group)
+    }
+
     /// Rewrites a command that would come next, so that it still takes effect after [`Self::skip_lost_names`].
     ///
-    /// A commit gives up the number that it asked for, which the lost voters may have given to other contents. A change
-    /// to a version follows it to its number in `forced`, which has skipped and then applied the commands before.
+    /// A commit gives up the number that it asked for, which the lost voters may have given to other contents. A hold
+    /// or a change follows its version to its number in `forced`, which has skipped and then applied the commands before.
     pub fn carry_over(&self, mut command: Command, forced: &Self) -> Command {
         match &mut command {
             Command::Commit(commit) => {
@@ -182,6 +189,7 @@ impl Catalog {
                 }
             }
             Command::Revert { model, version, .. }
+            | Command::Hold { model, selector: Selector::Number(version), .. }
             | Command::Change {
                 change:
                     Change::Pin { model, version, .. }
