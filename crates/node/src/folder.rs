@@ -157,7 +157,9 @@ impl Folder {
     pub fn prepare_extents(&mut self) -> Result<()> {
         let extents = self.extents();
         create_dir(&extents).context(|| format!("the store's folder {extents:?}"))?;
-        self.site = mounts::site_of(&extents);
+        // A link that lies on an absent disk is absent too, so only the path as given is the same in both boots.
+        let folder = std::path::absolute(&extents)?.display().to_string();
+        self.site = mounts::site_of(&extents).map(|site| Site { folder, ..site });
         note_own_disk(&self.dir, &extents, &mut self.record.get_mut().extents_disk)?;
         self.record.get_mut().cluster.map_or(Ok(()), |cluster| extents::check_cluster(&extents, cluster))?;
         if !self.lock.is_on(&extents)? {

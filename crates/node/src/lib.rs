@@ -350,6 +350,7 @@ impl Node {
         };
         if config.voter && voter.is_none() {
             pulse.note_lack_of_voter();
+            store.iter().for_each(|store| store.save_everything());
         }
         let consensus = voter.clone().map(|voter| voter as _);
         let parts = Parts { peer, host, session, stage_budget, spill, relay: config.relay, store, consensus };

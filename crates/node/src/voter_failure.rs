@@ -76,7 +76,11 @@ pub(crate) async fn await_the_disk(dir: PathBuf) {
     loop {
         sleep(pause).await;
         let dir = dir.clone();
-        let is_refused = move || reshard_raft::inspect(&dir).is_err_and(|error| is_the_disks(&error));
+        let is_refused = move || match reshard_raft::inspect(&dir) {
+            // The next start must set it aside, and make a new one.
+            Ok(LogState::Damaged(_)) => !has_room(&dir),
+            inspected => inspected.is_err_and(|error| is_the_disks(&error)),
+        };
         if !spawn_blocking(is_refused).await.expect("looking doesn't panic") {
             return tracing::warn!("the disk is well again, so the node starts again with its voter");
         }

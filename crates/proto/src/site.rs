@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 /// Where a store's files are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
-    /// The real path of their folder.
+    /// The absolute path of their folder. A store gives the catalog the one that it was given, with any links.
     pub folder: String,
-    /// The nearest mount point at or above that. A folder that is bound onto itself is none.
+    /// The nearest mount point at or above its real path. A folder that is bound onto itself is none.
     pub mount: String,
     /// The folder's path within its file system. A container or a service manager that binds the folder doesn't change it.
     /// It starts with `/` only on the system's own disk.

@@ -15,7 +15,7 @@ use std::{
 
 use redb::{StorageBackend, backends::FileBackend};
 use rustix::{
-    fs::{Advice, OFlags, fadvise, fcntl_setfl},
+    fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statx},
     io::Errno,
 };
 
@@ -64,7 +64,7 @@ fn write_file_again(file: &File) -> io::Result<()> {
 /// Leaves the cache as it is, where the file system allows. If a stranded page left it and the process was then killed,
 /// ext4 would give an error for that page until it is mounted again.
 fn read_from_the_disk(file: &File, start: u64, len: usize) -> io::Result<BTreeMap<u64, Vec<u8>>> {
-    if fcntl_setfl(file, OFlags::DIRECT).is_ok() {
+    if has_direct_reads(file) && fcntl_setfl(file, OFlags::DIRECT).is_ok() {
         let is_refused =
             read_aligned(file, start, 1).is_err_and(|it| Errno::from_io_error(&it) == Some(Errno::INVAL));
         let blocks = (!is_refused).then(|| read_blocks(file, start, len));
@@ -75,6 +75,11 @@ fn read_from_the_disk(file: &File, start: u64, len: usize) -> io::Result<BTreeMa
     }
     fadvise(file, start, Some(SPAN_BYTES), Advice::DontNeed)?;
     Ok(read_blocks(file, start, len))
+}
+
+/// Taking the flag proves nothing: ext4 with `data=journal` takes it, and reads from the cache.
+fn has_direct_reads(file: &File) -> bool {
+    statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).is_ok_and(|it| it.stx_dio_offset_align > 0)
 }
 
 /// The blocks that can be read, by their offsets. A bad sector is left to whoever needs it.

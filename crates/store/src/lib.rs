@@ -100,6 +100,8 @@ pub struct Store {
     watches_the_machine: AtomicBool,
     /// Whether it confirms chains without reading them back.
     trusts_disk: AtomicBool,
+    /// Whether it saves even the extents that may stay in memory.
+    saves_all: AtomicBool,
     pool: Arc<Pool>,
     delta_pool: Arc<Pool>,
     admission: admission::Admission,
@@ -181,6 +183,7 @@ impl Store {
             memory,
             watches_the_machine: false.into(),
             trusts_disk: false.into(),
+            saves_all: false.into(),
             arrivals: TaskTracker::new(),
             lately_cut: Default::default(),
             duties: Default::default(),

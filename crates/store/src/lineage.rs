@@ -115,7 +115,7 @@ impl Store {
         let since = Instant::now().checked_sub(order.wanted_for);
         let goal = Goal {
             state,
-            durability: order.durability,
+            durability: self.at_least(order.durability),
             check: since.map_or(Check::Unchecked, Check::Since),
             insists: order.insists,
         };

@@ -76,6 +76,16 @@ impl Offer {
 }
 
 impl Store {
+    /// Has it keep nothing only in memory, for a node that is going to restart by itself.
+    pub fn save_everything(&self) {
+        self.saves_all.store(true, Relaxed);
+    }
+
+    /// How it keeps an extent that must be at least this durable.
+    pub(super) fn at_least(&self, asked: Durability) -> Durability {
+        if self.saves_all.load(Relaxed) { Durability::Disk } else { asked }
+    }
+
     /// Takes an extent from a writer, and answers once it is as safe as asked.
     pub async fn put(
         self: &Arc<Self>,
@@ -86,6 +96,7 @@ impl Store {
     ) -> Served {
         self.traffic.note();
         check_seal(&offer.seal)?;
+        let offer = Offer { durability: self.at_least(offer.durability), ..offer };
         // An extent on no chain can go elsewhere for nothing, so it doesn't wait to see whether a late write was a hiccup.
         if descent.is_none() && offer.may_leave() && self.files.health.is_suspect() {
             return Err(self.slow_disk().into());

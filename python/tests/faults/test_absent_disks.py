@@ -68,6 +68,18 @@ def test_a_voter_refuses_its_old_folder_below_a_disk_that_is_planned_and_absent(
     assert publish(cluster.up([voter]).connect(), "m", 2) == 2
 
 
+def test_a_folder_of_another_file_system_is_no_subvolume_of_the_same_name(make_cluster):
+    cluster = make_cluster(["voter", "store"])
+    store, table, disk = cluster.hosts[1], cluster.folder / "fstab", cluster.folder / "system"
+    store.folder = disk / "node"
+    shell(f"mkdir {disk}; mount -t tmpfs none {disk}; mkdir -m 700 {store.folder}")
+    table.write_text(f"UUID=1 {store.folder} btrfs subvol=node,nofail 0 0\n")
+    shell(f"mount --bind {store.folder} {store.folder}; mount --bind {table} /etc/fstab")
+    store.start()
+    until(lambda: store.node.poll() is not None or "has started" in store.log.read_text(), "its start")
+    assert "isn't mounted" in store.log.read_text()
+
+
 def test_a_folder_that_is_bound_onto_itself_meets_only_a_plan_for_just_that(make_cluster):
     cluster = make_cluster(["voter", "store"])
     store, table = cluster.hosts[1], cluster.folder / "fstab"
@@ -80,6 +92,27 @@ def test_a_folder_that_is_bound_onto_itself_meets_only_a_plan_for_just_that(make
 
     table.write_text(f"{store.folder} {store.folder} none bind,nodev,nosuid 0 0\n")
     assert publish(cluster.up().connect(), "m", 1) == 1
+
+
+@pytest.mark.parametrize("link", ["", "/extents"], ids=["folder", "extents"])
+def test_a_store_refuses_the_mount_point_of_a_disk_that_had_its_link(make_cluster, link):
+    cluster = make_cluster(["voter", "store"])
+    store, small, large = cluster.hosts[1], cluster.folder / "small", cluster.folder / "large"
+    for disk in small, large:
+        shell(f"mkdir {disk}; mount -t tmpfs -o mode=700 none {disk}")
+    store.folder = small / "node"
+    if link:
+        store.folder.mkdir(mode=0o700)
+    shell(f"ln -s {large} {store.folder}{link}")
+    publish(cluster.up().connect(), "m", 1)
+    store.stop(signal.SIGTERM)
+    shell(f"mkdir {small}.away; mount --bind {small} {small}.away; umount {small}")
+    store.start()
+    until(lambda: store.node.poll() is not None or cluster.is_healthy(), "a refusal or a start")
+    assert "isn't mounted" in store.log.read_text()
+
+    shell(f"mount --bind {small}.away {small}")
+    assert publish(cluster.up([store]).connect(), "m", 2) == 2
 
 
 @known_bug("old-folders-below-unplanned-disks", certain=True)

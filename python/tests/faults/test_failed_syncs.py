@@ -16,7 +16,7 @@ needs_loop = pytest.mark.skipif(
 )
 
 
-def fail_a_sync(cluster):
+def fail_a_sync(cluster, data="ordered"):
     """Starts the cluster, and fills its first thin disk. Gives a client, and the pins confirmed."""
     voter, pool = cluster.hosts[0], cluster.folder / "pool"
     image = pool / "disk.img"
@@ -25,7 +25,7 @@ def fail_a_sync(cluster):
     shell(
         f"truncate -s 64M {image}; mkfs.ext4 -q -b 4096 -d {voter.folder} {image}; fallocate -l 64M {image}"
     )
-    shell(f"mount -o loop,noinit_itable {image} {voter.folder}; chmod 700 {voter.folder}")
+    shell(f"mount -o loop,noinit_itable,data={data} {image} {voter.folder}; chmod 700 {voter.folder}")
     client = cluster.up().connect()
     publish(client, "m", 1)
     shell(f"sync -f {voter.folder}; fstrim {voter.folder}; ! cat /dev/zero >{pool}/filler")
@@ -107,10 +107,33 @@ def test_a_store_serves_while_its_voters_thin_disk_is_full(make_cluster):
 
 
 @needs_loop
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_a_voter_builds_on_nothing_that_a_failed_sync_left_in_the_cache(make_cluster, is_restarted):
+def test_a_node_that_restarts_for_its_voter_has_nothing_only_in_memory(make_cluster):
+    cluster = make_cluster(["voter", "catalog", "catalog", "store"])
+    voter, twin, disk = cluster.hosts[0], cluster.hosts[3], cluster.folder / "disk"
+    # With a disk of its own, the store takes the version however it keeps it.
+    shell(f"mkdir {disk}; mount -t tmpfs -o size=64m,mode=700 none {disk}")
+    shell(f"ln -s {disk} {voter.folder}/extents")
+    client, _ = fail_a_sync(cluster)
+    restart(voter)
+    until(lambda: "whose log says why" in str(cluster.status().get("problems")), "status to name it")
+    client.configure("n", durability="memory", timeout=PATIENCE)
+    publish(client, "n", 7, size=4 << 20)
+    twin.stop()
+
+    starts = voter.log.read_text().count("has started")
+    shell(f"! cat /dev/zero >{disk}/filler")
+    (cluster.folder / "pool/filler").unlink()
+    until(lambda: voter.log.read_text().count("has started") > starts, "the restart")
+    assert (cluster.up([twin]).connect().get("n", "w", timeout=PATIENCE) == 7).all()
+
+
+@needs_loop
+@pytest.mark.parametrize(
+    ("is_restarted", "data"), [(False, "ordered"), (True, "ordered"), (False, "journal")]
+)
+def test_a_voter_builds_on_nothing_that_a_failed_sync_left_in_the_cache(make_cluster, is_restarted, data):
     cluster = make_cluster(["catalog", "store", "store"])
-    client, confirmed = fail_a_sync(cluster)
+    client, confirmed = fail_a_sync(cluster, data)
     voter, pool = cluster.hosts[0], cluster.folder / "pool"
     image, log = pool / "disk.img", voter.folder / "catalog/log.redb"
     if is_restarted:
@@ -128,6 +151,29 @@ def test_a_voter_builds_on_nothing_that_a_failed_sync_left_in_the_cache(make_clu
     assert cluster.up([voter]).connect().get("m", "w", 2, timeout=PATIENCE)[0] == 2
     shown = cluster.cli("show", "m", 1, "--json", timeout=PATIENCE).stdout
     assert all(name in shown for name in confirmed)
+
+
+def test_a_node_restarts_for_a_damaged_log_only_once_it_can_set_that_aside(make_cluster):
+    cluster = make_cluster(["voter", "catalog", "catalog", "store"], founders=[1, 2])
+    voter = cluster.hosts[0]
+    disk, trace = voter.folder / "catalog", cluster.folder / "trace"
+    shell(f"mkdir -p -m 700 {voter.folder} {disk}; mount -t tmpfs -o size=64m,nr_inodes=200 none {disk}")
+    publish(cluster.up().connect(), "m", 1)
+    until(lambda: [it["voting"] for it in cluster.status().get("voters", [])] == [True] * 3, "three voters")
+    voter.stop(signal.SIGTERM)
+    with (disk / "log.redb").open("r+b") as log:
+        log.write(bytes(4096))
+    shell(f"mkdir {disk}/filler; ! cat /dev/zero >{disk}/filler/all; ! touch $(seq -f {disk}/filler/%g 200)")
+    voter.enter += ["strace", "-f", "--seccomp-bpf", "-P", disk, "-o", trace, "-e", "trace=statfs"]
+    voter.start()
+
+    def has_restarted():
+        return "so the node starts again" in voter.log.read_text()
+
+    until(lambda: has_restarted() or (trace.exists() and trace.read_text().count("statfs(") > 1), "two looks")
+    assert "runs without its voter" in voter.log.read_text() and not has_restarted()
+    shell(f"rm -r {disk}/filler")
+    until(cluster.is_healthy, "the voter to return")
 
 
 def test_the_file_that_counts_commits_is_synced_before_its_birth_is_noted(make_cluster):

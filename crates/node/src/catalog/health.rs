@@ -41,8 +41,11 @@ impl CatalogServer {
             node.ready &= answer(node).is_some_and(|stats| !stats.unready);
         }
         let describe = |VoterInfo { id, address, voting, leader, behind, trouble }| {
-            let runs_none = answers.get(&id).is_some_and(|stats| !stats.voter);
-            let trouble = runs_none.then_some("running without `--voter`").or(trouble).map(String::from);
+            let absence = answers.get(&id).filter(|stats| !stats.voter).map(|stats| match stats.unready {
+                true => "not running in its node, whose log says why",
+                false => "running without `--voter`",
+            });
+            let trouble = absence.or(trouble).map(String::from);
             VoterStatus { id, address, voting, leader, behind, trouble }
         };
         status.voters = voters.into_iter().map(describe).collect();

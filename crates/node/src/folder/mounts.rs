@@ -53,7 +53,8 @@ impl Mount {
             Some(name) => is_root(name),
             None => self.options.split(',').any(|own| own == option),
         };
-        is_named && self.options.split_once("subvol=").is_none_or(|(_, own)| is_root(own))
+        // Only btrfs has that option, and it always shows it.
+        is_named && self.options.split_once("subvol=").is_some_and(|(_, own)| is_root(own))
     }
 
     /// Whether a later mount above its point hides it. The table goes on listing it then.
@@ -235,12 +236,25 @@ mod tests {
             ("UUID=1 /no-such/my\\040disk xfs defaults", "2 1 8:2 / /no-such/my\\040disk", None),
             ("UUID=1 /no-such xfs defaults", "2 1 8:2 / /no-such/my\\040disk", None),
             ("UUID=1 /no-such xfs defaults", "2 1 8:1 /no-such /no-such", Some("/no-such")),
-            ("UUID=1 /no-such btrfs subvol=no-such", "2 1 8:1 /no-such /no-such", None),
+            (
+                "UUID=1 /no-such btrfs subvol=no-such",
+                "2 1 8:1 /no-such /no-such - btrfs a subvol=/no-such",
+                None,
+            ),
+            (
+                "UUID=1 /no-such btrfs subvol=no-such",
+                "2 1 8:1 /no-such /no-such - ext4 a rw",
+                Some("/no-such"),
+            ),
             ("UUID=1 /no-such btrfs subvol=other", "2 1 8:1 /no-such /no-such", Some("/no-such")),
-            ("UUID=1 /no-such btrfs subvolid=7", "2 1 8:1 /no-such /no-such - btrfs a rw,subvolid=7", None),
             (
                 "UUID=1 /no-such btrfs subvolid=7",
-                "2 1 8:1 /no-such /no-such - btrfs a subvolid=5",
+                "2 1 8:1 /no-such /no-such - btrfs a subvolid=7,subvol=/no-such",
+                None,
+            ),
+            (
+                "UUID=1 /no-such btrfs subvolid=7",
+                "2 1 8:1 /no-such /no-such - btrfs a subvolid=5,subvol=/no-such",
                 Some("/no-such"),
             ),
             ("none /no-such none rshared", "2 1 8:1 /no-such /no-such", None),
