@@ -79,6 +79,47 @@ def test_a_reader_that_is_killed_with_its_node_leaves_the_list_though_a_neighbou
     until(lambda: names(store) == ["running"], "the dead reader to leave")
 
 
+def claims(host) -> set[str]:
+    """The ids of the claims that a process has open."""
+
+    def is_locked(path):
+        with contextlib.suppress(FileNotFoundError):
+            return f":{path.stat().st_ino} " in Path("/proc/locks").read_text()
+
+    files = host.socket.with_suffix(".sock.holds").glob("*")
+    return {it.name.split("-")[0] for it in files if is_locked(it)}
+
+
+@pytest.mark.parametrize("restarts", [1, 10])
+def test_a_reader_stays_listed_if_its_node_restarts_while_it_is_cut_off(make_cluster, restarts):
+    cluster = make_cluster(["voter", "store", "stager"]).up()
+    store, host = cluster.connect(), cluster.hosts[2]
+    publish(store, "m", 7)
+    killed, paused = open_reader(host, "killed"), open_reader(host, "paused")
+    store.wait_applied("m", 1, count=2, timeout=PATIENCE)
+    until(lambda: not cluster.status().get("holds", ()) and len(claims(host)) == 2, "the holds to end")
+    heal, given = cluster.cut([host]), claims(host)
+    for _ in range(restarts):
+        host.stop()
+        host.start()
+        until(lambda: len(claims(host) - given) == 2, "claims that the leader hasn't heard of")
+        given |= claims(host)
+    assert len(claims(host)) <= 2 * 9
+    paused.process.send_signal(signal.SIGSTOP)
+    host.stop()
+    killed.process.kill()
+    killed.process.wait()
+    heal()
+    host.start()
+    until(lambda: "killed" not in names(store), "the dead reader to leave")
+    assert names(store) == ["paused"]
+
+    paused.process.send_signal(signal.SIGCONT)
+    until(lambda: (now := claims(host)) and not now & given, "the earlier claims to be closed")
+    paused("reader.close()")
+    until(lambda: names(store) == [] and not claims(host), "the closed reader to leave")
+
+
 def test_after_a_restart_of_all_nodes_a_dead_reader_leaves_the_list_and_a_paused_one_stays(make_cluster):
     cluster = make_cluster(["voter", "store"]).up()
     store, host = cluster.connect(), cluster.hosts[1]
@@ -195,7 +236,10 @@ def test_a_node_that_stops_reports_the_readers_that_end_with_it_and_keeps_a_paus
 
     before = connections()
     host.node.terminate()
+    deadline = time.monotonic() + PATIENCE
+    # `until` looks too seldom, since the node watches the claims for only a second.
     while connections() > before - 2:
+        assert time.monotonic() < deadline, "waited in vain for the node to hang up"
         time.sleep(0.001)
     ending.process.kill()
     host.node.wait()

@@ -15,6 +15,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::listing::Target;
 use crate::{Store, local::LocalNode};
 
+/// How many claims of nodes that have hung up a reader keeps, so that a node in a crash loop can't use up its descriptors.
+const MAX_EARLIER_CLAIMS: usize = 8;
+
 struct Reports {
     session: Arc<Session>,
     target: Arc<Target>,
@@ -25,8 +28,9 @@ struct Reports {
     direct_edit: u64,
     /// While these are open the reader stays listed, even if its node dies and this process is paused.
     claim: Vec<Arc<SocketFd>>,
-    /// Whether the node that gave the claim has hung up.
-    has_lost_node: bool,
+    /// The claims of nodes that have hung up, oldest first. The leader may go by any of them until it has a later report.
+    /// They must go then, since a dead node's lifeline would keep the neighbours that died with it listed.
+    earlier_claims: Vec<Vec<Arc<SocketFd>>>,
     /// If the node hasn't had the reader listed by then, this process reports too.
     due: Instant,
 }
@@ -41,7 +45,7 @@ pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>, 
         direct: None,
         direct_edit: 0,
         claim: Vec::new(),
-        has_lost_node: false,
+        earlier_claims: Vec::new(),
         due: Instant::now() + head_start,
     };
     let Some(node) = store.node() else { return reports.directly_until(std::future::pending()).await };
@@ -50,9 +54,8 @@ pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>, 
     let mut connected = reports.unlisted_until(connect()).await;
     loop {
         if let Ok(connection) = connected.and_then(|connection| connection.trusted_with(Some(&model))) {
-            reports.has_lost_node = false;
             let Err(error) = reports.through_node(node, connection).await;
-            reports.has_lost_node = true;
+            reports.set_claim_aside();
             tracing::debug!(%error, "a reader reports without its node");
         }
         let reconnect = async {
@@ -71,6 +74,16 @@ impl Reports {
             (self.last.sequence, self.last.version, self.last.roll) = (self.last.sequence + 1, version, roll);
         }
         self.last.clone()
+    }
+
+    fn set_claim_aside(&mut self) {
+        if !self.claim.is_empty() {
+            self.earlier_claims.push(std::mem::take(&mut self.claim));
+        }
+        // The oldest stays, since a host that is cut off is listed under that one.
+        if self.earlier_claims.len() > MAX_EARLIER_CLAIMS {
+            self.earlier_claims.remove(MAX_EARLIER_CLAIMS / 2);
+        }
     }
 
     /// Returns only when the node has hung up or refused. It never gives up on a silent node: one that woke up would
@@ -122,6 +135,7 @@ impl Reports {
         }
         self.last.host = host;
         if listed > 0 {
+            self.earlier_claims.clear();
             _ = self.target.is_listed.set(());
         }
         if self.direct.take_if(|direct| listed > *direct).is_some() {
@@ -150,9 +164,8 @@ impl Reports {
                 self.direct_edit = self.session.report_reader(report);
                 edit = if edit == 0 { self.direct_edit } else { edit };
             }
-            // The claim has a dead node's lifeline, which would keep the neighbours that died with it listed.
-            if self.has_lost_node && heard.edit >= self.direct_edit {
-                self.claim.clear();
+            if heard.edit >= self.direct_edit {
+                self.earlier_claims.clear();
             }
             if heard.edit >= edit && edit > 0 {
                 _ = self.target.is_listed.set(());
