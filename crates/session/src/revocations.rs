@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
+use reshard_base::Era;
 use reshard_net::Role;
 use reshard_proto::{
     catalog::Warrants,
@@ -25,7 +26,9 @@ pub fn fingerprint(revoked: &BTreeSet<u64>) -> u64 {
 pub(super) struct Revocations {
     warrants: watch::Sender<Warrants>,
     heard: Mutex<Option<u64>>,
-    fetched: Mutex<Option<u64>>,
+    /// With the era that was known when the list was asked for. A force may bring the catalog back to the same list, and
+    /// this process may have learnt of more meanwhile, from its own voter.
+    fetched: Mutex<Option<(u64, Era)>>,
 }
 
 impl Revocations {
@@ -66,16 +69,20 @@ impl Session {
         self.endpoint.url().access().covers(Role::Node)
     }
 
+    fn era(&self) -> Era {
+        self.sighting().borrow().stamp.line.era
+    }
+
     pub(super) fn lacks_revocations(&self, theirs: u64) -> bool {
         let lacks_a_warrant = || !self.endpoint.revoked().borrow().iter().all(|id| self.has_warrant(id));
-        // It asks only once, since the catalog may know less after a forced majority, and has no warrants from format 2.
+        // It asks once in an era, since the catalog may know less after a force, and has no warrants from format 2.
         (theirs != self.revocations() || self.keeps_warrants() && lacks_a_warrant())
-            && *self.revocations.fetched.lock() != Some(theirs)
+            && Some((theirs, self.era())) != *self.revocations.fetched.lock()
     }
 
     /// Takes the catalog's revocations. A voter or a store also gives its own, which a forced majority may have lost.
     pub(super) async fn exchange_revocations(&self) {
-        let mut known = Warrants::new();
+        let (mut known, era) = (Warrants::new(), self.era());
         if self.keeps_warrants() {
             known.extend(self.endpoint.revoked().borrow().iter().map(|id| (*id, Default::default())));
             known.extend(self.warrants().borrow().clone());
@@ -84,7 +91,7 @@ impl Session {
             self.search_and_ask(&CatalogRequest::Revocations { known }, &mut 0).await
         {
             self.take_revocations(&revoked, &warrants);
-            *self.revocations.fetched.lock() = Some(fingerprint(&revoked));
+            *self.revocations.fetched.lock() = Some((fingerprint(&revoked), era));
         }
     }
 }

@@ -176,6 +176,28 @@ def test_a_forced_majority_takes_the_revocations_that_any_store_knows(make_clust
         cluster.connect(url.read_text()).pin("m", 1, "kept", timeout=PATIENCE)
 
 
+def test_a_store_that_led_a_revocation_brings_it_back_after_a_force_without_a_restart(make_cluster):
+    cluster = make_cluster(["voter"] * 3).up()
+    first, second = issue(cluster, "reader", "first"), issue(cluster, "reader", "second")
+    survivor = cluster.leader()
+    revoke(cluster, first)
+    until(lambda: all(map(saved, cluster.hosts)), "the followers to hear")
+    survivor.stop(signal.SIGTERM)
+    leader = cluster.leader()
+    revoke(cluster, second)
+    until(lambda: len(saved(leader)) == 2, "the leader to save it")
+    heal = cluster.cut([leader])
+    next(it for it in cluster.hosts if it not in (survivor, leader)).stop()
+
+    subprocess.run([*COMMAND, "force-majority", "--dir", survivor.folder], check=True)
+    survivor.start()
+    assert len(until(lambda: cluster.status().get("revoked"), "the forced catalog")) == 1
+    heal()
+    until(lambda: len(cluster.status().get("revoked", ())) == 2, "the catalog to list both")
+    with pytest.raises(reshard.Denied):
+        cluster.connect(second.read_text()).latest("m", timeout=PATIENCE)
+
+
 def test_no_revocation_leaves_the_cluster_without_its_voters_or_its_key(make_cluster):
     cluster = make_cluster(["voter"] * 3).up()
     admin, own = issue(cluster, "admin", "daily").read_text(), issue(cluster, "node", "own")
