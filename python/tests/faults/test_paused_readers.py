@@ -102,7 +102,7 @@ def test_a_reader_stays_listed_if_its_node_restarts_while_it_is_cut_off(make_clu
     for _ in range(restarts):
         host.stop()
         host.start()
-        until(lambda: len(claims(host) - given) == 2, "claims that the leader hasn't heard of")
+        until(lambda old=given: len(claims(host) - old) == 2, "claims that the leader has yet to hear of")
         given |= claims(host)
     assert len(claims(host)) <= 2 * 9
     paused.process.send_signal(signal.SIGSTOP)
