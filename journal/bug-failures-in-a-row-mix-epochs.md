@@ -48,13 +48,13 @@ The leader compares trails (`crates/proto/src/rejoin/trail.rs`). All ranks run o
 | A return to a checkpoint may be a fall on only some ranks. | Ranks that begin a group with one step are level, unless both may have got there by moving on, or both by retrying, with one a round ahead. Then the job ends. |
 | A call that fails early never showed its step. | Python and the torch publisher now note it. |
 
-`crates/proto/tests/proto/trails.rs` searches all histories of two ranks with up to three failures in a row, of four kinds, on either rank, from twelve places, whichever ranks wait.
+`crates/proto/tests/proto/trails.rs` searches all histories of two ranks with up to three failures in a row, of five kinds, on either rank, from twelve places, whichever ranks wait.
 
 | Job | Mixes | Ends |
 |---|---|---|
-| Steps never begin again. Ranks move on, retry or go back. | Never | Never, but see the cost |
+| Steps never begin again. Ranks move on, retry or go back. | Never | Never |
 | Epochs of 8 or more. Ranks move on, or retry. | Never | Never |
-| Epochs of 2 or more, even or not, without `abandon`. Ranks go back. | Never | Never |
+| Epochs of 2 or more, even or not, and ranks give every step. They go back. | Never | Never |
 | The same, and ranks move on, or retry. | Never | Sometimes, in the short epochs |
 
 My first version didn't note `abandon`. One of them then mixed epochs of two steps, which had been right, and ended jobs that went back to the turn of an epoch.
@@ -64,7 +64,7 @@ My first version didn't note `abandon`. One of them then mixed epochs of two ste
 In these cases the trails are those of a job that went back to a checkpoint, and such a job comes first:
 
 - **An epoch of one step** repeats a step, as a retry does. One failure can mix.
-- **`abandon` gives no step.** It can mix if failures also leave the ranks a whole epoch apart. The search found that with epochs of up to five steps.
+- **A rank that abandons or closes its writer gives no step.** [That can mix](bug-rollback-then-failure-mixes-epochs.md#what-stays-open) in short epochs, or after several failures at the turn of one.
 - **Some ranks retry while others move on,** until they are an epoch apart.
 
 A trail has at most 4,096 steps. After some 2,000 failures in a row in which the ranks never meet, they count as restarted.
@@ -79,6 +79,5 @@ In `python/tests/test_recovery.py`: `test_ranks_that_retry_their_steps_pair_no_t
 
 ## Cost
 
-A job whose steps begin again is ended if its ranks reopen a whole epoch apart. It may also be if a rank calls `abandon` at the turn of an epoch and all go back across that turn.
-Where ranks abandon in turn, go back, and then retry different steps, they get `Conflict` until they agree on one, as before.
+A job whose steps begin again is ended if its ranks reopen a whole epoch apart. It may also be if all [go back to the start of an epoch](bug-level-ranks-are-ended.md#what-stays-open) just after its turn.
 The request `Align` has changed, within protocol 6. Each publish notes its step in a short list.

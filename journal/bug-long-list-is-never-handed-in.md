@@ -2,32 +2,28 @@
 
 ## Found by
 
-An independent tester of the readers' list (a model). The fixer found the same mistake in `Align`.
+An independent tester of the readers' list (a model). `Align` had [the same mistake](bug-long-trail-ends-the-job.md).
 
 ## How it showed
 
 With hundreds of readers open, a new leader with an old copy of the list never got a newer one. If it needed that voter for its majority, no wait without `count`
 returned. Otherwise it went on without the paused readers.
 
-A trainer that had given 1,000 failing steps and then reopened got "a name has at most 512 bytes" from its first publish.
-
 ## Cause
 
 The catalog refuses a request of over 4,096 bytes unless it is named as one that holds a list. `Census` gained the voter's copy in [one fix](bug-stale-census.md), and
-`Align` gained the rank's steps in [another](bug-failures-in-a-row-mix-epochs.md). Neither was named.
+was not named.
 
 ## Fix
 
 - `Census` may have any size. Only a node's credential can send it, and the longest list, 65,536 readers with the longest names, is under half of a frame.
-- `Align` may be as long as the longest trail, 164 KiB. Any writer can send it, and the leader keeps it.
 - A voter logs a warning when its copy is refused.
 
 The other requests that are held to 4,096 bytes have only numbers, names, a warrant, or a scope of at most 1,024 bytes.
 
 ## Test
 
-`test_a_long_list_is_handed_to_a_leader_with_an_old_copy` in `python/tests/faults/test_copies_of_the_list.py`, and
-`test_a_trainer_that_reopens_after_many_failed_steps_goes_on` in `python/tests/test_recovery.py`.
+`test_a_long_list_is_handed_to_a_leader_with_an_old_copy` in `python/tests/faults/test_copies_of_the_list.py`.
 
 ## Cost
 

@@ -4,6 +4,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -124,21 +125,25 @@ def test_ranks_that_reopen_in_two_epochs_pair_no_steps_of_both(cluster, model):
     assert Trainer(cluster.url, model, failing_step=9, new_epoch=11, steps=20).run()[-2:] == [19, 20]
 
 
-def train_in_epochs(store, model, epoch, failing_step, failures, *, first=0, retries=False):
+def train_in_epochs(store, model, epoch, failing_step, failures, *, first=0, retries=False, skips=False):
     """Give each version's steps, and the errors. Only rank 0 waits for commits, and only it fails.
 
-    The ranks reopen after any error, unless it is a skip. `epoch` may be the lengths of the epochs in turn.
+    The ranks reopen after any error, unless it is one of the `skips`.
+    `epoch` may be the lengths of the epochs in turn.
     """
     opening, errors, last_commits = threading.Barrier(2), [], {}
     steps = [step for length in np.atleast_1d(epoch) for step in range(length)]
 
     def train(rank):
         array, writer, step, to_fail = np.zeros(1, np.int64), None, first, failures * (rank == 0)
+        was_skipped = False
         while step < failing_step + 40:
             array[:] = step
             if writer is None:
                 try:
-                    opening.wait(PATIENCE)
+                    # The other rank hears of no skip, so this one then opens alone.
+                    if not was_skipped:
+                        opening.wait(PATIENCE)
                 except threading.BrokenBarrierError:
                     return
                 shards = [Shard("w", array, (rank,), (2,))]
@@ -153,13 +158,17 @@ def train_in_epochs(store, model, epoch, failing_step, failures, *, first=0, ret
                     commit.wait(PATIENCE)
             except reshard.Error as error:
                 errors.append(cause := str(error))
-                if "the writer is still open" not in cause:
+                was_skipped = "the writer is still open" in cause
+                if not (skips and was_skipped):
                     writer = None
                     if retries and "count `step` across epochs" not in cause:
                         continue
             step += 1
         opening.abort()
         if writer is not None:
+            # The other rank may still be skipping, and needs the group for that.
+            with suppress(reshard.Error):
+                last_commits[rank].wait(PATIENCE)
             writer.abandon("the job is over")
 
     store.configure(model, retain=100)
@@ -183,9 +192,12 @@ def train_in_epochs(store, model, epoch, failing_step, failures, *, first=0, ret
         pytest.param((10, 1, 10), 9, 1, marks=known_bug("failures-in-a-row-mix-epochs")),
     ],
 )
-def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch, failing_step, failures):
+@pytest.mark.parametrize("skips", [False, True])
+def test_short_epochs_pair_no_steps_when_only_one_rank_waits(
+    store, model, epoch, failing_step, failures, skips
+):
     """Each failure leaves such ranks one more step apart. Both stop once either has done its steps."""
-    saved, errors = train_in_epochs(store, model, epoch, failing_step, failures)
+    saved, errors = train_in_epochs(store, model, epoch, failing_step, failures, skips=skips)
     assert len(saved) >= failing_step and all(len(steps) == 1 for steps in saved), saved
     has_recovered = max(saved[-1]) > failing_step + 30
     is_an_epoch_apart = failures == epoch
@@ -193,13 +205,14 @@ def test_short_epochs_pair_no_steps_when_only_one_rank_waits(store, model, epoch
 
 
 @pytest.mark.parametrize(("epoch", "failing_step", "failures"), [(3, 4, 3), (5, 7, 5)])
-def test_ranks_that_retry_their_steps_pair_no_two_epochs(store, model, epoch, failing_step, failures):
-    saved, _ = train_in_epochs(store, model, epoch, failing_step, failures, retries=True)
+@pytest.mark.parametrize("skips", [False, True])
+def test_ranks_that_retry_their_steps_pair_no_two_epochs(store, model, epoch, failing_step, failures, skips):
+    saved, _ = train_in_epochs(store, model, epoch, failing_step, failures, retries=True, skips=skips)
     assert len(saved) >= failing_step and all(len(steps) == 1 for steps in saved), saved
 
 
 def test_a_job_that_was_resumed_near_the_end_of_an_epoch_gets_over_a_failure(store, model):
-    saved, errors = train_in_epochs(store, model, 20, 18, 1, first=17)
+    saved, errors = train_in_epochs(store, model, 20, 18, 1, first=17, skips=True)
     assert all(len(steps) == 1 for steps in saved) and max(saved[-1]) > 50, (saved, errors)
 
 
@@ -244,6 +257,72 @@ def test_a_trainer_goes_back_to_checkpoints_again_and_again(store, model, checkp
         writers = open_two(store, model)
     commits = [writer.publish(step=checkpoints[-1]) for writer in writers]
     assert [commit.wait(PATIENCE) for commit in commits] == [2, 2]
+
+
+class TwoRanks:
+    """Each publishes its training step, and gives that step's place in the epoch as `step`."""
+
+    def __init__(self, store, model, epoch, good_steps):
+        self.store, self.model, self.epoch = store, model, epoch
+        self.writers = open_two(store, model)
+        for at in good_steps:
+            self.save(at)
+
+    def publish(self, rank, at, **options):
+        shards = [Shard("w", np.full(1, float(at)), (rank,), (2,))]
+        return self.writers[rank].publish(shards, step=at % self.epoch, timeout=PATIENCE, **options)
+
+    def save(self, at):
+        commits = [self.publish(rank, at) for rank in range(2)]
+        try:
+            version = commits[0].wait(PATIENCE)
+        finally:
+            commits[1].wait(PATIENCE)
+        assert self.store.get(self.model, "w", version).tolist() == [at, at]
+
+    def fail(self, fault, places):
+        """Rank 0 fails. Rank 1 has sent its step, and hears of that at the next. Both then reopen."""
+        commit = self.publish(1, places[1])
+        if fault == "close":
+            self.writers[0].close(PATIENCE)
+        else:
+            with pytest.raises(reshard.InvalidArgument, match="meta"):
+                self.publish(0, places[0], meta=float("nan"))
+        with pytest.raises(reshard.Conflict):
+            self.publish(1, places[1] + 1)
+        with pytest.raises(reshard.Conflict):
+            commit.wait(PATIENCE)
+        self.writers = open_two(self.store, self.model)
+
+
+@pytest.mark.parametrize("epoch", [10, 1000])
+def test_ranks_that_go_back_and_fail_again_at_the_turn_of_an_epoch_meet_in_one(store, model, epoch):
+    ranks = TwoRanks(store, model, epoch, range(epoch - 4, epoch - 1))
+    ranks.fail("close", [epoch - 1] * 2)
+    ranks.fail("close", [epoch - 2] * 2)
+    ahead = ranks.publish(1, epoch)
+    with pytest.raises(reshard.Conflict, match="was skipped"):
+        ranks.publish(0, epoch - 1).wait(PATIENCE)
+    assert ranks.publish(0, epoch).wait(PATIENCE) == ahead.wait(PATIENCE) == 4
+    assert store.get(model, "w", 4).tolist() == [epoch, epoch]
+
+
+@pytest.mark.parametrize(
+    ("failures", "resumed"),
+    [
+        ([("close", (999, 999))], 999),
+        ([("meta", (997, 997)), ("meta", (998, 999))], 999),
+        pytest.param([("close", (1000, 1000))], 1000, marks=known_bug("level-ranks-are-ended", certain=True)),
+    ],
+    ids=str,
+)
+def test_ranks_that_resume_at_one_step_at_the_turn_of_an_epoch_go_on(store, model, failures, resumed):
+    first = failures[0][1][0]
+    ranks = TwoRanks(store, model, 1000, range(first - 3, first))
+    for fault, places in failures:
+        ranks.fail(fault, places)
+    for at in range(resumed, resumed + 3):
+        ranks.save(at)
 
 
 @pytest.mark.parametrize("failures", [1000, 5000])

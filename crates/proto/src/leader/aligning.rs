@@ -11,7 +11,7 @@ use reshard_base::{Error, Result};
 
 use super::{Call, Step};
 use crate::{
-    VersionInfo,
+    PublishId, VersionInfo,
     catalog::{Catalog, NewGroup},
     message::{CatalogResponse, Closing},
     rejoin::{Footing, Trail},
@@ -30,8 +30,9 @@ pub(super) struct Alignment {
 /// A call that waits for its answer.
 #[derive(Debug)]
 pub(super) struct Question {
-    /// The rank's step, unless that may be of another round than the newest version.
-    maybe_saved: Option<i64>,
+    training_step: i64,
+    /// A version from before this may have that step, but in another round.
+    last_fall: Option<PublishId>,
     is_behind: bool,
 }
 
@@ -40,7 +41,7 @@ impl Alignment {
     pub fn ask(&mut self, call: Call, rank: u32, trail: Trail) -> Result<()> {
         let training_step = trail.step().ok_or_else(|| Error::invalid("a rank has given no step"))?;
         let order = self.ahead.as_ref().map_or(Ok(Ordering::Greater), |ahead| trail.compare(ahead))?;
-        let maybe_saved = (!trail.has_fallen()).then_some(training_step);
+        let last_fall = trail.last_fall();
         if order.is_gt() {
             self.ahead = Some(trail);
             self.ready.clear();
@@ -49,7 +50,7 @@ impl Alignment {
         if order.is_ge() {
             self.ready.insert(rank);
         }
-        self.calls.insert(call, Question { maybe_saved, is_behind: order.is_lt() });
+        self.calls.insert(call, Question { training_step, last_fall, is_behind: order.is_lt() });
         Ok(())
     }
 
@@ -68,8 +69,11 @@ impl Alignment {
         let newest = model.and_then(|model| model.visible().rfind(|it| it.info.reverted_to.is_none()));
         let newest =
             newest.map(|version| &version.info).filter(|info| is_of_launch(step.catalog, info, group));
-        for (call, Question { maybe_saved, .. }) in self.calls.extract_if(.., |_, it| it.is_behind) {
-            let saved = newest.filter(|info| maybe_saved.is_some() && info.step == maybe_saved);
+        for (call, Question { training_step, last_fall, .. }) in
+            self.calls.extract_if(.., |_, it| it.is_behind)
+        {
+            let saved =
+                newest.filter(|info| info.step == Some(training_step) && Some(info.publish) >= last_fall);
             let saved_as = saved.map(|info| info.number);
             step.reply(call, Ok(CatalogResponse::Behind { ahead, saved_as }));
         }

@@ -4,6 +4,7 @@
 //! their steps fall at the same places, and a rank's place is its *round*, the count of those falls, and its step.
 //! The exception is a return to a checkpoint, which may be a fall on only some ranks. It shows as a group that both
 //! ranks begin with one step, though no moving on or retrying could have led them there. Rounds count from there.
+//! If one rank gave no step in that group, it shows later: that rank comes back at a step that the other gave meanwhile.
 
 use std::cmp::Ordering;
 
@@ -15,12 +16,17 @@ use crate::PublishId;
 /// The most steps that a trail keeps. Each failure in a row adds one or two.
 const MAX_STEPS: usize = 4096;
 
+/// How many of a round's last steps a rank is taken to have passed without giving them. Each failure hides at most one.
+const MAX_UNSEEN_STEPS: u64 = 3;
+
 /// The steps that a rank has given since it last knew all ranks to be level, whatever became of those calls.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trail {
     /// The publish in which it gave the first of `steps`, if all ranks were level there.
     level: Option<PublishId>,
     steps: Vec<Given>,
+    /// The most that its step has risen from one call to the next on one writer, or 0 if it never has.
+    stride: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +46,7 @@ impl Trail {
     /// The trail of a rank that remembers nothing before this step.
     pub fn at(publish: PublishId, step: i64) -> Self {
         let given = Given { group: publish.group, step, sequence: Some(publish.sequence), left_out: 0 };
-        Self { level: None, steps: vec![given] }
+        Self { level: None, steps: vec![given], stride: 0 }
     }
 
     /// The step that the rank is at.
@@ -48,14 +54,19 @@ impl Trail {
         self.steps.last().map(|given| given.step)
     }
 
-    /// Whether any step is below the one before it.
-    pub fn has_fallen(&self) -> bool {
-        !self.steps.is_sorted_by_key(|given| given.step)
+    /// Where its step last fell, if it has. A version from an earlier publish may be of another round.
+    pub fn last_fall(&self) -> Option<PublishId> {
+        let low = self.steps.windows(2).rfind(|pair| pair[1].step < pair[0].step)?[1];
+        // A step that was never sent is the last of its group.
+        Some(PublishId { group: low.group, sequence: low.sequence.unwrap_or(u64::MAX) })
     }
 
     pub(super) fn note(&mut self, group: u64, step: i64) {
         if self.steps.last().is_some_and(|last| (last.group, last.step) == (group, step)) {
             return;
+        }
+        if let Some(last) = self.steps.last().filter(|last| last.group == group && last.step < step) {
+            self.stride = self.stride.max(step.abs_diff(last.step));
         }
         if self.steps.len() == MAX_STEPS {
             self.level = None;
@@ -99,7 +110,7 @@ impl Trail {
         if self.steps.len().max(other.steps.len()) > MAX_STEPS {
             return Err(Error::invalid(format!("a rank has given over {MAX_STEPS} steps at once")));
         }
-        if let Some(order) = self.compare_rounds(other)? {
+        if let Some(order) = self.compare_rounds(other, true)? {
             return Ok(order);
         }
         // Skipping would pair two rounds if the lower steps have begun again, and the higher ones haven't.
@@ -115,35 +126,46 @@ impl Trail {
     }
 
     /// Gives `None` if the ranks have no common past, as after a restart, or have since gone different ways.
-    fn compare_rounds(&self, other: &Self) -> Result<Option<Ordering>> {
+    /// Unless the ranks `may_drift` whole rounds apart, whatever may have been a return to a checkpoint was one.
+    fn compare_rounds(&self, other: &Self, may_drift: bool) -> Result<Option<Ordering>> {
         // One may have heard of a commit that the other hasn't.
         let since_level = |trail: &Self| trail.place_of(self.level.max(other.level)?);
         let (Some(own), Some(others)) = (since_level(self), since_level(other)) else { return Ok(None) };
-        let (mut own, mut others) = (Walk::new(&self.steps[own..]), Walk::new(&other.steps[others..]));
+        let stride = self.stride.max(other.stride);
+        let (mut own, mut others) =
+            (Walk::new(&self.steps[own..], stride), Walk::new(&other.steps[others..], stride));
         // Whether they may be level after a return to a checkpoint, or just as well whole rounds apart.
         let mut is_in_doubt = false;
-        while Walk::reach_common_group(&mut own, &mut others) {
+        while let Some(group) = own.finish_group().into_iter().chain(others.finish_group()).min() {
             let was_one_round = own.round() == others.round();
-            own.advance();
-            others.advance();
-            if own.step() != others.step() {
+            own.enter(group);
+            others.enter(group);
+            let may_be_unseen = Walk::may_have_gone_back_unseen(&own, &others);
+            let (level, may_have_drifted) = if (own.group(), own.step()) == (others.group(), others.step()) {
+                let is_lapped = !was_one_round && Walk::is_lapped(&own, &others);
+                let may_have_drifted = Walk::may_share_habit(&own, &others)
+                    && (is_in_doubt || (is_lapped && !may_be_unseen) || Walk::may_hide_round(&own, &others));
+                ((own.restart(), others.restart()), may_have_drifted)
+            } else if let Some(since) = others.since_step_of(&own) {
+                ((own.restart(), since), is_in_doubt || !may_be_unseen)
+            } else if let Some(since) = own.since_step_of(&others) {
+                ((since, others.restart()), is_in_doubt || !may_be_unseen)
+            } else {
                 continue;
-            }
-            let is_lapped = !was_one_round && Walk::is_lapped(&own, &others);
-            let may_have_drifted = Walk::may_share_habit(&own, &others)
-                && (is_lapped || is_in_doubt || Walk::may_hide_round(&own, &others))
-                && !Walk::may_have_gone_back_unseen(&own, &others);
-            if may_have_drifted {
+            };
+            let has_leapt = own.has_leapt || others.has_leapt;
+            if may_drift && may_have_drifted && !has_leapt {
                 is_in_doubt = true;
             } else {
-                is_in_doubt &= own.round() == others.round();
-                (own, others) = (own.restart(), others.restart());
+                is_in_doubt &= !has_leapt && own.round() == others.round();
+                (own, others) = level;
             }
         }
         if own.round() != others.round() && !Walk::is_lapped(&own, &others) {
-            return Ok(None);
+            // A rank has gone past the end of the short round that the doubt rests on.
+            return if is_in_doubt { self.compare_rounds(other, false) } else { Ok(None) };
         }
-        if is_in_doubt || Walk::may_hide_round(&own, &others) {
+        if is_in_doubt || Walk::may_have_leapt_unseen(&own, &others) || Walk::may_hide_round(&own, &others) {
             return Err(Error::invalid(
                 "the ranks' steps repeat too soon to show how far apart they are after a failure; \
                  count `step` across epochs, and start all ranks again",
@@ -160,26 +182,37 @@ struct Walk<'a> {
     /// The first and the last step of each round before this one.
     rounds: Vec<(i64, i64)>,
     round_start: i64,
-    reopenings: u64,
-    has_left_out: bool,
+    stride: u64,
+    /// How many groups it has been absent from since its last step: groups in which only the other gave one.
+    absences: u64,
+    /// Whether it has been absent, or has left out a publish.
+    has_gap: bool,
     has_fallen_within_group: bool,
+    /// Whether it began a group higher than it could have moved on to, and so went back to an earlier round.
+    has_leapt: bool,
 }
 
 impl<'a> Walk<'a> {
-    fn new(steps: &'a [Given]) -> Self {
+    fn new(steps: &'a [Given], stride: u64) -> Self {
         Self {
             steps,
             place: 0,
             rounds: Vec::new(),
             round_start: steps[0].step,
-            reopenings: 0,
-            has_left_out: false,
+            stride,
+            absences: 0,
+            has_gap: false,
             has_fallen_within_group: false,
+            has_leapt: false,
         }
     }
 
     fn restart(&self) -> Self {
-        Self::new(&self.steps[self.place..])
+        Self::new(&self.steps[self.place..], self.stride)
+    }
+
+    fn group(&self) -> u64 {
+        self.steps[self.place].group
     }
 
     fn step(&self) -> i64 {
@@ -190,11 +223,15 @@ impl<'a> Walk<'a> {
         self.rounds.len()
     }
 
+    /// The highest step to which so many moves can lead.
+    fn reach(&self, from: i64, moves: u64) -> i64 {
+        from.saturating_add_unsigned(self.stride.saturating_mul(moves))
+    }
+
     fn advance(&mut self) {
         let (last, next) = (self.steps[self.place], self.steps[self.place + 1]);
         self.place += 1;
-        self.reopenings += u64::from(next.group != last.group);
-        self.has_left_out |= last.left_out > 0;
+        self.has_gap |= last.left_out > 0;
         if next.step < last.step {
             self.rounds.push((std::mem::replace(&mut self.round_start, next.step), last.step));
             self.has_fallen_within_group |= next.group == last.group;
@@ -209,22 +246,41 @@ impl<'a> Walk<'a> {
         Some(self.steps[self.place + 1].group)
     }
 
-    /// Brings both to just before the next group in which both gave a step, or else to their ends.
-    fn reach_common_group(one: &mut Self, other: &mut Self) -> bool {
-        loop {
-            match (one.finish_group(), other.finish_group()) {
-                (None, None) => return false,
-                (Some(next), Some(others)) if next == others => return true,
-                (Some(next), others) if others.is_none_or(|others| next < others) => one.advance(),
-                _ => other.advance(),
-            }
-        }
+    /// Goes from the end of a group to the first step in this one, if it gave any.
+    fn enter(&mut self, group: u64) {
+        let Some(next) = self.steps.get(self.place + 1).filter(|next| next.group == group) else {
+            self.absences += 1;
+            self.has_gap = true;
+            return;
+        };
+        // A rank that moves on may have closed its writer without giving the step at which it failed.
+        let moves = 2 + std::mem::take(&mut self.absences);
+        self.has_leapt |= self.stride > 0 && next.step > self.reach(self.step(), moves);
+        self.advance();
+    }
+
+    /// The way here from the step at which the other has just come back, if this rank gave that step during the other's
+    /// absence, and their rounds don't show it. Both may then have gone back to a checkpoint in the meantime.
+    fn since_step_of(&self, other: &Self) -> Option<Self> {
+        let left = other.steps[..other.place].last().filter(|_| other.absences == 0)?.group;
+        let mut meanwhile = self.steps[..=self.place].iter().rev().take_while(|given| given.group > left);
+        let moves = meanwhile.position(|given| given.step == other.step())?;
+        let mut since = Self::new(&self.steps[self.place - moves..], self.stride);
+        (0..moves).for_each(|_| since.advance());
+        (since.absences, since.has_gap) = (self.absences, true);
+        let is_miscounted =
+            self.has_leapt || other.has_leapt || other.round() + since.round() != self.round();
+        is_miscounted.then_some(since)
     }
 
     /// Whether one is in a later round, and has passed the other's place on its way.
     fn is_lapped(one: &Self, other: &Self) -> bool {
         let has_passed = |front: &Self, back: &Self| {
-            front.rounds.get(back.round()).is_some_and(|&(first, last)| (first..=last).contains(&back.step()))
+            front.rounds.get(back.round()).is_some_and(|&(first, last)| {
+                // The steps that it didn't give may have been the last of that round.
+                let unseen = if front.has_gap && front.step() < first { MAX_UNSEEN_STEPS } else { 0 };
+                (first..=front.reach(last, unseen)).contains(&back.step())
+            })
         };
         has_passed(one, other) || has_passed(other, one)
     }
@@ -261,9 +317,16 @@ impl<'a> Walk<'a> {
         !Self::may_have_gone_back_unseen(one, other) && (may_hide(one, other) || may_hide(other, one))
     }
 
+    /// Whether their rounds differ after a leap that only one may show, which throws the count out.
+    fn may_have_leapt_unseen(one: &Self, other: &Self) -> bool {
+        (one.has_leapt || other.has_leapt)
+            && (one.has_gap || other.has_gap)
+            && (one.has_fallen_within_group || other.has_fallen_within_group)
+            && one.round() != other.round()
+    }
+
     /// Whether every fall may have been a return to a checkpoint, in one of which a rank gave no step.
     fn may_have_gone_back_unseen(one: &Self, other: &Self) -> bool {
-        let has_gap = one.reopenings != other.reopenings || one.has_left_out || other.has_left_out;
-        has_gap && !one.has_fallen_within_group && !other.has_fallen_within_group
+        (one.has_gap || other.has_gap) && !one.has_fallen_within_group && !other.has_fallen_within_group
     }
 }

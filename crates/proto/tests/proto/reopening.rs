@@ -4,7 +4,7 @@ use reshard_base::ErrorKind::*;
 use reshard_proto::{
     Attempt, PublishId, PublishOptions, Rendezvous, Selector,
     message::{CatalogRequest, CatalogResponse, Opening},
-    rejoin::{Footing, Trail},
+    rejoin::{Footing, Progress, Trail},
 };
 
 use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, opening, reopening};
@@ -54,6 +54,24 @@ fn a_rank_that_is_behind_gets_the_number_of_its_publish_and_not_of_a_revert() {
     assert_eq!(rig.catalog.latest(MODEL), Some(2));
     rig.send(align(1, 12));
     assert_eq!(rig.ask(align(0, 10)), Ok(CatalogResponse::Behind { ahead: 12, saved_as: Some(1) }));
+}
+
+#[test]
+fn a_rank_that_is_behind_gets_the_number_of_its_step_only_if_that_was_saved_in_this_epoch() {
+    // Group 1 has saved step 10. Epochs run from 10 to 19, and each pair is a group and the rank's step in it.
+    for (steps, saved_as) in [([(0, 19), (1, 10)], Some(1)), ([(1, 19), (2, 10)], None)] {
+        let mut progress = Progress::new(0, Footing::Together);
+        for (group, step) in steps.into_iter().chain([(2, 10)]) {
+            let last = std::mem::replace(&mut progress, Progress::new(group, Footing::Reopened));
+            progress.follow(&last);
+            progress.send_step(step);
+        }
+        let trail = progress.send_step(10).unwrap();
+        let mut rig = reopened();
+        rig.send(align(1, 12));
+        let answer = rig.ask(CatalogRequest::Align { publish: REOPENED, rank: 0, trail });
+        assert_eq!(answer, Ok(CatalogResponse::Behind { ahead: 12, saved_as }));
+    }
 }
 
 #[test]

@@ -15,6 +15,8 @@ enum Habit {
     Retry,
     /// They go to a checkpoint so many steps before the one at which the hindmost had its error.
     GoBack(usize),
+    /// They go to the step after that one, which is the lowest next step of any rank.
+    FollowHindmost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,16 +25,22 @@ enum Fault {
     Refused(usize),
     /// This rank abandons its writer, and so gives no step.
     Abandoned(usize),
+    /// This rank's training raises, and it closes its writer without giving the step.
+    Closed(usize),
+    /// Both do, as two of three ranks may.
+    BothClosed,
     /// The group ends when both are level, and only this rank hears that they are.
     CutOff(usize),
     /// The publish commits, but this rank doesn't hear of it.
     Unheard(usize),
 }
 
-const FAULTS: &[fn(usize) -> Fault] = &[Fault::Abandoned, Fault::Refused, Fault::CutOff, Fault::Unheard];
+const FAULTS: &[fn(usize) -> Fault] =
+    &[Fault::Abandoned, Fault::Closed, Fault::Refused, Fault::CutOff, Fault::Unheard];
 /// The faults in which every rank gives its step.
-const WITH_STEPS: &[fn(usize) -> Fault] = FAULTS.split_at(1).1;
+const WITH_STEPS: &[fn(usize) -> Fault] = FAULTS.split_at(2).1;
 const GOING_BACK: &[Habit] = &[GoBack(0), GoBack(1), GoBack(3)];
+const HABITS: &[Habit] = &[MoveOn, Retry, GoBack(0), GoBack(1), GoBack(3), FollowHindmost];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum End {
@@ -65,8 +73,8 @@ impl<'a> Job<'a> {
     fn hear_of_failure(&mut self, rank: usize) {
         if !self.waits[rank] {
             self.places[rank] += 1;
-            self.ranks[rank].note_step(self.steps[self.places[rank]]);
         }
+        self.ranks[rank].note_failed_step(self.steps[self.places[rank]]);
     }
 
     fn reopen(&mut self, habit: Habit) {
@@ -80,6 +88,7 @@ impl<'a> Job<'a> {
             MoveOn => self.places.map(|place| place + 1),
             Retry => self.places,
             GoBack(by) => [self.places[0].min(self.places[1]).saturating_sub(by); 2],
+            FollowHindmost => [self.places[0].min(self.places[1]) + 1; 2],
         };
     }
 
@@ -120,8 +129,10 @@ impl<'a> Job<'a> {
                 self.ranks[rank].abandon();
                 1 - rank
             }
+            Fault::Closed(rank) => 1 - rank,
+            Fault::BothClosed => return Ok(()),
             Fault::Refused(rank) => {
-                self.ranks[rank].note_step(self.steps[self.places[rank]]);
+                self.ranks[rank].note_failed_step(self.steps[self.places[rank]]);
                 1 - rank
             }
             Fault::CutOff(_) | Fault::Unheard(_) if self.align().is_err() => return Ok(()),
@@ -162,8 +173,7 @@ impl<'a> Job<'a> {
 
 /// Runs every sequence of up to `depth` of these failures, from each of the first steps, whichever ranks wait.
 /// Gives how many came to each end, and the first of them.
-fn search(epochs: &[i64], failures: &[(Fault, Habit)], depth: u32) -> BTreeMap<End, (u64, String)> {
-    let steps: Vec<i64> = epochs.iter().cycle().flat_map(|length| 0..*length).take(200).collect();
+fn search(steps: &[i64], failures: &[(Fault, Habit)], depth: u32) -> BTreeMap<End, (u64, String)> {
     let mut ends = BTreeMap::new();
     for length in 1..=depth {
         for number in 0..failures.len().pow(length) {
@@ -171,8 +181,9 @@ fn search(epochs: &[i64], failures: &[(Fault, Habit)], depth: u32) -> BTreeMap<E
             let history: Vec<_> = (0..length).map(pick).collect();
             for (good_steps, waits) in (1..13).flat_map(|steps| (0..3).map(move |n| (steps, [n > 0, n > 1])))
             {
-                let (Ok(end) | Err(end)) = Job::new(&steps, waits).run(good_steps, &history);
-                let example = || (0, format!("{epochs:?}, waits {waits:?}, {good_steps} steps, {history:?}"));
+                let (Ok(end) | Err(end)) = Job::new(steps, waits).run(good_steps, &history);
+                let example =
+                    || (0, format!("{:?}, waits {waits:?}, {good_steps} steps, {history:?}", &steps[..16]));
                 ends.entry(end).or_insert_with(example).0 += 1;
             }
         }
@@ -185,9 +196,17 @@ fn failures(faults: &[fn(usize) -> Fault], habits: &[Habit]) -> Vec<(Fault, Habi
     faults.flat_map(|fault| habits.iter().map(move |habit| (fault, *habit))).collect()
 }
 
+fn steps_of(epochs: &[i64]) -> Vec<i64> {
+    epochs.iter().cycle().flat_map(|length| 0..*length).take(200).collect()
+}
+
 /// Fails if a history comes to a worse end than this.
 fn assert_at_worst(worst: End, epochs: &[i64], faults: &[fn(usize) -> Fault], habits: &[Habit]) {
-    let ends = search(epochs, &failures(faults, habits), 3);
+    assert_search(worst, &steps_of(epochs), &failures(faults, habits), 3);
+}
+
+fn assert_search(worst: End, steps: &[i64], failures: &[(Fault, Habit)], depth: u32) {
+    let ends = search(steps, failures, depth);
     assert!(ends.contains_key(&End::Recovered) && ends.keys().all(|end| *end <= worst), "{ends:#?}");
 }
 
@@ -196,6 +215,47 @@ fn a_job_whose_steps_never_begin_again_gets_over_any_failures() {
     assert_at_worst(End::Recovered, &[200], WITH_STEPS, &[MoveOn, Retry, GoBack(0), GoBack(2)]);
     for habits in [&[MoveOn, Retry][..], GOING_BACK] {
         assert_at_worst(End::Recovered, &[200], FAULTS, habits);
+    }
+}
+
+/// Each rank may give no step, or fail in its publish, and each failure may be met with another habit.
+fn changing_habits() -> Vec<(Fault, Habit)> {
+    failures(&[Fault::Closed, Fault::Refused], &[MoveOn, Retry, GoBack(1), FollowHindmost])
+}
+
+#[test]
+fn a_job_whose_steps_never_begin_again_may_change_its_habit() {
+    let mut every_kind = failures(FAULTS, HABITS);
+    every_kind.extend(HABITS.iter().map(|habit| (Fault::BothClosed, *habit)));
+    let shapes: [fn(i64) -> i64; 3] = [|it| it, |it| it.pow(3), |it| it / 3 * 100 + it % 3];
+    for steps in shapes.map(|shape| Vec::from_iter((0..200).map(shape))) {
+        assert_search(End::Recovered, &steps, &every_kind, 2);
+        assert_search(End::Recovered, &steps, &changing_habits(), 3);
+    }
+}
+
+#[test]
+fn ranks_that_change_their_habit_pair_no_two_epochs() {
+    for steps in [&[5][..], &[10], &[11, 8]].map(steps_of) {
+        assert_search(End::Ended, &steps, &failures(FAULTS, HABITS), 2);
+    }
+    assert_search(End::Ended, &steps_of(&[10]), &changing_habits(), 3);
+}
+
+#[test]
+fn ranks_that_go_back_into_the_last_epoch_go_on_from_there() {
+    use Fault::{Closed, Refused};
+    let histories: [(usize, &[(Fault, Habit)]); 4] = [
+        (1, &[(Closed(0), GoBack(0))]),
+        (3, &[(Refused(0), MoveOn), (Refused(0), FollowHindmost)]),
+        (1, &[(Closed(0), GoBack(1)), (Closed(0), MoveOn)]),
+        (1, &[(Closed(0), GoBack(1)), (Closed(0), Retry)]),
+    ];
+    for (epoch, (steps_left, history)) in [10, 40].into_iter().flat_map(|it| histories.map(|one| (it, one))) {
+        for waits in [[false; 2], [true, false], [true; 2]] {
+            let end = Job::new(&steps_of(&[epoch]), waits).run(epoch as usize - steps_left, history);
+            assert_eq!(end, Ok(End::Recovered), "{epoch}, waits {waits:?}, {history:?}");
+        }
     }
 }
 
