@@ -46,16 +46,17 @@ def fit_heads_bias(model: Any, config: ModelConfig, names: Iterable[str], known:
     """
     head: Any = getattr(model, "lm_head", None)
     state = getattr(head, "_reshard_bias", None)
+    may_get_bias = hasattr(head, "_register_bias") and config.using_transformers_backend()
+    has_bias = getattr(head, "bias", None) is not None
     if any(name.endswith("lm_head.bias") for name in names):
-        lacks_bias = hasattr(head, "_register_bias") and head.bias is None
-        if lacks_bias and config.using_transformers_backend():
+        if may_get_bias and not has_bias:
             head._reshard_bias = "on trial"
             # A layerwise reload would drop the one that the loader makes. Zeros change no answer meanwhile.
             if not is_direct(model):
                 with next(head.parameters()).device:
                     head._register_bias()
                 head.bias.zero_()
-    elif state == "loaded" or ("lm_head.bias" in known and getattr(head, "bias", None) is not None):
+    elif state == "loaded" or ("lm_head.bias" in known and (has_bias or may_get_bias)):
         raise reshard.InvalidArgument("the version has no tensor for the parameter 'lm_head.bias'")
     elif state == "on trial":
         head.bias = head._reshard_bias = None

@@ -323,6 +323,16 @@ def test_a_layerwise_update_gives_a_dummy_head_its_bias(pair, store, model, publ
     assert errors(pair, publish_source(store, model, without)) == [reshard.InvalidArgument] * 2
 
 
+@pytest.mark.parametrize("mode", ["direct", "layerwise"])
+def test_a_dummy_head_needs_its_checkpoints_bias_from_the_start(pair, store, model, publish, mode):
+    (_, first), (whole, _) = publish(phi(0)), publish(phi(1))
+    pair.run(rank.boot, first, {"model": model}, mode=mode, load_format="dummy", model_impl="transformers")
+    without = {name: it for name, it in phi(1).state_dict().items() if name != "lm_head.bias"}
+    for failure in (it.exception() for it in pair.start(rank.update, publish_source(store, model, without))):
+        assert isinstance(failure, reshard.InvalidArgument) and "lm_head.bias" in str(failure)
+    pair.run(rank.update, whole)
+
+
 def test_a_tied_head_needs_its_bias(pair, store, model, publish):
     pair.run(rank.boot, publish(phi(0, tie_word_embeddings=True))[1], {"model": model}, mode="layerwise")
     tensors = load_file(publish(phi(1, tie_word_embeddings=True))[1] / "model.safetensors")
