@@ -106,6 +106,25 @@ def test_torch_tensors_on_two_names_of_one_file_are_refused(store, model, file, 
     refuse(read, store, model, shards, file)
 
 
+def test_a_clash_that_only_the_write_shows_fails_and_leaves_no_version(store, model, file):
+    """Mappings by two names, of which one is deleted, can't be told from those of two files."""
+    os.link(file, link := file.with_name("link"))
+    shards = [
+        Shard("a", np.memmap(file, np.float32, shape=SHAPE)),
+        Shard("b", np.memmap(link, np.float32, shape=SHAPE)),
+    ]
+    link.unlink()
+    publish(store, model, a=VALUES, b=VALUES)
+    with store.reader(model, shards) as reader:
+        assert reader.fetch() == 1
+        publish(store, model, a=VALUES, b=changed_at(5, 5))
+        with pytest.raises(reshard.InvalidArgument, match="mapped twice"):
+            reader.fetch()
+        assert reader.version is None
+        publish(store, model, a=-VALUES, b=-VALUES)
+        assert reader.fetch() == 3 and (shards[0].array == -VALUES).all()
+
+
 def test_a_reader_keeps_its_version_when_a_delta_is_refused_and_takes_the_next(store, model, file):
     a, b = VALUES.copy(), VALUES.copy()
     shards = [Shard(name, np.memmap(file, np.float16, shape=SHAPE), cast=True) for name in "ab"]
