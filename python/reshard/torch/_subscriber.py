@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import itertools
-from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
@@ -23,9 +21,6 @@ from ._signals import deferred, finish
 from ._state import State
 from ._target import Look, Target
 from ._team import Call, Team
-
-#: Numbers this process's subscribers of one model on one set of ranks, so that their votes can be told apart.
-_made: defaultdict[tuple[str, tuple[int, ...]], Iterator[int]] = defaultdict(itertools.count)
 
 
 class _Vote(NamedTuple):
@@ -100,7 +95,6 @@ class Subscriber(Closing):
         self.missing_keys: list[str] = []
         self.unexpected_keys: list[str] = []
         self._model, self._strict, self._team = model, strict, Team(group)
-        self._number = next(_made[model, self._team.members])
         self._compared_keys: int | None = None
         self._reads = False
         self._turns = Turns()
@@ -115,6 +109,7 @@ class Subscriber(Closing):
         except BaseException:
             self._target.close()
             raise
+        self._seat = self._team.seat(model)
 
     @property
     def version(self) -> int | None:
@@ -162,6 +157,7 @@ class Subscriber(Closing):
 
     def close(self) -> None:
         """Release the staged versions, and end a wait in another thread."""
+        self._seat.close()
         self._listing.close()
         self._target.close()
 
@@ -170,11 +166,11 @@ class Subscriber(Closing):
         self, operation: str, version: object, timeout: float | None
     ) -> Iterator[tuple[Call, float | None]]:
         """One call's turn at the target. It gives the call's votes, and what is left of `timeout`."""
-        name, detail = f"{operation} of model {self._model!r}", (self._number, str(version))
+        name = f"{operation} of model {self._model!r}"
         # A rank that a signal took out of the call after its vote would stay behind the others.
         with self._turns.take(timeout) as left, deferred() if self._team.size > 1 else nullcontext():
             try:
-                call = self._team.call(name, left, detail)
+                call = self._team.call(name, left, str(version), self._seat)
                 yield call, call.timeout
             finally:
                 self._target.let_go()

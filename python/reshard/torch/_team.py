@@ -22,6 +22,14 @@ import reshard
 from reshard._arguments import Deadline
 
 from . import _roll
+from ._ballots import (
+    Ballot,
+    Caller,
+    are_of_one_vote,
+    have_one_caller,
+    refuse_unless_ahead,
+    with_leads_counted,
+)
 from ._meeting import Meetings, wait_for
 from ._referee import Referee
 from ._saving import EarlierSaves
@@ -43,13 +51,43 @@ class _Failure(NamedTuple):
     message: str
 
 
-class _Ballot(NamedTuple):
-    call: str
-    detail: Hashable
-    #: How many votes this call has had before.
-    earlier_votes: int
-    missed_calls: int
-    value: Any
+@dataclass
+class _Seats:
+    """This rank's subscribers of one model on one group."""
+
+    made: int = 0
+    any_replaced: bool = False
+    #: When each that is open was paired, by its number.
+    open: dict[int, int] = field(default_factory=dict)
+
+
+class Seat:
+    """What tells one subscriber's votes from those of others of its model."""
+
+    def __init__(self, seats: _Seats) -> None:
+        self._seats, self._number = seats, seats.made
+        self._paired_in: int | None = None
+        seats.made += 1
+        self.close = weakref.finalize(self, seats.open.pop, self._number, None)
+
+    def caller(self) -> Caller:
+        seats = self._seats
+        return Caller(
+            self._number,
+            self._paired_in,
+            seats.made,
+            seats.any_replaced,
+            frozenset(seats.open.copy().values()),
+        )
+
+    def pair(self, vote: int, ballots: list[Ballot]) -> None:
+        """The subscribers of a vote that counted are one from now on."""
+        if not have_one_caller(ballots):
+            self._paired_in, self._seats.any_replaced = vote, True
+        elif self._paired_in is None:
+            self._paired_in = vote
+        if self.close.alive:
+            self._seats.open[self._number] = self._paired_in
 
 
 @dataclass
@@ -59,6 +97,10 @@ class _Standing:
     meetings: Meetings
     #: The calls that this rank has left without a vote that counted, since the last one that did.
     missed_calls: int = 0
+    #: How many more calls than another rank it had missed before votes that counted. Either it made them
+    #: again, or it is still that far ahead. It is None until the ranks have differed so.
+    lead: int | None = None
+    seats: dict[str, _Seats] = field(default_factory=dict)
     #: For each call that gave up while it waited for asynchronous saves, their threads. It counts as missed
     #: only after their votes, as it does on a rank whose saves had ended.
     missed_behind: list[list[threading.Thread]] = field(default_factory=list)
@@ -69,6 +111,12 @@ class _Standing:
     left_behind: dist.Work | None = None
     #: All ranks get one in the same call, before their first write.
     referee: Referee | None = None
+
+    def count_vote(self, ballots: list[Ballot], rank: int) -> None:
+        missed = [it.missed_calls for it in ballots]
+        if len(set(missed)) > 1:
+            self.lead = (self.lead or 0) + missed[rank] - min(missed)
+        self.missed_calls = 0
 
     def count_calls_missed_behind_saves(self) -> None:
         for threads in self.missed_behind.copy():
@@ -103,7 +151,14 @@ class Team:
             return value
         return _get_process_group_store(self.group).compare_set(f"reshard/{key}", "", value).decode()
 
-    def call(self, name: str, timeout: float | None = None, detail: Hashable = None) -> Call:
+    def seat(self, model: str) -> Seat:
+        """For a new subscriber. Ranks pair theirs in the order in which they were made."""
+        seats = {} if self._standing is None else self._standing.seats
+        return Seat(seats.setdefault(model, _Seats()))
+
+    def call(
+        self, name: str, timeout: float | None = None, detail: Hashable = None, seat: Seat | None = None
+    ) -> Call:
         """Begin a call that all ranks make, once this rank's asynchronous saves on the group have ended.
 
         Args:
@@ -112,8 +167,9 @@ class Team:
                 the process group's timeout.
             detail: What tells this call from others of the same name. Ranks that are known to be in step
                 may differ in it.
+            seat: That of the subscriber which calls.
         """
-        return Call(self, name, self._after_saves(timeout), detail)
+        return Call(self, name, self._after_saves(timeout), detail, seat)
 
     def _after_saves(self, timeout: float | None) -> float | None:
         """It returns what is left of the timeout."""
@@ -127,7 +183,7 @@ class Team:
             raise
         return None if deadline is None else deadline.left()
 
-    def _gather(self, standing: _Standing, ballot: _Ballot, timeout: float | None) -> list[_Ballot]:
+    def _gather(self, standing: _Standing, ballot: Ballot, timeout: float | None) -> list[Ballot]:
         assert self.group is not None
         cancellable = threading.current_thread().name == CANCELLABLE_THREAD
         if timeout is None and cancellable and not ballot.earlier_votes:
@@ -157,8 +213,8 @@ class Team:
                 f"rank {leaver} of the group failed, so no rank went on: it gave up on this {ballot.call} "
                 "before all had come; make the next call on every rank"
             )
-        if _are_of_one_vote(ballots):
-            standing.missed_calls = 0
+        if are_of_one_vote(ballots):
+            standing.count_vote(ballots, self.rank)
         return ballots
 
     @contextlib.contextmanager
@@ -176,8 +232,10 @@ class Team:
 class Call:
     """The votes of one call. Whether to hold another must follow from the earlier ones alone."""
 
-    def __init__(self, team: Team, name: str, timeout: float | None, detail: Hashable) -> None:
-        self._team, self._name, self._detail = team, name, detail
+    def __init__(
+        self, team: Team, name: str, timeout: float | None, detail: Hashable, seat: Seat | None
+    ) -> None:
+        self._team, self._name, self._detail, self._seat = team, name, detail, seat
         self.timeout = timeout
         self._votes = 0
 
@@ -260,39 +318,24 @@ class Call:
 
     def _vote(self, standing: _Standing, value: object, deadline: Deadline | None) -> list[Any]:
         standing.count_calls_missed_behind_saves()
-        mine = _Ballot(self._name, self._detail, self._votes, standing.missed_calls, value)
+        caller = None if self._seat is None else self._seat.caller()
+        mine = Ballot(
+            self._name, self._detail, caller, self._votes, standing.missed_calls, standing.lead, value
+        )
         if not self._votes:
             standing.missed_calls += 1
         while True:
             ballots = self._team._gather(standing, mine, None if deadline is None else deadline.left())
-            if _are_of_one_vote(ballots):
+            if are_of_one_vote(ballots):
                 self._votes += 1
+                if self._seat is not None:
+                    self._seat.pair(standing.votes, ballots)
                 return [ballot.value for ballot in ballots]
-            _refuse_unless_ahead(mine, ballots)
-
-
-def _are_of_one_vote(ballots: list[_Ballot]) -> bool:
-    in_step = len({it.missed_calls for it in ballots}) == 1
-    return len({(it.call, it.earlier_votes, in_step or it.detail) for it in ballots}) == 1
-
-
-def _refuse_unless_ahead(mine: _Ballot, ballots: list[_Ballot]) -> None:
-    """The ranks that are behind give up their call as the others did, and those wait for them to catch up."""
-
-    def progress(ballot: _Ballot) -> tuple[bool, int]:
-        return not ballot.earlier_votes, ballot.missed_calls
-
-    rank, ahead = max(enumerate(ballots), key=lambda it: progress(it[1]))
-    if progress(mine) < progress(ahead):
-        raise reshard.Timeout(
-            f"rank {rank} of the group has given up on this {mine.call}, and is at a later call; "
-            "make the next call on every rank"
-        )
-    if mine.earlier_votes or all(progress(it) == progress(mine) for it in ballots):
-        raise reshard.InvalidArgument(
-            f"the ranks of the group are in different calls, so none went on: "
-            f"{sorted({it.call for it in ballots})}; make the same calls in the same order on every rank"
-        )
+            ballots = with_leads_counted(ballots)
+            counted = ballots[self._team.rank]
+            standing.missed_calls += counted.missed_calls - mine.missed_calls
+            standing.lead, mine = counted.lead, counted._replace(value=value)
+            refuse_unless_ahead(mine, ballots)
 
 
 def _device_of(group: dist.ProcessGroup) -> int | None:

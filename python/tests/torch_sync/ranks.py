@@ -18,6 +18,7 @@ from torch.distributed.checkpoint import _async_process_executor
 from torch.distributed.tensor import DeviceMesh
 
 import reshard
+from reshard.torch import _team
 
 WORLD = 8
 PATIENCE = timedelta(seconds=180)
@@ -100,6 +101,9 @@ def _serve(rank: int, url: str, meeting: Path, pipe: Connection) -> None:
     store = reshard.connect(url)
     while True:
         function, arguments = pipe.recv()
+        # Each run is a program of its own, which no earlier one's retries leave in doubt.
+        for standing in _team._standings.values():
+            standing.lead = None
         try:
             pipe.send((None, function(store, *arguments)))
         except BaseException:
