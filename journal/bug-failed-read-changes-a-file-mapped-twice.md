@@ -34,7 +34,7 @@ A `staged.copy` or `held.read` with one array isn't rehearsed either, even if th
 | Keep a copy, and undo the write | It needs memory for the whole view, and the undo would overwrite what other processes have written meanwhile. |
 | Fill private arrays too, and compare after the write | The failed read would still change the arrays, and another process's write would look like a clash. |
 
-**Test.** `python/tests/test_mapped_twice.py`, of which 19 cases fail without the fix. The other three have mappings that look alike and must work.
+**Test.** `python/tests/test_mapped_twice.py`, of which 19 cases fail without the fix. Three others have mappings that look alike and must work. One reaches the sums after the write, through a deleted second name.
 
 **Cost.** None for arrays that NumPy or torch allocated. A `staged.copy` or `held.read` into several other arrays, or from Rust, reads the table once, as `apply` does. Arrays that are mapped twice are compared
 on one thread in each pause, in up to four passes with scratch memory of half the doubled bytes. Each pass reads a spill file again.
