@@ -46,6 +46,28 @@ async fn ranks_that_reopen_one_step_apart_meet_again_across_a_change_of_leader()
     rig.check(1, &weights(3)).await;
 }
 
+/// On one thread, the session can't run between the takeover and the old writer's publish.
+#[tokio::test]
+async fn a_publish_that_its_session_never_begins_gets_a_conflict() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let orphan = publish_step(&mut ranks, 1, 1).await;
+    ranks[0].writer.abandon("out of memory");
+    assert_error(orphan.wait(WAIT).await, Conflict, &["out of memory"]);
+    assert_error(ranks[1].writer.publish(&Sources::contiguous([]), at(2), WAIT).await, Conflict, &[]);
+    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let ahead = publish_step(&mut ranks, 1, 3).await;
+    assert_error(publish_step(&mut ranks, 0, 2).await.wait(WAIT).await, Conflict, &["step 2 was skipped"]);
+
+    let like = weights(0);
+    let (successor, dropped) =
+        tokio::join!(biased; Rank::open(&rig.store, &like, 0, 2), publish_step(&mut ranks, 0, 3));
+    assert_error(dropped.wait(WAIT).await, Conflict, &["open a new writer"]);
+    ranks[0] = successor;
+    assert_eq!(publish_step(&mut ranks, 0, 3).await.wait(WAIT).await, Ok(1));
+    assert_eq!(ahead.wait(WAIT).await, Ok(1));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn one_ranks_publish_fails_and_the_trainer_carries_on() {
     let rig = Rig::launch(&[BOTH, STORE], &[]).await;

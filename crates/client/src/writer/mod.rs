@@ -26,7 +26,7 @@ use reshard_proto::{
     PublishOptions, Rendezvous,
     limits::{check_name, check_rank},
 };
-use session::Job;
+use session::{Job, Unbegun};
 use snapshot::Snapshot;
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -235,7 +235,8 @@ impl Writer {
         let (finished, replicas) = oneshot::channel();
         let (outcome, receiver) = watch::channel(None);
         let trail = options.step.and_then(|step| self.rank.record.progress.lock().send_step(step));
-        jobs.try_send(Job { extents, options, trail, replicas, outcome }).map_err(|_| self.rank.ended())?;
+        let unbegun = Unbegun { rank: self.rank.clone(), outcome, is_begun: false };
+        jobs.try_send(Job { extents, options, trail, replicas, unbegun }).map_err(|_| self.rank.ended())?;
         // A job that is skipped, or fails, stops listening, and its outcome says why.
         let updated = self.snapshot.update(sources, |extent| _ = ready.send(extent));
         _ = finished.send(updated.inspect_err(|error| self.rank.fail(error))?);

@@ -38,7 +38,29 @@ pub(super) struct Job {
     pub trail: Option<Trail>,
     /// They come last, once nothing can fail in the caller's thread any more.
     pub replicas: oneshot::Receiver<ReplicaSums>,
+    pub unbegun: Unbegun,
+}
+
+/// Gives a job its outcome if it is dropped before the session has begun it. Such a job can't commit.
+pub(super) struct Unbegun {
+    pub rank: Arc<Rank>,
     pub outcome: watch::Sender<Option<Outcome>>,
+    pub is_begun: bool,
+}
+
+impl Unbegun {
+    fn begin(mut self) -> watch::Sender<Option<Outcome>> {
+        self.is_begun = true;
+        self.outcome.clone()
+    }
+}
+
+impl Drop for Unbegun {
+    fn drop(&mut self) {
+        if !self.is_begun {
+            self.outcome.send_replace(Some(Outcome::Failed(self.rank.ended())));
+        }
+    }
 }
 
 /// The session's jobs. After a skip they may come from another writer: see [`Vacancy`].
@@ -80,13 +102,15 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
         let job = tokio::select! {
             biased;
             job = inbox.next(&rank) => job,
-            ended = &mut attending => {
+            _ = &mut attending => {
                 inbox.jobs.close();
-                inbox.jobs.recv().await.inspect(|job| _ = job.outcome.send_replace(Some(Outcome::Failed(ended))));
+                // This also waits for a job that is just being sent.
+                drop(inbox.jobs.recv().await);
                 return;
             }
         };
-        let Some(Job { extents, options, trail, replicas, outcome }) = job else { break };
+        let Some(Job { extents, options, trail, replicas, unbegun }) = job else { break };
+        let outcome = unbegun.begin();
         let behind = tokio::select! {
             biased;
             behind = align(&rank, publish, trail) => behind.unwrap_or_else(|error| Some(Outcome::Failed(error))),
@@ -118,6 +142,10 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
         }
         // The snapshot is let go first, since the next publish writes to it as soon as it hears.
         drop(upload);
+        if ended {
+            // The caller may publish again as soon as it hears.
+            inbox.jobs.close();
+        }
         outcome.send_replace(Some(result.map_err(admit_doubt).map_or_else(Outcome::Failed, Outcome::Saved)));
         if ended {
             return;
