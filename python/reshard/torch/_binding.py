@@ -63,6 +63,7 @@ class Binding:
 
         self.shards = list(files)
         self._fingerprint, self.adapters = scan.fingerprint, scan.adapters
+        self._to_compute = scan.computed
         self._geometry: list[tuple[str, Cut, torch.dtype, dict[str, Any]]] = []
         for name, (position, cut) in chosen:
             array, keywords = buffers.get(position, scan.tensors[position]), options(name)
@@ -74,7 +75,8 @@ class Binding:
 
     def fits(self, scan: Scan) -> bool:
         """Whether the scan found the same memory, under the same names."""
-        return scan.adapters == self.adapters and scan.fingerprint == self._fingerprint
+        is_alike = scan.adapters == self.adapters and scan.computed == self._to_compute
+        return is_alike and scan.fingerprint == self._fingerprint
 
     def let_go(self) -> None:
         """Drop every reference to the caller's memory, so that offloading frees it. `borrow` undoes this."""

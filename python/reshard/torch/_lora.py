@@ -7,7 +7,7 @@ out again would change them, since both steps round.
 from __future__ import annotations
 
 import itertools
-from collections.abc import Iterator, Mapping
+from collections.abc import Hashable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -27,7 +27,7 @@ from . import _names
 from ._bare import Bare, inside_torch_wrapper, with_tensors
 from ._boxes import Box, Cut, cut_of, views, whole_cut
 from ._saving import EarlierSaves
-from ._values import values_of
+from ._values import identity, values_of
 
 #: The layers whose `merge` adds to plain weights. Those for quantised weights would quantise the sum again.
 MERGEABLE = (lora.Linear, lora.Embedding, lora.layer.Conv1d, lora.Conv2d, lora.Conv3d, lora.ParamWrapper)
@@ -49,22 +49,31 @@ class Merge:
             raise InvalidArgument("merge_lora=True needs a model with LoRA layers, and this one has none")
         for layer in self._layers:
             layer.check(state)
+        #: For each weight that an adapter has yet to leave, all keys of that memory. It leaves them all.
+        self._sharers = _sharers([key for it in self._layers if it.unmerges for key in it.keys], state)
 
     def keys(self) -> set[str]:
         """The live model's keys whose values merging changes."""
-        return {key for layer in self._layers for key in layer.keys}
+        return {key for layer in self._layers for key in layer.keys}.union(*self._sharers.values())
 
     def values(self) -> Iterator[tuple[str, torch.Tensor]]:
         """This rank's merged part of each of `keys`. It gathers the LoRA's own tensors, if sharded."""
         # Every rank takes the same layers in the same order, also one that has none of a weight.
+        state = dict(self._state)
+        for layer in (it for it in self._layers if it.unmerges):
+            factors = _gathered({key: state[key] for key in layer.gathered_keys})
+            for key, local in layer.merged(state, factors).items():
+                if len(sharers := self._sharers[key]) > 1:
+                    state.update(dict.fromkeys(sharers, _cut_like(state[key], local)))
+                yield from ((it, local) for it in sharers)
         for batch in self._batches():
-            factors = _gathered({key: self._state[key] for layer in batch for key in layer.gathered_keys})
+            factors = _gathered({key: state[key] for layer in batch for key in layer.gathered_keys})
             for layer in batch:
-                yield from layer.merged(self._state, factors).items()
+                yield from layer.merged(state, factors).items()
 
     def _batches(self) -> Iterator[list[_Layer]]:
         batch, total = [], 0
-        for layer in self._layers:
+        for layer in (it for it in self._layers if not it.unmerges):
             batch.append(layer)
             total += sum(self._state[key].nbytes for key in layer.gathered_keys)
             if total >= GATHERED_BYTES:
@@ -76,6 +85,8 @@ class Merge:
 class _Layer:
     def __init__(self, path: str, live: Any) -> None:
         self._path, self._live, self._prefix = path, live, _names.key_prefix(path)
+        #: Whether the layer's next forward pass will take its adapters out of the weight.
+        self.unmerges = bool(live.merged and live.disable_adapters)
         base = live.get_base_layer()
         self._base_prefix = next(
             _names.key_prefix(at) for at, it in live.named_modules(prefix=path) if it is base
@@ -144,7 +155,7 @@ class _Layer:
 
         twin = with_tensors(self._live, self._path, tensor_of)
         # This follows the layer's forward pass, which adds nothing to a weight that has any adapter in it.
-        if twin.merged and twin.disable_adapters:
+        if self.unmerges:
             twin.unmerge()
         elif twin.active_adapters and not (twin.merged or twin.disable_adapters):
             twin.merge(adapter_names=list(twin.active_adapters))
@@ -184,6 +195,20 @@ def _inside_any_wrapper(module: Any) -> str | None:
             "publish the adapter by itself, without merge_lora"
         )
     return inside_torch_wrapper(module)
+
+
+def _sharers(keys: list[str], state: Mapping[str, Any]) -> dict[str, list[str]]:
+    """For each of `keys`, those whose tensors are the same memory on this rank, itself included."""
+    alike: dict[Hashable, list[str]] = {}
+    for key, it in state.items() if keys else ():
+        if isinstance(it, torch.Tensor):
+            alike.setdefault(identity(it._local_tensor if isinstance(it, DTensor) else it), []).append(key)
+    by_key = {key: group for group in alike.values() for key in group}
+    return {key: by_key[key] for key in keys}
+
+
+def _cut_like(tensor: torch.Tensor, local: torch.Tensor) -> torch.Tensor:
+    return DTensor(local, tensor._spec, requires_grad=False) if isinstance(tensor, DTensor) else local
 
 
 def _gathered(tensors: Mapping[str, torch.Tensor]) -> dict[str, torch.Tensor]:

@@ -134,11 +134,12 @@ class _RenamedScan(Scan):
         if merge is None:
             self.adapters = _pretrained.active_adapters(unwrapped(live))
         else:
-            self.computed = {self._positions[key] for key in merge.keys()}  # noqa: SIM118
+            self.computed = {self._positions[key] for key in merge.keys() & self._positions.keys()}
 
     def compute(self) -> Iterator[tuple[int, torch.Tensor]]:
         for key, values in self._merge.values() if self._merge else ():
-            yield self._positions[key], values
+            if key in self._positions:
+                yield self._positions[key], values
 
     def entries(self) -> dict[str, Entry]:
         bare = self._bare()

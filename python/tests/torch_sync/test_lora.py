@@ -9,11 +9,11 @@ import torch
 import torch.distributed as dist
 import transformers
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.fsdp import FullyShardedDataParallel
+from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 
 import reshard
-from reshard.torch import Publisher, Subscriber
+from reshard.torch import Publisher, Subscriber, iter_weights
 
 from .families import assert_same, build, logits, randomised, saved, stored, under_fsdp, wholes
 from .ranks import mesh
@@ -155,6 +155,46 @@ def test_an_adapter_that_was_merged_and_then_disabled_is_not_published(store, mo
     # PEFT takes the adapter out of the weights in the next forward pass.
     logits(trainer)
     assert_same(stored(store, model), saved(trainer.unload(), tmp_path))
+
+
+SHARING = {
+    "embedding": {"target_modules": ["embed_tokens"]},
+    "head": {"target_modules": ["lm_head"]},
+    "both": {"target_modules": ["embed_tokens", "lm_head"]},
+    "dora": {"target_modules": ["embed_tokens"], "use_dora": True},
+    "replicated": {"target_modules": ATTENTION, "layer_replication": [[0, 1], [0, 1]]},
+}
+
+
+def sharing(kind: str):
+    return randomised(peft.get_peft_model(build("tied llama", 1), peft.LoraConfig(r=3, **SHARING[kind])))
+
+
+def publish_disabled(store, model: str, kind: str, is_sharded: bool) -> None:
+    trainer = sharing(kind)
+    trainer.merge_adapter()
+    if is_sharded:
+        fully_shard(trainer, mesh=mesh((8,)))
+    with Publisher(store, model, trainer, merge_lora=True) as publisher:
+        publisher.publish(step=1).wait()
+        before = wholes(trainer)
+        trainer.base_model.disable_adapter_layers()
+        publisher.publish(step=2).wait()
+        trainer.base_model.enable_adapter_layers()
+        publisher.publish(step=3).wait()
+    assert_same(wholes(trainer), before)
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+@pytest.mark.parametrize("kind", SHARING)
+def test_a_disabled_adapter_is_taken_out_of_all_that_share_its_weight(ranks, store, model, kind, is_sharded):
+    if is_sharded:
+        ranks.run(publish_disabled, model, kind, True)
+    else:
+        publish_disabled(store, model, kind, False)
+    merged, disabled, again = (dict(iter_weights(store, model, it)) for it in (1, 2, 3))
+    torch.testing.assert_close(disabled, sharing(kind).unload().state_dict(), rtol=0, atol=1e-4)
+    assert_same(again, merged)
 
 
 def test_a_merged_layer_is_published_without_the_adapters_that_it_ignores(store, model):
