@@ -73,6 +73,26 @@ def test_calls_and_saves_on_one_group_all_succeed(ranks, store, model, kind, tmp
         assert history(store, f"{model}-saved") == [(step, ()) for step in range(4)]
 
 
+def save_behind_another_writer(store, model: str, folder) -> None:
+    planner = Slow(PATIENT)
+    to_disk = dcp.async_save(at(1), checkpoint_id=folder, planner=planner)
+    try:
+        assert planner.began.wait(PATIENT)
+        hasty = dcp.async_save(at(2), storage_writer=CheckpointWriter(store, model, timeout=0))
+        with pytest.raises(reshard.Timeout, match="asynchronous save"):
+            hasty.result()
+        patient = dcp.async_save(at(3), storage_writer=CheckpointWriter(store, model))
+    finally:
+        planner.go.set()
+    to_disk.result()
+    patient.result()
+
+
+def test_an_asynchronous_save_waits_for_another_writers(ranks, store, model, tmp_path):
+    ranks.run(save_behind_another_writer, model, tmp_path)
+    assert history(store, model) == [(3, ())]
+
+
 def merge_during_a_save(store, model: str) -> None:
     torch.manual_seed(0)
     config = peft.LoraConfig(r=WORLD, target_modules=["0"], init_lora_weights=False)

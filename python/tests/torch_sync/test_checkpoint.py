@@ -72,6 +72,21 @@ def test_a_save_that_fails_on_one_rank_commits_nothing(ranks, model):
     ranks.run(fail_then_save, model)
 
 
+def save_beyond_the_limits(store, model: str, key: str, dimensions: int) -> None:
+    writer = CheckpointWriter(store, model, timeout=30)
+    with pytest.raises(dcp.CheckpointException) as caught:
+        dcp.save({"w": torch.ones(100), key: torch.ones([2] * dimensions)}, storage_writer=writer)
+    kinds = {type(error) for error, _ in caught.value.failures.values()}
+    assert kinds == {reshard.InvalidArgument, reshard.Conflict}
+    dcp.save({"w": torch.ones(100)}, storage_writer=writer)
+    assert writer.version == 1
+
+
+@pytest.mark.parametrize(("key", "dimensions"), [("odd", 12), ("k" * 3000, 1)], ids=["shape", "key"])
+def test_a_tensor_that_one_ranks_writer_refuses_stalls_no_rank(ranks, model, key, dimensions):
+    ranks.run(save_beyond_the_limits, model, key, dimensions)
+
+
 def load_during_a_commit(store, model: str) -> tuple[int, float]:
     class Overtaken(CheckpointReader):
         def read_metadata(self):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import weakref
 from collections.abc import Hashable
 from concurrent.futures import Future
@@ -10,8 +11,9 @@ from typing import Any
 import torch
 from torch.distributed.checkpoint.staging import AsyncStager
 
-from reshard._arguments import TRANSFER_TIMEOUT, Deadline
+from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
 
+from .._saving import EarlierSaves
 from .._team import Team
 from . import pipe
 from .calls import has_saving_process
@@ -30,6 +32,7 @@ class Save:
         self.meta: Any = None
         self._model = model
         self._turn: Turn | None = None
+        self._on_the_group: EarlierSaves | None = None
 
     def queue(self, *, in_a_process: bool = False) -> Turn:
         """Take a place behind this process's earlier saves, which lasts until it is dropped."""
@@ -45,6 +48,16 @@ class Save:
         """Wait for the earlier saves. In torch's saving process they have ended."""
         if self._turn is not None:
             self._turn.wait(Deadline(self._timeout, TRANSFER_TIMEOUT), for_all_models=for_all_models)
+
+    def note_saves_on_the_group(self, team: Team) -> None:
+        """Another writer's saves take no turn, and only the caller's thread can tell which are earlier."""
+        if team.group is not None and team.size > 1:
+            self._on_the_group = EarlierSaves(team.group)
+
+    def wait_for_the_group(self) -> None:
+        saves, self._on_the_group = self._on_the_group, None
+        if saves is not None:
+            saves.wait(seconds(self._timeout, math.inf))
 
     def prepare_for_process(self, team: Team) -> None:
         """torch is about to send it to its saving process, and first starts that with a collective call."""

@@ -115,6 +115,7 @@ class CheckpointWriter(StorageWriter, AsyncStager):
             raise unknown_torch("the save was called unnoticed, so its ranks may be at different ones")
         # Saves on one process group would mix their collectives.
         save.wait(for_all_models=team.size > 1)
+        save.wait_for_the_group()
         run = pairing.agree_on_save(sys._getframe(1), team, save.entry, self._name, self._timeout)
         here.agreed = _Seat(team.rank, team.size, run, save.pin, save.meta)
         return save.pin
@@ -140,11 +141,15 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         try:
             shards = to_shards(plan, planner, seat.rank)
         except Exception as error:
-            # The other ranks would wait for this one until their timeout.
-            with suppress(Error), self._open([], seat) as writer:
-                writer.abandon(describe(error))
+            self._abandon(seat, error)
             raise
-        with self._open(shards, seat) as writer:
+        try:
+            writer = self._open(shards, seat)
+        except InvalidArgument as error:
+            if seat.world_size > 1:
+                self._abandon(seat, error)
+            raise
+        with writer:
             version = writer.publish(meta=seat.meta, pin=seat.pin, move_pin=True).wait(self._timeout)
         self.version = version
         written = zip(plan.items, shards, strict=False)
@@ -159,6 +164,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         given = entrance.arguments.get("async_stager")
         if not isinstance(given, Staging):
             save = self._new_save(entrance.team, entrance.checkpoint_id)
+            if not entrance.is_in_a_process:
+                save.note_saves_on_the_group(entrance.team)
             stager = self if given is None else given
             is_foreign = not isinstance(stager, CheckpointWriter)
             in_a_process = entrance.team if entrance.is_in_a_process else None
@@ -191,6 +198,11 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         # It waits for earlier saves, and the caller's next one comes after it anyway.
         save.queue().drop()
         return save
+
+    def _abandon(self, seat: _Seat, error: Exception) -> None:
+        """The other ranks would wait for this one until their timeout."""
+        with suppress(Error), self._open([], seat) as writer:
+            writer.abandon(describe(error))
 
     def _open(self, shards: list[Shard], seat: _Seat) -> Writer:
         rank, world_size, run, *_ = seat
