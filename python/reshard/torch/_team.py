@@ -171,6 +171,10 @@ class Team:
         """
         return Call(self, name, self._after_saves(timeout), detail, seat)
 
+    def outwait_saves(self) -> None:
+        """Wait for those saves without a limit, so that they use none of the next call's timeout."""
+        self._after_saves(None)
+
     def _after_saves(self, timeout: float | None) -> float | None:
         """It returns what is left of the timeout."""
         if self.group is None or self._standing is None or not (saves := EarlierSaves(self.group)).threads:

@@ -89,6 +89,7 @@ class CheckpointEngine(VLLMWeightTransferCheckpointEngine):
         team = Team(dist.group.WORLD if dist.is_initialized() else None)
         handles = getattr(self._client, "server_handles", None)
         client = self._client if handles is None else RayVLLMWeightSyncClient(handles)
+        team.outwait_saves()
         call = team.call("question for the replicas' dtype", self._settings[2])
         return call.agree(lambda: dtype if team.rank else served_dtype(client))[0]
 

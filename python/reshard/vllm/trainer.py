@@ -18,7 +18,7 @@ from vllm.distributed.weight_transfer.base import (
 from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactory
 
 import reshard
-from reshard._arguments import TRANSFER_TIMEOUT, Deadline
+from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
 from reshard.torch import Publisher
 from reshard.torch._parting import watch
 from reshard.torch._team import Call, Team
@@ -32,6 +32,8 @@ T = TypeVar("T")
 
 #: The pause between two questions to the workers is this share of the time waited, within these bounds.
 POLL_SHARE, POLL_MIN_S, POLL_MAX_S = 0.05, 0.001, 0.1
+#: The workers' timeout in place of `math.inf`, which JSON lacks. It is over 30 years.
+ENDLESS_S = 1e9
 #: How a `Publisher` refuses other tensors than it was made for. The other ranks get only these words of it.
 CHANGED = "since the Publisher was made"
 
@@ -79,7 +81,6 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._stamp: str | None = None
         #: Whether the workers have planned for this publisher's tensors, as far as the sender knows.
         self._prepared = False
-        self._workers = {"model": init.model, "timeout": init.timeout}
         self._call("trainer_init", init.timeout).agree(self._connect)
 
     @classmethod
@@ -125,6 +126,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         self._store.close()
 
     def _call(self, operation: str, timeout: float | None = None, detail: int | None = None) -> Call:
+        self._team.outwait_saves()
         return self._team.call(f"{operation} of model {self._init.model!r}", timeout, detail)
 
     def _meet(self, operation: str, look: Callable[[], T]) -> list[T]:
@@ -139,6 +141,8 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
             )
         # The module may be offloaded before the first send makes a publisher.
         watch(self.source)
+        timeout = None if self._init.timeout is None else min(seconds(self._init.timeout, 0), ENDLESS_S)
+        self._workers = {"model": self._init.model, "timeout": timeout}
         self._store = reshard.connect(self._init.url)
         if self.is_sender:
             with _questions.answered("keeps its weights"):

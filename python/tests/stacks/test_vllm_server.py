@@ -276,6 +276,17 @@ def test_a_late_rank_is_given_up_on_and_the_next_send_works(server, pair, model)
     assert server.checksums() == server.cold_start
 
 
+def test_a_sync_waits_for_a_save_that_outlasts_its_timeout(server, pair, model, tmp_path):
+    pair.run(trainers.send_behind_saves, server.url, model, 0, tmp_path)
+    assert server.version() == "1" and server.checksums() == server.cold_start
+
+
+def test_an_endless_timeout_is_no_limit(server, pair, model):
+    for seed in (1, 0):
+        pair.run(trainers.send_without_a_limit, server.url, model, seed)
+        assert (server.checksums() == server.cold_start) == (seed == 0)
+
+
 def test_staging_gives_up_on_a_paused_server(server, trainer, engine):
     engine.send_weights()
     trainer.load_state_dict(llama(0).state_dict())

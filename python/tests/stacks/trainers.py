@@ -1,5 +1,7 @@
 """Two ranks of a trainer, for a `Pair`."""
 
+import math
+import time
 from datetime import timedelta
 from functools import cached_property
 from unittest import mock
@@ -7,6 +9,7 @@ from unittest import mock
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, init_device_mesh
 from vllm.distributed.weight_transfer import HTTPVLLMWeightSyncClient, WeightTransferTrainerFactory
@@ -16,6 +19,9 @@ import reshard
 from reshard.vllm.trainer import ReshardTrainerInitInfo
 
 from .models import llama
+
+#: A timeout that ranks which have just met can keep on a busy machine.
+HASTY_S = 8
 
 
 def join(rank: int, meeting) -> None:
@@ -157,5 +163,40 @@ def send_with_a_late_rank(rank: int, url: str, name: str, seed: int) -> None:
                 sender.send_weights()
             if rank != late:
                 dist.barrier(aside)
+    sender.send_weights()
+    sender.shutdown()
+
+
+def send_behind_saves(rank: int, url: str, name: str, seed: int, folder) -> None:
+    """Each save outlasts the timeout. TRL and verl make their engine within their first sync."""
+
+    class SlowDisk(dcp.FileSystemWriter):
+        def write_data(self, *arguments):
+            time.sleep(2 * HASTY_S)
+            return super().write_data(*arguments)
+
+    def behind_a_save(call):
+        saving = dcp.async_save({"w": torch.ones(2)}, storage_writer=SlowDisk(folder))
+        try:
+            return call()
+        finally:
+            saving.result()
+
+    dist.barrier()
+    sender = behind_a_save(lambda: engine(rank, url, name, llama(seed), timeout=HASTY_S))
+    meet = sender._meet
+
+    def hastily(*arguments):
+        with mock.patch.object(sender._init, "timeout", HASTY_S):
+            return meet(*arguments)
+
+    sender._init.timeout = None
+    with mock.patch.object(sender, "_meet", hastily):
+        behind_a_save(sender.send_weights)
+    sender.shutdown()
+
+
+def send_without_a_limit(rank: int, url: str, name: str, seed: int) -> None:
+    sender = engine(rank, url, name, llama(seed), timeout=math.inf)
     sender.send_weights()
     sender.shutdown()
