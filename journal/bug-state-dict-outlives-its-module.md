@@ -36,7 +36,7 @@ A later call is refused if those tensors all have other memory. A buffer counts 
 
 - A source passes while its bits equal the module's, so the caller may refresh it. `stage` passes, since it writes nothing.
 - Of a target, only the entries that the version fills count. An entry passes while another module has taken its memory.
-- With `keep_vars=True` the parameters are the module's own. Such a source is refused once a replaced buffer has other values.
+- With `keep_vars=True` the parameters are the module's own. Such a source is refused once a replaced buffer has other values, if it has any parameter.
 - Clones, borrowed tensors, `dict(state)`, a new dict for each call and a dict whose module is gone aren't watched.
 - The notes belong to the dict, or the new `Publisher` that follows the refusal would take it for a snapshot. vLLM's trainer makes them in `trainer_init`.
 
@@ -50,6 +50,7 @@ Each looks like a correct program, which a refusal would break.
 | They are [swapped in place](bug-parting-misses-swapped-parameters.md), as `to()` does if torch is set to. | The same, under that setting. |
 | The module swaps its `data` with another module, and the weights that it got are meant. | An average is published while it is swapped with its model. |
 | A target is from `keep_vars=True`, and `to()` replaces its buffers. | Its buffers are constants, such as masks. |
+| A source from `keep_vars=True` has no parameter, and its buffers are replaced. | A module had borrowed those buffers with `assign=True`, and gives them back. |
 | The dict had parted before it was first passed. | A loaded checkpoint was assigned to a model, which then moved. |
 | The dict has copies, from FSDP1 or a hook. | A reference model's snapshot is published again. |
 

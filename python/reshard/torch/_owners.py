@@ -30,9 +30,16 @@ class Owner:
     def __init__(self) -> None:
         #: The module, its equals, and what they wrap. Any of them may go before the dict does.
         self._known: list[weakref.ref[Module]] = []
+        #: Their children, which tell a new container from a module that has only borrowed the dict.
+        self._children: list[weakref.ref[Module]] = []
 
-    def find(self, state: Mapping[str, Any], tensors: Iterable[torch.Tensor]) -> list[Module]:
-        """Look for the module that has the submodules which the dict lists, and some of its memory."""
+    def find(
+        self, state: Mapping[str, Any], tensors: Iterable[torch.Tensor], is_gone: bool = False
+    ) -> list[Module]:
+        """Look for the module that has the submodules which the dict lists, and some of its memory.
+
+        If the dict's own module `is_gone`, only those with its children can be rivals for its place.
+        """
         paths = list(getattr(state, "_metadata", None) or ())
         if not paths:
             self._known = []
@@ -53,7 +60,9 @@ class Owner:
             # One of them may be garbage.
             closest.clear()
             gc.collect()
-            if _are_rivals(closest := search()):
+            if _are_rivals(closest := search()) and is_gone:
+                closest = list(filter(self._is_heir, closest))
+            if _are_rivals(closest):
                 raise InvalidArgument(
                     "the state dict could be that of several modules, which share its tensors and have code "
                     "for loading; pass the module itself, or dict(state) to run no such code"
@@ -61,6 +70,7 @@ class Owner:
         # A wrapper that is newer than `gc.freeze()` is found without the module inside it.
         inside = {id(it): it for module in closest for it in among(list(module.modules()))}
         self._known = [weakref.ref(it) for it in inside.values()]
+        self._children = [weakref.ref(child) for it in inside.values() for child in it.children()]
         return list(inside.values())
 
     def with_load_code(self, state: Mapping[str, Any], tensors: Iterable[torch.Tensor]) -> Module | None:
@@ -68,9 +78,14 @@ class Owner:
         modules = self._alive()
         # Its children may live on in a new container, and equals may have come to differ.
         if (self._known and not modules) or (len(modules) > 1 and _are_rivals(modules)):
+            is_gone = not modules
             modules.clear()
-            modules = self.find(state, tensors)
+            modules = self.find(state, tensors, is_gone)
         return next(filter(_needs_loading, modules[:1]), None)
+
+    def _is_heir(self, module: Module) -> bool:
+        children = set(map(id, module.children()))
+        return bool(children) and children <= {id(reference()) for reference in self._children}
 
     def _alive(self) -> list[Module]:
         return [module for reference in self._known if (module := reference()) is not None]

@@ -50,15 +50,20 @@ class _Origin(NamedTuple):
     #: kept only if it is empty, as after `assign=True`, since attributes may keep their module alive.
     attributes: dict[str, Any] | None
     #: Whether it is a buffer that is the entry itself, as with `keep_vars`. One that was assigned from the
-    #: dict is that too, so it counts only while a parameter of its module is among `followed`.
+    #: dict is that too, so it counts only while a parameter of its module is among `followed`. If its module
+    #: has none, it counts while the dict's parameters are all `in_place`.
     is_entry: bool
 
-    def tensor(self, shards: Shards, held: Any, followed: Collection[int]) -> torch.Tensor | None:
+    def tensor(
+        self, shards: Shards, held: Any, followed: Collection[int], in_place: bool
+    ) -> torch.Tensor | None:
         """What is there now. It is None for another parameter, since a borrowed one is given back so."""
         if (module := self.module()) is None:
             return None
-        if self.is_entry and not any(id(it) in followed for it in module._parameters.values()):
-            return None
+        if self.is_entry:
+            own = [id(it) in followed for it in module._parameters.values() if it is not None]
+            if not (any(own) if own else in_place):
+                return None
         if self.name not in (table := vars(module)[self.table]):
             return None
         now: torch.Tensor | None = shards.get(id(module), {}).get(self.name, table[self.name])
@@ -97,7 +102,15 @@ class _Watch:
         self._modules: dict[int, weakref.ref[Module]] = {}
         #: By module and name, its buffers and wrappers. An `id` wouldn't do, since a later one may get it.
         self._held: Any = WeakIdKeyDictionary()
-        self.link(entries, live_modules())
+        modules, ids = live_modules(), set(map(id, entries.values()))
+        #: Where the entries that are parameters themselves, as with `keep_vars`, were at first.
+        self._homes = [
+            (weakref.ref(module), name)
+            for module in modules
+            for name, it in list(vars(module)["_parameters"].items())
+            if id(it) in ids
+        ]
+        self.link(entries, modules)
 
     def link(
         self, entries: dict[str, torch.Tensor], modules: Iterable[Module], renewed: bool = False
@@ -160,12 +173,16 @@ class _Watch:
         shards, is_source = shards_by_module(), filled is None
         # A target's parameters may be all that changes, so with `keep_vars` its buffers are passed over.
         followed = set(map(id, entries.values())) if is_source else set()
+        homes = [(module, name) for known, name in self._homes if (module := known()) is not None]
+        in_place = bool(homes) and all(
+            name in it._parameters and id(it._parameters[name]) in followed for it, name in homes
+        )
         matter = entries if filled is None else {*filled, *map(stem, filled)}
         for key, entry in entries.items():
             if key not in matter:
                 continue
             link = self._links[key]
-            found = (origin.tensor(shards, self._held, followed) for origin in link.origins)
+            found = (origin.tensor(shards, self._held, followed, in_place) for origin in link.origins)
             now = [it for it in found if it is not None]
             if not now or any(_shares(it, entry) for it in now) or link.is_taken(entry):
                 continue

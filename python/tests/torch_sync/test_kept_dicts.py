@@ -200,6 +200,42 @@ def test_a_source_with_keep_vars_is_refused_once_its_buffers_are_old(store, mode
             publisher.publish()
 
 
+def with_bare_buffers(value: float) -> nn.Module:
+    return nn.Sequential(filled(value)[0], nn.BatchNorm1d(4, affine=False), nn.Linear(4, 4))
+
+
+def test_so_is_one_whose_old_buffers_are_of_a_module_without_parameters(store, model):
+    trainer = with_bare_buffers(1)
+    with Publisher(store, model, trainer.state_dict(keep_vars=True)) as publisher:
+        trainer.double().float()[0].weight.data.fill_(2)
+        assert published(store, model, publisher) == 2
+        trainer[1].running_mean.add_(1)
+        with parted():
+            publisher.publish()
+
+
+@pytest.mark.parametrize("keep_vars", [False, True])
+@pytest.mark.parametrize("frozen", [(), ("2.weight", "2.bias")])
+def test_such_buffers_stay_the_callers_if_they_were_borrowed(store, model, frozen, keep_vars):
+    average = copy.deepcopy(with_bare_buffers(1).state_dict(keep_vars=keep_vars))
+    trainer = with_bare_buffers(5)
+    trainer[1].running_mean.add_(1)
+    own = trainer.state_dict(keep_vars=keep_vars)
+    average.update({key: own[key] for key in frozen})
+    lend_by_assigning(trainer, average)
+    with Publisher(store, model, average) as publisher:
+        lend_by_assigning(trainer, own)
+        assert published(store, model, publisher) == 1
+
+
+def test_a_replica_may_replace_such_buffers_while_their_module_keeps_them(store, model):
+    state, replica = (_trainer := with_bare_buffers(1)).state_dict(keep_vars=True), with_bare_buffers(5)
+    lend_by_assigning(replica, state)
+    with Publisher(store, model, state) as publisher:
+        replica[1].running_mean = replica[1].running_mean + 1
+        assert published(store, model, publisher) == 1
+
+
 def test_a_target_with_keep_vars_and_constant_buffers_is_filled_after_a_move(store, model):
     worker = filled(0)
     with Subscriber(store, model, _kept := worker.state_dict(keep_vars=True)) as subscriber:
@@ -446,6 +482,15 @@ def test_a_target_with_keep_vars_leaves_no_old_buffers(store, model):
 
 
 @OUTLIVES
+def test_a_source_with_keep_vars_and_no_parameter_publishes_no_old_buffers(store, model):
+    trainer = nn.BatchNorm1d(4, affine=False)
+    state = trainer.state_dict(keep_vars=True)
+    with Publisher(store, model, state) as publisher, contextlib.suppress(InvalidArgument):
+        trainer.running_mean = trainer.running_mean + 1
+        assert store.get(model, "running_mean", publisher.publish().wait())[0] == 1
+
+
+@OUTLIVES
 def test_a_dict_that_parted_before_it_was_passed_publishes_no_old_weights(store, model):
     state = (trainer := filled(1)).state_dict()
     offload_and_back(trainer)
@@ -525,6 +570,21 @@ def test_load_code_still_runs_in_a_container_that_is_newer_than_the_subscriber(s
         gc.collect()
         subscriber.fetch(publish(store, model, copy.deepcopy(worker)))
     assert worker[0].loads == 1
+
+
+@pytest.mark.parametrize("has_heir", [False, True])
+def test_replicas_that_borrowed_a_dict_are_no_rivals_once_its_module_is_freed(store, model, has_heir):
+    shared = nn.ReLU()
+    trainer, template, *replicas = (nn.Sequential(WithLoadCode(4, 4), shared) for _ in range(4))
+    with Subscriber(store, model, state := template.state_dict()) as subscriber:
+        for replica in replicas:
+            lend_by_assigning(replica, state)
+        template = template[:] if has_heir else None
+        gc.collect()
+        for _ in range(2):
+            subscriber.fetch(publish(store, model, trainer))
+    assert all(same_bits(it[0].weight, trainer[0].weight) and it[0].loads == 1 for it in replicas)
+    assert template is None or template[0].loads == 2
 
 
 def test_a_slice_is_a_rival_of_a_module_that_has_a_hook_of_its_own(store, model):
