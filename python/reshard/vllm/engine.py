@@ -27,7 +27,7 @@ from reshard._fleet import group_name
 from reshard.torch._team import describe
 from reshard.torch._weights import BATCH_BYTES, whole_tensors
 
-from . import _fit, _reload
+from . import _fit, _packing, _reload
 from ._follower import Follower
 from ._load import Load
 from ._stamp import stamp_of
@@ -137,7 +137,7 @@ class Engine(WeightTransferEngine[InitInfo, UpdateInfo]):
             return
         self._list(None)
         try:
-            with _reload.abandoned_on_failure(self.model):
+            with _reload.abandoned_on_failure(self.model), _packing.experts_packed(self.model):
                 self._write(self._load, self._pending[1])
                 _reload.finish(self.model, self.model_config, self.device)
             _reload.settle_heads_bias(self.model)

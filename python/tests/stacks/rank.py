@@ -136,9 +136,6 @@ def boot(
         process = Method.process_weights_after_loading
         hook = lambda method, layer: repack(layer, lambda it: process(method, it), repacks == "elsewhere")  # noqa: E731
         mock.patch.object(Method, "process_weights_after_loading", hook).start()
-    # On CPUs vLLM packs experts for its kernel at a cold start, and forgets to after any back end's update.
-    packer = "vllm.model_executor.layers.fused_moe.experts.cpu_moe.cpu_prepack_moe_weight"
-    mock.patch(packer, lambda weight, _: weight.data).start()
     if not room:
         mock.patch("reshard.vllm._load.WHOLE_SHARE", 0).start()
     model = cold_start(config)
