@@ -12,7 +12,7 @@ use std::{
 use parking_lot::{Mutex, Once};
 use reshard_base::{Error, Result};
 use reshard_proto::{PublishId, Relapse, Selector, VersionInfo};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{base::Standing, registration::Registration, source::Source, stage::Stage, supply::Supply};
 use crate::{
@@ -22,6 +22,8 @@ use crate::{
 
 /// The least time that a call gets to confirm an earlier call's version, however short its timeout is.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
+/// A confirmation that is later than this shows an outage, and not a slow catalog.
+const LATEST_ANSWER: Duration = Duration::from_secs(5);
 
 /// A reader that casts is warned if more than this share of a version has changed.
 const MOSTLY_CHANGED: f64 = 0.5;
@@ -54,6 +56,8 @@ pub(super) struct Attempts {
     errands: Errands<Selector, Outcome>,
     /// What the selector meant when an attempt last turned out to be of no use, unless a call has ended since.
     missed: Mutex<Option<PublishId>>,
+    /// How long a confirmation took that came after its call had ended. The next is given twice that.
+    late_answer: Arc<Mutex<Duration>>,
     /// An attempt gives way to a call that asks for something else, but only once: these may be polled in turn.
     gave_way: Mutex<Vec<Selector>>,
     /// Each staged version has a clone.
@@ -69,6 +73,7 @@ impl Attempts {
             registration: Arc::new(registration),
             errands: Errands::default(),
             missed: Mutex::default(),
+            late_answer: Arc::default(),
             gave_way: Mutex::default(),
             stages: Arc::default(),
             has_warned_of_cast: Arc::new(Once::new()),
@@ -98,8 +103,8 @@ impl Attempts {
         if let Some(earlier) = self.errands.resume(&self.source.session().environment, selector) {
             let outcome = timeout(limit, earlier).await.ok()?;
             let unconfirmed = self.finished(selector, outcome.clone());
-            let confirm = Held::take(&self.source.store, &self.source.wanted.model, selector.clone(), true);
-            let held = timeout(left(CONFIRMATION_PATIENCE), Box::pin(confirm)).await.ok()?;
+            let to_hold = CONFIRMATION_PATIENCE.max(2 * std::mem::take(&mut *self.late_answer.lock()));
+            let held = self.confirm(selector, left(to_hold)).await?;
             unconfirmed.stop();
             let held = match held {
                 Ok(held) => held,
@@ -119,11 +124,9 @@ impl Attempts {
                 }
                 Outcome::Failed(error) if missed == Some(meant) => return Some(Err(error)),
                 // Versions come or go faster than short calls collect them, so only a longer call can return one.
-                Outcome::Staged(stage) if missed.is_some() => {
-                    2 * stage.meter.read().stage + CONFIRMATION_PATIENCE
-                }
-                Outcome::LeftWithNode(took) if missed.is_some() => 2 * took + CONFIRMATION_PATIENCE,
-                Outcome::LeftWithNode(_) => CONFIRMATION_PATIENCE,
+                Outcome::Staged(stage) if missed.is_some() => 2 * stage.meter.read().stage + to_hold,
+                Outcome::LeftWithNode(took) if missed.is_some() => 2 * took + to_hold,
+                Outcome::LeftWithNode(_) => to_hold,
                 _ => Duration::ZERO,
             };
         }
@@ -135,6 +138,24 @@ impl Attempts {
             Outcome::Failed(error) => Some(Err(error)),
             Outcome::LeftWithNode(_) => unreachable!("only an outcome that is kept is left with the node"),
         }
+    }
+
+    /// Asks what the selector means now. An answer that misses the `limit` still shows how long the next may take.
+    async fn confirm(&self, selector: &Selector, limit: Duration) -> Option<Result<Held>> {
+        let (store, model, selector) =
+            (self.source.store.clone(), self.source.wanted.model.clone(), selector.clone());
+        let mut answer = Box::pin(async move { Held::take(&store, &model, selector, true).await });
+        let asked = Instant::now();
+        if let Ok(held) = timeout(limit, &mut answer).await {
+            return Some(held);
+        }
+        let late_answer = self.late_answer.clone();
+        self.source.session().environment.spawn(async move {
+            if let Ok(Ok(_)) = timeout_at(asked + LATEST_ANSWER, answer).await {
+                *late_answer.lock() = asked.elapsed();
+            }
+        });
+        None
     }
 
     /// Keeps a staged version for the next call with this selector.
