@@ -6,9 +6,15 @@
 
 **Cause.** The catalog [compares how a store's folder is mounted](bug-stores-on-empty-mount-points.md) only if its path is the same, and took the real path. Without the link, that was another.
 
-**Fix.** A store names its folder as it was given, and the mount as it really is. That covers a `--dir` that is a link too.
-I first meant to report the link's disk in place of the files'. That would have missed the absence of the other disk, and reporting both needs a new format.
+**Fix.** A store whose `--dir` is on a disk other than the system's names its files by the path of `extents/` itself, and gives the mount that they really are on.
+[Two layouts stay open](bug-ops-link-on-a-third-file-system.md).
+
+| Other option | Why not |
+|---|---|
+| Always name the folder as it was given | That was my first fix. It [kept a sound store out](bug-ops-lost-link-keeps-a-store-out.md), and [missed another spelling](bug-ops-other-spelling-hides-an-absent-disk.md). |
+| Report the link's disk in place of the files' | That misses a first disk that is mounted over the files. |
+| Report both | It needs a new format of the catalog. |
 
 **Test.** `test_a_store_refuses_the_mount_point_of_a_disk_that_had_its_link`, in `python/tests/faults/test_absent_disks.py`.
 
-**Cost.** A store whose link is turned from a disk to the file system below is refused until it gets another `--dir`, as one without a link was.
+**Cost.** None.

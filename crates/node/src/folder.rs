@@ -157,9 +157,13 @@ impl Folder {
     pub fn prepare_extents(&mut self) -> Result<()> {
         let extents = self.extents();
         create_dir(&extents).context(|| format!("the store's folder {extents:?}"))?;
-        // A link that lies on an absent disk is absent too, so only the path as given is the same in both boots.
-        let folder = std::path::absolute(&extents)?.display().to_string();
-        self.site = mounts::site_of(&extents).map(|site| Site { folder, ..site });
+        self.site = mounts::site_of(&extents);
+        // A link on a disk is absent with that disk, so only the link's own path is the same in both boots.
+        let own_disk = mounts::site_of(&self.dir).filter(|it| !it.is_on_the_systems_disk());
+        if let Some((site, dir)) = self.site.as_mut().zip(own_disk) {
+            site.folder =
+                Path::new(&dir.folder).join(extents.file_name().unwrap_or_default()).display().to_string();
+        }
         note_own_disk(&self.dir, &extents, &mut self.record.get_mut().extents_disk)?;
         self.record.get_mut().cluster.map_or(Ok(()), |cluster| extents::check_cluster(&extents, cluster))?;
         if !self.lock.is_on(&extents)? {

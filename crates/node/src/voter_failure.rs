@@ -1,6 +1,7 @@
 //! What a node does when its voter can't write or open its log.
 
 use std::{
+    fs,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -78,7 +79,7 @@ pub(crate) async fn await_the_disk(dir: PathBuf) {
         let dir = dir.clone();
         let is_refused = move || match reshard_raft::inspect(&dir) {
             // The next start must set it aside, and make a new one.
-            Ok(LogState::Damaged(_)) => !has_room(&dir),
+            Ok(LogState::Damaged(_)) => !has_room(&dir) || refuses_a_folder(&dir),
             inspected => inspected.is_err_and(|error| is_the_disks(&error)),
         };
         if !spawn_blocking(is_refused).await.expect("looking doesn't panic") {
@@ -91,6 +92,14 @@ pub(crate) async fn await_the_disk(dir: PathBuf) {
 /// A thin disk whose pool is full gives either error.
 fn is_the_disks(error: &Error) -> bool {
     error.kind == ErrorKind::Full || error.message.ends_with(&rustix::io::Errno::IO.to_string())
+}
+
+/// Free space says nothing of inodes or a quota.
+fn refuses_a_folder(dir: &Path) -> bool {
+    let trial = dir.join("trial");
+    let made = fs::create_dir(&trial);
+    _ = fs::remove_dir(&trial);
+    made.is_err_and(|error| is_the_disks(&error.into()))
 }
 
 fn has_room(dir: &Path) -> bool {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// Where a store's files are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
-    /// The absolute path of their folder. A store gives the catalog the one that it was given, with any links.
+    /// The real path of their folder. For a link on a disk other than the system's, a store gives the catalog the link's.
     pub folder: String,
     /// The nearest mount point at or above its real path. A folder that is bound onto itself is none.
     pub mount: String,
@@ -50,7 +50,8 @@ impl Site {
         Path::new(self.within.trim_start_matches('/'))
     }
 
-    fn is_on_the_systems_disk(&self) -> bool {
+    /// Whether it is on the one disk that can't be absent.
+    pub fn is_on_the_systems_disk(&self) -> bool {
         self.within.starts_with('/')
     }
 }

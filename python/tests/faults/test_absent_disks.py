@@ -94,10 +94,23 @@ def test_a_folder_that_is_bound_onto_itself_meets_only_a_plan_for_just_that(make
     assert publish(cluster.up().connect(), "m", 1) == 1
 
 
-@pytest.mark.parametrize("link", ["", "/extents"], ids=["folder", "extents"])
-def test_a_store_refuses_the_mount_point_of_a_disk_that_had_its_link(make_cluster, link):
+LINK_IS_MISSED = known_bug("ops-link-on-a-third-file-system", certain=True)
+
+
+@pytest.mark.parametrize(
+    ("link", "is_below_a_disk"),
+    [
+        pytest.param("/extents", False, id="extents"),
+        pytest.param("/extents", True, id="third", marks=LINK_IS_MISSED),
+        pytest.param("", False, id="folder", marks=LINK_IS_MISSED),
+    ],
+)
+def test_a_store_refuses_the_mount_point_of_a_disk_that_had_its_link(make_cluster, link, is_below_a_disk):
     cluster = make_cluster(["voter", "store"])
-    store, small, large = cluster.hosts[1], cluster.folder / "small", cluster.folder / "large"
+    store, small, large = cluster.hosts[1], cluster.folder / "var/small", cluster.folder / "large"
+    small.parent.mkdir()
+    if is_below_a_disk:
+        shell(f"mount -t tmpfs none {small.parent}")
     for disk in small, large:
         shell(f"mkdir {disk}; mount -t tmpfs -o mode=700 none {disk}")
     store.folder = small / "node"
@@ -113,6 +126,61 @@ def test_a_store_refuses_the_mount_point_of_a_disk_that_had_its_link(make_cluste
 
     shell(f"mount --bind {small}.away {small}")
     assert publish(cluster.up([store]).connect(), "m", 2) == 2
+
+
+def link_extents_to_a_disk(store):
+    disk = store.folder.with_suffix(".disk")
+    shell(f"mkdir -m 700 {store.folder} {disk}; mount -t tmpfs -o mode=700 none {disk}")
+    shell(f"ln -s {disk} {store.folder}/extents")
+
+
+def test_a_store_that_has_lost_its_folder_and_the_link_in_it_joins_again(make_cluster):
+    cluster = make_cluster(["voter", "store"])
+    link_extents_to_a_disk(store := cluster.hosts[1])
+    publish(cluster.up().connect(), "m", 1)
+    store.stop(signal.SIGTERM)
+    shutil.rmtree(store.folder)
+    store.start()
+    until(lambda: store.node.poll() is not None or list(store.folder.glob("extents/*.extent")), "its repair")
+    assert store.node.poll() is None
+
+
+def test_a_store_refuses_the_mount_point_of_its_disk_by_any_name(make_cluster):
+    cluster = make_cluster(["voter", "store"])
+    store, other_name = cluster.hosts[1], cluster.folder / "link"
+    shell(f"mkdir -m 700 {store.folder}; mount -t tmpfs -o mode=700 none {store.folder}")
+    publish(cluster.up().connect(), "m", 1)
+    store.stop(signal.SIGTERM)
+    shell(f"umount {store.folder}; ln -s {store.folder} {other_name}")
+    store.folder = other_name
+    store.start()
+    until(lambda: store.node.poll() is not None or cluster.is_healthy(), "a refusal or a start")
+    assert "isn't mounted" in store.log.read_text()
+
+
+@known_bug("ops-new-disk-hides-the-link")
+def test_a_store_refuses_a_new_disk_that_hides_its_link_to_last_copies(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"])
+    stores = cluster.of("store")
+    for store in stores:
+        link_extents_to_a_disk(store)
+    publish(cluster.up().connect(), "m", 1)
+    earlier = {it["id"] for it in cluster.status()["nodes"]}
+    for store in stores:
+        store.stop(signal.SIGTERM)
+    for store in stores:
+        shell(f"mount -t tmpfs -o mode=700 none {store.folder}")
+        store.start()
+
+    def is_refused():
+        return any(it.node.poll() is not None for it in stores)
+
+    def have_joined():
+        alive = {it["id"] for it in cluster.status().get("nodes", ()) if it["store"] and it["ready"]}
+        return len(alive - earlier) == 2
+
+    until(lambda: is_refused() or have_joined(), "a refusal or a start")
+    assert is_refused()
 
 
 @known_bug("old-folders-below-unplanned-disks", certain=True)

@@ -153,7 +153,8 @@ def test_a_voter_builds_on_nothing_that_a_failed_sync_left_in_the_cache(make_clu
     assert all(name in shown for name in confirmed)
 
 
-def test_a_node_restarts_for_a_damaged_log_only_once_it_can_set_that_aside(make_cluster):
+@pytest.mark.parametrize("has_blocks", [False, True])
+def test_a_node_restarts_for_a_damaged_log_only_once_it_can_set_that_aside(make_cluster, has_blocks):
     cluster = make_cluster(["voter", "catalog", "catalog", "store"], founders=[1, 2])
     voter = cluster.hosts[0]
     disk, trace = voter.folder / "catalog", cluster.folder / "trace"
@@ -163,7 +164,10 @@ def test_a_node_restarts_for_a_damaged_log_only_once_it_can_set_that_aside(make_
     voter.stop(signal.SIGTERM)
     with (disk / "log.redb").open("r+b") as log:
         log.write(bytes(4096))
-    shell(f"mkdir {disk}/filler; ! cat /dev/zero >{disk}/filler/all; ! touch $(seq -f {disk}/filler/%g 200)")
+    (disk / "filler").mkdir()
+    if not has_blocks:
+        shell(f"! cat /dev/zero >{disk}/filler/all")
+    shell(f"! touch $(seq -f {disk}/filler/%g 200)")
     voter.enter += ["strace", "-f", "--seccomp-bpf", "-P", disk, "-o", trace, "-e", "trace=statfs"]
     voter.start()
 

@@ -22,8 +22,8 @@ def test_a_revert_waits_for_a_disk_whose_reads_stall(make_cluster):
 @pytest.mark.parametrize("has_node", [False, True])
 def test_short_polls_get_a_version_from_a_catalog_that_is_slower_than_they_are(make_cluster, has_node):
     cluster = make_cluster(["catalog", "store", "store"], slow_disks=True).up()
-    node = str(cluster.hosts[1].socket) if has_node else False
-    store, weights = reshard.connect(cluster.url, node=node, timeout=PATIENCE), np.zeros(1024, np.int32)
+    store = reshard.connect(cluster.url, socket=cluster.hosts[1].socket, node=has_node, timeout=PATIENCE)
+    weights = np.zeros(1024, np.int32)
     publish(store, "m", 7)
     reader = store.reader("m", [reshard.Shard("w", weights)])
     cluster.hosts[0].slow_file.write_text("700")
