@@ -49,7 +49,7 @@ whole somewhere. That covers stores which folded at different points, with no ca
 
 ## What it costs
 
-A store can't check a delta, or the base below it, without reading that base, so it [does before each commit](bug-damage-beyond-parity-is-inherited.md).
+A store can't check a delta, or the base below it, without reading that base, so it [does before each commit](bugs/damage-beyond-parity-is-inherited.md).
 Damage in a chain reaches every later version, so the scrub reads chains every 15
 minutes, where it reads other files every 6 hours.
 

@@ -12,7 +12,7 @@
 
 ## Replacing a folder's checkpoint
 
-Only the last two options were built at first, and the others were rejected on paper. The second was [added later](bug-export-gives-loader-a-mix.md).
+Only the last two options were built at first, and the others were rejected on paper. The second was [added later](bugs/export-gives-loader-a-mix.md).
 
 | Option | Verdict |
 |---|---|

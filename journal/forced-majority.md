@@ -15,7 +15,7 @@ A survivor that had missed versions 5 and 6 gave those numbers out again. One re
 | Commit the survivor's newest version again under a high number | Old weights would pass for new ones. |
 | **Each force opens a band of 10^12 numbers, for the models that exist** | Chosen. 1000000000001 reads as "first force, first version", and 9,000 forces stay under 2^53. |
 
-A force has since come to start [within its band by the clock](bug-second-restore-reuses-numbers.md).
+A force has since come to start [within its band by the clock](bugs/second-restore-reuses-numbers.md).
 
 An explicit `version=` can stray into a later band. So each stamp says how far the numbers have reached, and a force that
 has not led yet goes above whatever a store reports. A model that counts from 2^52 up leaps by itself, so that it doesn't
@@ -23,7 +23,7 @@ take the others past 2^53.
 
 ## Models that the survivor doesn't know
 
-They all leap again since release 0.4.0 ([why](bug-force-gives-a-number-twice.md)). This section is about the rule in between.
+They all leap again since release 0.4.0 ([why](bugs/force-gives-a-number-twice.md)). This section is about the rule in between.
 
 At first they all leapt too, which is the only rule that can never reuse a number. But then every new model starts at
 1000000000001 for ever and refuses `version=5`, even after a force that lost nothing. So they leap only on a sign of loss: a

@@ -18,7 +18,7 @@ were found at a start are in doubt.
 | **Keep the files found at the start that lie below a gap, or below a delta that the leader says this store lacks** | Chosen. It is bounded by what was on the disk, and needs one list from the leader after each start. |
 
 The first version kept those files for as long as the store lacked anything. The simulation failed 5 of 100 seeds on files that were
-never deleted, below versions that were lost for good. The leader then left out what repair had given up on. That [lost versions](bug-missing-permission-deletes-bases.md), and was undone. It also opened a second hole:
+never deleted, below versions that were lost for good. The leader then left out what repair had given up on. That [lost versions](bugs/missing-permission-deletes-bases.md), and was undone. It also opened a second hole:
 repair gave up without asking the store that held only the base, since it listed nothing of the extent. Such a holder is now a source.
 
 Repair had the same blind spot. A store's account of a chain ends at its first gap, so two stores with gaps in different places never

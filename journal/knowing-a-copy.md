@@ -11,7 +11,7 @@ two voters, restoring every node and starting copies elsewhere all break that ru
 |---|---|
 | Wait for a store whenever all voters have restarted | It stops a cluster whose stores come and go with its jobs, and the stores may be restored too. |
 | Leap the numbers whenever all voters have restarted | Every power cut would break programs that count on the next number. |
-| Record the inode | ext4 gives a deleted file's number to the next, so `rm -r` and `cp` can bring it back. It is used only where there is neither a time of birth nor a [handle](bug-inode-reuse-hides-a-restore.md). |
+| Record the inode | ext4 gives a deleted file's number to the next, so `rm -r` and `cp` can bring it back. It is used only where there is neither a time of birth nor a [handle](bugs/inode-reuse-hides-a-restore.md). |
 | Record the time of the last change of status | `chown -R` changes it, as Kubernetes does to a volume at each mount. All voters would pass for copies at once. |
 | Have copies leap by themselves | A copy beside its original would still acknowledge commits that the real cluster lacks, and a plain move would change every number. |
 | **Record when the file system made the files, and have a majority of copies wait** | Chosen. No program can set that time on Linux, and renaming keeps it. |
@@ -19,10 +19,10 @@ two voters, restoring every node and starting copies elsewhere all break that ru
 ## The rules
 
 1. `catalog/log.origin` holds its own birth and the database's. An empty file in `catalog/count/` is renamed at each commit, so a backup
-   [also shows](bug-live-backup-restored-after-a-crash.md) if it is written over the present files.
+   [also shows](bugs/live-backup-restored-after-a-crash.md) if it is written over the present files.
 2. A voter whose file doesn't match is a *copy* until it has caught up with a leader, or is forced. It stays one over restarts.
 3. Before it runs Raft, a copy counts no answer from another copy, or from a voter that has lost its log.
-4. An election needs a voter to spare for each copy or [lost log](bug-lost-logs-of-five-elect-a-leader.md) that it counts, where all other suspects together need one.
+4. An election needs a voter to spare for each copy or [lost log](bugs/lost-logs-of-five-elect-a-leader.md) that it counts, where all other suspects together need one.
 5. A copy never leads alone.
 
 Rule 3 alone looked enough. But two copies of five voters can each hear the other three, and then lose the one that shares their commit.

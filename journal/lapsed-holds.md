@@ -60,10 +60,10 @@ can't tell the dead from the silent.
 | A long poll's hang-up, as for ranks | Wrong. A holder that hears no keepalive hangs up and tries again, and in a one-way partition only its hang-up arrives. So does that of a voter which passes its calls on. |
 | The leader connects to the holder | Clients in containers listen on nothing, and a firewall's refusal looks like a dead process. |
 | **A lifeline: an idle connection that the holder never closes** | Only its kernel does, at its death. It counts once a renewal has named it, because the holder may give up on it before that. |
-| **The holder renews, and leaves the hold out** | Covers a lost release, and a node that restarts under a new leader. A hold's id starts with its holder's, and a node's follows from [its host and its socket](bug-core-hold-lost.md). |
+| **The holder renews, and leaves the hold out** | Covers a lost release, and a node that restarts under a new leader. A hold's id starts with its holder's, and a node's follows from [its host and its socket](bugs/core-hold-lost.md). |
 
 With neither sign, a silent hold lasts an hour. At first it ended after 30 s if one of its stores was short of room, which
-[was a mistake](bug-held-version-deleted-in-partition.md). A removed version is treated alike: `rm` is no proof that its reader is dead.
+[was a mistake](bugs/held-version-deleted-in-partition.md). A removed version is treated alike: `rm` is no proof that its reader is dead.
 
 A dead holder's hold could end at once. It keeps its 30 s, because the reader of a dead node needs time to take over, and a proxy that
 closes idle connections would otherwise end live holds. A client's first hold waits up to 250 ms for its lifeline, or a reader that is killed right after it
@@ -80,4 +80,4 @@ An independent check lost such a reader's version with one clean restart of its 
   that is killed in mid-read keeps a version for an hour, and an existing test rightly objected. A reader that has a route and a firewall isn't recognised: it keeps its hold through a restart, and not through 30 s without its node.
 - A client that has never received a byte over TCP goes back to its node as soon as that answers. Others stay with the stores, since going back would throw away what they have pulled.
 
-That left a paused reader whose node dies. [Its fix](bug-paused-reader-whose-node-dies.md) also has the node itself find out which readers are apart from its network.
+That left a paused reader whose node dies. [Its fix](bugs/paused-reader-whose-node-dies.md) also has the node itself find out which readers are apart from its network.

@@ -12,7 +12,7 @@ The disk and the log needed one rule: nothing that ends a leadership may wait fo
 | Pad every heartbeat | 100 kB/s on each link, for ever. |
 | **Have a large message echoed every 5 s** | Covers both directions and an idle cluster, and lets the status name a follower's bad link too. |
 
-A failed echo counts only if a small one passes right after it, [16 times over](bug-busy-link-deposes-leaders.md). Otherwise a crashed follower or a partition would mark links
+A failed echo counts only if a small one passes right after it, [16 times over](bugs/busy-link-deposes-leaders.md). Otherwise a crashed follower or a partition would mark links
 as bad, and the marks would delay the election after the heal.
 
 Stepping down needed no new mechanism. A leader that no quorum answers already tells its followers so in its heartbeats, and they replace it.

@@ -40,7 +40,7 @@ Only a `node` credential can stop a voter. A reader's stamp gets only that reade
 
 ## How many witnesses
 
-Since release 0.4.0 [one known node is enough to wait for](bug-restored-voter-acknowledges-and-drops.md), and [groups name their history too](named-reigns.md).
+Since release 0.4.0 [one known node is enough to wait for](bugs/restored-voter-acknowledges-and-drops.md), and [groups name their history too](named-reigns.md).
 
 | A sole voter leads after hearing from | Fails when |
 |---|---|

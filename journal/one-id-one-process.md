@@ -47,7 +47,7 @@ The first three were found on paper. The last two passed 16 seeds of the simulat
 - That answers could be gathered over time, as recovery did. Two processes started together, and each took the id from the other at one
   voter. Each had then heard from both, and a deposed leader made a quorum with the one that had adopted no newer vote.
 - That a claim could be forgotten once the log listed that address. A voter's log may be behind, or catch up with a move that is older than
-  the claim. Claims now last until the next, and a voter that has missed one [learns it from the others](bug-missed-claim-costs-a-voter-unseen.md).
+  the claim. Claims now last until the next, and a voter that has missed one [learns it from the others](bugs/missed-claim-costs-a-voter-unseen.md).
 
 ## The simulation
 

@@ -10,7 +10,7 @@ since each acknowledgement is for bytes that were just written. Chaos and the si
 
 | Option | Why not, or why |
 |---|---|
-| Read the chain back for each commit | 9 GB for each store of the real job, against a deadline of 10 s. It was [added later](bug-damage-beyond-parity-is-inherited.md) all the same. |
+| Read the chain back for each commit | 9 GB for each store of the real job, against a deadline of 10 s. It was [added later](bugs/damage-beyond-parity-is-inherited.md) all the same. |
 | Scrub more often | Shortens the window, and never closes it. |
 | A third copy of bases | Half as much disk again, and the deltas need it too. |
 | **Ask the file system about each file** | Chosen. One `stat` finds a file that is gone, short, replaced or written to. It runs when a delta is offered, so that the store can fetch what it lacks and keep the chain; again before Confirm, which is the promise; and every 5 s, for the status. |

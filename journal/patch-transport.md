@@ -47,4 +47,4 @@ lay ready. Column hosts finished half a second after their stores. Now a relay i
 Patches are kept on the heap, so there must be a way out. A host takes the version whole if the manifest says that most of it isn't
 deltas, if most answers come whole though they were stored as deltas, or once the patches pass a share of the views: a half, or an
 eighth beyond 1 GiB. What has arrived by then is wasted. A test saw 1.47 times a small view, and the test's limit for such reads was raised
-for a while. It is [1.25 times again](bug-received-bytes-limit-was-loosened.md), which reads now keep to.
+for a while. It is [1.25 times again](bugs/received-bytes-limit-was-loosened.md), which reads now keep to.

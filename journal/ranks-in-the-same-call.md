@@ -11,7 +11,7 @@ current one. Four bugs came from that. The options below were argued, and only t
 | Name the operation, the model and the vote's place in the call | Needed, but two subscribers of one model look alike. |
 | Also name the subscriber by the order in which it was made | One rank may make its subscriber anew, and would then never match again. |
 | Number only the open subscribers | When an unclosed one goes depends on the garbage collector, which differs between ranks. |
-| Compare that order only if the ranks have missed different numbers of calls | A late rank's call that passed for a retry [hid the offset](bug-late-rank-stays-a-call-behind.md). |
+| Compare that order only if the ranks have missed different numbers of calls | A late rank's call that passed for a retry [hid the offset](bugs/late-rank-stays-a-call-behind.md). |
 | **Pair subscribers in their first vote, and compare them always once a vote has counted with unequal misses** | Chosen. Until such a vote, ranks that have missed equally many are in step. |
 
 Nothing tells a retry from the next call of the same kind. So a rank keeps the misses that such a vote forgave as its

@@ -1,7 +1,7 @@
 # Reopening in step
 
-Since this was written, [a publish of several ranks must name its step](bug-left-out-publish-mixes-steps.md), so the counting
-below is gone. Launches are also [told apart by their master](bug-two-launches-commit-a-mix.md).
+Since this was written, [a publish of several ranks must name its step](bugs/left-out-publish-mixes-steps.md), so the counting
+below is gone. Launches are also [told apart by their master](bugs/two-launches-commit-a-mix.md).
 
 ## The problem
 

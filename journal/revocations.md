@@ -26,6 +26,6 @@ it returns the reply to its caller. An idle client gets its node's fingerprint w
 if that differs: it never takes a list from a stager, which could then cut it off from any store.
 
 A voter or a store sends its own list with that request, and a leader whose majority has ever been forced logs what it lacks,
-if [an administrator has signed it](bug-a-stores-record-revokes-any-credential.md). So a forced majority gets
+if [an administrator has signed it](bugs/a-stores-record-revokes-any-credential.md). So a forced majority gets
 back every revocation that one of them knows. A client's or a stager's list is not believed. After a force such a process may
 know more than the catalog for good, so it remembers the last fingerprint that it fetched, and doesn't ask again.

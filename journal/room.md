@@ -23,7 +23,7 @@ their extent, since deltas may now be that long.
 
 ## What went wrong on the way
 
-- **The overdraft leaked.** A fold could overdraw `--disk` by its new base, before stores [kept room for that](bug-compaction-overdraws-the-disk-budget.md). The old base became a spare, a hand-over reused that spare without a claim, and
+- **The overdraft leaked.** A fold could overdraw `--disk` by its new base, before stores [kept room for that](bugs/compaction-overdraws-the-disk-budget.md). The old base became a spare, a hand-over reused that spare without a claim, and
   the overdraft stayed. Stores with 96 MiB reached 166. An overdrawn store now keeps no spares.
 - **Hand-overs became an avalanche.** A store took new chains until it had no room for the deltas of its own, refused those, and so sent them on to
   its neighbours. A copied base must now leave room for two publishes' deltas. The writer also shunned a store that

@@ -44,7 +44,7 @@ the whole view, since a merged patch doesn't know the sums in between. The slowe
 
 A bad bit in a spill file left the arrays half written. The first fix read the file once before the write, so that a read which can't reach a store still left the
 arrays alone. The guess was that this would double a rare pause. At real size, with 8.75 GB a host, eight column readers and a page cache smaller than the file, the first
-version's pause went from 7.4 s to 23 s. For a while only 256 MiB or less was read ahead, which [left larger files open to the fault](bug-large-spill-fails-with-no-store.md), so now all are. A write that still meets damage pulls that part in batches, and
+version's pause went from 7.4 s to 23 s. For a while only 256 MiB or less was read ahead, which [left larger files open to the fault](bugs/large-spill-fails-with-no-store.md), so now all are. A write that still meets damage pulls that part in batches, and
 finishes. A damaged extent is pulled as one piece, and copied
 out through the view's own plan, so casts and parts need no code of their own. Staging the whole file again, as the next read used to, would write gigabytes to
 the disk that has just failed; it remains for damage of over 64 MiB that the check finds.

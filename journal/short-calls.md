@@ -21,7 +21,7 @@ With it, that worker got steps of 0.1, 2, 5 and 15% after 2, 12, 15 and 53 calls
 The answer must be the newest version at some moment of *this* call; the call should end in time; and the loop must make progress. So a call that finds the work done
 takes a fresh hold, and compares. It gets half a second for that whatever its timeout. If versions come faster than calls collect them, every result is stale.
 Returning a stale one for `after=` was tempting, but both checkers treat `after=` as linearizable, and users may too. So the timeout gives way: after two overtaken
-attempts, one call runs for as long as staging takes. A cancellation doesn't give way, so [a loop of cancelled calls may starve](bug-cancelled-polls-starve.md).
+attempts, one call runs for as long as staging takes. A cancellation doesn't give way, so [a loop of cancelled calls may starve](bugs/cancelled-polls-starve.md).
 
 An old error is no answer either. It is returned only if it comes twice for the same version.
 

@@ -30,8 +30,8 @@ A second comparison, made in the same way, had the fixes to the leader's loop to
 So a sync through `reshard.torch` takes about 0.07 s, or a quarter, longer there, and the trainer is blocked for 0.03 s more. The likely cause is that each
 tensor's storage is swapped out and back around a copy, so that no other thread can free it. We did not time that change alone.
 
-A third comparison set that code against the code with the later fixes, of which [the reading back](bug-damage-beyond-parity-is-inherited.md) and the
-[votes that outlive a rank](bug-rank-dies-in-the-vote.md) are on the sync's path.
+A third comparison set that code against the code with the later fixes, of which [the reading back](bugs/damage-beyond-parity-is-inherited.md) and the
+[votes that outlive a rank](bugs/rank-dies-in-the-vote.md) are on the sync's path.
 
 | | Before them, s | With them, s |
 |---|---|---|
@@ -44,7 +44,7 @@ A third comparison set that code against the code with the later fixes, of which
 So sparse syncs take three and a half times as long there, and the others are within each other's ranges. The second read of a spill file and
 `iter_weights`' temporary file were not timed.
 
-A fourth comparison added the [second sync of each write to a voter's log](bug-live-backup-restored-after-a-crash.md), the [referee](bug-rank-dies-in-the-vote.md),
+A fourth comparison added the [second sync of each write to a voter's log](bugs/live-backup-restored-after-a-crash.md), the [referee](bugs/rank-dies-in-the-vote.md),
 and the room that stores keep for compaction.
 
 | | Before them, s | With them, s |
@@ -57,7 +57,7 @@ and the room that stores keep for compaction.
 
 The medians are 1 to 2% longer, and the ranges overlap or touch. The calls that a send to vLLM gained were not timed.
 
-A fifth added the [voters' copies of the list of readers](bug-stale-census.md), and the checks on late disks.
+A fifth added the [voters' copies of the list of readers](bugs/stale-census.md), and the checks on late disks.
 
 | | Before them, s | With them, s |
 |---|---|---|
@@ -76,7 +76,7 @@ All of it together, against the last release:
 
 - A majority of voters whose folders were copied waits for an operator.
 - A holder that falls silent keeps its version for an hour, even if publishes then get `Full`.
-- A reader that [dies without a sign](bug-dead-readers-hold-waits.md) holds up waits without `count` for an hour.
+- A reader that [dies without a sign](bugs/dead-readers-hold-waits.md) holds up waits without `count` for an hour.
 - A cluster's only voter needs an answer from another node before it starts, and waits for a store to have seen each commit.
 - `status --check` fails until every store has reported to the present leader.
 - A leader whose disk hangs, or that can't commit, steps down, which costs an election.

@@ -33,7 +33,7 @@ leader doesn't know who has opened since.
 
 A silent host can't be told from a dead one. Holds keep theirs for an hour, but that costs only disk, and here a lost machine would hold up every wait. Readers get 40 s,
 like a writer rank that the others wait for. Known deaths count at once: a node sees its reader's socket close, and a process without a node keeps a lifeline.
-The 40 s, and the copy's age, [gave wrong answers](bug-paused-reader-leaves-the-list.md), so readers now get the hour too.
+The 40 s, and the copy's age, [gave wrong answers](bugs/paused-reader-leaves-the-list.md), so readers now get the hour too.
 
 ## One reader, two ways
 

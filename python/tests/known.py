@@ -12,6 +12,6 @@ def known_bug(name: str, *, certain: bool = False):
 
     Most faults race with the cluster, so a pass is an error only if the failure is `certain`.
     """
-    entry = f"journal/bug-{name}.md"
+    entry = f"journal/bugs/{name}.md"
     assert (ROOT / entry).exists(), f"{entry} must describe the bug"
     return pytest.mark.xfail(reason=entry, strict=certain)

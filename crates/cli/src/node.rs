@@ -81,7 +81,7 @@ struct Settings {
     store: Option<bool>,
     /// Confirm deltas without reading back what they rest on; for disks that mend their own damage
     // It saves reading a store's share of the model before each sparse commit. It is off since silent damage then
-    // passes into new versions. See journal/bug-damage-beyond-parity-is-inherited.md.
+    // passes into new versions. See journal/bugs/damage-beyond-parity-is-inherited.md.
     #[arg(long, env = "RESHARD_TRUST_DISK", switch())]
     trust_disk: Option<bool>,
     /// Pull straight from the stores, not from other hosts

@@ -2,7 +2,7 @@
 //!
 //! A reference to a storage doesn't keep its memory, which `resize_` and `share_memory_` free. So the storage lends
 //! its allocation to the call, and meanwhile has the same address without owning it. torch refuses to resize such a
-//! storage. See `journal/bug-freed-storage-is-published.md`.
+//! storage. See `journal/bugs/freed-storage-is-published.md`.
 //!
 //! A lender doesn't look shared, so sending it to another process would move it away from those that have it. A shared
 //! storage therefore keeps its allocation, and is only marked as not resizable.

@@ -233,7 +233,7 @@ fn readers_go_at_once_with_their_lifeline_and_only_late_with_silence() {
     assert_eq!(listed(&mut rig, &mut []), []);
 }
 
-/// An open bug, which `journal/bug-paused-reader-leaves-the-list.md` describes.
+/// An open bug, which `journal/bugs/paused-reader-leaves-the-list.md` describes.
 #[test]
 #[should_panic(expected = "a live reader left the list")]
 fn a_reader_that_is_silent_for_over_an_hour_is_still_waited_for() {
@@ -296,7 +296,7 @@ fn a_reporter_hears_that_a_reader_has_closed_once_the_voters_know_it() {
     assert!(census.readers.is_empty() && rig.reply(closing).is_some());
 }
 
-/// An open bug, which `journal/bug-rolling-restart-leaves-dead-readers.md` describes.
+/// An open bug, which `journal/bugs/rolling-restart-leaves-dead-readers.md` describes.
 #[test]
 #[should_panic(expected = "a dead reader is still listed")]
 fn a_reader_without_a_node_that_ends_during_an_election_leaves_the_list() {
@@ -312,7 +312,7 @@ fn a_reader_without_a_node_that_ends_during_an_election_leaves_the_list() {
     assert_eq!(names(&mut rig), [""; 0], "a dead reader is still listed");
 }
 
-/// An open bug, which `journal/bug-dead-readers-hold-waits.md` describes.
+/// An open bug, which `journal/bugs/dead-readers-hold-waits.md` describes.
 #[test]
 #[should_panic(expected = "a dead reader is still listed")]
 fn a_reader_that_is_killed_with_a_node_that_named_no_lifeline_leaves_the_list() {
@@ -325,7 +325,7 @@ fn a_reader_that_is_killed_with_a_node_that_named_no_lifeline_leaves_the_list() 
     assert_eq!(names(&mut rig), [""; 0], "a dead reader is still listed");
 }
 
-/// An open bug, which `journal/bug-dead-readers-hold-waits.md` describes.
+/// An open bug, which `journal/bugs/dead-readers-hold-waits.md` describes.
 #[test]
 #[should_panic(expected = "a dead reader is still listed")]
 fn a_dead_reader_leaves_the_list_when_its_node_comes_back_with_a_new_runtime_folder() {
@@ -442,7 +442,7 @@ fn a_new_leader_acknowledges_a_reader_once_a_majority_has_it() {
     assert!(rig.reply(opening).is_some());
 }
 
-/// An open bug, which `journal/bug-stale-census.md` describes.
+/// An open bug, which `journal/bugs/stale-census.md` describes.
 #[test]
 #[should_panic(expected = "a live reader left the list")]
 fn a_paused_reader_that_no_voter_has_saved_is_still_waited_for() {

@@ -178,7 +178,7 @@ fn a_reader_that_has_taken_a_hold_over_does_not_end_it_for_the_others_that_share
     assert_eq!(lasts(&mut rig, &[reader(&[])]), Some(22));
 }
 
-/// An open bug, which `journal/bug-held-version-deleted-in-partition.md` describes.
+/// An open bug, which `journal/bugs/held-version-deleted-in-partition.md` describes.
 #[test]
 #[should_panic(expected = "a live reader lost its hold")]
 fn a_reader_that_is_cut_off_for_over_an_hour_keeps_its_hold() {
