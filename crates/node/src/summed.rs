@@ -1,12 +1,14 @@
 //! Small files in a node's folder that have a checksum, and that the node can do without.
 
 use std::{
+    ffi::OsStr,
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::Path,
 };
 
 use reshard_base::{checksum, decode, encode};
+use reshard_net::replace_file;
 use serde::{Serialize, de::DeserializeOwned};
 
 const SUM_BYTES: usize = size_of::<u64>();
@@ -46,10 +48,7 @@ pub(crate) fn overwrite(path: &Path, value: &impl Serialize) -> io::Result<()> {
 
 /// Replaces the file in one step.
 pub(crate) fn save(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    let draft_path = path.with_extension("new");
-    let mut draft = File::create(&draft_path)?;
-    draft.write_all(&summed(value))?;
-    draft.sync_all()?;
-    fs::rename(draft_path, path)?;
-    File::open(path.parent().expect("the file is in a folder"))?.sync_all()
+    let folder = File::open(path.parent().expect("the file is in a folder"))?;
+    let name = path.file_name().and_then(OsStr::to_str).expect("the node names its own files");
+    replace_file(&folder, name, |file| file.write_all(&summed(value)))
 }

@@ -18,9 +18,10 @@ use std::{
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, backends::FileBackend};
 use reshard_base::{Checksum, Context, Error, Result};
 use reshard_net::is_damaged_metadata;
+use reshard_net::replace_file;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -196,14 +197,12 @@ impl Files {
 /// Builds the database under another name, so that a crash leaves none or a whole one.
 fn create(dir: &Path) -> Result<(), Failure> {
     fs::create_dir_all(dir)?;
-    let draft = dir.join("log.new");
-    File::create(&draft)?;
-    let database = Database::create(&draft)?;
-    commit(&database, 0, false, [])?;
-    drop(database);
-    fs::rename(draft, dir.join(DATABASE))?;
-    for folder in dir.canonicalize()?.ancestors().take(2) {
-        File::open(folder)?.sync_all()?;
+    replace_file(&File::open(dir)?, DATABASE, |file| {
+        let database = Database::builder().create_with_backend(FileBackend::new(file.try_clone()?))?;
+        commit(&database, 0, false, []).map(drop)
+    })?;
+    if let Some(parent) = dir.canonicalize()?.parent() {
+        File::open(parent)?.sync_all()?;
     }
     Ok(())
 }

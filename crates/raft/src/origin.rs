@@ -19,7 +19,7 @@ use std::{
 };
 
 use reshard_base::{checksum, decode, encode};
-use reshard_net::{file_handle, is_damaged_metadata};
+use reshard_net::{draft_name, file_handle, is_damaged_metadata, replace_file};
 use rustix::{
     fs::{AtFlags, renameat, unlinkat},
     io::Errno,
@@ -29,7 +29,6 @@ use serde::{Deserialize, Serialize};
 use crate::file::DATABASE;
 
 pub(crate) const FILE: &str = "log.origin";
-const DRAFT: &str = "log.origin.new";
 /// The file that counts the commits has a folder to itself, so that a backup reads it right after it has listed it.
 const COUNT_FOLDER: &str = "count";
 
@@ -134,13 +133,10 @@ pub(crate) fn renew(dir: &Path) -> io::Result<()> {
 }
 
 fn note_births(dir: &Path, count: Option<u64>) -> io::Result<()> {
-    let draft = dir.join(DRAFT);
-    _ = fs::remove_file(&draft);
-    let mut file = File::create_new(&draft)?;
-    let record = Vec::from_iter(births(dir, DRAFT, count)?.iter().flat_map(encode));
-    file.write_all(&encode(&(checksum(&record), &record[..])))?;
-    file.sync_all()?;
-    fs::rename(draft, dir.join(FILE))?;
+    replace_file(&File::open(dir)?, FILE, |file| {
+        let record = Vec::from_iter(births(dir, &draft_name(FILE), count)?.iter().flat_map(encode));
+        file.write_all(&encode(&(checksum(&record), &record[..])))
+    })?;
     // A file system on which a rename changes a file's birth can't tell copies, and must not see them everywhere.
     match Origin::of(dir)? {
         Origin::Copy => fs::remove_file(dir.join(FILE)),

@@ -4,12 +4,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
 use reshard_base::{Context, Error, NodeId, Result};
-use reshard_net::is_damaged_metadata;
+use reshard_net::{is_damaged_metadata, replace_file};
 use serde::{Deserialize, Serialize};
 
 /// The version of the folder's format, which covers the catalog's commands and state, and the extent files.
@@ -17,7 +16,6 @@ pub(super) const FORMAT: u32 = 3;
 pub(super) const FILE: &str = "node.json";
 /// Holds the record while [`FILE`] has a bad inode, and so can be neither read nor replaced.
 const SPARE: &str = "node.spare.json";
-const DRAFT: &str = "node.json.new";
 /// The last record that was found damaged.
 const DAMAGED: &str = "node.json.damaged";
 
@@ -107,7 +105,7 @@ impl Record {
 
     /// Makes the file in `dir` hold this record, and writes nothing if it does already.
     ///
-    /// `check` fails if `dir` has become another folder. If that happens after its last call, the draft isn't there.
+    /// `check` fails if `dir` has become another folder. If that happens after its last call, the old one is written.
     pub fn save(&self, dir: &Path, check: impl Fn() -> io::Result<()>) -> Result<()> {
         let path = path_in(dir);
         check().context(|| format!("cannot write {path:?}"))?;
@@ -120,14 +118,10 @@ impl Record {
             Found::Sound(_) | Found::Missing => {}
         }
         let write = || {
-            let draft = dir.join(DRAFT);
-            let mut file =
-                File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-            file.write_all(&serde_json::to_vec(&Saved { record: self, format_again: self.format })?)?;
-            file.sync_all()?;
-            check()?;
-            fs::rename(&draft, &path)?;
-            File::open(dir)?.sync_all()
+            replace_file(&File::open(dir)?, FILE, |file| {
+                file.write_all(&serde_json::to_vec(&Saved { record: self, format_again: self.format })?)?;
+                check()
+            })
         };
         write().context(|| format!("cannot write {path:?}"))
     }
