@@ -62,4 +62,4 @@ equal copies. So the values are compared, at the price of reading that tensor tw
 
 ## What remains
 
-A function that returns a dict hides the module, so its load hooks can't run. The docs say to pass the module.
+A function that returns a dict hides the module, so its load hooks can't run. The docs say to pass the module, and [a `state_dict()` is refused](dicts-and-modules.md).

@@ -38,3 +38,8 @@ A `staged.copy` or `held.read` with one array isn't rehearsed either, even if th
 
 **Cost.** None for arrays that NumPy or torch allocated. A `staged.copy` or `held.read` into several other arrays, or from Rust, reads the table once, as `apply` does. Arrays that are mapped twice are compared
 on one thread in each pause, in up to four passes with scratch memory of half the doubled bytes. Each pass reads a spill file again.
+
+## How it ended
+
+A target with one file's bytes at two addresses is [refused on every path](../dicts-and-modules.md#files-that-are-mapped-twice), whatever the values. The tests are
+`python/tests/test_mapped_twice.py` and `test_a_target_that_is_one_file_mapped_twice_is_refused`.

@@ -11,3 +11,8 @@
 **Test.** `test_a_hooked_module_that_is_one_file_mapped_twice_is_refused_two_values` in `python/tests/torch_sync/test_open_edges.py`, which is expected to fail.
 
 **Cost.** None.
+
+## How it ended
+
+A target with one file's bytes at two addresses is [refused on every path](../dicts-and-modules.md#files-that-are-mapped-twice), whatever the values. The tests are
+`python/tests/test_mapped_twice.py` and `test_a_target_that_is_one_file_mapped_twice_is_refused`.

@@ -28,3 +28,8 @@ Patching it piece by piece like other shared memory. That fails where the two te
 ## Cost
 
 A private copy of the view, for such readers.
+
+## How it ended
+
+A target with one file's bytes at two addresses is [refused on every path](../dicts-and-modules.md#files-that-are-mapped-twice), whatever the values. The tests are
+`python/tests/test_mapped_twice.py` and `test_a_target_that_is_one_file_mapped_twice_is_refused`.

@@ -32,3 +32,8 @@ failure. `test_so_does_a_worker_that_swaps_what_it_is_assigned` is the correct p
 ## Cost
 
 None.
+
+## How it ended
+
+[A dict means its own tensors](../dicts-and-modules.md), and what `state_dict()` returned is refused when it is passed. The check described here is deleted,
+and no case is open. `test_what_state_dict_returned_is_refused` in `python/tests/torch_sync/test_kept_dicts.py` asserts the rule.

@@ -43,3 +43,8 @@ Holding DTensors at first hid a dict that only the subscriber keeps. `test_notin
 Two wrong programs look like these correct ones, so they are no longer refused, and are [open](state-dict-outlives-its-module.md#still-open).
 In one, a trainer swaps with another module and means the weights that it got. In the other, parameters are replaced in inference mode.
 A buffer or DTensor that its module replaces may stay alive for as long as both the dict and the module do.
+
+## How it ended
+
+[A dict means its own tensors](../dicts-and-modules.md), and what `state_dict()` returned is refused when it is passed. The check described here is deleted,
+and no case is open. `test_what_state_dict_returned_is_refused` in `python/tests/torch_sync/test_kept_dicts.py` asserts the rule.

@@ -88,3 +88,8 @@ For a kept dict of 2,000 tensors, a call takes two to three times the CPU time. 
 
 The last three columns are medians of `time.process_time()` over 21 calls, for 1,000 `Linear(4, 4)` layers and a local cluster, on 32 cores with a load
 average over 100. Compare them only with each other.
+
+## How it ended
+
+[A dict means its own tensors](../dicts-and-modules.md), and what `state_dict()` returned is refused when it is passed. The check described here is deleted,
+and no case is open. `test_what_state_dict_returned_is_refused` in `python/tests/torch_sync/test_kept_dicts.py` asserts the rule.

@@ -1,6 +1,6 @@
 import os
 from collections.abc import Callable, Sequence
-from typing import Any, Self, TypeVar, final
+from typing import Self, TypeVar, final
 
 from ._arguments import Selector
 from ._fleet import ReaderState
@@ -21,8 +21,8 @@ __all__ = [
     "Writer",
     "check_cancelled",
     "hide_credentials",
-    "instances_beside",
     "main",
+    "refuse_mapped_twice",
     "shut_down",
 ]
 
@@ -32,7 +32,7 @@ VERSION: str
 
 def hide_credentials(text: str) -> str: ...
 def main(args: Sequence[str], program: Sequence[str]) -> int: ...
-def instances_beside(beside: type, classes: Sequence[type]) -> list[Any] | None: ...
+def refuse_mapped_twice(spans: Sequence[tuple[int, int]]) -> None: ...
 def check_cancelled() -> None: ...
 def shut_down() -> None: ...
 

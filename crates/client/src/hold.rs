@@ -14,7 +14,6 @@ use crate::{
     Store,
     errands::Errands,
     local::{Kept, NodeError},
-    rehearsal::refuse_clashes,
     store::private_pool,
     turns::Turns,
 };
@@ -140,7 +139,7 @@ impl Held {
             }
         };
         if destinations.may_be_mapped_twice() {
-            refuse_clashes(destinations, |rehearse| rehearse(&apply, staging.buffer()))?;
+            reshard_memory::refuse_mapped_twice(destinations.spans())?;
         }
         let turns = Turns::of(&self.store.session().environment);
         let _turn = turns.to_write(destinations);

@@ -30,7 +30,6 @@ mod fleet;
 mod hold;
 mod local;
 mod reader;
-mod rehearsal;
 mod revert;
 mod store;
 mod turns;

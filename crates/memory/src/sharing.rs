@@ -40,8 +40,6 @@ pub(crate) struct Reach<'a> {
     pub file: (&'a str, &'a str),
     pub path: &'a str,
     pub offsets: Range<usize>,
-    /// That of the first offset.
-    pub address: usize,
     /// Whether writes go to the file.
     pub is_shared: bool,
 }
@@ -67,7 +65,7 @@ pub(crate) fn reaches<'a>(maps: &'a str, spans: &[Range<usize>]) -> Option<Vec<R
         let in_file = |address: usize| offset.wrapping_add(address.clamp(start, end) - start);
         reached.extend(later.iter().take_while(|span| span.start < end).map(|span| {
             let offsets = in_file(span.start)..in_file(span.end);
-            Reach { file, path, offsets, address: span.start.max(start), is_shared }
+            Reach { file, path, offsets, is_shared }
         }));
     }
     reached.sort_unstable_by_key(|it| (it.file, it.offsets.start));

@@ -116,22 +116,6 @@ impl ApplyPlan {
         Ok(())
     }
 
-    /// Shows what [`ApplyPlan::run`] would write at the `wanted` addresses, which must be sorted and apart. `visit` gets
-    /// an index in `wanted`, an offset in those addresses, and the bytes from there on.
-    pub fn preview(
-        &self,
-        staged: &[u8],
-        destinations: &Destinations<'_>,
-        wanted: &[Range<usize>],
-        mut visit: impl FnMut(usize, usize, &[u8]),
-    ) -> Result<()> {
-        self.check_both(staged, destinations)?;
-        for (bundle, batch) in transfer::batches(&self.bundles) {
-            bundle.preview((batch, staged), destinations.held(&self.forms), wanted, &mut visit);
-        }
-        Ok(())
-    }
-
     fn check_both(&self, staged: &[u8], destinations: &Destinations<'_>) -> Result<()> {
         if (staged.len() as u64) < self.staged_bytes {
             let (len, needed) = (staged.len(), self.staged_bytes);

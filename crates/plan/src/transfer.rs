@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::{
     DType,
-    kernel::{Boxes, Buffer, Held, cast},
+    kernel::{Boxes, Buffer, Held},
     region::{self, Dims},
 };
 
@@ -123,40 +123,6 @@ impl Bundle {
     pub fn unpack(&self, batch: &Batch, packed: &[u8], arrays: Held<'_>) {
         self.for_boxes(batch, arrays, Buffer::of(packed), |in_arrays, packed, dtype| {
             in_arrays.fill_from(packed, Some((self.stored_dtype, dtype)));
-        });
-    }
-
-    /// What [`Self::unpack`] would write. See [`ApplyPlan::preview`](crate::ApplyPlan::preview).
-    pub fn preview(
-        &self,
-        (batch, packed): (&Batch, &[u8]),
-        arrays: Held<'_>,
-        wanted: &[Range<usize>],
-        visit: &mut impl FnMut(usize, usize, &[u8]),
-    ) {
-        let meeting = |addresses: Range<usize>| {
-            let first = wanted.partition_point(|it| it.end <= addresses.start);
-            (first..wanted.len()).take_while(move |&at| wanted[at].start < addresses.end)
-        };
-        let (stored, mut converted) = (self.stored_dtype, Vec::new());
-        self.for_boxes(batch, arrays, Buffer::of(packed), |in_arrays, in_packed, dtype| {
-            let visit_run = |address: usize, source: usize, count: usize| {
-                let (source, end) =
-                    (&packed[source - packed.as_ptr().addr()..], address + count * dtype.size());
-                for at in meeting(address..end) {
-                    let bytes = wanted[at].start.max(address) - address..wanted[at].end.min(end) - address;
-                    let elements = bytes.start / dtype.size()..bytes.end.div_ceil(dtype.size());
-                    let mut values = &source[elements.start * stored.size()..elements.end * stored.size()];
-                    if dtype != stored {
-                        converted.resize(elements.len() * dtype.size(), 0);
-                        cast(stored, values, dtype, &mut converted);
-                        values = &converted;
-                    }
-                    let values = &values[bytes.start % dtype.size()..][..bytes.len()];
-                    visit(at, address + bytes.start - wanted[at].start, values);
-                }
-            };
-            in_arrays.for_runs(in_packed, |reach| meeting(reach).next().is_some(), visit_run);
         });
     }
 

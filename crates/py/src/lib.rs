@@ -4,7 +4,6 @@
 mod arrays;
 mod dlpack;
 mod error;
-mod frozen;
 mod handle;
 mod listing;
 mod logs;
@@ -15,6 +14,7 @@ mod reader;
 mod storage_fields;
 mod storages;
 mod store;
+mod targets;
 mod wait;
 mod writer;
 
@@ -27,11 +27,11 @@ mod _native {
     #[pymodule_export]
     use crate::{
         arrays::Arrays,
-        frozen::instances_beside,
         listing::Listing,
         process::shut_down,
         reader::{Checked, Held, Reader, Staged, Version},
         store::Store,
+        targets::refuse_mapped_twice,
         wait::{Canceller, check_cancelled},
         writer::{Commit, Writer},
     };

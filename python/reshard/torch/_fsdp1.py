@@ -10,9 +10,7 @@ from typing import Any
 from torch.distributed.fsdp import FullyShardedDataParallel
 from torch.nn import Module
 
-from reshard import InvalidArgument
-
-from ._names import FSDP1_CHILD, key_prefix
+from ._names import key_prefix
 
 
 @contextlib.contextmanager
@@ -40,15 +38,6 @@ def with_ties(root: Module, state: Mapping[str, Any]) -> Mapping[str, Any]:
         keys = [key for module, name in places for it in prefixes[module] if (key := it + name) in tied]
         tied.update({key: tied[keys[0]] for key in keys})
     return tied
-
-
-def refuse_state_dict(state: Mapping[str, Any]) -> None:
-    """Such a dict shares no memory with its module, so nothing tells which module it came from."""
-    if any(FSDP1_CHILD in path.split(".") for path in getattr(state, "_metadata", None) or ()):
-        raise InvalidArgument(
-            "the state dict of a module under FSDP1 is a copy, so filling it would change no model; pass "
-            "the module itself, or dict(state) if you call load_state_dict yourself"
-        )
 
 
 def _wrappers(root: Module) -> list[Any]:

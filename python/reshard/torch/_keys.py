@@ -43,9 +43,7 @@ class Keys(NamedTuple):
     unexpected: list[str]
 
 
-def pair(
-    keys: Collection[str], module: torch.nn.Module | None, has_module_keys: bool, stored: Collection[str]
-) -> dict[str, str]:
+def pair(keys: Collection[str], module: torch.nn.Module | None, stored: Collection[str]) -> dict[str, str]:
     """The stored name of each key that has one, under the spelling of both sides that pairs the most."""
     if module is None and all(key in stored for key in keys):
         return _names.as_given(keys)
@@ -54,7 +52,7 @@ def pair(
     if all(name in stored for name in ours[0].values()) and module is not None:
         return ours[0]
     # Whoever chose the keys by hand means exactly the tensors of those names.
-    for theirs in _names.guesses(stored) if has_module_keys else [_names.as_given(stored)]:
+    for theirs in [_names.as_given(stored)] if module is None else _names.guesses(stored):
         by_spelling = {spelled: name for name, spelled in theirs.items()}
         for spelling in ours:
             pairs = {key: by_spelling[it] for key, it in spelling.items() if it in by_spelling}
@@ -71,7 +69,7 @@ def match(scan: Scan, entries: Mapping[str, Entry], info: Info | None, offered: 
         entries = _with_declared_ties(scan, entries, info)
     own = _names.unwrapped([key for key in entries if key not in offered], scan.module)
     stored = dict.fromkeys(own.values() if info is None else info.tensors)
-    names = own if info is None else pair(own, scan.module, scan.has_module_keys, stored)
+    names = own if info is None else pair(own, scan.module, stored)
     read: dict[str, Entry] = {}
     twins: dict[str, str] = {}
     by_memory: dict[Hashable, str] = {}

@@ -69,7 +69,7 @@ class Loader:
             )
 
     def _fit(self, info: Info) -> dict[str, str]:
-        stored = pair(self._shown, self._module, True, info.tensors)
+        stored = pair(self._shown, self._module, info.tensors)
         for key, name in stored.items():
             value, tensor = self._shown[key], info.tensors[name]
             if isinstance(value, DTensor):

@@ -69,12 +69,6 @@ def _gather(module: Module, prefix: str, state: dict[str, torch.Tensor], hooked:
     return True
 
 
-def only_contains(module: Module) -> bool:
-    """Whether it has no tensors, and no code for saving or loading, beside those of its children."""
-    has_code = _replaced_methods(type(module)) or not METHODS.isdisjoint(vars(module)) or _hooks(module)
-    return not (has_code or module._parameters or module._buffers)
-
-
 def state_dict_of(module: Module) -> Mapping[str, Any]:
     with torch.no_grad():
         is_replaced = getattr(module.state_dict, "__func__", None) is not Module.state_dict
@@ -115,19 +109,6 @@ def may_take_other_keys(module: Module) -> bool:
         return True
     sources = map(origin, module._load_state_dict_pre_hooks.values())
     return not all(it.startswith((*TRANSPARENT_CODE, FSDP_CODE)) for it in sources)
-
-
-def has_load_code(root: Module) -> bool:
-    """Whether loading runs code of the model's own, which may derive something from the values."""
-    for module in root.modules():
-        if not {*LOAD_METHODS, "set_extra_state"}.isdisjoint(
-            {*_replaced_methods(type(module)), *vars(module)}
-        ):
-            return True
-        hooks = (*module._load_state_dict_pre_hooks.values(), *module._load_state_dict_post_hooks.values())
-        if not all(origin(hook).startswith((*TRANSPARENT_CODE, FSDP_CODE)) for hook in hooks):
-            return True
-    return False
 
 
 def _find_replaced(kind: type) -> frozenset[str]:

@@ -9,9 +9,8 @@ from typing import TypeAlias
 import torch
 from torch.nn.parallel import DataParallel, DistributedDataParallel
 
-FSDP1_CHILD = "_fsdp_wrapped_module"
 #: Children that their wrappers leave out of a state dict's keys, and put back on loading.
-HIDDEN_CHILDREN = frozenset({"_checkpoint_wrapped_module", FSDP1_CHILD})
+HIDDEN_CHILDREN = frozenset({"_checkpoint_wrapped_module", "_fsdp_wrapped_module"})
 #: Children that only wrappers have.
 WRAPPED_CHILDREN = HIDDEN_CHILDREN | {"_orig_mod"}
 #: DDP's child. Other modules may have one of this name too.

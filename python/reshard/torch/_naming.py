@@ -128,7 +128,6 @@ class _RenamedScan(Scan):
         self, state: Mapping[str, Any], live: torch.nn.Module, naming: _Naming, merge: Merge | None
     ) -> None:
         super().__init__(state)
-        self.has_module_keys = False
         self._state, self._live, self._naming, self._merge = state, live, naming, merge
         self._positions = {key: position for position, (key, *_) in enumerate(self.fingerprint)}
         if merge is None:

@@ -24,7 +24,6 @@ from ._binding import Binding
 from ._dtypes import CASTABLE
 from ._naming import Names, scanner
 from ._offloading import named, refuse_offloaded, with_elements
-from ._parting import refuse_parted, watch
 from ._state import Entry, Scan, Source, resolve_source, scan_of
 from ._team import Team
 from ._ties import agree_on_aliases
@@ -51,7 +50,7 @@ _agreed: dict[tuple[int, str], _Agreed] = {}
 
 
 class Publisher(ClosingAfterCommits):
-    """Publishes a module or a state dict. Every rank of `group` makes one, and they open together.
+    """Publishes a module or a dict of tensors. Every rank of `group` makes one, and they open together.
 
     After any failure, and to change the tensors' names, shapes or cuts, every rank makes a new one. Give
     `publish` a `step`, so that ranks which heard of the failure one step apart meet again.
@@ -59,8 +58,8 @@ class Publisher(ClosingAfterCommits):
     Args:
         store: From `reshard.connect`.
         name: The model's name.
-        source: A module, a state dict, or a function that returns one or yields (name, tensor). It is
-            looked at here, and on every publish.
+        source: A module, a dict of tensors, or a function that returns one or yields (name, tensor). It is
+            looked at here, and on every publish. What `state_dict()` returned is refused.
         group: The ranks that hold the model between them. The default is all ranks, or this process if
             torch.distributed isn't initialised.
         store_as: A dtype to cast every f32, bf16 and f16 tensor to, or a function that gives a tensor's name
@@ -182,7 +181,6 @@ class Publisher(ClosingAfterCommits):
         found = survey or resolve_source(self._source)
         if isinstance(found, torch.nn.Module | Mapping):
             scan = scan_of(found, self._scanner)
-            watch(found)
             return scan, self._entries(scan)
         # This refuses the options that need a module.
         self._scanner({}, None)
@@ -210,7 +208,6 @@ class Publisher(ClosingAfterCommits):
                 "the source yields its tensors only at times; make a new Publisher for each"
             )
         if isinstance(found, torch.nn.Module | Mapping):
-            refuse_parted(found)
             return scan_of(found, self._scanner)
         assert self._copies is not None
         _refuse_changes(self._copies.fill(found))

@@ -86,8 +86,6 @@ class Scan:
     def __init__(self, state_dict: Mapping[str, Any], module: torch.nn.Module | None = None) -> None:
         #: The module that the keys are those of, if it is known.
         self.module = module
-        #: Whether the keys are a module's, as against names that the caller chose.
-        self.has_module_keys = module is not None or hasattr(state_dict, "_metadata")
         #: Whether every tensor's memory is its values.
         self.all_direct = True
         #: The active adapters, where they decide which tensors the names stand for.
@@ -229,6 +227,11 @@ def resolve(state: State) -> Found:
             f"a target's function must return a module or a state dict, not {type(found).__name__}; "
             "wrap what it yields in dict()"
         )
+    if _is_from_state_dict(found):
+        raise InvalidArgument(
+            "the target's function returns what state_dict() returned, and filling that would skip the "
+            "module's load hooks; pass the module itself, or the method model.state_dict without calling it"
+        )
     return found
 
 
@@ -239,6 +242,7 @@ def resolve_source(source: Source) -> Found | Iterable[Any]:
     if isinstance(owner, torch.nn.Module) and source == owner.state_dict:
         return owner
     if isinstance(source, torch.nn.Module | Mapping):
+        refuse_state_dict(source)
         return source
     if isinstance(source, Iterator):
         raise InvalidArgument("an iterator can be read only once; pass a function that returns a new one")
@@ -249,6 +253,19 @@ def resolve_source(source: Source) -> Found | Iterable[Any]:
     raise InvalidArgument(
         f"expected a module, a state dict or a function that returns one, not {type(found).__name__}"
     )
+
+
+def refuse_state_dict(given: object) -> None:
+    """Such a dict and its module go their own ways once the module is offloaded or moved."""
+    if _is_from_state_dict(given):
+        raise InvalidArgument(
+            "what state_dict() returned could mean its own tensors, or those that the module has at each "
+            "call; pass the module itself, or the method model.state_dict without calling it"
+        )
+
+
+def _is_from_state_dict(given: object) -> bool:
+    return isinstance(given, Mapping) and hasattr(given, "_metadata")
 
 
 def stem(name: str) -> str:

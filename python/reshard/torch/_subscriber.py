@@ -56,12 +56,13 @@ def _give_up(staged: Staged, _kind: object, error: BaseException | None, _traceb
 
 
 class Subscriber(Closing):
-    """Fills a module or a state dict with versions of a model. Calls from several threads take turns.
+    """Fills a module or a dict of tensors with versions of a model. Calls from several threads take turns.
 
     Args:
         store: From `reshard.connect`.
         model: The model's name. It needn't exist yet.
-        target: A module, a state dict, or a function that returns one. It is looked at on every call.
+        target: A module, a dict of tensors, or a function that returns one. It is looked at on every call.
+            What `state_dict()` returned is refused.
         name: What `Store.readers` lists it as. A group is one reader, so all its ranks give the same. The
             default has the host and the process of the rank that came first, and a random part.
         group: The ranks of one replica. `fetch`, `stage` and `apply` are then collective: all ranks stage the
@@ -188,7 +189,7 @@ class Subscriber(Closing):
                 unless_returned.push(partial(_give_up, staged))
                 self._target.check_ties(look, staged, deadline.left())
                 self._target.preload(staged, deadline.left())
-                checked = self._target.check_tensors(look, staged, deadline.left()) if applies else None
+                checked = self._target.check_tensors(staged, deadline.left()) if applies else None
                 attempts.append(_Attempt(look, staged, checked))
                 return self._vote(attempts[-1], asked)
 
@@ -271,7 +272,7 @@ class Subscriber(Closing):
         def check() -> _Vote:
             deadline = Deadline(timeout, TRANSFER_TIMEOUT)
             look = self._target.check(staged, deadline.left())
-            attempts.append(_Attempt(look, staged, self._target.check_tensors(look, staged, deadline.left())))
+            attempts.append(_Attempt(look, staged, self._target.check_tensors(staged, deadline.left())))
             return self._vote(attempts[0], staged.version)
 
         may_fail = call.all_or_none(lambda: self._check(call, call.agree(check)))

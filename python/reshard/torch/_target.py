@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import itertools
 import time
 from collections.abc import Callable, Iterable
 
@@ -11,15 +12,14 @@ import torch
 from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Staged, Store, _native
 from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline
 
-from . import _fsdp, _fsdp1
+from . import _fsdp
 from ._binding import Binding, shards_of
 from ._keys import Keys, match
 from ._loading import Loader
 from ._modules import plain_state_dict
 from ._offloading import named, refuse_offloaded, with_elements
-from ._owners import Owner, reload
-from ._ownership import lasting, refuse_orphans
-from ._parting import refuse_parted, watch
+from ._overlap import refuse_mapped_twice
+from ._ownership import lasting
 from ._state import Found, Scan, Scanner, State, resolve
 
 #: The least seconds for holding a version that staging has just found, or a loop of short calls would stall.
@@ -32,14 +32,10 @@ class Look:
     def __init__(self, found: Found, strict: bool, scanner: Scanner, info: Info | None) -> None:
         self.loader: Loader | None = None
         self._module = found if isinstance(found, torch.nn.Module) else None
-        #: The target, if it is a dict, and the module that it came from, if that has load hooks.
-        self.state = None if isinstance(found, torch.nn.Module) else found
-        self.owner: torch.nn.Module | None = None
         self.offered: dict[str, str] = {}
         #: Why the target can't be filled now, if this is only the memory of an earlier look.
         self.asleep: str | None = None
         if not isinstance(found, torch.nn.Module):
-            _fsdp1.refuse_state_dict(found)
             self.scan = scanner(_fsdp.with_shards(found), None)
         elif (own := plain_state_dict(_fsdp.at_rest(found))) is not None and (
             scan := scanner(own, found)
@@ -56,7 +52,7 @@ class Look:
     @property
     def may_fail(self) -> bool:
         """Whether filling the target runs code of its own."""
-        return self.loader is not None or self.owner is not None or not self.scan.all_direct
+        return self.loader is not None or not self.scan.all_direct
 
     def own_tensors(self) -> Iterable[tuple[str, torch.Tensor]]:
         """The target's tensors, and not those that a loader fills in their place."""
@@ -64,12 +60,18 @@ class Look:
             return named(self.scan)
         return self._module.named_parameters()
 
+    def written(self) -> Iterable[torch.Tensor]:
+        """The tensors that filling the target may write."""
+        if self.loader is None or self._module is None:
+            return self.scan.tensors
+        return itertools.chain(self._module.parameters(), self._module.buffers())
+
     def remembered(self) -> Look:
         """The names and shapes alone, which keep no tensor alive."""
         look = copy.copy(self)
-        look.loader = look.state = look.owner = None
+        look.loader = None
         look.scan = Scan({}, self.scan.module)
-        look.scan.fingerprint, look.scan.has_module_keys = self.scan.fingerprint, self.scan.has_module_keys
+        look.scan.fingerprint = self.scan.fingerprint
         return look
 
 
@@ -93,10 +95,7 @@ class Target:
         self.last_read: LastRead | None = None
         #: The seconds that the last staged version has spent in `preload`, and in `check_tensors`.
         self._preload_s = self._check_s = 0.0
-        #: The one reference to the target. Until the constructor has returned, its caller has another.
-        self._holder = [state]
-        self._owner_checked = False
-        self._owner = Owner()
+        self._state = state
         #: The version that the tensors hold, or None if there is none or they hold only part of one.
         self.version: int | None = None
         self._open: tuple[Reader, Binding] | None = None
@@ -107,26 +106,21 @@ class Target:
         #: The version and the twins that `check_ties` last found equal.
         self._tied: tuple[int, dict[str, str]] | None = None
         look = Look(lasting(state, resolve(state)), strict, scanner, None)
-        watch(look.state)
         self._bind(look, None)
         self.let_go()
 
     def look(self) -> Look:
         """Notice tensors that were replaced. If their boxes changed too, this closes staged versions."""
         _, binding = self._opened()
-        if not self._owner_checked:
-            refuse_orphans(self._holder, (shard.array for shard in binding.shards))
-            self._owner_checked = True
-        found = resolve(self._holder[0])
+        found = resolve(self._state)
         look = Look(found, self._strict, self._scanner, self._matched)
         if look.loader is not None or not binding.fits(look.scan):
             refuse_offloaded(look.own_tensors(), self._had_elements)
-            if (kept := lasting(self._holder[0], found)) is not found:
+            if (kept := lasting(self._state, found)) is not found:
                 look = Look(kept, self._strict, self._scanner, self._matched)
             self._bind(look, self._matched)
         else:
             binding.borrow(look.scan)
-        look.owner = self._owner.with_load_code(look.state or {}, look.scan.tensors)
         return look
 
     def look_to_stage(self) -> Look:
@@ -212,10 +206,9 @@ class Target:
         self.check_ties(look, staged, timeout)
         return look
 
-    def check_tensors(self, look: Look, staged: Staged, timeout: float | None) -> _native.Checked | None:
+    def check_tensors(self, staged: Staged, timeout: float | None) -> _native.Checked | None:
         """Pull whatever the tensors lack, so that `apply` needs no network. It is None if none is written."""
         began = time.monotonic()
-        refuse_parted(look.state, filled=self.keys.filled)
         checked = None if self._preloaded is staged else staged._check(timeout)
         self._check_s = time.monotonic() - began
         return checked
@@ -231,8 +224,6 @@ class Target:
                 # Autograd, and caches of derived weights, go by this count to notice a change.
                 torch.autograd.graph.increment_version(look.scan.given)
                 _fsdp.notice_writes(look.scan.tensors)
-                if look.owner is not None:
-                    reload(look.owner, look.state or {}, look.scan, set(self.keys.filled))
             else:
                 look.loader.load(self.keys)
             self.version = staged.version
@@ -277,6 +268,7 @@ class Target:
     def _bind(self, look: Look, info: Info | None) -> None:
         reader, old = self._open or (None, None)
         entries = look.scan.entries()
+        refuse_mapped_twice(look.written())
         keys = match(look.scan, entries, info, look.offered)
         binding = Binding(look.scan, keys.read, self._options, old, discarded=keys.twins)
         if reader is not None and old is not None and not binding.differences(old):
@@ -291,6 +283,5 @@ class Target:
         if look.loader is not None or (self._mirror and binding.borrows):
             reader._native.keep_mirror()
         self._open, self._preloaded = (reader, binding), None
-        self._owner.find(look.state or {}, look.scan.tensors)
         self._had_elements = with_elements(look.own_tensors())
         self._entries, self.keys, self._matched, self._remembered = entries, keys, info, look.remembered()

@@ -4,14 +4,10 @@ from __future__ import annotations
 
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
-from typing import TypeAlias
 
 import torch
 
 from reshard import InvalidArgument
-
-#: A storage, and an offset in it.
-Start: TypeAlias = tuple[torch.UntypedStorage, object]
 
 
 def is_wrapper(tensor: torch.Tensor) -> bool:
@@ -71,11 +67,6 @@ def storages(tensor: torch.Tensor) -> set[torch.UntypedStorage]:
     )
     # One that was made inside `vmap` has none.
     return {it.untyped_storage() for it in dense if torch._C._has_storage(it)}
-
-
-def starts(tensor: torch.Tensor) -> frozenset[Start]:
-    """Where its memory begins. Parameters may be views of one flat buffer."""
-    return frozenset((storage, it.storage_offset()) for it in backing(tensor) for storage in storages(it))
 
 
 def identity(tensor: torch.Tensor) -> Hashable:

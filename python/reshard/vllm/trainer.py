@@ -20,7 +20,7 @@ from vllm.distributed.weight_transfer.factory import WeightTransferTrainerFactor
 import reshard
 from reshard._arguments import TRANSFER_TIMEOUT, Deadline, seconds
 from reshard.torch import Publisher
-from reshard.torch._parting import watch
+from reshard.torch._state import refuse_state_dict
 from reshard.torch._team import Call, Team
 
 from . import _buffers, _questions
@@ -139,8 +139,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
             raise reshard.InvalidArgument(
                 f"`rank` is {self._init.rank}, but this is rank {self._team.rank} of the process group"
             )
-        # The module may be offloaded before the first send makes a publisher.
-        watch(self.source)
+        refuse_state_dict(self.source)
         timeout = None if self._init.timeout is None else min(seconds(self._init.timeout, 0), ENDLESS_S)
         self._workers = {"model": self._init.model, "timeout": timeout}
         self._store = reshard.connect(self._init.url)

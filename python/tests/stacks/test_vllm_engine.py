@@ -487,15 +487,9 @@ def test_store_as_is_given_the_modules_names(store, model, source, wrap):
     assert {name for name, it in tensors.items() if it.dtype != "bf16"} == routers
 
 
-def test_a_state_dict_whose_module_is_offloaded_before_the_first_send_is_refused(store, model):
-    trainer = llama(1)
-    engine = TrainerEngine(ReshardTrainerInitInfo(model, rank=0), mock.Mock(), trainer.state_dict())
-    for parameter in trainer.parameters():
-        parameter.data = parameter.data + 1
-    for _ in range(2):
-        with pytest.raises(reshard.InvalidArgument, match="pass the module itself"):
-            engine.send_weights()
-    engine.shutdown()
+def test_what_state_dict_returned_is_refused_as_the_source(store, model):
+    with pytest.raises(reshard.InvalidArgument, match="pass the module itself"):
+        TrainerEngine(ReshardTrainerInitInfo(model, rank=0), mock.Mock(), llama(1).state_dict())
 
 
 def checkpointed(trainer: torch.nn.Module) -> torch.nn.Module:
@@ -590,7 +584,7 @@ def test_experts_of_qwen3_vl_that_fit_neither_way_are_refused(pair, store, model
         assert errors(pair, sent(model, misfit)) == [reshard.InvalidArgument] * 2
         assert pair.run(rank.weights) == old
     as_released(qwen3_vl_moe(1, inner), tmp_path / "cold")
-    pair.run(rank.update, sent(model, tensors))
+    pair.run(rank.update, sent(model, dict(tensors)))
     assert pair.run(rank.weights) == pair.run(rank.weights_of, tmp_path / "cold", **TEXT_ONLY)
 
 
@@ -599,7 +593,7 @@ def test_each_version_says_for_itself_which_tensors_are_buffers(pair, model, pub
     _, folder = publish(trainer)
     trainer.model.layers[0].mlp.register_buffer("gain", torch.ones(4))
     pair.run(rank.boot, start, {"model": model})
-    assert type(None) not in errors(pair, sent(model, trainer.state_dict()))
+    assert type(None) not in errors(pair, sent(model, dict(trainer.state_dict())))
     pair.run(rank.update, sent(model, ModuleSource(trainer)))
     assert pair.run(rank.weights) == pair.run(rank.weights_of, folder)
     trainer = llama(2)

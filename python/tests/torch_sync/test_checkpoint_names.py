@@ -203,7 +203,7 @@ def computing():
     ("make", "names", "message"),
     [
         (lambda: torch.nn.Linear(2, 2), "checkpoint", "transformers or PEFT, not a Linear"),
-        (lambda: build("llama", 1).state_dict(), "checkpoint", "needs the model itself"),
+        (lambda: dict(build("llama", 1).state_dict()), "checkpoint", "needs the model itself"),
         (computing, "checkpoint", "not just its tensors rearranged, since it applies aten.mul"),
         (lambda: build("llama", 1), "hf", 'names must be "module" or "checkpoint"'),
     ],

@@ -1,7 +1,5 @@
 """After a fetch the model computes with the new weights, however it was given and whatever it was doing."""
 
-import gc
-
 import pytest
 import torch
 import torch.distributed as dist
@@ -70,7 +68,7 @@ def test_fsdp2_gathers_from_the_tensors_that_were_filled(ranks, model, two_versi
 
 
 TARGETS = {
-    "state dict": lambda worker: worker.state_dict(),
+    "state dict": lambda worker: dict(worker.state_dict()),
     "parameters": lambda worker: dict(worker.named_parameters()),
     "function": lambda worker: lambda: {name: it.detach() for name, it in worker.named_parameters()},
 }
@@ -123,9 +121,8 @@ def show_halves(_module, state, prefix, _metadata) -> None:
 def fetch_into_copies_of_shards(store, model: str) -> None:
     worker = fully_shard(nn.Linear(4, 16, bias=False), mesh=mesh((8,)))
     worker.register_state_dict_post_hook(show_halves)
-    subscriber = Subscriber(store, model, worker.state_dict(), group=dist.group.WORLD)
     with pytest.raises(reshard.InvalidArgument, match=r"'gate'.*copy.*pass the module"):
-        subscriber.fetch()
+        Subscriber(store, model, lambda: dict(worker.state_dict()), group=dist.group.WORLD).fetch()
 
 
 def test_dtensor_copies_that_nothing_keeps_are_refused(ranks, store, model):
@@ -138,22 +135,19 @@ def test_copies_of_other_classes_are_refused_too(store, model, copy):
     worker = traits.linear()
     worker.register_state_dict_post_hook(lambda _, state, *__: state.update(bias=copy(state["bias"].clone())))
     publish(store, model, traits.linear())
-    subscriber = Subscriber(store, model, worker.state_dict())
     with pytest.raises(reshard.InvalidArgument, match=r"'bias'.*copy.*pass the module"):
-        subscriber.fetch()
+        Subscriber(store, model, lambda: dict(worker.state_dict())).fetch()
 
 
 def without_the_first_layer(worker: nn.Module) -> dict:
-    state = worker.state_dict()
+    state = dict(worker.state_dict())
     del state["0.weight"], state["0.bias"]
     return state
 
 
 @pytest.mark.parametrize("layer", [traits.Derived, traits.Halved])
-@pytest.mark.parametrize(
-    "target", [nn.Module.state_dict, lambda it: lambda: it.state_dict(), without_the_first_layer]
-)
-def test_a_state_dict_as_the_target_runs_its_modules_load_hooks(store, model, layer, target):
+@pytest.mark.parametrize("target", [lambda it: it.state_dict, lambda it: lambda: it])
+def test_a_function_as_the_target_runs_its_modules_load_hooks(store, model, layer, target):
     worker, control, bystander = (layers(0, layer) for _ in range(3))
     before = bystander(X)
     with Subscriber(store, model, target(worker), strict=False) as subscriber:
@@ -163,37 +157,6 @@ def test_a_state_dict_as_the_target_runs_its_modules_load_hooks(store, model, la
             control.load_state_dict(trainer.state_dict())
             subscriber.fetch(publish(store, model, trainer))
             assert same_bits(worker(X), control(X)) and same_bits(bystander(X), before)
-
-
-def test_load_hooks_run_for_a_module_that_the_collector_has_frozen(store, model):
-    worker = layers(0, traits.Derived)
-    publish(store, model, layers(1, traits.Derived))
-    gc.freeze()
-    try:
-        newer = [[]]
-        Subscriber(store, model, worker.state_dict()).fetch()
-        listed = set(map(id, gc.get_objects()))
-        assert id(newer) in listed and id(worker) not in listed
-    finally:
-        gc.unfreeze()
-    assert same_bits(worker(X), layers(1, traits.Derived)(X))
-
-
-@pytest.mark.parametrize("wrap", [torch.compile, nn.DataParallel])
-@pytest.mark.parametrize("goes_first", [False, True])
-def test_load_hooks_run_for_the_state_dict_of_a_wrapper_that_has_gone(store, model, wrap, goes_first):
-    worker = layers(0, traits.Derived)
-    publish(store, model, layers(1, traits.Derived))
-    wrappers = [wrap(worker)]
-    state = wrappers[0].state_dict()
-    if goes_first:
-        wrappers.clear()
-        gc.collect()
-    with Subscriber(store, model, state) as subscriber:
-        wrappers.clear()
-        gc.collect()
-        subscriber.fetch()
-    assert same_bits(worker.cpu()(X), layers(1, traits.Derived)(X))
 
 
 class Scaled(nn.Linear):
@@ -213,44 +176,14 @@ class Scaled(nn.Linear):
 @pytest.mark.parametrize("wrap", [lambda it: it, torch.compile])
 def test_a_module_is_given_the_filled_copies_of_its_state_dict(store, model, wrap):
     worker, trainer = Scaled(1.0), Scaled(5.0)
-    state = wrap(worker).state_dict()
-    gc.collect()
-    Subscriber(store, model, state).fetch(publish(store, model, trainer))
+    Subscriber(store, model, wrap(worker).state_dict).fetch(publish(store, model, trainer))
     assert worker.scale == 5.0 and same_bits(worker(X), trainer(X))
-
-
-def test_a_model_that_shares_a_layer_with_the_target_is_left_alone(store, model):
-    shared = traits.linear()
-    reference, policy = (nn.Sequential(shared, Scaled(1.0)) for _ in range(2))
-    state, version = policy.state_dict(), publish(store, model, nn.Sequential(shared, Scaled(5.0)))
-    Subscriber(store, model, state).fetch(version)
-    assert (policy[1].scale, reference[1].scale) == (5.0, 1.0)
-    del state["1.weight"], state["1.bias"]
-    with pytest.raises(reshard.InvalidArgument, match="several modules"):
-        Subscriber(store, model, state, strict=False)
-
-
-@pytest.mark.parametrize("shares_all", [False, True])
-def test_a_dict_that_two_models_could_have_given_is_refused_while_both_live(store, model, shares_all):
-    shared, loads = traits.linear(), []
-    models = [nn.Sequential(shared, shared if shares_all else traits.linear()) for _ in range(2)]
-    models[1].register_load_state_dict_post_hook(lambda *_: loads.append(1))
-    state, version = models[1].state_dict(), publish(store, model, layers(1))
-    del state["1.weight"], state["1.bias"]
-    with pytest.raises(reshard.InvalidArgument, match="several modules"):
-        Subscriber(store, model, state, strict=False)
-    # Only a collection frees it.
-    models[0].circle = [models[0]]
-    del models[0]
-    Subscriber(store, model, state, strict=False).fetch(version)
-    assert loads == [1]
 
 
 def test_a_module_that_only_saves_a_copy_is_given_it_too(store, model):
     worker, trainer = layers(0), layers(1)
     worker.register_state_dict_post_hook(lambda _, it, *__: it.update({"0.bias": it["0.bias"].clone()}))
-    state = worker.state_dict()
-    Subscriber(store, model, state).fetch(publish(store, model, trainer))
+    Subscriber(store, model, worker).fetch(publish(store, model, trainer))
     assert same_bits(worker(X), trainer(X))
 
 
@@ -311,7 +244,7 @@ def fetch_into_ties(store, model: str) -> None:
 def fetch_into_a_kept_dict(store, model: str) -> None:
     worker = under_fsdp1(layers(0))
     state = worker.state_dict()
-    with pytest.raises(reshard.InvalidArgument, match=r"FSDP1 is a copy.*pass the module"):
+    with pytest.raises(reshard.InvalidArgument, match=r"state_dict.. returned.*pass the module"):
         Subscriber(store, model, state)
     with Subscriber(store, model, dict(state)) as subscriber:
         subscriber.fetch(1)
@@ -352,7 +285,7 @@ def halve_if_given(_module, state, prefix, *_) -> None:
         state[prefix + "weight"] = state[prefix + "weight"] / 2
 
 
-@pytest.mark.parametrize("target", [without_the_first_layer, nn.Module.state_dict])
+@pytest.mark.parametrize("target", [lambda it: it, lambda it: it.state_dict])
 def test_load_hooks_get_no_tensor_that_was_not_filled(store, model, target):
     worker, trainer = layers(0), layers(1)
     for layer in worker:
@@ -365,7 +298,7 @@ def test_load_hooks_get_no_tensor_that_was_not_filled(store, model, target):
             assert same_bits(worker[1].weight, trainer[1].weight / 2)
 
 
-@pytest.mark.parametrize("target", [nn.Module.state_dict, lambda it: it])
+@pytest.mark.parametrize("target", [lambda it: it.state_dict, lambda it: it])
 def test_a_module_that_was_made_in_inference_mode_runs_its_load_hooks(store, model, target):
     with torch.inference_mode():
         worker = layers(0, traits.Derived)

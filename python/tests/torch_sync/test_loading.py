@@ -130,7 +130,7 @@ def in_a_cycle(state: dict) -> dict:
     ],
 )
 def test_a_target_function_that_returns_copies_is_refused(store, model, target):
-    worker, functions = linear(), [nn.Module.state_dict]
+    worker, functions = linear(), [lambda it: dict(it.state_dict())]
     subscriber = Subscriber(store, model, lambda: functions[-1](worker))
     subscriber.fetch(publish(store, model, linear()))
     functions.append(target)
@@ -139,14 +139,10 @@ def test_a_target_function_that_returns_copies_is_refused(store, model, target):
             call()
 
 
-def test_copies_in_a_state_dict_are_filled_only_if_the_caller_keeps_them(store, model):
+def test_copies_in_a_dict_are_filled_for_the_caller_to_load(store, model):
     trainer, worker = traits.Halves(), traits.Halves()
     publish(store, model, trainer)
-    subscriber = Subscriber(store, model, worker.state_dict())
-    for _ in range(2):
-        with pytest.raises(reshard.InvalidArgument, match=r"'left'.*copy.*pass the module"):
-            subscriber.fetch()
-    state = worker.state_dict()
+    state = dict(worker.state_dict())
     Subscriber(store, model, state).fetch()
     worker.load_state_dict(state)
     assert same_bits(worker(X), trainer(X))
@@ -154,9 +150,9 @@ def test_copies_in_a_state_dict_are_filled_only_if_the_caller_keeps_them(store, 
 
 @pytest.mark.parametrize("keep_vars", [False, True])
 @pytest.mark.parametrize("kind", [*traits.PLAIN, "cache"])
-def test_a_state_dict_of_the_modules_own_tensors_need_not_be_kept(store, model, kind, keep_vars):
+def test_a_dict_of_the_modules_own_tensors_need_not_be_kept(store, model, kind, keep_vars):
     trainer, worker = (traits.LAYERS[kind]().eval() for _ in range(2))
-    subscriber = Subscriber(store, model, worker.state_dict(keep_vars=keep_vars))
+    subscriber = Subscriber(store, model, dict(worker.state_dict(keep_vars=keep_vars)))
     worker(X)
     subscriber.fetch(publish(store, model, trainer))
     assert same_bits(worker(X), trainer(X))

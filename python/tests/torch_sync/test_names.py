@@ -46,8 +46,8 @@ def test_a_module_is_stored_under_its_own_names(store, model, wrap):
 @pytest.mark.parametrize("wrap", WRAPS)
 def test_a_version_with_wrapped_names_is_read_by_the_same_wrapper(store, model, wrap):
     trainer = plain()
-    publish(store, model, WRAPS[wrap](trainer).state_dict())
-    for view in (lambda it: it, nn.Module.state_dict):
+    publish(store, model, dict(WRAPS[wrap](trainer).state_dict()))
+    for view in (lambda it: it, lambda it: dict(it.state_dict())):
         worker = plain()
         Subscriber(store, model, view(WRAPS[wrap](worker))).fetch()
         assert same_bits(worker(X), trainer(X))
@@ -57,9 +57,10 @@ def test_a_version_with_wrapped_names_is_read_by_the_same_wrapper(store, model, 
 @pytest.mark.parametrize("training", WRAPS)
 def test_any_wrapper_reads_any_other(store, model, training, as_dict):
     trainer = nn.Sequential(traits.linear(), traits.linear())
-    publish(store, model, WRAPS[training](trainer).state_dict() if as_dict else WRAPS[training](trainer))
+    wrapped = WRAPS[training](trainer)
+    publish(store, model, dict(wrapped.state_dict()) if as_dict else wrapped)
     for serving in WRAPS.values():
-        for view in (lambda it: it, nn.Module.state_dict):
+        for view in (lambda it: it, lambda it: it.state_dict):
             worker = nn.Sequential(traits.linear(), traits.linear())
             Subscriber(store, model, view(serving(worker))).fetch()
             assert same_bits(worker(X), trainer(X))

@@ -60,14 +60,3 @@ def stop_inside_a_vote(store, model: str) -> bool:
 def test_a_rank_that_stops_inside_a_vote_holds_up_no_call_with_a_timeout(ranks, store, model):
     publish(store, model, {"w": torch.ones(2)})
     assert ranks.run(stop_inside_a_vote, model)[1]
-
-
-@known_bug("hooked-target-mapped-twice", certain=True)
-def test_a_hooked_module_that_is_one_file_mapped_twice_is_refused_two_values(store, model, tmp_path):
-    publish(store, model, {"0.weight": torch.full((8, 8), 3.0), "1.weight": torch.full((8, 8), 4.0)})
-    target = torch.nn.Sequential(*(torch.nn.Linear(8, 8, bias=False) for _ in range(2)))
-    for layer in target:
-        layer.weight = torch.nn.Parameter(torch.from_file(str(tmp_path / "weights"), True, 64).view(8, 8))
-    target[1].register_load_state_dict_pre_hook(lambda *_: None)
-    with Subscriber(store, model, target) as subscriber, pytest.raises(reshard.InvalidArgument):
-        subscriber.fetch()

@@ -59,7 +59,7 @@ def test_float8_training_syncs_with_a_plain_model_both_ways(store, model):
 @pytest.mark.parametrize("quantisation", [Int8WeightOnlyConfig, Float8WeightOnlyConfig])
 def test_quantised_layers_sync_exactly(store, model, quantisation, as_dict):
     worker = layer(quantisation)
-    subscriber = Subscriber(store, model, worker.state_dict() if as_dict else worker)
+    subscriber = Subscriber(store, model, dict(worker.state_dict()) if as_dict else worker)
     for trainer in (layer(quantisation), layer(quantisation)):
         subscriber.fetch(publish(store, model, trainer))
         assert same_bits(worker(X), trainer(X))
@@ -100,7 +100,7 @@ def test_scales_that_a_state_dict_makes_from_numbers_are_loaded(store, model):
 
 @pytest.mark.parametrize("handle", [Publisher, Subscriber])
 @pytest.mark.parametrize(
-    "view", [lambda it: it, lambda it: it.state_dict(), lambda it: dict(it.named_parameters())]
+    "view", [lambda it: it, lambda it: dict(it.state_dict()), lambda it: dict(it.named_parameters())]
 )
 def test_parameters_that_zero3_has_partitioned_are_refused(store, model, handle, view):
     module = nn.Linear(2, 2)
@@ -153,5 +153,5 @@ def test_keys_may_change_their_order_but_not_their_ties(store, model):
 def test_a_target_with_a_quantised_tensor_says_which_keys_differ(store, model):
     publish(store, model, layer())
     with pytest.raises(KeyMismatch) as caught:
-        Subscriber(store, model, layer(Int8WeightOnlyConfig).state_dict(), strict=False).fetch()
+        Subscriber(store, model, dict(layer(Int8WeightOnlyConfig).state_dict()), strict=False).fetch()
     assert caught.value.unexpected_keys == ["0.weight"]

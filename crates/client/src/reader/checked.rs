@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::AtomicBool};
 
 use reshard_base::{Error, Result};
-use reshard_memory::Sharing;
+use reshard_memory::{Sharing, refuse_mapped_twice};
 use reshard_plan::{ApplyPlan, Destinations, Sum, View};
 
 use super::{
@@ -16,10 +16,7 @@ use super::{
     stage::Stage,
     whole::Whole,
 };
-use crate::{
-    rehearsal::{contradiction, refuse_clashes},
-    turns::Watch,
-};
+use crate::turns::Watch;
 
 /// The sums that arrays had when they were checked.
 #[derive(Clone)]
@@ -92,7 +89,9 @@ impl Written {
             Self::Unfinished(_) => {
                 Err(Error::unavailable(format!("{SPILL_FAILED}; apply the version again")))
             }
-            Self::Contradictory => Err(contradiction()),
+            Self::Contradictory => Err(Error::invalid(
+                "some arrays are one memory that is mapped twice, but the version gives them different values",
+            )),
         }
     }
 }
@@ -131,8 +130,8 @@ impl Checked {
 
     /// An error means that nothing was written.
     pub(super) fn try_write(self, destinations: &mut Destinations<'_>) -> Result<Written> {
-        if !self.rehearse(destinations)? {
-            return Ok(Written::Lacking { is_torn: false });
+        if self.sharing.map_or(destinations.may_be_mapped_twice(), |it| it == Sharing::Aliased) {
+            refuse_mapped_twice(destinations.spans())?;
         }
         let turn = self.standing.turns.to_read(destinations);
         let is_as_found = matches!(&self.work, Work::Patch(_, found) if turn.finds_unwritten(&found.watch));
@@ -152,20 +151,6 @@ impl Checked {
         };
         self.note(&written);
         Ok(written)
-    }
-
-    /// Refuses arrays that are one memory and would get different values. It tells whether it had all their bytes.
-    fn rehearse(&self, arrays: &Destinations<'_>) -> Result<bool> {
-        let mut is_whole = true;
-        match &self.work {
-            _ if !self.sharing.map_or(arrays.may_be_mapped_twice(), |it| it == Sharing::Aliased) => {}
-            Work::FromMirror(mirror, apply) => refuse_clashes(arrays, |it| it(apply, mirror.bytes()))?,
-            Work::FromWhole { whole, view, pieces, apply } => refuse_clashes(arrays, |it| {
-                whole.rehearse((view, pieces), apply, it).map(|missing| is_whole &= missing.is_empty())
-            })?,
-            Work::Nothing(_) | Work::Patch(..) | Work::Rest(_) => {}
-        }
-        Ok(is_whole)
     }
 
     fn bound(&self) -> &Bound {
@@ -269,7 +254,7 @@ impl Checked {
     }
 
     /// Where two arrays are one memory, the later write has replaced the earlier, so they must have been equal. This finds
-    /// what [`Self::rehearse`] can't be sure of, such as a device that is mapped twice.
+    /// what [`refuse_mapped_twice`] can't be sure of, such as a device that is mapped twice.
     fn compare_aliases(&self, expected: &[Sum], arrays: &Destinations<'_>) -> Written {
         let plan = (self.sharing == Some(Sharing::Aliased)).then(|| self.bound().in_arrays()).flatten();
         match plan.is_some_and(|plan| self.bound().sums(plan, arrays) != expected) {

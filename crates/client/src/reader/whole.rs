@@ -10,7 +10,6 @@ use reshard_plan::{ApplyPlan, Destinations, Plan, Sum, View};
 use reshard_stager::{Loan, Spilled};
 
 use super::{base::Contents, plans::Planned, supply::Hold};
-use crate::rehearsal::Rehearse;
 
 /// A window takes extents of the buffer until it has this many bytes.
 pub(super) const WINDOW_BYTES: u64 = 32 << 20;
@@ -93,21 +92,6 @@ impl Whole {
             sum(&window)?;
             self.copy_window(window, view, destinations)
         })
-    }
-
-    /// Goes through [`Self::copy`] without writing.
-    pub fn rehearse(
-        &self,
-        (view, pieces): (&View, &[usize]),
-        apply: &ApplyPlan,
-        rehearse: Rehearse<'_>,
-    ) -> Result<Missing> {
-        match self.in_memory() {
-            Some(bytes) => rehearse(apply, bytes).map(|()| Missing::new()),
-            None => self.for_windows(pieces, |Window { plan, range, bytes, .. }| {
-                rehearse(&ApplyPlan::of_window(&self.hold.bound.layout, plan, view, range)?, bytes)
-            }),
-        }
     }
 
     /// [`Self::copy`] for one piece that was pulled in the place of the spill file's.

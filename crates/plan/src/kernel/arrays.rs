@@ -270,9 +270,9 @@ impl<'a> Destinations<'a> {
         self
     }
 
-    /// Whether two of the arrays may be mappings of one file. Only the kernel knows more, and is slow to ask.
+    /// Whether the arrays may have one byte of a file twice. Only the kernel knows more, and is slow to ask.
     pub fn may_be_mapped_twice(&self) -> bool {
-        self.3 > 1
+        self.3 > 0
     }
 
     /// The addresses that the arrays reach into, gaps between their elements included: sorted, and apart from each

@@ -1,6 +1,6 @@
 //! Strided boxes of memory, which are checked once and then trusted by the kernels.
 
-use std::{marker::PhantomData, ops::Range};
+use std::marker::PhantomData;
 
 use smallvec::SmallVec;
 
@@ -150,50 +150,6 @@ impl<'a> Boxes<'a> {
         corners.iter_mut().for_each(|corner| *corner = corner.wrapping_offset(first));
         places.iter_mut().for_each(|place| *place -= first);
         Self { element_bytes, loops, corners, places, is_writable, borrow: PhantomData }
-    }
-
-    /// Visits the runs of elements that are consecutive both here and in `other`, which has boxes of the same size. Each
-    /// has its address here, its address there, and its length in elements. Boxes that `is_wanted` refuses by the
-    /// addresses which they reach into are left out.
-    pub fn for_runs(
-        &self,
-        other: &Boxes<'_>,
-        is_wanted: impl Fn(Range<usize>) -> bool,
-        mut visit: impl FnMut(usize, usize, usize),
-    ) {
-        let (mut run, mut outer) = (1, SmallVec::<[(Loop, isize); 4]>::new());
-        let mut reach = 0..self.element_bytes as isize;
-        for (&ours, theirs) in self.loops.iter().zip(&other.loops).filter(|(ours, _)| ours.count > 1) {
-            let last = ours.stride * (ours.count as isize - 1);
-            reach = reach.start + last.min(0)..reach.end + last.max(0);
-            let dense = ((run * self.element_bytes) as isize, (run * other.element_bytes) as isize);
-            match (ours.stride, theirs.stride) == dense {
-                true => run *= ours.count,
-                false => outer.push((ours, theirs.stride)),
-            }
-        }
-        for (ours, theirs) in self.starts().zip(other.starts()) {
-            if !is_wanted(ours.wrapping_add_signed(reach.start)..ours.wrapping_add_signed(reach.end)) {
-                continue;
-            }
-            for mut index in 0..outer.iter().map(|(axis, _)| axis.count).product() {
-                let (mut ours, mut theirs) = (ours, theirs);
-                for (axis, their_stride) in &outer {
-                    let at = (index % axis.count) as isize;
-                    index /= axis.count;
-                    ours = ours.wrapping_add_signed(at * axis.stride);
-                    theirs = theirs.wrapping_add_signed(at * their_stride);
-                }
-                visit(ours, theirs, run);
-            }
-        }
-    }
-
-    /// The address of each box.
-    fn starts(&self) -> impl Iterator<Item = usize> {
-        let at_places =
-            |corner: usize| self.places.iter().map(move |&place| corner.wrapping_add_signed(place));
-        self.corners.iter().map(|corner| corner.addr()).flat_map(at_places)
     }
 
     /// The bytes in a lane. An element of 8 bytes has two.

@@ -137,9 +137,8 @@ async fn a_check_that_another_read_has_overtaken_writes_nothing() {
     }
 }
 
-/// The two tensors lie in different extents, at different offsets.
 #[tokio::test(flavor = "multi_thread")]
-async fn one_file_mapped_for_two_tensors_gets_deltas_while_they_are_equal() {
+async fn one_file_mapped_for_two_tensors_is_refused_unwritten() {
     let rig = Rig::launch(&[BOTH, STORE], &[]).await;
     let mut model = sized(1, 3 * MIB);
     model.insert("x".into(), model["w"].clone());
@@ -148,20 +147,10 @@ async fn one_file_mapped_for_two_tensors_gets_deltas_while_they_are_equal() {
     let reader = store.reader(MODEL, view, WAIT).await.unwrap();
     let file = file_of(3 * MIB as usize);
     let mut maps = map(&[file.try_clone().unwrap(), file]);
-    for version in 1..=4 {
-        model
-            .values_mut()
-            .for_each(|it| it.bytes.iter_mut().step_by(300 + version).for_each(|byte| *byte ^= 1));
-        commit(&mut ranks, &model).await;
-        let before = store.traffic().received;
-        reader.fetch(Selector::Latest, &mut mapped(&mut maps), WAIT).await.unwrap();
-        assert!(maps[0][..] == model["w"].bytes, "version {version}");
-        assert!(version == 1 || store.traffic().received - before < MIB / 4);
-    }
-    model.get_mut("x").unwrap().bytes[5] ^= 1;
+    let before = maps[0].to_vec();
     commit(&mut ranks, &model).await;
     let error = reader.fetch(Selector::Latest, &mut mapped(&mut maps), WAIT).await.unwrap_err();
     assert!(error.kind == ErrorKind::InvalidArgument && error.message.contains("mapped twice"), "{error}");
-    assert_eq!(reader.version(), Some(4));
-    assert!(maps[0][..] == model["w"].bytes);
+    assert_eq!(reader.version(), None);
+    assert!(maps[0][..] == before);
 }
