@@ -63,11 +63,12 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
         }
         Put { store: id, turn, insists, seal, durability, base } => {
             store(node, Some(id))?
+                .ingest
                 .put(&node.session, connection, Offer { turn, insists, seal, durability }, base)
                 .await
         }
         Confirm { store: id, publish, extents, durability, occasion } => {
-            let confirmed = store(node, Some(id))?.confirm(publish, &extents, durability, occasion);
+            let confirmed = store(node, Some(id))?.verifier.confirm(publish, &extents, durability, occasion);
             working(connection, Box::pin(confirmed)).await?;
             reply(connection, DataResponse::Done, &[]).await
         }
@@ -76,25 +77,29 @@ async fn dispatch(node: &Node, connection: &mut Connection, request: DataRequest
             reply(connection, DataResponse::Done, &[]).await
         }
         Repair { store: id, order } => {
-            working(connection, Box::pin(store(node, Some(id))?.repair(&node.session, &order))).await?;
+            working(connection, Box::pin(store(node, Some(id))?.repairer.repair(&node.session, &order)))
+                .await?;
             reply(connection, DataResponse::Done, &[]).await
         }
-        ReadExtent { id, digest } => store(node, None)?.send_extent(connection, id, digest).await,
-        Lineage(state) => store(node, None)?.send_lineage(connection, state).await,
-        ReadDelta(link) => store(node, None)?.send_delta(connection, link).await,
+        ReadExtent { id, digest } => store(node, None)?.server.send_extent(connection, id, digest).await,
+        Lineage(state) => store(node, None)?.server.send_ancestry(connection, state).await,
+        ReadDelta(link) => store(node, None)?.server.send_delta(connection, link).await,
         ReadChunkScraps { seal, chunk, skip } => {
-            store(node, None)?.send_chunk_scraps(connection, seal, chunk, skip).await
+            store(node, None)?.server.send_chunk_scraps(connection, seal, chunk, skip).await
         }
-        ReadScraps { link, skip } => store(node, None)?.send_scraps(connection, link, skip).await,
-        Survey { id, digest } => store(node, None)?.send_remains(connection, id, digest).await,
-        ReadChunk { seal, chunk } => store(node, None)?.send_chunk(connection, seal, chunk).await,
+        ReadScraps { link, skip } => store(node, None)?.server.send_scraps(connection, link, skip).await,
+        Survey { id, digest } => store(node, None)?.server.send_remains(connection, id, digest).await,
+        ReadChunk { seal, chunk } => store(node, None)?.server.send_chunk(connection, seal, chunk).await,
         CountHops { base, states } => {
-            reply(connection, DataResponse::Hops(store(node, None)?.count_hops(base, &states)), &[]).await
+            reply(connection, DataResponse::Hops(store(node, None)?.server.count_hops(base, &states)), &[])
+                .await
         }
-        Ask(ask) if ask.tier == Tier::Store => Box::pin(store(node, None)?.answer(connection, ask)).await,
+        Ask(ask) if ask.tier == Tier::Store => {
+            Box::pin(store(node, None)?.server.answer(connection, ask)).await
+        }
         Ask(ask) => Box::pin(node.stager.answer(connection, ask)).await,
         Expect(notice) => {
-            node.store.iter().for_each(|store| store.expect(notice.clone()));
+            node.store.iter().for_each(|store| store.server.expect(notice.clone()));
             node.stager.expect(notice);
             reply(connection, DataResponse::Done, &[]).await
         }

@@ -117,7 +117,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     let readings = if node.pulse.is_stopping() { BTreeMap::new() } else { node.stager.readings() };
     let inventory = node.store.as_ref().and_then(|store| store.inventory_since(sent.inventory));
     let generation = inventory.as_ref().map(|inventory| inventory.generation);
-    let scrub_overdue = node.store.as_ref().is_some_and(|store| store.is_scrub_overdue());
+    let scrub_overdue = node.store.as_ref().is_some_and(|store| store.verifier.is_scrub_overdue());
     let standing = node.store.as_ref().map(|store| store.standing()).unwrap_or_default();
     let (unready, stagings) = (node.is_in_transit(), node.stager.waits.news());
     let heartbeat = Heartbeat {

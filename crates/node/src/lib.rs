@@ -339,7 +339,7 @@ impl Node {
             Store::open(folder.id, &folder.extents(), folder.test_for_foreign_extents(), memory, disk)
         });
         let store = store.transpose()?;
-        store.iter().filter(|_| config.trust_disk).for_each(|store| store.trust_disk());
+        store.iter().filter(|_| config.trust_disk).for_each(|store| store.verifier.trust_disk());
         let pulse = Arc::<Pulse>::default();
         let voter = match has_voter {
             true => {

@@ -62,7 +62,7 @@ impl Audit {
 impl Store {
     /// [`Audit::parents`] for the deltas that are only in memory.
     pub fn parents_in_memory(&self) -> Vec<(ExtentId, ExtentId)> {
-        let unsaved = self.copies().into_iter().filter(|copy| !copy.is_on_disk());
+        let unsaved = self.chains.copies().into_iter().filter(|copy| !copy.is_on_disk());
         unsaved.filter_map(|copy| Some((copy.seal.id, copy.parent()?.id))).collect()
     }
 
@@ -70,7 +70,7 @@ impl Store {
     /// bytes can be had all the same. One that rests on a file which isn't among the `sound_files` doesn't, even if
     /// the store has yet to find that out.
     pub fn only_in_memory(&self, sound_files: &[ExtentId]) -> Vec<(ExtentId, Hash)> {
-        let index = self.index.lock();
+        let index = self.chains.index.lock();
         // What the reading finds is kept from the store.
         let scratch = Mutex::new(Index::new(Vec::new(), false, 0));
         let is_unsaved = |chain: &Chain| !chain.copies().all(|copy| copy.is_on_disk());
@@ -80,7 +80,7 @@ impl Store {
             None => index
                 .routes(*state)
                 .iter()
-                .any(|chain| is_unsaved(chain) && gives_all(chain, &scratch, &self.files)),
+                .any(|chain| is_unsaved(chain) && gives_all(chain, &scratch, &self.chains.files)),
         };
         let states = index.listed().filter_map(|id| Some(index.sound(id).next()?.state()));
         states.filter(has_it).map(|state| (state.id, state.digest)).collect()

@@ -12,6 +12,13 @@ use reshard_proto::Durability;
 
 use super::{copy::ExtentCopy, fault::Fault, file::Files, header::COUNT_MODULUS, index::Index};
 
+/// How many deltas a chain takes between two folds, if they are short.
+pub(super) const CHAIN_LENGTH: u32 = 32;
+/// A fold for length leaves at most this many deltas on its new base.
+pub(super) const RECENT_DELTAS: usize = 8;
+/// A chain with this many deltas takes no more until it is folded.
+pub(super) const MAX_CHAIN_LENGTH: usize = 2 * CHAIN_LENGTH as usize;
+
 /// A whole copy and the deltas after it, oldest first. Its files aren't reused while it lives.
 #[derive(Clone)]
 pub(super) struct Chain {

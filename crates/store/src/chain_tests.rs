@@ -1,18 +1,30 @@
 //! The rules that keep a chain safe, each on one store and at a moment that real nodes can't be made to hit.
 
-use std::{fs, io, os::unix::fs::FileExt, path::PathBuf, time::Duration};
+use std::{
+    fs, io,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
-use reshard_base::checksum;
+use reshard_base::{Hash, checksum};
 use reshard_net::{Endpoint, Url};
 use reshard_plan::{Lanes, changes};
-use reshard_proto::{Durability, Seal, chain::Link, message::Occasion, salvage::RepairOrder};
+use reshard_proto::{
+    Durability, Seal,
+    chain::{Link, State},
+    message::Occasion,
+    salvage::RepairOrder,
+};
 use reshard_session::Session;
 use tempfile::TempDir;
 use tokio::time::sleep;
 
 use super::{
+    copy::ExtentCopy,
     header::{DeltaFrame, HEADER_BYTES, Header},
-    settle::Check,
+    verifier::Check,
     *,
 };
 
@@ -40,7 +52,7 @@ impl Disk for LyingDisk {
         self.folder.space()
     }
 
-    fn write(&self, path: &Path, new: bool, [head, body, tail]: [&[u8]; 3]) -> io::Result<Stamp> {
+    fn write(&self, path: &Path, new: bool, [head, body, tail]: [&[u8]; 3]) -> io::Result<Attributes> {
         if self.is_full.load(Relaxed) {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -53,8 +65,8 @@ impl Disk for LyingDisk {
         self.folder.sync_names()
     }
 
-    fn stamp(&self, path: &Path) -> io::Result<Stamp> {
-        self.folder.stamp(path)
+    fn attributes(&self, path: &Path) -> io::Result<Attributes> {
+        self.folder.attributes(path)
     }
 
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
@@ -114,8 +126,9 @@ impl Rig {
         });
         let (memory, disk_budget) =
             (Budget::new("its memory", u64::MAX), Budget::new("its disk", disk_bytes));
-        let open = if is_idle { Store::open_idle } else { Store::open_on };
-        let store = open(Environment::real(), disk, NodeId(1), memory, disk_budget).unwrap();
+        let chains = Chains::open(Environment::real(), disk, NodeId(1), disk_budget).unwrap();
+        let store = Store::idle(chains, memory, false);
+        let store = if is_idle { store } else { store.start() };
         Self { dir, store, lies, is_full, openings }
     }
 
@@ -131,9 +144,9 @@ impl Rig {
     }
 
     async fn add_chain_of(&self, index: u32, last: u64, durability: Durability) {
-        let mut arrival = self.store.buffer_for(&seal_of(index, 0)).await.unwrap();
+        let mut arrival = self.store.cache.buffer_for(&seal_of(index, 0)).await.unwrap();
         arrival.buffer.copy_from_slice(&bytes(0));
-        self.store.save(seal_of(index, 0), arrival, durability).await.unwrap();
+        self.store.ingest.save(seal_of(index, 0), arrival, durability).await.unwrap();
         for sequence in 1..=last {
             self.add_with(index, sequence, &bytes(sequence), durability).await;
         }
@@ -149,10 +162,10 @@ impl Rig {
         let (count, len, sum) = (sequence as u32, delta.len() as u32, checksum(&delta));
         let parent = State::of(&seal_of(index, sequence - 1));
         let link = Link { seal: seal_of(index, sequence), parent, count, len, sum };
-        let mut arrival = self.store.buffer_for_delta(&link).await.unwrap();
+        let mut arrival = self.store.cache.buffer_for_delta(&link).await.unwrap();
         arrival.buffer[DeltaFrame::of(&link).delta()].copy_from_slice(&delta);
         let copy = ExtentCopy::of_delta(link, arrival.buffer);
-        self.store.keep_listed(copy, arrival.counted, durability).await.unwrap();
+        self.store.ingest.keep_listed(copy, arrival.counted, durability).await.unwrap();
     }
 
     /// The scrub doesn't run afterwards, so every file stays unchecked until the test has it read.
@@ -161,7 +174,7 @@ impl Rig {
     }
 
     fn free(&self, sequences: std::ops::Range<u64>) {
-        self.store.index.lock().free(
+        self.store.chains.index.lock().free(
             sequences.map(|dead| state(dead).id.publish).collect(),
             Discard::default(),
             [1].into(),
@@ -169,8 +182,8 @@ impl Rig {
     }
 
     async fn read(&self, sequence: u64) -> Option<Vec<u8>> {
-        let copy = self.store.find_readable(state(sequence).id, state(sequence).digest).ok()?;
-        Some(self.store.read_once(&copy).await.ok()?.to_vec())
+        let copy = self.store.chains.find_readable(state(sequence).id, state(sequence).digest).ok()?;
+        Some(self.store.cache.read_once(&copy).await.ok()?.to_vec())
     }
 
     async fn confirms(&self, sequence: u64) -> bool {
@@ -179,11 +192,11 @@ impl Rig {
 
     async fn confirms_on(&self, sequence: u64, occasion: Occasion) -> bool {
         let State { id, digest } = state(sequence);
-        self.store.confirm(id.publish, &[(0, digest)], Durability::Disk, occasion).await.is_ok()
+        self.store.verifier.confirm(id.publish, &[(0, digest)], Durability::Disk, occasion).await.is_ok()
     }
 
     fn base_of(&self, sequence: u64) -> Arc<ExtentCopy> {
-        self.store.index.lock().chain(state(sequence)).unwrap().base
+        self.store.chains.index.lock().chain(state(sequence)).unwrap().base
     }
 
     fn harm_base(&self) {
@@ -201,7 +214,7 @@ async fn a_chain_is_found_only_for_exactly_the_state_that_is_named() {
     let rig = Rig::with_chain(2).await;
     for sequence in 0..=2 {
         let other = State { digest: Hash::of(b"other bytes"), ..state(sequence) };
-        assert!(rig.store.settle(other, Durability::Disk, Check::Unchecked).await.is_err());
+        assert!(rig.store.verifier.settle(other, Durability::Disk, Check::Unchecked).await.is_err());
     }
 }
 
@@ -210,12 +223,12 @@ async fn a_delta_is_confirmed_only_once_its_ancestors_are_checked_and_sound() {
     let rig = Rig::with_chain(1).await.restart();
     rig.add(2, &bytes(2)).await;
     assert!(!rig.confirms(2).await);
-    rig.store.settle(state(2), Durability::Disk, Check::Unchecked).await.unwrap();
+    rig.store.verifier.settle(state(2), Durability::Disk, Check::Unchecked).await.unwrap();
     assert!(rig.confirms(2).await);
 
     let rig = rig.restart();
     rig.harm_base();
-    assert!(rig.store.settle(state(2), Durability::Disk, Check::Unchecked).await.is_err());
+    assert!(rig.store.verifier.settle(state(2), Durability::Disk, Check::Unchecked).await.is_err());
     let inventory = rig.store.inventory_since(None).unwrap();
     assert_eq!((inventory.sound.iter().count(), inventory.damaged.iter().count()), (0, 3));
 }
@@ -223,7 +236,7 @@ async fn a_delta_is_confirmed_only_once_its_ancestors_are_checked_and_sound() {
 #[tokio::test(start_paused = true)]
 async fn a_publish_that_is_confirmed_twice_at_once_has_its_chains_read_once() {
     let rig = Rig::with_chain(8).await.restart();
-    rig.store.settle(state(8), Durability::Disk, Check::Unchecked).await.unwrap();
+    rig.store.verifier.settle(state(8), Durability::Disk, Check::Unchecked).await.unwrap();
     assert!(rig.confirms(8).await);
     let confirm = async || {
         let occasion = Occasion::Publish { closed_for: Duration::from_millis(50) };
@@ -248,9 +261,9 @@ async fn a_publish_that_is_confirmed_twice_at_once_has_its_chains_read_once() {
 async fn a_delta_is_not_confirmed_once_a_file_below_it_has_gone() {
     for lost in 0..=2 {
         let rig = Rig::with_chain(2).await;
-        rig.store.trust_disk();
+        rig.store.verifier.trust_disk();
         assert!(rig.confirms(2).await);
-        let chain = rig.store.index.lock().chain(state(2)).unwrap();
+        let chain = rig.store.chains.index.lock().chain(state(2)).unwrap();
         fs::remove_file(chain.copies().nth(lost).unwrap().file.get().unwrap().path()).unwrap();
         assert!(!rig.confirms(2).await);
     }
@@ -270,17 +283,18 @@ async fn a_version_is_not_confirmed_on_a_base_that_the_disk_has_spoiled_in_silen
 async fn a_wrong_delta_with_a_right_checksum_is_not_confirmed_and_is_not_taken_again() {
     let rig = Rig::with_chain(1).await;
     rig.add(2, &bytes(5)).await;
-    let link = rig.store.index.lock().delta(state(2)).unwrap().link.clone().unwrap();
-    assert!(!rig.store.has_refused(&link));
+    let link = rig.store.chains.index.lock().delta(state(2)).unwrap().link.clone().unwrap();
+    assert!(!rig.store.ingest.has_refused(&link));
     assert_eq!([rig.confirms(2).await, rig.confirms(1).await], [false, true]);
-    assert!(rig.store.has_refused(&link));
+    assert!(rig.store.ingest.has_refused(&link));
 }
 
 #[tokio::test]
 async fn extents_that_wait_for_paused_askers_hold_up_no_other_read() {
     let rig = Rig::with_chain(1).await;
-    let copy = rig.store.find_readable(state(1).id, state(1).digest).unwrap();
-    let _unsent = futures::future::try_join_all((0..8).map(|_| rig.store.read_once(&copy))).await.unwrap();
+    let copy = rig.store.chains.find_readable(state(1).id, state(1).digest).unwrap();
+    let _unsent =
+        futures::future::try_join_all((0..8).map(|_| rig.store.cache.read_once(&copy))).await.unwrap();
     assert_eq!(rig.read(1).await, Some(bytes(1)));
 }
 
@@ -298,60 +312,65 @@ async fn compaction_folds_up_to_the_oldest_live_version_and_never_the_newest() {
     for (oldest_live, base) in [(37, 37), (40, 39), (0, 32)] {
         let rig = Rig::with_chain(40).await;
         rig.free(0..oldest_live);
-        rig.store.compact(state(40)).await.unwrap();
+        rig.store.compactor.compact(state(40)).await.unwrap();
         assert_eq!(rig.base_of(40).state(), state(base));
         assert_eq!(
             [rig.read(oldest_live).await, rig.read(40).await],
             [Some(bytes(oldest_live)), Some(bytes(40))]
         );
-        let recent = rig.store.deltas_since(state(40), state(32).id.publish).await;
+        let recent = rig.store.server.deltas_since(state(40), state(32).id.publish).await;
         assert_eq!(recent.unwrap().map(|deltas| deltas.len()), Some(8));
     }
 }
 
 #[tokio::test]
 async fn a_chain_at_the_hard_limit_is_folded_before_it_takes_a_delta() {
-    let last = compact::MAX_CHAIN_LENGTH as u64;
+    let last = chain::MAX_CHAIN_LENGTH as u64;
     let rig = Rig::with_chain(last).await;
     let link = Link { seal: seal(last + 1), parent: state(last), count: 0, len: 0, sum: 0 };
     let offer = Offer { turn: 0, insists: false, seal: link.seal.clone(), durability: Durability::Disk };
-    let footing = rig.store.footing(&session(), &link, &[], &offer).await.unwrap().unwrap();
-    assert_eq!(footing.deltas.len(), fold::RECENT_DELTAS);
+    let footing = rig.store.ingest.footing(&session(), &link, &[], &offer).await.unwrap().unwrap();
+    assert_eq!(footing.deltas.len(), chain::RECENT_DELTAS);
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_scrub_shortens_the_counts_in_an_earlier_releases_deltas() {
     let last = u64::from(header::COUNT_MODULUS) + 1;
     let rig = Rig::with_chain(last).await;
-    let count = |rig: &Rig| rig.store.index.lock().delta(state(last)).unwrap().link.as_ref().unwrap().count;
+    let count =
+        |rig: &Rig| rig.store.chains.index.lock().delta(state(last)).unwrap().link.as_ref().unwrap().count;
     // The old file stays unless the new one is right.
     for fault in [&rig.is_full, &rig.lies] {
         fault.store(true, Relaxed);
-        rig.store.shorten_count(rig.store.find_readable(state(last).id, state(last).digest).unwrap()).await;
+        rig.store
+            .verifier
+            .shorten_count(rig.store.chains.find_readable(state(last).id, state(last).digest).unwrap())
+            .await;
         assert_eq!(u64::from(count(&rig)), last);
         fault.store(false, Relaxed);
     }
     sleep(Duration::from_secs(600)).await;
-    rig.store.files.keep_spares(|_, _| false);
+    rig.store.chains.files.keep_spares(|_, _| false);
     let rig = rig.restart();
     assert_eq!(count(&rig), 1);
-    assert_eq!(rig.store.index.lock().damage_found(), 0);
+    assert_eq!(rig.store.chains.index.lock().damage_found(), 0);
     assert_eq!(rig.read(last).await, Some(bytes(last)));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_chain_of_any_length_is_read_and_is_folded_after_a_repair() {
-    let last = 2 * compact::MAX_CHAIN_LENGTH as u64 + 5;
+    let last = 2 * chain::MAX_CHAIN_LENGTH as u64 + 5;
     let rig = Rig::with_chain(last).await;
     assert_eq!(rig.read(last).await, Some(bytes(last)));
     let State { id, digest } = state(last);
     let (durability, sources, wanted_for) = (Durability::Disk, Vec::new(), Duration::ZERO);
     rig.store
+        .repairer
         .repair(&session(), &RepairOrder { id, digest, durability, sources, wanted_for, insists: false })
         .await
         .unwrap();
     sleep(Duration::from_secs(10)).await;
-    assert_eq!(rig.base_of(last).state(), state(last - fold::RECENT_DELTAS as u64));
+    assert_eq!(rig.base_of(last).state(), state(last - chain::RECENT_DELTAS as u64));
 }
 
 #[tokio::test]
@@ -359,10 +378,10 @@ async fn a_store_that_is_started_with_no_headroom_still_compacts() {
     let rig = Rig::with_chain(40).await;
     let budget_bytes = rig.store.usage().1;
     let rig = Rig::open_within(budget_bytes, rig.dir, true);
-    rig.store.settle(state(40), Durability::Disk, Check::Unchecked).await.unwrap();
+    rig.store.verifier.settle(state(40), Durability::Disk, Check::Unchecked).await.unwrap();
     rig.store.note_lacking(Vec::new());
     rig.free(0..37);
-    rig.store.compact(state(40)).await.unwrap();
+    rig.store.compactor.compact(state(40)).await.unwrap();
     rig.add(41, &bytes(41)).await;
     assert_eq!(rig.read(41).await, Some(bytes(41)));
     assert!(rig.store.usage().1 < budget_bytes);
@@ -373,7 +392,7 @@ async fn old_files_stay_if_the_new_base_does_not_read_back() {
     let rig = Rig::with_chain(40).await;
     rig.free(0..37);
     rig.lies.store(true, Relaxed);
-    assert!(rig.store.compact(state(40)).await.is_err());
+    assert!(rig.store.compactor.compact(state(40)).await.is_err());
     assert_eq!(rig.read(40).await, Some(bytes(40)));
 }
 
@@ -391,19 +410,19 @@ async fn old_files_outlast_a_new_base_that_a_crash_may_have_torn() {
 #[tokio::test]
 async fn a_chain_that_a_delta_is_on_its_way_to_outlasts_its_versions() {
     let rig = Rig::with_chain(2).await;
-    let anchor = rig.store.index.lock().anchor(state(2).id);
+    let anchor = rig.store.chains.index.lock().anchor(state(2).id);
     rig.free(0..3);
     rig.add(3, &bytes(3)).await;
     drop(anchor);
     assert_eq!(rig.read(3).await, Some(bytes(3)));
     rig.free(3..4);
-    assert!(rig.store.copies().is_empty());
+    assert!(rig.store.chains.copies().is_empty());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_base_that_nothing_reads_is_scrubbed_within_a_quarter_of_an_hour() {
     let rig = Rig::with_chain(1).await;
-    rig.store.trust_disk();
+    rig.store.verifier.trust_disk();
     // By then the gaps of an extent that is in no chain are over an hour.
     sleep(Duration::from_secs(4000)).await;
     rig.harm_base();
@@ -415,12 +434,16 @@ async fn a_base_that_nothing_reads_is_scrubbed_within_a_quarter_of_an_hour() {
 async fn a_copy_that_was_mended_into_memory_replaces_its_damaged_file_once_the_disk_has_room() {
     let rig = Rig::with_chain(0).await;
     let base = rig.base_of(0);
-    rig.store.index.lock().quarantine(&base, "the test says so");
+    rig.store.chains.index.lock().quarantine(&base, "the test says so");
     rig.is_full.store(true, Relaxed);
-    let mut arrival = rig.store.buffer_for(&seal(0)).await.unwrap();
+    let mut arrival = rig.store.cache.buffer_for(&seal(0)).await.unwrap();
     arrival.buffer.copy_from_slice(&bytes(0));
     let copy = ExtentCopy::of_whole(seal(0), arrival.buffer);
-    rig.store.keep_mended(copy, arrival.counted, Durability::Memory, Default::default()).await.unwrap();
+    rig.store
+        .repairer
+        .keep_mended(copy, arrival.counted, Durability::Memory, Default::default())
+        .await
+        .unwrap();
     let is_damaged = || rig.store.inventory_since(None).unwrap().damaged.contains(seal(0).id);
     sleep(Duration::from_secs(60)).await;
     assert!(is_damaged() && !rig.confirms(0).await);
@@ -455,8 +478,8 @@ async fn a_copy_that_is_insisted_on_still_leaves_room_for_one_publish() {
                 rig.add_chain_of(index, 1, Durability::Disk).await;
             }
             let rig = Rig::open_within(disk_bytes, rig.dir, false);
-            rig.store.open_groups.send_replace([1].into());
-            let mut arrival = rig.store.buffer_for(&other).await.unwrap();
+            rig.store.chains.open_groups.send_replace([1].into());
+            let mut arrival = rig.store.cache.buffer_for(&other).await.unwrap();
             arrival.buffer.copy_from_slice(&bytes(0));
             if save(&rig.store, &ExtentCopy::of_whole(other.clone(), arrival.buffer)).is_ok() {
                 return disk_bytes;
@@ -464,8 +487,8 @@ async fn a_copy_that_is_insisted_on_still_leaves_room_for_one_publish() {
         }
         panic!("no disk took it")
     }
-    let just_fits = least_disk(|store, copy| store.save_making_room(copy, 0)).await;
-    let insisted = least_disk(|store, copy| store.save_copied(copy, 0, true)).await;
-    let offered = least_disk(|store, copy| store.save_copied(copy, 0, false)).await;
+    let just_fits = least_disk(|store, copy| store.compactor.save_making_room(copy, 0)).await;
+    let insisted = least_disk(|store, copy| store.compactor.save_copied(copy, 0, true)).await;
+    let offered = least_disk(|store, copy| store.compactor.save_copied(copy, 0, false)).await;
     assert!(just_fits < insisted && insisted < offered, "{just_fits}, {insisted}, {offered}");
 }

@@ -25,9 +25,15 @@ use super::{
     header::{DeltaFrame, Header},
     index::Index,
     parity::Tail,
-    read::Reads,
-    scrub::Schedule,
+    schedule::Schedule,
 };
+
+/// The recent reads of a copy that had left memory.
+#[derive(Default)]
+pub(super) struct Reads {
+    pub chunks: usize,
+    pub last: Option<Instant>,
+}
 
 /// This store's copy of one extent, or of its delta.
 pub(super) struct ExtentCopy {

@@ -23,13 +23,13 @@ pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<io::Result<PathBuf>>>;
     /// The size of its file system.
     fn space(&self) -> io::Result<Space>;
-    /// Creates or overwrites a file, and returns once it would survive a loss of power. The stamp is from before the
+    /// Creates or overwrites a file, and returns once it would survive a loss of power. The attributes are from before the
     /// sync, so that it shows what else writes to the file meanwhile.
-    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp>;
+    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Attributes>;
     /// Makes the files' names survive a loss of power.
     fn sync_names(&self) -> io::Result<()>;
     /// Looks at a file without opening it.
-    fn stamp(&self, path: &Path) -> io::Result<Stamp>;
+    fn attributes(&self, path: &Path) -> io::Result<Attributes>;
     /// Opens a file for reading.
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>>;
     /// Deletes a file. A loss of power may bring it back, until the names are synced.
@@ -51,7 +51,7 @@ pub trait FileReader {
 /// What the file system knows of a file. It changes whenever any program writes to the file, replaces it, or changes
 /// who may read it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Stamp {
+pub struct Attributes {
     /// The file's length.
     pub len: u64,
     /// The number of its inode.
@@ -62,7 +62,7 @@ pub struct Stamp {
     pub access: [u32; 3],
 }
 
-impl From<fs::Metadata> for Stamp {
+impl From<fs::Metadata> for Attributes {
     fn from(file: fs::Metadata) -> Self {
         let modified_ns = i128::from(file.mtime()) * 1_000_000_000 + i128::from(file.mtime_nsec());
         Self {
@@ -144,12 +144,12 @@ impl Disk for Folder {
         })
     }
 
-    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {
+    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Attributes> {
         let file = if new { self.create(path) } else { File::options().write(true).open(path) }?;
         write_from_start(&file, parts)?;
-        let stamp = file.metadata()?.into();
+        let attributes = file.metadata()?.into();
         file.sync_data()?;
-        if new { self.sync_names().map(|()| stamp) } else { Ok(stamp) }
+        if new { self.sync_names().map(|()| attributes) } else { Ok(attributes) }
     }
 
     /// Callers that wait share one sync, but only one that begins after their call.
@@ -164,8 +164,8 @@ impl Disk for Folder {
         Ok(())
     }
 
-    fn stamp(&self, path: &Path) -> io::Result<Stamp> {
-        fs::metadata(path).map(Stamp::from)
+    fn attributes(&self, path: &Path) -> io::Result<Attributes> {
+        fs::metadata(path).map(Attributes::from)
     }
 
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {

@@ -30,7 +30,7 @@ use reshard_session::Environment;
 use tokio::time::Instant;
 
 use super::{
-    disk::{Disk, Space, Stamp},
+    disk::{Attributes, Disk, Space},
     header::{HEADER_BYTES, Header, Label},
     health::{Health, Timed},
     parity::{BLOCK_BYTES, Shape, Tail},
@@ -112,7 +112,7 @@ pub(super) struct ExtentFile {
     slot: Option<Slot>,
     files: Arc<Files>,
     /// How the file system described it when it was last written or read back.
-    stamp: Mutex<Option<Stamp>>,
+    attributes: Mutex<Option<Attributes>>,
     freed: AtomicBool,
     reusable: AtomicBool,
 }
@@ -155,7 +155,7 @@ impl Files {
 
     /// Whether no folder has its name, as after it was deleted or hidden.
     pub fn is_folder_gone(&self) -> bool {
-        self.disk.stamp(self.dir()).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+        self.disk.attributes(self.dir()).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
     }
 
     /// Writes a small file, reads it back and deletes it, to see whether that works and how long it takes. If a crash
@@ -265,7 +265,7 @@ impl Files {
         };
         let parts = [&header.0, &bytes[..Shape { body_len: bytes.len() }.head_len()], tail.bytes()];
         // A spare may have been deleted or have gone bad while it waited.
-        let (slot, stamp) = match spare.and_then(|spare| self.fill(spare, false, parts).ok()) {
+        let (slot, attributes) = match spare.and_then(|spare| self.fill(spare, false, parts).ok()) {
             Some(filled) => filled,
             None => {
                 let (slot, _promise) = self.claim_or_make_room(bytes.len(), credit_bytes)?;
@@ -273,7 +273,7 @@ impl Files {
             }
         };
         let file = self.hold(Slot { _room_for_base: room_for_base, ..slot });
-        *file.stamp.lock() = Some(stamp);
+        *file.attributes.lock() = Some(attributes);
         Ok(file)
     }
 
@@ -296,9 +296,9 @@ impl Files {
     }
 
     /// A file whose write or sync has failed is never used again: the kernel may have dropped its pages.
-    fn fill(&self, slot: Slot, new: bool, parts: [&[u8]; 3]) -> Result<(Slot, Stamp)> {
+    fn fill(&self, slot: Slot, new: bool, parts: [&[u8]; 3]) -> Result<(Slot, Attributes)> {
         match self.disk.write(&slot.path, new, parts).context(|| format!("writing {:?}", slot.path)) {
-            Ok(stamp) => Ok((slot, stamp)),
+            Ok(attributes) => Ok((slot, attributes)),
             Err(error) => {
                 self.delete(slot);
                 Err(error)
@@ -399,7 +399,7 @@ impl Files {
         ExtentFile {
             slot: Some(slot),
             files: self.clone(),
-            stamp: None.into(),
+            attributes: None.into(),
             freed: false.into(),
             reusable: true.into(),
         }

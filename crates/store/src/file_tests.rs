@@ -4,13 +4,17 @@ use std::{
     fs, io,
     os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
-    sync::Barrier,
+    sync::{
+        Barrier,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use reshard_base::ErrorKind;
-use reshard_proto::{Durability, Seal};
+use reshard_proto::{Durability, Seal, chain::State};
 use rustix::io::Errno;
 use tempfile::TempDir;
 use tokio::{
@@ -19,7 +23,7 @@ use tokio::{
 };
 
 use super::chain_tests::JUST_PUBLISHED;
-use super::{header::Header, *};
+use super::{copy::ExtentCopy, header::Header, *};
 
 const TOTAL_BYTES: u64 = 32 << 20;
 
@@ -64,7 +68,7 @@ impl Disk for FaultyDisk {
         Ok(Space { total_bytes: TOTAL_BYTES, free_bytes, free_files: None })
     }
 
-    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {
+    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Attributes> {
         drop(self.1.stall.lock());
         self.1.write_error.lock().map_or_else(|| self.0.write(path, new, parts), |errno| Err(errno.into()))
     }
@@ -73,8 +77,8 @@ impl Disk for FaultyDisk {
         self.0.sync_names()
     }
 
-    fn stamp(&self, path: &Path) -> io::Result<Stamp> {
-        self.0.stamp(path)
+    fn attributes(&self, path: &Path) -> io::Result<Attributes> {
+        self.0.attributes(path)
     }
 
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
@@ -102,7 +106,7 @@ impl Rig {
     fn open(&self) -> Result<Arc<Store>> {
         let disk = Box::new(FaultyDisk(Folder::open(self.dir.path()).unwrap(), self.faults.clone()));
         let [memory, disk_budget] = ["its memory", "its disk"].map(|name| Budget::new(name, u64::MAX));
-        Store::open_idle(Environment::real(), disk, NodeId(1), memory, disk_budget)
+        Ok(Store::idle(Chains::open(Environment::real(), disk, NodeId(1), disk_budget)?, memory, false))
     }
 }
 
@@ -112,13 +116,13 @@ async fn put(store: &Arc<Store>, index: u32, len: usize) -> State {
 
 async fn try_put(store: &Arc<Store>, index: u32, len: usize) -> Result<State> {
     let seal = Seal::of(ExtentId { publish: PublishId::default(), index }, &vec![0; len]);
-    let (state, mut arrival) = (State::of(&seal), store.buffer_for(&seal).await.unwrap());
+    let (state, mut arrival) = (State::of(&seal), store.cache.buffer_for(&seal).await.unwrap());
     arrival.buffer.fill(0);
-    store.save(seal, arrival, Durability::Disk).await.map(|()| state)
+    store.ingest.save(seal, arrival, Durability::Disk).await.map(|()| state)
 }
 
 fn path_of(store: &Store, state: State) -> PathBuf {
-    store.find_readable(state.id, state.digest).unwrap().file.get().unwrap().path().to_owned()
+    store.chains.find_readable(state.id, state.digest).unwrap().file.get().unwrap().path().to_owned()
 }
 
 #[tokio::test]
@@ -138,7 +142,7 @@ async fn a_file_that_gave_an_error_at_the_start_counts_again_once_it_can_be_read
     let store = rig.open().unwrap();
     for error in [Some(Errno::IO), None] {
         *rig.faults.read_error.lock() = error;
-        store.retry_unread().await;
+        store.verifier.retry_unread().await;
         let inventory = store.inventory_since(None).unwrap();
         assert_eq!([inventory.nameless, !inventory.sound.contains(state.id)], [error.is_some(); 2]);
     }
@@ -153,12 +157,12 @@ async fn files_that_an_error_hid_at_the_start_count_once_the_folder_can_be_liste
     *rig.faults.lists_only.lock() = Some(1);
     let store = rig.open().unwrap();
     let sound = || store.inventory_since(None).unwrap().sound.iter().count();
-    store.retry_unread().await;
+    store.verifier.retry_unread().await;
     put(&store, 3, 64).await;
     assert_eq!(sound(), 2);
 
     *rig.faults.lists_only.lock() = None;
-    store.retry_unread().await;
+    store.verifier.retry_unread().await;
     assert_eq!((sound(), store.usage().1), (4, taken_bytes(rig.dir.path())));
 }
 
@@ -167,7 +171,7 @@ async fn a_probe_that_a_crash_has_cut_short_is_no_damage() {
     let rig = Rig::new();
     let probe = rig.dir.path().join("probe-0123456789abcdef.extent");
     fs::write(&probe, []).unwrap();
-    assert_eq!(rig.open().unwrap().index.lock().damage_found(), 0);
+    assert_eq!(rig.open().unwrap().chains.index.lock().damage_found(), 0);
     assert!(!probe.exists());
 }
 
@@ -176,17 +180,17 @@ async fn a_repeated_put_is_not_acknowledged_once_its_file_is_gone() {
     let rig = Rig::new();
     let store = rig.open().unwrap();
     let state = put(&store, 0, 64).await;
-    assert_eq!(store.has(state, Durability::Disk).await, Ok(true));
+    assert_eq!(store.ingest.has(state, Durability::Disk).await, Ok(true));
     fs::remove_file(path_of(&store, state)).unwrap();
-    assert_eq!(store.has(state, Durability::Disk).await, Ok(false));
+    assert_eq!(store.ingest.has(state, Durability::Disk).await, Ok(false));
 }
 
 /// A store with one extent, which watches its disk and its files.
 async fn watched(rig: &Rig) -> (Arc<Store>, State) {
     let store = rig.open().unwrap();
-    tokio::spawn(store.clone().watch_disk());
-    tokio::spawn(store.clone().watch_files());
-    tokio::spawn(store.clone().scrub());
+    tokio::spawn(store.chains.clone().watch_disk());
+    tokio::spawn(store.verifier.clone().watch_files());
+    tokio::spawn(store.verifier.clone().scrub());
     let state = put(&store, 0, 64).await;
     (store, state)
 }
@@ -194,7 +198,8 @@ async fn watched(rig: &Rig) -> (Arc<Store>, State) {
 /// Why its disk fails and whether it confirms the extent, ten seconds from now.
 async fn soon(store: &Arc<Store>, State { id, digest }: State) -> (Option<String>, bool) {
     sleep(Duration::from_secs(10)).await;
-    let confirmed = store.confirm(id.publish, &[(id.index, digest)], Durability::Disk, JUST_PUBLISHED).await;
+    let confirmed =
+        store.verifier.confirm(id.publish, &[(id.index, digest)], Durability::Disk, JUST_PUBLISHED).await;
     (store.disk_trouble().and_then(|trouble| trouble.failure), confirmed.is_ok())
 }
 
@@ -217,7 +222,7 @@ async fn a_file_that_could_not_be_deleted_counts_until_it_is() {
     let (store, state) = watched(&rig).await;
     *rig.faults.write_error.lock() = Some(Errno::ROFS);
     store.follow(vec![state.id.publish], Discard::default(), BTreeSet::new());
-    store.files.keep_spares(|_, _| false);
+    store.chains.files.keep_spares(|_, _| false);
     assert_eq!([store.usage().1, taken_bytes(rig.dir.path())], [file_bytes(64); 2]);
     *rig.faults.write_error.lock() = None;
     sleep(Duration::from_millis(70_100)).await;
@@ -238,13 +243,17 @@ async fn a_store_that_has_found_damage_reads_back_what_repair_writes() {
     let rig = Rig::new();
     let store = rig.open().unwrap();
     let state = put(&store, 0, 64).await;
-    let (damaged, path) = (store.find_readable(state.id, state.digest).unwrap(), path_of(&store, state));
+    let (damaged, path) =
+        (store.chains.find_readable(state.id, state.digest).unwrap(), path_of(&store, state));
     *rig.faults.read_error.lock() = Some(Errno::IO);
-    assert!(store.verify(&damaged).is_err());
-    let arrival = store.buffer_for(&damaged.seal).await.unwrap();
+    assert!(store.verifier.verify(&damaged).is_err());
+    let arrival = store.cache.buffer_for(&damaged.seal).await.unwrap();
     let copy = ExtentCopy::of_whole(damaged.seal.clone(), arrival.buffer);
-    let error =
-        store.keep_mended(copy, arrival.counted, Durability::Disk, Default::default()).await.unwrap_err();
+    let error = store
+        .repairer
+        .keep_mended(copy, arrival.counted, Durability::Disk, Default::default())
+        .await
+        .unwrap_err();
     assert_eq!((error.kind, path_of(&store, state)), (ErrorKind::Unavailable, path));
 }
 
@@ -253,7 +262,7 @@ async fn a_slow_read_fails_the_first_time_and_is_waited_for_when_it_is_asked_for
     let rig = Rig::new();
     let state = put(&rig.open().unwrap(), 0, 64).await;
     let store = rig.open().unwrap();
-    let copy = store.find_readable(state.id, state.digest).unwrap();
+    let copy = store.chains.find_readable(state.id, state.digest).unwrap();
     for is_served in [false, true] {
         let (stall, opened) = (rig.faults.stall.lock(), rig.faults.opened.load(Relaxed));
         let take_three_seconds = async {
@@ -261,15 +270,15 @@ async fn a_slow_read_fails_the_first_time_and_is_waited_for_when_it_is_asked_for
                 yield_now().await;
             }
             advance(Duration::from_secs(3)).await;
-            (0..12).for_each(|_| store.files.health.tick());
+            (0..12).for_each(|_| store.chains.files.health.tick());
             yield_now().await;
             drop(stall);
         };
-        let (read, ()) = tokio::join!(biased; store.read_once(&copy), take_three_seconds);
+        let (read, ()) = tokio::join!(biased; store.cache.read_once(&copy), take_three_seconds);
         assert_eq!(read.is_ok(), is_served);
         // The clock moves only once the thread has ended.
         sleep(Duration::from_secs(1)).await;
-        store.files.health.tick();
+        store.chains.files.health.tick();
     }
 }
 
@@ -286,7 +295,7 @@ async fn writes_that_queue_behind_a_stall_fill_the_disk_only_up_to_its_reserve()
     const WRITERS: usize = 12;
     let (rig, body, barrier) = (Rig::new(), vec![0; 4 << 20], Barrier::new(WRITERS));
     rig.faults.is_small.store(true, Relaxed);
-    let (files, stall) = (rig.open().unwrap().files.clone(), rig.faults.stall.lock());
+    let (files, stall) = (rig.open().unwrap().chains.files.clone(), rig.faults.stall.lock());
     let write = || {
         barrier.wait();
         files.write(&Header::of_spare(), &body, 0).map(drop).map_err(|error| error.kind)
@@ -312,12 +321,12 @@ async fn a_new_file_is_scrubbed_on_time_in_the_middle_of_a_long_pass() {
     for index in 1..=120 {
         let seal =
             Seal { id: ExtentId { publish: PublishId::default(), index }, len: 32 << 20, sums: vec![0; 32] };
-        let file = store.files.write(&Header::of_extent(&seal), &[0], 0).unwrap();
+        let file = store.chains.files.write(&Header::of_extent(&seal), &[0], 0).unwrap();
         let old = ExtentCopy::of_file(seal, None, file, false);
         old.checked.store(true, Relaxed);
-        store.index.lock().insert_listed(old).unwrap();
+        store.chains.index.lock().insert_listed(old).unwrap();
     }
-    tokio::spawn(store.clone().scrub());
+    tokio::spawn(store.verifier.clone().scrub());
     let new = put(&store, 0, 64).await;
     fs::File::options().write(true).open(path_of(&store, new)).unwrap().write_all_at(&[1], 4096).unwrap();
     sleep(Duration::from_secs(35)).await;
@@ -328,10 +337,10 @@ async fn a_new_file_is_scrubbed_on_time_in_the_middle_of_a_long_pass() {
 async fn a_scrub_that_keeps_up_with_a_steady_publisher_is_never_overdue() {
     let rig = Rig::new();
     let store = rig.open().unwrap();
-    tokio::spawn(store.clone().scrub());
+    tokio::spawn(store.verifier.clone().scrub());
     for index in 0..200 {
         put(&store, index, 64).await;
         sleep(Duration::from_millis(900)).await;
-        assert!(!store.is_scrub_overdue(), "after {index} files");
+        assert!(!store.verifier.is_scrub_overdue(), "after {index} files");
     }
 }

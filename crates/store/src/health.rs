@@ -18,7 +18,7 @@ use reshard_base::timing::{DISK_CALL_STUCK_AFTER, DISK_HANGS_AFTER};
 use tokio::sync::watch;
 
 use super::{
-    disk::{Disk, FileReader, Space, Stamp},
+    disk::{Attributes, Disk, FileReader, Space},
     fault::is_damage,
 };
 
@@ -204,7 +204,7 @@ impl Disk for Timed<dyn Disk> {
         self.health.time(Kind::Write, 0, || self.inner.space())
     }
 
-    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {
+    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Attributes> {
         let bytes = parts.iter().map(|part| part.len()).sum();
         self.health.time(Kind::Write, bytes, || self.inner.write(path, new, parts))
     }
@@ -213,8 +213,8 @@ impl Disk for Timed<dyn Disk> {
         self.health.time(Kind::Write, 0, || self.inner.sync_names())
     }
 
-    fn stamp(&self, path: &Path) -> io::Result<Stamp> {
-        self.health.time(Kind::Read, 0, || self.inner.stamp(path))
+    fn attributes(&self, path: &Path) -> io::Result<Attributes> {
+        self.health.time(Kind::Read, 0, || self.inner.attributes(path))
     }
 
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {

@@ -27,9 +27,9 @@ fn seal(index: u32) -> Seal {
 
 /// Takes in an extent that needs `delay` to get from memory to safety.
 async fn take_in(store: &Arc<Store>, index: u32, delay: Duration, durability: Durability) -> Result<()> {
-    let arrival = store.buffer_for(&seal(index)).await?;
+    let arrival = store.cache.buffer_for(&seal(index)).await?;
     sleep(delay).await;
-    store.save(seal(index), arrival, durability).await
+    store.ingest.save(seal(index), arrival, durability).await
 }
 
 #[tokio::test(start_paused = true)]

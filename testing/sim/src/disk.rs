@@ -9,7 +9,7 @@ use std::{
 };
 
 use reshard_base::NodeId;
-use reshard_store::{FileReader, Space, Stamp};
+use reshard_store::{Attributes, FileReader, Space};
 use send_wrapper::SendWrapper;
 
 use crate::{
@@ -258,9 +258,9 @@ impl reshard_store::Disk for Mounted {
         })
     }
 
-    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Stamp> {
+    fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Attributes> {
         self.0.borrow_mut().write(path, new, &parts.concat())?;
-        self.stamp(path)
+        self.attributes(path)
     }
 
     fn sync_names(&self) -> io::Result<()> {
@@ -269,8 +269,8 @@ impl reshard_store::Disk for Mounted {
     }
 
     /// Only the store writes to its files, so their times tell it nothing.
-    fn stamp(&self, path: &Path) -> io::Result<Stamp> {
-        Ok(Stamp {
+    fn attributes(&self, path: &Path) -> io::Result<Attributes> {
+        Ok(Attributes {
             len: self.0.borrow_mut().file(path)?.cached.len() as u64,
             inode: 0,
             modified_ns: 0,

@@ -57,7 +57,7 @@ impl Files {
         let (paths, flaw) = self.list_unknown()?;
         for path in paths {
             // This process may have deleted one of its own since the listing.
-            if !self.disk.stamp(&path).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            if !self.disk.attributes(&path).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
                 self.adopt_listed(path)?.into_iter().for_each(&mut keep);
             }
         }

@@ -12,7 +12,7 @@ use reshard_proto::{
 
 use super::ExtentFile;
 use crate::{
-    disk::{Disk, FileReader, Stamp},
+    disk::{Attributes, Disk, FileReader},
     fault::Fault,
     header::{DeltaFrame, HEADER_BYTES, Header},
     parity::{Shape, Tail, salvage},
@@ -83,7 +83,7 @@ impl ExtentFile {
     /// Whether anything has written to the file or replaced it since this process last wrote it or read it back.
     /// That takes no reading, and a file that is gone is damaged.
     pub fn has_changed(&self) -> Result<bool, Fault> {
-        Ok(Some(self.stamp_now()?) != *self.stamp.lock())
+        Ok(Some(self.attributes_now()?) != *self.attributes.lock())
     }
 
     /// Reads a little from the disk itself, since the kernel describes files from its cache even if the disk is dead.
@@ -120,7 +120,8 @@ impl ExtentFile {
         right: Header,
         mut check_chunk: impl FnMut(usize, &[u8]) -> io::Result<()>,
     ) -> Result<(), Fault> {
-        let (stamp, len, mut buffer) = (self.stamp_now()?, self.slot().len, self.files.chunk_buffer()?);
+        let (attributes, len, mut buffer) =
+            (self.attributes_now()?, self.slot().len, self.files.chunk_buffer()?);
         let mut tail = self.has_parity().then(|| self.files.begin_tail(&right, len)).transpose()?;
         self.with_reader(|file| {
             file.forget_cache()?;
@@ -139,7 +140,7 @@ impl ExtentFile {
             }
             Ok(())
         })?;
-        *self.stamp.lock() = Some(stamp);
+        *self.attributes.lock() = Some(attributes);
         Ok(())
     }
 
@@ -164,8 +165,8 @@ impl ExtentFile {
         Ok(Outline { len: len as u32, sums })
     }
 
-    fn stamp_now(&self) -> Result<Stamp, Fault> {
-        self.files.disk.stamp(self.path()).map_err(|error| unreadable(self.path(), error))
+    fn attributes_now(&self) -> Result<Attributes, Fault> {
+        self.files.disk.attributes(self.path()).map_err(|error| unreadable(self.path(), error))
     }
 
     fn with_reader<T>(&self, read: impl FnOnce(&dyn FileReader) -> io::Result<T>) -> Result<T, Fault> {

@@ -15,7 +15,10 @@ use reshard_proto::{
 };
 
 use super::Index;
-use crate::{chain::Chain, compact::MAX_CHAIN_LENGTH, copy::ExtentCopy};
+use crate::{
+    chain::{Chain, MAX_CHAIN_LENGTH},
+    copy::ExtentCopy,
+};
 
 /// How many deltas stay behind an open group's newest state, even if a base has replaced them, for readers that skip.
 const DELTAS_KEPT_FOR_READERS: usize = 24;
@@ -77,7 +80,7 @@ impl Index {
     }
 
     /// What this store has of a state and of those before it, newest first.
-    pub fn lineage(&self, state: State) -> Vec<Ancestor> {
+    pub fn ancestry(&self, state: State) -> Vec<Ancestor> {
         self.ancestors(state).take(MAX_ANCESTORS).map(|state| self.ancestor(state)).collect()
     }
 

@@ -16,7 +16,8 @@ use reshard_proto::{
 use reshard_session::{Session, exchange, expect};
 use tokio::time::timeout;
 
-use super::{copying::Copying, fault::Fault};
+use super::copying::Copying;
+use crate::fault::Fault;
 
 /// A source that sends more slowly than this is given up on, if the bytes can be had elsewhere.
 const MIN_BYTES_PER_S: f64 = 2e6;
@@ -31,7 +32,7 @@ pub(super) enum Purpose {
 }
 
 /// What each store has of each state.
-pub(super) type Lineages<'a> = BTreeMap<State, Vec<(&'a str, Ancestor)>>;
+pub(super) type Ancestries<'a> = BTreeMap<State, Vec<(&'a str, Ancestor)>>;
 
 /// The stores that a repair asks.
 pub(super) struct Sources<'a> {
@@ -108,22 +109,22 @@ impl<'a> Sources<'a> {
         answers
     }
 
-    pub async fn lineages(&mut self, state: State) -> Lineages<'a> {
+    pub async fn ancestries(&mut self, state: State) -> Ancestries<'a> {
         let is_valid = |ancestor: &Ancestor| {
             let fits = |link: &Link| link.check().is_ok() && State::of(&link.seal) == ancestor.state;
             ancestor.link.as_ref().is_none_or(fits)
         };
         let pick = |response| match response {
-            DataResponse::Lineage(lineage) if lineage.iter().all(is_valid) => Some(lineage),
+            DataResponse::Lineage(ancestry) if ancestry.iter().all(is_valid) => Some(ancestry),
             _ => None,
         };
-        let mut lineages = Lineages::new();
-        for (source, lineage) in self.ask_all(DataRequest::Lineage(state), pick).await {
-            lineage
+        let mut ancestries = Ancestries::new();
+        for (source, ancestry) in self.ask_all(DataRequest::Lineage(state), pick).await {
+            ancestry
                 .into_iter()
-                .for_each(|known| lineages.entry(known.state).or_default().push((source, known)));
+                .for_each(|known| ancestries.entry(known.state).or_default().push((source, known)));
         }
-        lineages
+        ancestries
     }
 
     /// What the stores know of a state's seal.

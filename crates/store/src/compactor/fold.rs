@@ -8,16 +8,17 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use reshard_proto::chain::{Link, State};
 
-use super::{chain::Chain, copy::ExtentCopy, header::COUNT_MODULUS, index::Index};
+use crate::{
+    chain::{CHAIN_LENGTH, Chain, RECENT_DELTAS},
+    copy::ExtentCopy,
+    header::COUNT_MODULUS,
+    index::Index,
+};
 
-/// How many deltas lie between two marks, if they are short.
-pub(super) const CHAIN_LENGTH: u32 = 32;
 const _: () = assert!(COUNT_MODULUS.is_multiple_of(CHAIN_LENGTH), "marks stay evenly spaced as counts wrap");
 /// The fewest deltas between two marks. Long deltas have marks closer together, but never so close that the new bases
 /// add more than an eighth of the extent to each version's writes.
 const MIN_CHAIN_LENGTH: u32 = 8;
-/// A fold for length leaves at most this many deltas on its new base.
-pub(super) const RECENT_DELTAS: usize = 8;
 /// 2³² over the golden ratio. Its multiples spread evenly, whichever indices a store holds.
 const GOLDEN: u32 = 0x9e37_79b9;
 

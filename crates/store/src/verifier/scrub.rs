@@ -10,14 +10,15 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{ExtentCopy, Store, fault::Fault, share::Share};
+use super::Verifier;
+use crate::{
+    chains::Part,
+    copy::ExtentCopy,
+    fault::Fault,
+    schedule::{MAX_GAP, MAX_GAP_IN_CHAIN},
+    share::Share,
+};
 
-/// How long after it was written a copy is first scrubbed. Each later gap is twice the last.
-const FIRST_AFTER: Duration = Duration::from_secs(30);
-/// The longest gap between scrubs of one copy.
-const MAX_GAP: Duration = Duration::from_secs(6 * 3600);
-/// The longest for a copy in a chain. Nothing else reads those, and damage in one reaches every later version.
-const MAX_GAP_IN_CHAIN: Duration = Duration::from_secs(15 * 60);
 /// How fast the scrub reads an idle store, unless the store is too large for that.
 const BYTES_PER_S: f64 = 64e6;
 /// The scrub keeps one part in this many of its speed on a busy store.
@@ -31,50 +32,7 @@ const ALLOWANCE_PER_COPY: Duration = Duration::from_millis(200);
 /// How far the scrub may fall behind its guaranteed pace before it is overdue.
 const OVERDUE_AFTER: Duration = Duration::from_secs(60);
 
-/// When a copy is scrubbed next.
-pub(super) struct Schedule {
-    due: Instant,
-    gap: Duration,
-    /// When the copy was last read back, or made.
-    last: Instant,
-    is_new: bool,
-}
-
-impl Schedule {
-    /// A copy that was found on the disk is due at once.
-    pub fn new(just_written: bool) -> Self {
-        let wait = if just_written { FIRST_AFTER } else { Duration::ZERO };
-        Self { due: Instant::now() + wait, gap: FIRST_AFTER, last: Instant::now(), is_new: just_written }
-    }
-
-    /// Since when it is due and in which lane, unless it isn't.
-    fn due(&self, is_in_chain: bool) -> Option<(Instant, Lane)> {
-        let since = if is_in_chain { self.due.min(self.last + MAX_GAP_IN_CHAIN) } else { self.due };
-        let lane = match is_in_chain {
-            _ if self.is_new => Lane::New,
-            true => Lane::InChain,
-            false => Lane::Other,
-        };
-        (since <= Instant::now()).then_some((since, lane))
-    }
-
-    fn advance(&mut self) {
-        self.gap = (2 * self.gap).min(MAX_GAP);
-        (self.last, self.is_new) = (Instant::now(), false);
-        self.due = self.last + self.gap;
-    }
-}
-
-/// The kinds of copies. They share the scrub's time equally, so that no kind waits for a long pass over another.
-#[derive(Clone, Copy)]
-enum Lane {
-    /// Written by this process, and never scrubbed.
-    New,
-    InChain,
-    Other,
-}
-
-/// The copies that are due in one [`Lane`].
+/// The copies that are due in one [`Lane`](crate::schedule::Lane).
 #[derive(Default)]
 struct Queue {
     /// The one that has been due longest comes last. They are weak, so that the scrub keeps no deleted extent.
@@ -104,8 +62,13 @@ impl Deadline {
     }
 }
 
-impl Store {
-    pub(super) async fn scrub(self: Arc<Self>) {
+impl Verifier {
+    /// Whether the scrub has fallen far behind its guaranteed pace.
+    pub fn is_scrub_overdue(&self) -> bool {
+        self.scrub_deadline.has_passed()
+    }
+
+    pub(crate) async fn scrub(self: Arc<Self>) {
         let share = Share::new(SHARE_ONE_IN, YIELDS_AT_MOST);
         let mut queues = <[Queue; 3]>::default();
         loop {
@@ -118,7 +81,7 @@ impl Store {
                 self.scrub_deadline.set_has_work(true);
                 let (began, copy) = (Instant::now(), queue.due.pop());
                 let work = async { self.scrub_copy(copy?.1.upgrade()?, bytes_per_s).await.err() };
-                failure = share.run(&self.traffic, work).await.or(failure);
+                failure = share.run(&self.chains.traffic, work).await.or(failure);
                 queue.lead += began.elapsed();
             }
             let waiting = || queues.iter().filter(|queue| !queue.due.is_empty());
@@ -137,7 +100,8 @@ impl Store {
     fn plan_scrub(&self, queues: &mut [Queue; 3]) -> f64 {
         queues.iter_mut().for_each(|queue| queue.due.clear());
         // A disk that fails would have all its files put in quarantine, though they may be right once it works again.
-        let copies = if self.files.health.failure().is_some() { Vec::new() } else { self.copies() };
+        let copies =
+            if self.chains.files.health.failure().is_some() { Vec::new() } else { self.chains.copies() };
         let parents: BTreeSet<_> = copies.iter().filter_map(|copy| copy.parent()).collect();
         let mut bytes_per_s = 0.0;
         for copy in &copies {
@@ -161,7 +125,7 @@ impl Store {
         // The cluster isn't healthy until the files that were found at the start are checked, so those aren't paced.
         let (read, is_paced) = (copy.clone(), copy.checked.load(Relaxed));
         // Damage is counted and logged where it is found.
-        let is_sound = match self.blocking(move |store| store.verify(&read)).await {
+        let is_sound = match self.blocking(move |part| part.verify(&read)).await {
             Err(Fault::Failed(error)) => return Err(error),
             verified => verified.is_ok(),
         };

@@ -13,7 +13,10 @@ use parking_lot::Mutex;
 use reshard_base::{Error, ErrorKind, Result};
 use reshard_proto::{Durability, PublishId, Standing, chain::Link};
 
-use super::{Offer, Store, copy::ExtentCopy, fault::Fault, fold::Fold, index::Index};
+use super::{Compactor, fold::Fold};
+use crate::{
+    arrival::Offer, chains::Part, copy::ExtentCopy, fault::Fault, file::HEADROOM_ONLY, index::Index,
+};
 
 /// A store is short of room with less than one part in this many of its disk, or of its memory, left.
 const SHORT_BELOW_ONE_IN: u64 = 8;
@@ -71,12 +74,12 @@ pub(super) struct Room {
     refusals: Mutex<BTreeMap<u64, Refusal>>,
 }
 
-impl Store {
+impl Compactor {
     /// How it is doing, for the leader.
     pub fn standing(&self) -> Standing {
         let [disk, memory] = *self.room.accounts.lock();
         let refusals = self.room.refusals.lock().values().map(|it| (it.publish, it.reason.clone())).collect();
-        let index = self.index.lock();
+        let index = self.chains.index.lock();
         Standing {
             process: index.process(),
             unchecked_files: index.all_sound().filter(|copy| !copy.checked.load(Relaxed)).count() as u64,
@@ -89,8 +92,8 @@ impl Store {
     }
 
     /// After each heartbeat, folds chains until the next publishes fit.
-    pub(super) async fn keep_room(self: Arc<Self>) {
-        let mut open_groups = self.open_groups.subscribe();
+    pub(crate) async fn keep_room(self: Arc<Self>) {
+        let mut open_groups = self.chains.open_groups.subscribe();
         loop {
             match self.fold_if_tight().await {
                 Ok(true) => continue,
@@ -106,24 +109,24 @@ impl Store {
 
     async fn fold_if_tight(self: &Arc<Self>) -> Result<bool, Fault> {
         let [disk, memory] = self.blocking(Self::take_stock).await?;
-        self.index.lock().set_tight(disk.is_tight() || memory.is_tight());
+        self.chains.index.lock().set_tight(disk.is_tight() || memory.is_tight());
         let [on_disk, in_memory] = [disk, memory].map(|account| account.is_tight() && account.gain_bytes > 0);
         if !on_disk && !in_memory {
             return Ok(false);
         }
-        self.compaction.share.run(&self.traffic, self.fold(|index| best_fold(index, on_disk))).await
+        self.share.run(&self.chains.traffic, self.fold(|index| best_fold(index, on_disk))).await
     }
 
     /// Comes before a delta that is to stay in memory. As on the disk, it must leave room for a
     /// base, or the store could never free anything again.
-    pub(super) async fn make_room_in_memory(self: &Arc<Self>, link: &Link) -> Result<()> {
+    pub(crate) async fn make_room_in_memory(self: &Arc<Self>, link: &Link) -> Result<()> {
         let needed_bytes = u64::from(link.seal.len) + 2 * u64::from(link.len);
-        let fits = |used_bytes: u64| used_bytes.saturating_add(needed_bytes) <= self.memory.limit();
-        let kept_bytes = || copies(&self.index.lock(), false).map(|copy| copy.bytes()).sum();
-        while !fits(self.memory.used()) && !fits(kept_bytes()) {
-            self.index.lock().set_tight(true);
+        let fits = |used_bytes: u64| used_bytes.saturating_add(needed_bytes) <= self.cache.memory.limit();
+        let kept_bytes = || copies(&self.chains.index.lock(), false).map(|copy| copy.bytes()).sum();
+        while !fits(self.cache.memory.used()) && !fits(kept_bytes()) {
+            self.chains.index.lock().set_tight(true);
             if !self.fold(|index| best_fold(index, false)).await? && !fits(kept_bytes()) {
-                return Err(self.memory.refusal(needed_bytes));
+                return Err(self.cache.memory.refusal(needed_bytes));
             }
         }
         Ok(())
@@ -132,7 +135,7 @@ impl Store {
     /// [`Self::save_making_room`] for a copy from another store. A base that replaces no damaged file must leave room for
     /// the next deltas of the chains that are here. Those would be handed to other stores too, and fill them in turn.
     /// If the sender `insists`, room for one publish is enough.
-    pub(super) fn save_copied(&self, copy: &ExtentCopy, credit_bytes: u64, insists: bool) -> Result<()> {
+    pub(crate) fn save_copied(&self, copy: &ExtentCopy, credit_bytes: u64, insists: bool) -> Result<()> {
         if copy.link.is_some() || credit_bytes > 0 {
             return self.save_making_room(copy, credit_bytes);
         }
@@ -155,17 +158,17 @@ impl Store {
     }
 
     /// Writes a copy to the disk. If that is full, it folds chains until the copy fits or no fold frees any more.
-    pub(super) fn save_making_room(&self, copy: &ExtentCopy, credit_bytes: u64) -> Result<()> {
+    pub(crate) fn save_making_room(&self, copy: &ExtentCopy, credit_bytes: u64) -> Result<()> {
         let is_full = |saved: &Result<()>| saved.as_ref().is_err_and(|error| error.kind == ErrorKind::Full);
-        let mut saved = copy.save(&self.files, credit_bytes);
+        let mut saved = copy.save(&self.chains.files, credit_bytes);
         if !is_full(&saved) {
             return saved;
         }
-        let _turn = self.compaction.disk_turn.lock();
-        self.index.lock().set_tight(true);
+        let _turn = self.disk_turn.lock();
+        self.chains.index.lock().set_tight(true);
         loop {
-            saved = copy.save(&self.files, credit_bytes);
-            let fold = is_full(&saved).then(|| best_fold(&self.index.lock(), true)).flatten();
+            saved = copy.save(&self.chains.files, credit_bytes);
+            let fold = is_full(&saved).then(|| best_fold(&self.chains.index.lock(), true)).flatten();
             // A chain that turns out to be damaged is in quarantine now, and another may do.
             if !matches!(fold.map(|fold| self.fold_on_disk(fold)), Some(Ok(()) | Err(Fault::Damaged(_)))) {
                 return saved;
@@ -173,15 +176,37 @@ impl Store {
         }
     }
 
+    /// Writes every copy that is only in memory to the disk. Says whether another try might save more.
+    pub(crate) fn save_all(&self) -> bool {
+        // The headroom is left for the bases that make room.
+        if self
+            .chains
+            .copies()
+            .into_iter()
+            .any(|copy| copy.save(&self.chains.files, 0).is_err_and(|it| it.kind == ErrorKind::Full))
+        {
+            self.fold_all_onto_the_disk();
+        }
+        let mut may_pass = false;
+        for copy in self.chains.copies() {
+            if let Err(error) = copy.save(&self.chains.files, HEADROOM_ONLY) {
+                tracing::warn!(%error, "can't save {}", copy.seal.id);
+                may_pass |= error.kind != ErrorKind::Full;
+            }
+        }
+        may_pass && !self.chains.files.is_folder_gone()
+    }
+
     /// For a stopping store whose copies don't fit on the disk. Plenty of memory lets chains keep the deltas of deleted
     /// versions, and those come before the live ones.
-    pub(super) fn fold_all_onto_the_disk(&self) {
-        let _turn = self.compaction.disk_turn.lock();
-        self.index.lock().set_tight(true);
-        let heads = Vec::from_iter(Fold::for_room(&self.index.lock()).map(|fold| fold.chain.head().state()));
+    fn fold_all_onto_the_disk(&self) {
+        let _turn = self.disk_turn.lock();
+        self.chains.index.lock().set_tight(true);
+        let heads =
+            Vec::from_iter(Fold::for_room(&self.chains.index.lock()).map(|fold| fold.chain.head().state()));
         // A fold keeps its chain's files from being freed, so each is made only when its turn comes.
         for state in heads {
-            let fold = Fold::at(&self.index.lock(), state);
+            let fold = Fold::at(&self.chains.index.lock(), state);
             if let Some(Err(Fault::Failed(error))) = fold.map(|fold| self.fold_on_disk(fold)) {
                 tracing::warn!(%error, "can't compact the chain of {}", state.id);
             }
@@ -189,12 +214,12 @@ impl Store {
     }
 
     /// Adds to the error of a full store what takes its room and how to get some, and remembers it for the status.
-    pub(super) async fn refuse(self: &Arc<Self>, offer: &Offer, full: Error) -> Error {
+    pub(crate) async fn refuse(self: &Arc<Self>, offer: &Offer, full: Error) -> Error {
         let (publish, len) = (offer.seal.id.publish, u64::from(offer.seal.len));
         let on_disk = offer.durability == Durability::Disk;
         let Ok([disk, memory]) = self.blocking(Self::take_stock).await else { return full };
         let (given_bytes, contents) = {
-            let index = self.index.lock();
+            let index = self.chains.index.lock();
             (bytes_of(&index, publish, on_disk), describe_contents(&index, on_disk))
         };
         let reason = format!(
@@ -213,11 +238,12 @@ impl Store {
 
     /// Makes the accounts of the disk and of the memory, and forgets the refusals that there is room for now.
     fn take_stock(&self) -> Result<[Account; 2]> {
-        let (free_bytes, open_groups) = (self.files.free_bytes()?, self.open_groups.borrow().clone());
-        let index = self.index.lock();
+        let (free_bytes, open_groups) =
+            (self.chains.files.free_bytes()?, self.chains.open_groups.borrow().clone());
+        let index = self.chains.index.lock();
         let [mut disk, mut memory] = [true, false].map(|on_disk| account(&index, &open_groups, on_disk));
         disk.free_bytes = free_bytes;
-        memory.free_bytes = self.memory.limit().saturating_sub(memory.kept_bytes);
+        memory.free_bytes = self.cache.memory.limit().saturating_sub(memory.kept_bytes);
         // Folding in memory needs room for its new base too.
         let in_memory = index.all_sound().filter(|copy| copy.link.is_some() && !copy.is_on_disk());
         memory.wanted_bytes += in_memory.map(|copy| u64::from(copy.seal.len)).max().unwrap_or(0);

@@ -1,4 +1,4 @@
-//! Taking deltas onto chains, and giving them out again.
+//! Taking deltas onto chains.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -8,30 +8,30 @@ use reshard_base::{Error, Result, checksum};
 use reshard_net::Connection;
 use reshard_plan::{CHUNK_BYTES, Delta, Lanes, changes};
 use reshard_proto::{
-    Durability, PublishId, Seal,
+    Durability, Seal,
     chain::{Link, State},
-    message::{Body, DataResponse, Hop},
+    message::{Body, DataResponse},
 };
 use reshard_session::{
     Session,
     serve::{Failure, Served, reply},
 };
 
-use super::{
-    Store,
-    chain::Chain,
-    compact::MAX_CHAIN_LENGTH,
+use super::Ingest;
+use crate::{
+    arrival::{Arrival, Offer, check_delta},
+    chain::{Chain, MAX_CHAIN_LENGTH},
+    chains::Part,
     copy::ExtentCopy,
     fault::Fault,
     header::DeltaFrame,
-    receive::{Arrival, Offer},
-    settle::Check,
+    verifier::Check,
 };
 
-impl Store {
+impl Ingest {
     /// The chain that a delta may be put on: that of exactly its parent, checked, as durable as the delta must be,
     /// and not too long. If this store lacks it or has it damaged, it is taken from one of the `holders`.
-    pub(super) async fn footing(
+    pub(crate) async fn footing(
         self: &Arc<Self>,
         session: &Session,
         link: &Link,
@@ -40,13 +40,15 @@ impl Store {
     ) -> Result<Option<Chain>> {
         let durability = offer.durability;
         let find = async {
-            self.look_at_chain(link.parent).await?;
-            match self.settle(link.parent, durability, Check::Unchecked).await {
-                Err(Fault::Absent(_)) => self.take_over(session, link.parent, holders, offer).await?,
+            self.verifier.look_at_chain(link.parent).await?;
+            match self.verifier.settle(link.parent, durability, Check::Unchecked).await {
+                Err(Fault::Absent(_)) => {
+                    self.repairer.take_over(session, link.parent, holders, offer).await?
+                }
                 chain => chain?,
             };
-            self.fold_if_full(link.parent).await?;
-            self.settle(link.parent, durability, Check::Unchecked).await
+            self.compactor.fold_if_full(link.parent).await?;
+            self.verifier.settle(link.parent, durability, Check::Unchecked).await
         };
         match find.await {
             Ok(chain) => Ok(Some(chain).filter(|chain| chain.head().seal.len == link.seal.len)),
@@ -56,14 +58,14 @@ impl Store {
     }
 
     /// Whether this delta is in quarantine here. It may not give its seal, so only the whole extent will do.
-    pub(super) fn has_refused(&self, link: &Link) -> bool {
+    pub(crate) fn has_refused(&self, link: &Link) -> bool {
         let is_it = |copy: &Arc<ExtentCopy>| copy.link.as_ref().is_some_and(|own| own.sum == link.sum);
-        let index = self.index.lock();
+        let index = self.chains.index.lock();
         index.candidates(State::of(&link.seal)).any(|copy| copy.quarantined.load(Relaxed) && is_it(copy))
     }
 
     /// Takes in a delta whose parent's chain is settled. Unless it came `inline`, the writer is asked for it.
-    pub(super) async fn take_delta(
+    pub(crate) async fn take_delta(
         self: &Arc<Self>,
         connection: &mut Connection,
         offer: &Offer,
@@ -73,10 +75,10 @@ impl Store {
         let transfer = inline.is_none().then(|| offer.transfer(link.len, connection));
         let admitted = async {
             if offer.durability == Durability::Memory {
-                Box::pin(self.make_room_in_memory(&link)).await?;
+                Box::pin(self.compactor.make_room_in_memory(&link)).await?;
             }
             let permit = OptionFuture::from(transfer.map(|transfer| self.admission.enter(transfer))).await;
-            Ok((permit, self.buffer_for_delta(&link).await?))
+            Ok((permit, self.cache.buffer_for_delta(&link).await?))
         };
         let (permit, mut arrival) = self.for_writer(connection, offer, admitted).await?;
         let delta = &mut arrival.buffer[DeltaFrame::of(&link).delta()];
@@ -91,31 +93,31 @@ impl Store {
     }
 
     /// Keeps a whole extent as its delta from `parent`, if this store has that and the delta is short.
-    pub(super) async fn save_as_delta(
+    pub(crate) async fn save_as_delta(
         self: &Arc<Self>,
         offer: &Offer,
         (parent, lanes): (State, Lanes),
         whole: Arrival,
     ) -> Result<()> {
         let (seal, durability) = (offer.seal.clone(), offer.durability);
-        let _anchor = self.index.lock().anchor(parent.id);
+        let _anchor = self.chains.index.lock().anchor(parent.id);
         let mut link = Link { seal: seal.clone(), parent, count: 0, len: 0, sum: 0 };
         let find_old = async {
-            self.look_at_chain(parent).await.ok()?;
-            let chain = self.settle(parent, durability, Check::Unchecked).await.ok()?;
+            self.verifier.look_at_chain(parent).await.ok()?;
+            let chain = self.verifier.settle(parent, durability, Check::Unchecked).await.ok()?;
             let fits = chain.head().seal.len == offer.seal.len && chain.deltas.len() < MAX_CHAIN_LENGTH;
-            let count = chain.next_count(&self.index.lock());
-            Some((count, self.read_once(fits.then(|| chain.head())?).await.ok()?))
+            let count = chain.next_count(&self.chains.index.lock());
+            Some((count, self.cache.read_once(fits.then(|| chain.head())?).await.ok()?))
         };
         let old = if link.check().is_ok() { find_old.await } else { None };
         let Some((count, old)) = old else { return self.save(seal, whole, durability).await };
         let (delta, whole) =
-            self.blocking(move |store| (store.proven_delta(&seal, &lanes, &old, &whole.buffer), whole)).await;
+            self.blocking(move |part| (part.proven_delta(&seal, &lanes, &old, &whole.buffer), whole)).await;
         if let Some(delta) = delta {
             (link.count, link.len, link.sum) = (count, delta.len() as u32, checksum(&delta));
             // Waiting for memory while holding some could last for ever, so the whole is kept if there is none.
             if link.check().is_ok()
-                && let Some(mut arrival) = self.buffer_for_delta_now(&link)
+                && let Some(mut arrival) = self.cache.buffer_for_delta_now(&link)
             {
                 drop(whole);
                 arrival.buffer[DeltaFrame::of(&link).delta()].copy_from_slice(&delta);
@@ -128,7 +130,7 @@ impl Store {
     /// The delta from `old` to `new`, if it is short and decoding it gives the sealed bytes.
     fn proven_delta(&self, seal: &Seal, lanes: &Lanes, old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
         let bytes = changes::encode(lanes, old, new)?;
-        let (delta, mut buffer) = (Delta::parse(&bytes).ok()?, self.files.chunk_buffer().ok()?);
+        let (delta, mut buffer) = (Delta::parse(&bytes).ok()?, self.chains.files.chunk_buffer().ok()?);
         let is_right = old.chunks(CHUNK_BYTES).enumerate().all(|(chunk, old)| {
             let patched = &mut buffer[..old.len()];
             patched.copy_from_slice(old);
@@ -138,7 +140,7 @@ impl Store {
     }
 
     /// Returns once the delta and all that it rests on are as safe as asked.
-    pub(super) async fn save_delta(
+    pub(crate) async fn save_delta(
         self: &Arc<Self>,
         link: Link,
         arrival: Arrival,
@@ -147,56 +149,18 @@ impl Store {
         let (len, copy) = (link.len, ExtentCopy::of_delta(link, arrival.buffer));
         let state = copy.state();
         self.keep_listed(copy, arrival.counted, durability).await?;
-        self.counters.stored.fetch_add(len.into(), Relaxed);
-        let chain = self.settle(state, durability, Check::Unchecked).await.map_err(|fault| match fault {
-            Fault::Failed(error) => error,
-            _ => Error::unavailable(format!("store {} has lost what {} rests on", self.id, state.id)),
-        })?;
-        self.compaction.note_growth(&chain);
+        self.stored_bytes.fetch_add(len.into(), Relaxed);
+        let chain =
+            self.verifier.settle(state, durability, Check::Unchecked).await.map_err(|fault| match fault {
+                Fault::Failed(error) => error,
+                _ => Error::unavailable(format!(
+                    "store {} has lost what {} rests on",
+                    self.chains.id, state.id
+                )),
+            })?;
+        self.compactor.note_growth(&chain);
         Ok(())
     }
-
-    /// The deltas that lead from the extent's state in `base` to this one, in that order, if this store has them all.
-    pub(super) async fn deltas_since(
-        self: &Arc<Self>,
-        state: State,
-        base: PublishId,
-    ) -> Result<Option<Vec<(Hop, Bytes)>>, Fault> {
-        let Some(copies) = self.index.lock().deltas_since(state, base) else {
-            return Ok(None);
-        };
-        let mut deltas = Vec::new();
-        for copy in copies {
-            let link = copy.link.as_ref().expect("the copy is a delta");
-            let hop = Hop::new(link.parent.digest, copy.state().digest, link.len, link.sum);
-            let read = match copy.cached_delta() {
-                Some(bytes) => Ok((bytes, true)),
-                None => self.on_disk(move |store| copy.read_delta(&store.index)).await,
-            };
-            match read {
-                Ok((bytes, true)) if base > state.id.publish => {
-                    let Some(undone) = self.environment.blocking(move || undo(hop, &bytes)).await? else {
-                        return Ok(None);
-                    };
-                    deltas.push(undone);
-                }
-                Ok((bytes, true)) => deltas.push((hop, bytes)),
-                Err(Fault::Failed(error)) => return Err(error.into()),
-                _ => return Ok(None),
-            }
-        }
-        Ok(Some(deltas))
-    }
-}
-
-/// The hop in the other direction, for a reader that goes back to an earlier version.
-fn undo(hop: Hop, delta: &[u8]) -> Result<Option<(Hop, Bytes)>> {
-    // The new checksum would vouch for whatever had happened to the delta in memory.
-    if !hop.matches(delta) {
-        return Ok(None);
-    }
-    let inverse = Delta::parse(delta)?.inverse()?;
-    Ok(inverse.map(|it| (Hop::new(hop.to, hop.from, it.len() as u32, checksum(&it)), it.into())))
 }
 
 async fn ask_for_delta(connection: &mut Connection, delta: &mut [u8]) -> Served {
@@ -208,15 +172,4 @@ async fn ask_for_delta(connection: &mut Connection, delta: &mut [u8]) -> Served 
         connection.read_payload(delta).await
     };
     read.await.map_err(Failure::Broken)
-}
-
-/// Checks all that can be checked without the base.
-pub(super) fn check_delta(link: &Link, delta: &[u8]) -> Result<()> {
-    if checksum(delta) != link.sum {
-        return Err(Error::unavailable(format!("the delta of {} was damaged on its way", link.seal.id)));
-    }
-    if Delta::parse(delta)?.extent_len() != link.seal.len as usize {
-        return Err(Error::invalid(format!("the delta of {} is for another length", link.seal.id)));
-    }
-    Ok(())
 }

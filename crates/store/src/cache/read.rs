@@ -19,9 +19,10 @@ use tokio::{
     time::Instant,
 };
 
-use super::{
-    ExtentCopy, Store,
-    chain::{Chain, Rebuilder},
+use super::Cache;
+use crate::{
+    chains::Part,
+    copy::{ExtentCopy, Reads},
     fault::Fault,
 };
 
@@ -31,16 +32,13 @@ const LOADS_OVER_BUDGET: usize = 2;
 const EXTENTS_OVER_BUDGET: usize = 16;
 /// How many parcels are read from the disk at a time, each through a buffer of its own.
 const SCANS_AT_ONCE: usize = 16;
-/// The most threads that read files. The node's other roles need the rest, also while the disk hangs.
-const READING_THREADS: usize = 128;
 /// An extent is loaded once reads have touched one in this many of its chunks.
 const LOAD_AT_ONE_IN: usize = 4;
 /// How long reads count towards that, and a loaded extent stays, after the last read.
 const DEMAND_LASTS: Duration = Duration::from_secs(3);
 
-/// Bounds the threads that reading takes, and its memory beyond the budget.
-pub(super) struct Permits {
-    threads: Arc<Semaphore>,
+/// Bounds the memory that reading takes beyond the budget.
+pub(crate) struct Permits {
     scans: Semaphore,
     loads: Arc<Semaphore>,
     extents: Arc<Semaphore>,
@@ -51,7 +49,6 @@ pub(super) struct Permits {
 impl Default for Permits {
     fn default() -> Self {
         Self {
-            threads: Semaphore::new(READING_THREADS).into(),
             scans: Semaphore::new(SCANS_AT_ONCE),
             loads: Semaphore::new(LOADS_OVER_BUDGET).into(),
             extents: Semaphore::new(EXTENTS_OVER_BUDGET).into(),
@@ -71,11 +68,6 @@ impl Permits {
         self.loads.clone().acquire_owned().await.expect("it is never closed")
     }
 
-    /// Waits until one more thread may read files. The thread keeps the permit, even if the disk never answers.
-    pub async fn thread(&self) -> OwnedSemaphorePermit {
-        self.threads.clone().acquire_owned().await.expect("it is never closed")
-    }
-
     /// Frees the spare buffers, but for this many.
     pub fn keep_spares(&self, count: usize) {
         let mut places = 0..self.buffers.spare_ids().len().saturating_sub(count);
@@ -83,15 +75,8 @@ impl Permits {
     }
 }
 
-/// The recent reads of a copy that had left memory.
-#[derive(Default)]
-pub(super) struct Reads {
-    chunks: usize,
-    last: Option<Instant>,
-}
-
 /// What a parcel is sent from.
-pub(super) enum Span {
+pub(crate) enum Span {
     /// The whole extent.
     Memory(Arc<Buffer>),
     /// The parcel itself.
@@ -99,7 +84,7 @@ pub(super) enum Span {
 }
 
 /// All of an extent's bytes.
-pub(super) enum Whole {
+pub(crate) enum Whole {
     Memory(Arc<Buffer>),
     OverBudget { buffer: Buffer, len: usize, _permit: OwnedSemaphorePermit },
 }
@@ -115,9 +100,15 @@ impl Deref for Whole {
     }
 }
 
-impl Store {
+impl AsRef<[u8]> for Whole {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Cache {
     /// Gets a parcel's bytes, checked if they come from the disk.
-    pub(super) async fn read(
+    pub(crate) async fn read(
         self: &Arc<Self>,
         copy: &Arc<ExtentCopy>,
         gather: &Gather,
@@ -129,11 +120,12 @@ impl Store {
             return Ok(Span::Memory(memory));
         }
         let (copy, gather, _permit) = (copy.clone(), gather.clone(), self.reading.scans.acquire().await);
-        self.on_disk_for(copy.seal.id, move |store| {
+        self.on_disk_for(copy.seal.id, move |part| {
             let mut parcel = vec![0; gather.check(copy.seal.len.into())? as usize];
-            store.rebuild(&copy, |rebuilder| {
-                rebuilder
-                    .scan(&store.files, span.clone(), |chunk, at| gather.pack_window(chunk, at, &mut parcel))
+            part.chains.rebuild(&copy, |rebuilder| {
+                rebuilder.scan(&part.chains.files, span.clone(), |chunk, at| {
+                    gather.pack_window(chunk, at, &mut parcel)
+                })
             })?;
             Ok(Span::Packed(parcel))
         })
@@ -141,7 +133,7 @@ impl Store {
     }
 
     /// Gets a whole extent, checked if it comes from the disk.
-    pub(super) async fn read_whole(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<Whole, Fault> {
+    pub(crate) async fn read_whole(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<Whole, Fault> {
         match self.cached(copy, copy.seal.sums.len()).await? {
             Some(memory) => Ok(Whole::Memory(memory)),
             None => self.read_once(copy).await,
@@ -149,7 +141,7 @@ impl Store {
     }
 
     /// [`Self::read_whole`] for an extent that won't be wanted again, and so shouldn't stay in memory.
-    pub(super) async fn read_once(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<Whole, Fault> {
+    pub(crate) async fn read_once(self: &Arc<Self>, copy: &Arc<ExtentCopy>) -> Result<Whole, Fault> {
         if let Some(memory) = copy.memory.lock().clone() {
             return Ok(Whole::Memory(memory));
         }
@@ -162,32 +154,12 @@ impl Store {
     /// Puts the whole extent at the start of the buffer.
     async fn load(self: &Arc<Self>, copy: &Arc<ExtentCopy>, mut buffer: Buffer) -> Result<Buffer, Fault> {
         let copy = copy.clone();
-        self.on_disk_for(copy.seal.id, move |store| {
-            store.rebuild(&copy, |rebuilder| rebuilder.fill(0, &mut buffer[..copy.seal.len as usize]))?;
+        self.on_disk_for(copy.seal.id, move |part| {
+            part.chains
+                .rebuild(&copy, |rebuilder| rebuilder.fill(0, &mut buffer[..copy.seal.len as usize]))?;
             Ok(buffer)
         })
         .await
-    }
-
-    /// Runs `work` on each chain that leads to the copy's state, until one has the chunks that it reads.
-    pub(super) fn rebuild(
-        &self,
-        copy: &Arc<ExtentCopy>,
-        mut work: impl FnMut(&Rebuilder) -> Result<(), Fault>,
-    ) -> Result<(), Fault> {
-        let mut routes = self.index.lock().routes(copy.state());
-        // A whole copy can be read to the end even if it was freed meanwhile.
-        if routes.is_empty() && copy.link.is_none() {
-            routes.push(Chain { base: copy.clone(), deltas: Vec::new() });
-        }
-        let mut result = Err(self.absent(copy.seal.id));
-        for chain in routes {
-            result = chain.read(&self.index, &mut work);
-            if matches!(result, Ok(()) | Err(Fault::Failed(_))) {
-                break;
-            }
-        }
-        result
     }
 
     /// The copy's memory, loaded if this read of `chunks` makes that worthwhile. Loading evicts no extent.
@@ -218,8 +190,8 @@ impl Store {
     }
 
     /// Lets go of the loaded extents that nobody reads any more.
-    pub(super) fn unload_idle(&self) {
-        for copy in self.copies() {
+    pub(crate) fn unload_idle(&self) {
+        for copy in self.chains.copies() {
             let Ok(mut reads) = copy.reads.try_lock() else { continue };
             if reads.last.is_some_and(|last| last.elapsed() > DEMAND_LASTS) {
                 *reads = Reads::default();

@@ -1,15 +1,32 @@
 //! Making sure of a whole chain before anything counts on it: each copy is checked, and synced if it must be.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+mod confirm;
+mod presence;
+mod scrub;
+mod upgrade;
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use reshard_base::{Error, Result};
 use reshard_proto::{Durability, chain::State};
 use tokio::time::Instant;
 
-use super::{Store, chain::Chain, copy::ExtentCopy, fault::Fault};
+use crate::{
+    cache::Cache,
+    chain::Chain,
+    chains::{Chains, Part},
+    compactor::Compactor,
+    copy::ExtentCopy,
+    fault::Fault,
+    gates::Gates,
+};
 
 /// Which files are read back.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Check {
+pub(crate) enum Check {
     /// Those that this process has neither written nor read back.
     Unchecked,
     /// Also those that it hasn't since this moment, because they may have been lying around.
@@ -22,9 +39,32 @@ impl Check {
     }
 }
 
-impl Store {
+/// Reads a store's files back: before a commit, before a delta comes on top, and now and then.
+pub struct Verifier {
+    chains: Arc<Chains>,
+    cache: Arc<Cache>,
+    compactor: Arc<Compactor>,
+    /// Whether it confirms chains without reading them back.
+    trusts_disk: AtomicBool,
+    /// The chains that are being read back for a commit.
+    proofs: Gates<State>,
+    scrub_deadline: scrub::Deadline,
+}
+
+impl Part for Verifier {
+    fn chains(&self) -> &Chains {
+        &self.chains
+    }
+}
+
+impl Verifier {
+    pub(crate) fn new(chains: Arc<Chains>, cache: Arc<Cache>, compactor: Arc<Compactor>) -> Arc<Self> {
+        let (trusts_disk, proofs, scrub_deadline) = Default::default();
+        Arc::new(Self { chains, cache, compactor, trusts_disk, proofs, scrub_deadline })
+    }
+
     /// Gives a state's chain once all of it is checked and as durable as asked.
-    pub(super) async fn settle(
+    pub(crate) async fn settle(
         self: &Arc<Self>,
         state: State,
         durability: Durability,
@@ -32,11 +72,11 @@ impl Store {
     ) -> Result<Chain, Fault> {
         // Damage or compaction may change the chain meanwhile, so it is looked up again after each pass.
         loop {
-            let chain = self.index.lock().chain(state).ok_or_else(|| self.absent(state.id))?;
+            let chain = self.chains.index.lock().chain(state).ok_or_else(|| self.chains.absent(state.id))?;
             if check == Check::Unchecked && chain.is_settled(durability) {
                 return Ok(chain);
             }
-            if self.on_disk(move |store| store.check_and_save(&chain, durability, check)).await? {
+            if self.on_disk(move |part| part.check_and_save(&chain, durability, check)).await? {
                 check = Check::Unchecked;
             }
         }
@@ -48,16 +88,16 @@ impl Store {
         chain.copies().for_each(|copy| copy.forget_cache());
         let is_sound = is_sound?;
         for copy in chain.due_on_disk(durability).filter(|copy| is_sound && !copy.is_on_disk()) {
-            self.save_making_room(copy, 0)?;
-            self.index.lock().note_change();
+            self.compactor.save_making_room(copy, 0)?;
+            self.chains.index.lock().note_change();
         }
-        self.index.lock().free_replaced(chain.head().state());
+        self.chains.index.lock().free_replaced(chain.head().state());
         Ok(is_sound)
     }
 
     /// Tells whether the files that `check` covers are sound, and leaves them in the page cache. It reads all of them, so
     /// that one repair mends all the damage.
-    pub(super) fn verify_chain(&self, chain: &Chain, check: Check) -> Result<bool, Fault> {
+    fn verify_chain(&self, chain: &Chain, check: Check) -> Result<bool, Fault> {
         let mut is_sound = true;
         for copy in chain.copies().filter(|copy| copy.is_on_disk() && check.covers(copy)) {
             match self.read_back(copy) {
@@ -69,22 +109,31 @@ impl Store {
     }
 
     /// Reads a copy's file back from the disk, and leaves nothing in the page cache.
-    pub(super) fn verify(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
+    pub(crate) fn verify(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
         self.read_back(copy).inspect(|()| copy.forget_cache())
+    }
+
+    /// Checks a file that has just been written, and isn't in the index yet.
+    pub(crate) fn read_back_or_free(&self, copy: &Arc<ExtentCopy>) -> Result<()> {
+        self.verify(copy).map_err(|fault| {
+            copy.free();
+            let why = Error::from(fault).message;
+            Error::unavailable(format!("store {} can't read back what it has written: {why}", self.chains.id))
+        })
     }
 
     /// A file that an earlier process wrote is synced first.
     fn read_back(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
         let began = Instant::now();
         if !copy.checked.load(Relaxed) {
-            copy.with_file(&self.index, |file| file.sync())?;
+            copy.with_file(&self.chains.index, |file| file.sync())?;
         }
-        copy.with_file(&self.index, |file| match &copy.link {
+        copy.with_file(&self.chains.index, |file| match &copy.link {
             Some(link) => file.verify_delta(link),
             None => file.verify(&copy.seal),
         })?;
         *copy.proven.lock() = began;
-        let mut index = self.index.lock();
+        let mut index = self.chains.index.lock();
         if !copy.checked.swap(true, Relaxed) {
             index.note_check();
         }

@@ -1,4 +1,4 @@
-//! Waiting for the disk in ways that end when the disk doesn't answer.
+//! Watching the disk, and telling when it is slow, hangs or fails.
 
 use std::{
     collections::BTreeMap,
@@ -7,15 +7,14 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use reshard_base::{Error, Result, timing::DISK_CALL_STUCK_AFTER};
+use reshard_base::{Error, Result};
 use reshard_proto::{DiskTrouble, ExtentId};
 use tokio::time::{Instant, sleep};
 
-use super::{
-    Store,
-    fault::Fault,
+use super::{Chains, Part};
+use crate::{
     health::{TICK, Verdict},
-    scrub::Schedule,
+    schedule::Schedule,
 };
 
 /// The pause between two probes of a disk that is slow or fails.
@@ -28,13 +27,13 @@ const LATE_READS_REMEMBERED: Duration = Duration::from_secs(60);
 pub(super) struct LateReads(Mutex<BTreeMap<(u64, u32), Instant>>);
 
 impl LateReads {
-    fn note(&self, id: ExtentId) {
+    pub fn note(&self, id: ExtentId) {
         let mut chains = self.0.lock();
         chains.retain(|_, when| when.elapsed() < LATE_READS_REMEMBERED);
         chains.insert((id.publish.group, id.index), Instant::now());
     }
 
-    fn has(&self, id: ExtentId) -> bool {
+    pub fn has(&self, id: ExtentId) -> bool {
         self.0
             .lock()
             .get(&(id.publish.group, id.index))
@@ -42,7 +41,7 @@ impl LateReads {
     }
 }
 
-impl Store {
+impl Chains {
     /// What operators and the leader are told of a disk that is slow, hangs or fails.
     pub fn disk_trouble(&self) -> Option<DiskTrouble> {
         let (Verdict { is_slow, hangs, .. }, failure) =
@@ -52,7 +51,7 @@ impl Store {
     }
 
     /// A store that is stopping, or whose disk fails, takes nothing and vouches for nothing. It still gives what it can.
-    pub(super) fn check_fit(&self) -> Result<()> {
+    pub(crate) fn check_fit(&self) -> Result<()> {
         self.check_running()?;
         self.files.health.failure().map_or(Ok(()), |why| {
             Err(Error::unavailable(format!(
@@ -71,7 +70,7 @@ impl Store {
     }
 
     /// Times the disk's calls, and probes the disk for as long as it is or may be in trouble.
-    pub(super) async fn watch_disk(self: Arc<Self>) {
+    pub(crate) async fn watch_disk(self: Arc<Self>) {
         let health = &self.files.health;
         let tick = async {
             loop {
@@ -119,49 +118,8 @@ impl Store {
         }
     }
 
-    /// [`Store::blocking`] for work that reads files. It fails once a read is stuck, so that the asker goes to another
-    /// store and gives back what it holds here.
-    pub(super) async fn on_disk<T: Send + 'static>(
-        self: &Arc<Self>,
-        work: impl FnOnce(&Self) -> Result<T, Fault> + Send + 'static,
-    ) -> Result<T, Fault> {
-        self.on_disk_unless(self.files.health.holds_up_next_read(), work).await
-    }
-
-    /// [`Self::on_disk`] for an extent that somebody has asked for. Who asks again for what has come too late has no
-    /// other copy to turn to, and is served however slowly, unless the disk hangs.
-    pub(super) async fn on_disk_for<T: Send + 'static>(
-        self: &Arc<Self>,
-        id: ExtentId,
-        work: impl FnOnce(&Self) -> Result<T, Fault> + Send + 'static,
-    ) -> Result<T, Fault> {
-        let (is_patient, is_held_up) = (self.late_reads.has(id), self.files.health.holds_up_next_read());
-        let timed = move |store: &Self| {
-            let began = Instant::now();
-            work(store)
-                .inspect(|_| _ = (began.elapsed() > DISK_CALL_STUCK_AFTER).then(|| store.late_reads.note(id)))
-        };
-        self.on_disk_unless(|disk| if is_patient { disk.hangs } else { is_held_up(disk) }, timed).await
-    }
-
-    pub(super) async fn on_disk_unless<T: Send + 'static>(
-        self: &Arc<Self>,
-        is_too_bad: impl FnMut(&Verdict) -> bool,
-        work: impl FnOnce(&Self) -> Result<T, Fault> + Send + 'static,
-    ) -> Result<T, Fault> {
-        let read = async {
-            let thread = self.reading.thread().await;
-            let work = move |store: &Self| {
-                let _thread = thread;
-                work(store)
-            };
-            Ok(self.blocking(work).await)
-        };
-        self.unless_disk(is_too_bad, read).await?
-    }
-
     /// Runs `work`, but fails at once if the disk is or becomes as bad as `is_too_bad` says.
-    pub(super) async fn unless_disk<T>(
+    pub(crate) async fn unless_disk<T>(
         &self,
         is_too_bad: impl FnMut(&Verdict) -> bool,
         work: impl Future<Output = Result<T>>,
@@ -173,7 +131,7 @@ impl Store {
         }
     }
 
-    pub(super) fn slow_disk(&self) -> Error {
+    pub(crate) fn slow_disk(&self) -> Error {
         Error::unavailable(format!("the disk of {:?} on store {} is slow", self.files.dir(), self.id))
     }
 }

@@ -1,4 +1,7 @@
-//! Compaction: writing a recent state of a chain whole, so that what came before can go. [`super::fold`] picks the state.
+//! Compaction: writing a recent state of a chain whole, so that what came before can go. [`fold`] picks the state.
+
+mod fold;
+mod room;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -7,26 +10,30 @@ use reshard_base::{Error, Result};
 use reshard_proto::{ExtentId, chain::State};
 use tokio::sync::Notify;
 
-use super::{
-    Store,
-    chain::Chain,
+use self::{
+    fold::{Fold, has_mark},
+    room::Room,
+};
+use crate::{
+    cache::Cache,
+    chain::{Chain, MAX_CHAIN_LENGTH},
+    chains::{Chains, Part},
     copy::ExtentCopy,
     fault::Fault,
-    fold::{CHAIN_LENGTH, Fold, has_mark},
     header::Header,
     index::Index,
     parity::file_bytes,
     share::Share,
 };
 
-/// A chain with this many deltas takes no more until it is folded.
-pub(super) const MAX_CHAIN_LENGTH: usize = 2 * CHAIN_LENGTH as usize;
 /// Compaction gets one part in this many of a busy store's time.
 const SHARE_ONE_IN: u32 = 3;
 /// The longest that it gives way to live traffic, for each extent.
 const YIELDS_AT_MOST: Duration = Duration::from_secs(1);
 
-pub(super) struct Compaction {
+pub(crate) struct Compactor {
+    chains: Arc<Chains>,
+    cache: Arc<Cache>,
     /// The heads of the chains that have a mark.
     due: Mutex<BTreeSet<State>>,
     wake: Notify,
@@ -35,19 +42,25 @@ pub(super) struct Compaction {
     /// One chain is folded at a time, which bounds the memory and the reserve of disk that folding takes.
     turn: tokio::sync::Mutex<()>,
     /// The same among threads, since a write that finds the disk full folds on its own.
-    pub disk_turn: Mutex<()>,
+    disk_turn: Mutex<()>,
     /// Folds for length and for room take turns in it.
-    pub share: Share,
+    share: Share,
+    room: Room,
 }
 
-impl Default for Compaction {
-    fn default() -> Self {
-        let (due, wake, stuck, turn, disk_turn) = Default::default();
-        Self { due, wake, stuck, turn, disk_turn, share: Share::new(SHARE_ONE_IN, YIELDS_AT_MOST) }
+impl Part for Compactor {
+    fn chains(&self) -> &Chains {
+        &self.chains
     }
 }
 
-impl Compaction {
+impl Compactor {
+    pub fn new(chains: Arc<Chains>, cache: Arc<Cache>) -> Arc<Self> {
+        let (due, wake, stuck, turn, disk_turn, room) = Default::default();
+        let share = Share::new(SHARE_ONE_IN, YIELDS_AT_MOST);
+        Arc::new(Self { chains, cache, due, wake, stuck, turn, disk_turn, share, room })
+    }
+
     pub fn note_growth(&self, chain: &Chain) {
         if has_mark(&chain.deltas) {
             self.note_due(chain);
@@ -73,27 +86,26 @@ impl Compaction {
             self.wake.notify_one();
         }
     }
-}
 
-impl Store {
     /// Folds the chains that are due, in the pauses between syncs or else in its share of the time.
-    pub(super) async fn keep_compacting(self: Arc<Self>) {
-        let share = &self.compaction.share;
+    pub(crate) async fn keep_compacting(self: Arc<Self>) {
+        let share = &self.share;
         loop {
-            self.compaction.wake.notified().await;
-            self.traffic.lull_or(YIELDS_AT_MOST).await;
-            let due = std::mem::take(&mut *self.compaction.due.lock());
+            self.wake.notified().await;
+            self.chains.traffic.lull_or(YIELDS_AT_MOST).await;
+            let due = std::mem::take(&mut *self.due.lock());
             let mut failed: Option<(ExtentId, Error)> = None;
             for head in due.into_iter().rev() {
                 let is_due = self.is_due(head);
                 if !is_due && self.waits_for_frees(head) {
-                    self.compaction.stuck.lock().insert(head);
+                    self.stuck.lock().insert(head);
                 }
                 // Damage is counted and logged where it is found.
                 if is_due
-                    && let Err(Fault::Failed(error)) = share.run(&self.traffic, self.compact(head)).await
+                    && let Err(Fault::Failed(error)) =
+                        share.run(&self.chains.traffic, self.compact(head)).await
                 {
-                    self.compaction.stuck.lock().insert(head);
+                    self.stuck.lock().insert(head);
                     failed = Some((head.id, error));
                 }
             }
@@ -105,19 +117,19 @@ impl Store {
 
     /// Once a later delta has come and this one's version is freed, the later one speaks for the chain.
     fn is_due(&self, head: State) -> bool {
-        let index = self.index.lock();
+        let index = self.chains.index.lock();
         index.is_listed(head.id) && Fold::for_length(&index, head, MAX_CHAIN_LENGTH).is_some()
     }
 
     /// A store that is tight puts off a fold that would free nothing yet. No later delta may come to bring it up again.
     fn waits_for_frees(&self, head: State) -> bool {
-        let index = self.index.lock();
+        let index = self.chains.index.lock();
         index.is_tight() && index.is_listed(head.id)
     }
 
     /// Comes before any new delta on `head`. It fails if the chain is at its limit and can't be folded.
-    pub(super) async fn fold_if_full(self: &Arc<Self>, head: State) -> Result<(), Fault> {
-        let length = self.index.lock().chain(head).map_or(0, |chain| chain.deltas.len());
+    pub(crate) async fn fold_if_full(self: &Arc<Self>, head: State) -> Result<(), Fault> {
+        let length = self.chains.index.lock().chain(head).map_or(0, |chain| chain.deltas.len());
         if length < MAX_CHAIN_LENGTH {
             return Ok(());
         }
@@ -125,41 +137,38 @@ impl Store {
     }
 
     /// Folds the chain that ends in `head`, if it is due.
-    pub(super) async fn compact(self: &Arc<Self>, head: State) -> Result<(), Fault> {
+    pub(crate) async fn compact(self: &Arc<Self>, head: State) -> Result<(), Fault> {
         self.fold(|index| Fold::for_length(index, head, MAX_CHAIN_LENGTH)).await.map(drop)
     }
 
     /// Carries out the fold that `pick` finds once its turn has come, and tells whether there was one.
-    pub(super) async fn fold(
-        self: &Arc<Self>,
-        pick: impl FnOnce(&Index) -> Option<Fold>,
-    ) -> Result<bool, Fault> {
-        let _turn = self.compaction.turn.lock().await;
-        let Some(fold) = pick(&self.index.lock()) else { return Ok(false) };
+    async fn fold(self: &Arc<Self>, pick: impl FnOnce(&Index) -> Option<Fold>) -> Result<bool, Fault> {
+        let _turn = self.turn.lock().await;
+        let Some(fold) = pick(&self.chains.index.lock()) else { return Ok(false) };
         let seal = fold.chain.head().seal.clone();
-        let in_memory = if fold.is_on_disk() { None } else { Some(self.buffer_for(&seal).await?) };
-        self.blocking(move |store| {
+        let in_memory = if fold.is_on_disk() { None } else { Some(self.cache.buffer_for(&seal).await?) };
+        self.blocking(move |part| {
             let Some(mut arrival) = in_memory else {
-                let _turn = store.compaction.disk_turn.lock();
-                return store.fold_on_disk(fold);
+                let _turn = part.disk_turn.lock();
+                return part.fold_on_disk(fold);
             };
-            fold.chain.read(&store.index, |rebuilder| rebuilder.fill(0, &mut arrival.buffer))?;
+            fold.chain.read(&part.chains.index, |rebuilder| rebuilder.fill(0, &mut arrival.buffer))?;
             drop(fold);
-            store.keep_base(ExtentCopy::of_whole(seal, arrival.buffer))
+            part.keep_base(ExtentCopy::of_whole(seal, arrival.buffer))
         })
         .await?;
         Ok(true)
     }
 
     /// The caller has the disk's turn.
-    pub(super) fn fold_on_disk(&self, Fold { chain, freed_bytes }: Fold) -> Result<(), Fault> {
-        let now = self.index.lock().chain(chain.head().state());
+    fn fold_on_disk(&self, Fold { chain, freed_bytes }: Fold) -> Result<(), Fault> {
+        let now = self.chains.index.lock().chain(chain.head().state());
         if now.is_none_or(|now| now.deltas.is_empty()) {
             return Ok(());
         }
         let base = self.write_base(&chain, self.credit_for_base(&chain, freed_bytes)?)?;
         // A base that may overdraw must not be paid for with a file that another write takes over as a spare.
-        if self.files.overdraft_bytes() > 0 {
+        if self.chains.files.overdraft_bytes() > 0 {
             chain.base.file.get().inspect(|file| file.never_reuse());
         }
         drop(chain);
@@ -175,20 +184,20 @@ impl Store {
         if freed_bytes < base_bytes {
             return Ok(0);
         }
-        if let Err(full) = self.files.check_headroom_for(base_bytes) {
-            self.index.lock().set_tight(true);
-            let kept_bytes = self.index.lock().bytes_on_disk();
-            if self.files.has_budget_for(kept_bytes + base_bytes) {
-                self.files.check_headroom_for(base_bytes).map_err(|_| full)?;
+        if let Err(full) = self.chains.files.check_headroom_for(base_bytes) {
+            self.chains.index.lock().set_tight(true);
+            let kept_bytes = self.chains.index.lock().bytes_on_disk();
+            if self.chains.files.has_budget_for(kept_bytes + base_bytes) {
+                self.chains.files.check_headroom_for(base_bytes).map_err(|_| full)?;
             }
         }
-        Ok(freed_bytes + self.files.overdraft_bytes())
+        Ok(freed_bytes + self.chains.files.overdraft_bytes())
     }
 
     fn keep_base(&self, base: Arc<ExtentCopy>) -> Result<(), Fault> {
-        let mut index = self.index.lock();
+        let mut index = self.chains.index.lock();
         // A stopping store has listed the copies to save, and this one wouldn't be among them.
-        if base.is_on_disk() || self.check_running().is_ok() {
+        if base.is_on_disk() || self.chains.check_running().is_ok() {
             index.insert(base)?;
         }
         index.collect();
@@ -198,10 +207,10 @@ impl Store {
     /// Writes a chain's head as a whole file, and reads it back, since the old files go on its word.
     fn write_base(&self, chain: &Chain, credit_bytes: u64) -> Result<Arc<ExtentCopy>, Fault> {
         let seal = &chain.head().seal;
-        let mut buffer = self.reading.extent_buffer(seal)?;
+        let mut buffer = self.cache.reading.extent_buffer(seal)?;
         let bytes = &mut buffer[..seal.len as usize];
-        chain.read(&self.index, |rebuilder| rebuilder.fill(0, bytes))?;
-        let file = self.files.write(&Header::of_extent(seal), bytes, credit_bytes)?;
+        chain.read(&self.chains.index, |rebuilder| rebuilder.fill(0, bytes))?;
+        let file = self.chains.files.write(&Header::of_extent(seal), bytes, credit_bytes)?;
         if let Err(fault) = file.verify(seal) {
             file.never_reuse();
             file.free();

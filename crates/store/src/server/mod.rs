@@ -1,24 +1,28 @@
 //! Giving extents out: as parcels for readers' hosts, uncut for their owners, or whole for repair.
 
+mod salvage;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reshard_base::{Hash, Result, timing::CUTS_LAST};
+use reshard_base::{Hash, Result, checksum, timing::CUTS_LAST};
 use reshard_net::Connection;
-use reshard_plan::{Gather, Stencil};
+use reshard_plan::{Delta, Gather, Stencil};
 use reshard_proto::{
     ExtentId, PublishId,
     chain::State,
-    message::{Ask, DataResponse, Form, Goal, Head, Notice, Order, ParcelName, Patch},
+    message::{Ask, DataResponse, Form, Goal, Head, Hop, Notice, Order, ParcelName, Patch},
 };
 use reshard_session::serve::{Served, reply, working};
-use reshard_source::{Deltas, Parcel, check_stencils};
+use reshard_source::{Deltas, Outlet, Parcel, Workshop, check_stencils};
 use tokio::{sync::OnceCell, time::Instant};
 
-use super::{
-    ExtentCopy, Store,
-    read::{Span, Whole},
+use crate::{
+    cache::{Cache, Span},
+    chains::{Chains, Part},
+    copy::ExtentCopy,
+    fault::Fault,
 };
 
 /// Deltas and cuts of up to this many bytes are sent even if whole bytes are shorter, since those cost a rebuild.
@@ -30,7 +34,7 @@ const CUT_PER_CHAIN: usize = 2;
 const DUTY_LINGERS: Duration = Duration::from_millis(60);
 
 /// The deltas between two states of a chain, unless the store lacks some.
-struct Kept {
+struct CutDeltas {
     between: (PublishId, State),
     deltas: Arc<OnceCell<Option<Arc<Deltas>>>>,
     asked: Instant,
@@ -38,10 +42,10 @@ struct Kept {
 
 /// The deltas that this store has lately cut, by writer group and extent. Their cuts wait here for their hosts.
 #[derive(Default)]
-pub(super) struct LatelyCut(Mutex<BTreeMap<(u64, u32), Vec<Kept>>>);
+struct LatelyCut(Mutex<BTreeMap<(u64, u32), Vec<CutDeltas>>>);
 
 impl LatelyCut {
-    pub fn trim(&self) {
+    fn trim(&self) {
         self.0.lock().retain(|_, kept| {
             kept.retain(|kept| kept.asked.elapsed() < CUTS_LAST);
             !kept.is_empty()
@@ -53,7 +57,7 @@ impl LatelyCut {
         let kept = chains.entry((state.id.publish.group, state.id.index)).or_default();
         let known = kept.extract_if(.., |kept| kept.between == (base, state)).next();
         let deltas = known.map(|known| known.deltas).unwrap_or_default();
-        kept.insert(0, Kept { between: (base, state), deltas: deltas.clone(), asked: Instant::now() });
+        kept.insert(0, CutDeltas { between: (base, state), deltas: deltas.clone(), asked: Instant::now() });
         kept.truncate(CUT_PER_CHAIN);
         deltas
     }
@@ -65,7 +69,7 @@ impl LatelyCut {
 
 /// The requests that only this store can answer.
 #[derive(Default)]
-pub(super) struct Duties(Mutex<(usize, Option<Instant>)>);
+struct Duties(Mutex<(usize, Option<Instant>)>);
 
 struct Duty<'a>(&'a Duties);
 
@@ -89,13 +93,39 @@ impl Drop for Duty<'_> {
     }
 }
 
-impl AsRef<[u8]> for Whole {
-    fn as_ref(&self) -> &[u8] {
-        self
+/// Answers the requests of readers' hosts, and of other stores' repairs.
+pub struct Server {
+    chains: Arc<Chains>,
+    cache: Arc<Cache>,
+    workshop: Arc<Workshop>,
+    outlet: Outlet,
+    lately_cut: LatelyCut,
+    duties: Duties,
+}
+
+impl Part for Server {
+    fn chains(&self) -> &Chains {
+        &self.chains
     }
 }
 
-impl Store {
+impl Server {
+    pub(crate) fn new(chains: Arc<Chains>, cache: Arc<Cache>) -> Arc<Self> {
+        let (workshop, outlet) = (Workshop::new(&chains.environment), Outlet::of_store());
+        let (lately_cut, duties) = Default::default();
+        Arc::new(Self { chains, cache, workshop, outlet, lately_cut, duties })
+    }
+
+    pub(crate) fn sent_bytes(&self) -> u64 {
+        self.outlet.sent_bytes()
+    }
+
+    /// Lets go of the cuts that nobody has asked for lately.
+    pub(crate) fn trim(&self) {
+        self.workshop.trim();
+        self.lately_cut.trim();
+    }
+
     /// Sends the parcels that a host asks for.
     pub async fn answer(
         self: &Arc<Self>,
@@ -106,7 +136,7 @@ impl Store {
             return reply(connection, DataResponse::Declined, &[]).await;
         }
         let _duty = (!is_optional).then(|| self.duties.begin());
-        self.traffic.note();
+        self.chains.traffic.note();
         self.outlet.answer(connection, orders, |order| self.parcel(&goal, order)).await
     }
 
@@ -117,13 +147,14 @@ impl Store {
 
     /// How many deltas lead from `base` to each state, if this store has them all.
     pub fn count_hops(&self, base: PublishId, states: &[State]) -> Vec<Option<u32>> {
-        let index = self.index.lock();
+        let index = self.chains.index.lock();
         states.iter().map(|state| Some(index.deltas_since(*state, base)?.len() as u32)).collect()
     }
 
     async fn parcel(self: &Arc<Self>, goal: &Goal, Order { extent, form }: Order) -> Result<Parcel> {
-        let copy =
-            self.find_readable(ExtentId { publish: goal.publish, index: extent.index }, extent.digest)?;
+        let copy = self
+            .chains
+            .find_readable(ExtentId { publish: goal.publish, index: extent.index }, extent.digest)?;
         match form {
             Form::Uncut => self.uncut(goal.base, &copy).await,
             Form::Packed(name, gather) => self.packed(&copy, name, &gather).await,
@@ -139,7 +170,7 @@ impl Store {
         {
             return Ok(deltas.uncut());
         }
-        Ok(Parcel::pooled(Head::Extent(copy.seal.clone()), self.read_once(copy).await?))
+        Ok(Parcel::pooled(Head::Extent(copy.seal.clone()), self.cache.read_once(copy).await?))
     }
 
     async fn packed(
@@ -151,7 +182,7 @@ impl Store {
         gather.check(copy.seal.len.into())?;
         let is_on_disk = copy.memory.lock().is_none();
         let permit = if is_on_disk { self.workshop.reading_turn().await } else { None };
-        match self.read(copy, gather).await? {
+        match self.cache.read(copy, gather).await? {
             Span::Memory(extent) => {
                 drop(permit);
                 self.workshop.pack(extent, copy.seal.len, name, gather).await
@@ -177,9 +208,12 @@ impl Store {
             return Ok(Parcel::of_patches(name, base, &patches));
         }
         let permit = self.workshop.reading_turn().await;
-        let extent = self.read_whole(copy).await?;
-        let parcel =
-            self.environment.blocking(move || Parcel::of_pieces(name, base, &extent, &stencils)).await?;
+        let extent = self.cache.read_whole(copy).await?;
+        let parcel = self
+            .chains
+            .environment
+            .blocking(move || Parcel::of_pieces(name, base, &extent, &stencils))
+            .await?;
         Ok(parcel.counted_by(permit))
     }
 
@@ -202,6 +236,39 @@ impl Store {
         patches.map(Some).inspect_err(|_| self.lately_cut.forget(state.id))
     }
 
+    /// The deltas that lead from the extent's state in `base` to this one, in that order, if this store has them all.
+    pub(crate) async fn deltas_since(
+        self: &Arc<Self>,
+        state: State,
+        base: PublishId,
+    ) -> Result<Option<Vec<(Hop, Bytes)>>, Fault> {
+        let Some(copies) = self.chains.index.lock().deltas_since(state, base) else {
+            return Ok(None);
+        };
+        let mut deltas = Vec::new();
+        for copy in copies {
+            let link = copy.link.as_ref().expect("the copy is a delta");
+            let hop = Hop::new(link.parent.digest, copy.state().digest, link.len, link.sum);
+            let read = match copy.cached_delta() {
+                Some(bytes) => Ok((bytes, true)),
+                None => self.on_disk(move |part| copy.read_delta(&part.chains.index)).await,
+            };
+            match read {
+                Ok((bytes, true)) if base > state.id.publish => {
+                    let Some(undone) = self.chains.environment.blocking(move || undo(hop, &bytes)).await?
+                    else {
+                        return Ok(None);
+                    };
+                    deltas.push(undone);
+                }
+                Ok((bytes, true)) => deltas.push((hop, bytes)),
+                Err(Fault::Failed(error)) => return Err(error.into()),
+                _ => return Ok(None),
+            }
+        }
+        Ok(Some(deltas))
+    }
+
     /// Sends a whole extent with its seal.
     pub async fn send_extent(
         self: &Arc<Self>,
@@ -209,8 +276,18 @@ impl Store {
         id: ExtentId,
         digest: Hash,
     ) -> Served {
-        let copy = self.find_readable(id, digest)?;
-        let bytes = working(connection, async { Ok(self.read_once(&copy).await?) }).await?;
+        let copy = self.chains.find_readable(id, digest)?;
+        let bytes = working(connection, async { Ok(self.cache.read_once(&copy).await?) }).await?;
         reply(connection, DataResponse::Extent(copy.seal.clone()), &bytes).await
     }
+}
+
+/// The hop in the other direction, for a reader that goes back to an earlier version.
+fn undo(hop: Hop, delta: &[u8]) -> Result<Option<(Hop, Bytes)>> {
+    // The new checksum would vouch for whatever had happened to the delta in memory.
+    if !hop.matches(delta) {
+        return Ok(None);
+    }
+    let inverse = Delta::parse(delta)?.inverse()?;
+    Ok(inverse.map(|it| (Hop::new(hop.to, hop.from, it.len() as u32, checksum(&it)), it.into())))
 }

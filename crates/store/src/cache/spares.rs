@@ -2,15 +2,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::Duration,
 };
 
 use reshard_base::Result;
-use reshard_memory::{memory_available, memory_limit};
-use reshard_proto::Seal;
 
-use super::{Store, receive::PUBLISHES_CACHED};
+use super::{Cache, PUBLISHES_CACHED};
+use crate::chains::Part;
 
 /// How long a freed file is kept beyond those that the next publish needs. Frees come with heartbeats, so a
 /// group that publishes more often than that needs several at once.
@@ -20,11 +19,6 @@ const SURPLUS_LASTS: Duration = Duration::from_secs(2);
 const SPECULATIVE_BYTES: usize = 256 << 20;
 /// How many buffers for compaction and repair are kept while a group may publish.
 const READ_BUFFERS_KEPT: usize = 2;
-
-/// The cache leaves one part in this many of the machine's memory free, whatever its budget.
-const KEPT_FREE_ONE_IN: u64 = 8;
-/// Asking what is free takes system calls, so shorter extents are cached without asking.
-const MIN_WATCHED_BYTES: u32 = 4 << 20;
 
 /// How many spares of each length are wanted.
 #[derive(Default)]
@@ -47,42 +41,20 @@ impl Wanted {
     }
 }
 
-impl Store {
+impl Cache {
     /// After each heartbeat, frees the spares that no open group will use and prepares those that one will.
-    pub(super) async fn keep_spares(self: Arc<Self>) {
-        let mut open_groups = self.open_groups.subscribe();
+    pub(crate) async fn keep_spares(self: Arc<Self>) {
+        let mut open_groups = self.chains.open_groups.subscribe();
         while open_groups.changed().await.is_ok() {
             let groups = open_groups.borrow_and_update().clone();
             // A full budget only means that the next publish finds no spare.
-            _ = self.blocking(move |store| store.match_spares(&groups)).await;
-        }
-    }
-
-    /// Whether caching one more extent would take memory that the machine's other processes need.
-    pub(super) fn is_memory_short_for(&self, seal: &Seal) -> bool {
-        seal.len >= MIN_WATCHED_BYTES && self.memory_lacking() > 0
-    }
-
-    /// How many bytes the machine has too few.
-    fn memory_lacking(&self) -> u64 {
-        match self.watches_the_machine.load(Relaxed) {
-            true => (memory_limit() / KEPT_FREE_ONE_IN).saturating_sub(memory_available()),
-            false => 0,
-        }
-    }
-
-    /// Gives back this many bytes of spare buffers and cached extents, or all that it can.
-    fn shrink_cache(&self, bytes: u64) {
-        let goal = self.memory.used().saturating_sub(bytes);
-        self.pool.keep_spares(|_| false);
-        while self.memory.used() > goal && self.index.lock().evict_whole() {
-            self.pool.keep_spares(|_| false);
+            _ = self.blocking(move |part| part.match_spares(&groups)).await;
         }
     }
 
     fn match_spares(&self, groups: &BTreeSet<u64>) -> Result<()> {
         self.unload_idle();
-        (self.traffic.quiet_for() > SURPLUS_LASTS).then(|| self.files.trim_buffers());
+        (self.chains.traffic.quiet_for() > SURPLUS_LASTS).then(|| self.chains.files.trim_buffers());
         let (mut buffers, mut files) = self.wanted_spares(groups);
         let lacking = self.memory_lacking();
         if lacking > 0 {
@@ -91,25 +63,29 @@ impl Store {
         }
         self.pool.keep_spares(|len| buffers.take(len));
         let mut deltas = self.wanted_for_deltas(groups);
-        self.reading.keep_spares(if deltas.0.is_empty() && self.traffic.is_idle() {
+        self.reading.keep_spares(if deltas.0.is_empty() && self.chains.traffic.is_idle() {
             0
         } else {
             READ_BUFFERS_KEPT
         });
         self.delta_pool.keep_spares(|len| deltas.take(len));
-        self.files
+        self.chains
+            .files
             .keep_spares(|len, age| files.take(len) || (age < SURPLUS_LASTS && files.0.contains_key(&len)));
         buffers
             .lens()
-            .take_while(|_| self.traffic.is_idle() && self.memory_lacking() == 0)
+            .take_while(|_| self.chains.traffic.is_idle() && self.memory_lacking() == 0)
             .try_for_each(|len| self.pool.prepare(len).map(|touch| touch()))?;
-        files.lens().take_while(|_| self.traffic.is_idle()).try_for_each(|len| self.files.prepare(len))
+        files
+            .lens()
+            .take_while(|_| self.chains.traffic.is_idle())
+            .try_for_each(|len| self.chains.files.prepare(len))
     }
 
     /// No more buffers than those in which open groups' deltas are cached.
     fn wanted_for_deltas(&self, groups: &BTreeSet<u64>) -> Wanted {
         let mut wanted = Wanted::default();
-        for copy in self.copies().iter().filter(|copy| groups.contains(&copy.seal.id.publish.group)) {
+        for copy in self.chains.copies().iter().filter(|copy| groups.contains(&copy.seal.id.publish.group)) {
             copy.delta.lock().as_ref().inspect(|delta| wanted.add(delta.capacity()));
         }
         wanted
@@ -118,7 +94,7 @@ impl Store {
     /// A group's next publish will bring the same extents whole as its newest did.
     fn wanted_spares(&self, groups: &BTreeSet<u64>) -> (Wanted, Wanted) {
         let copies: Vec<_> = {
-            let index = self.index.lock();
+            let index = self.chains.index.lock();
             let open = index.listed().filter(|id| groups.contains(&id.publish.group));
             // An extent that was compacted came as a delta.
             open.filter_map(|id| index.sound(id).next_back()).cloned().collect()

@@ -10,12 +10,13 @@ use reshard_base::{Error, Hash, Result};
 use reshard_proto::{Durability, ExtentId, PublishId, chain::State, message::Occasion};
 use tokio::time::Instant;
 
-use super::{Store, chain::Chain, fault::Fault, settle::Check};
+use super::{Check, Verifier};
+use crate::{chain::Chain, chains::Part, fault::Fault};
 
 /// How many chains are read back at a time. Each takes a thread, and memory for its deltas.
 const CHAINS_AT_ONCE: usize = 4;
 
-impl Store {
+impl Verifier {
     /// Checks that it has these extents and all that they rest on, as durably as asked.
     pub async fn confirm(
         self: &Arc<Self>,
@@ -51,13 +52,13 @@ impl Store {
         extents: &[(u32, Hash)],
         durability: Durability,
     ) -> Result<Vec<Chain>> {
-        self.check_fit()?;
+        self.chains.check_fit()?;
         let vouch = |(index, digest): &(u32, Hash)| {
-            let (id, held) = (ExtentId { publish, index: *index }, self.index.lock());
+            let (id, held) = (ExtentId { publish, index: *index }, self.chains.index.lock());
             let chain = held.chain(State { id, digest: *digest }).filter(|_| held.is_listed(id));
-            let chain =
-                Some(chain.ok_or_else(|| self.absent(id))?).filter(|chain| chain.is_settled(durability));
-            chain.ok_or_else(|| Error::unavailable(format!("store {} can't vouch for {id}", self.id)))
+            let chain = Some(chain.ok_or_else(|| self.chains.absent(id))?)
+                .filter(|chain| chain.is_settled(durability));
+            chain.ok_or_else(|| Error::unavailable(format!("store {} can't vouch for {id}", self.chains.id)))
         };
         extents.iter().map(vouch).collect()
     }
@@ -70,8 +71,8 @@ impl Store {
         let _turn = self.proofs.enter(state, 1).await;
         // A damaged base may give way to the longer chain that it had replaced.
         loop {
-            let Some(chain) = self.index.lock().chain(state) else { return Ok(()) };
-            let passes = move |store: &Self| store.passes(&chain, check);
+            let Some(chain) = self.chains.index.lock().chain(state) else { return Ok(()) };
+            let passes = move |part: &Self| part.passes(&chain, check);
             let has_passed = match occasion {
                 Occasion::Publish { .. } => self.on_disk(passes).await?,
                 Occasion::Revert => self.on_disk_unless(|disk| disk.hangs, passes).await?,
@@ -89,7 +90,9 @@ impl Store {
         let passed = self.verify_chain(chain, check).and_then(|is_sound| {
             if is_sound && head.link.is_some() && !head.was_rebuilt.load(Relaxed) {
                 let span = 0..head.seal.len as usize;
-                chain.read(&self.index, |rebuilder| rebuilder.scan(&self.files, span, |_, _| {}))?;
+                chain.read(&self.chains.index, |rebuilder| {
+                    rebuilder.scan(&self.chains.files, span, |_, _| {})
+                })?;
                 head.was_rebuilt.store(true, Relaxed);
             }
             Ok(is_sound)

@@ -1,4 +1,4 @@
-//! Getting a chain from other stores: for repair, and for a new holder that is offered a delta.
+//! Getting a chain from other stores, step by step.
 //!
 //! The store asks what the others have of the state and its ancestors, picks where to start, and climbs from there.
 //! Each step is a delta's file as it is, or else the state whole: see [`super::mend`]. So the stores may have compacted
@@ -17,17 +17,19 @@ use reshard_session::Session;
 use tokio::time::{Instant, timeout};
 
 use super::{
-    Offer, Store,
-    chain::Chain,
-    compact::MAX_CHAIN_LENGTH,
+    Repairer,
+    mend::Mending,
+    sources::{Ancestries, Purpose, Sources},
+};
+use crate::{
+    arrival::{Offer, check_delta},
+    chain::{Chain, MAX_CHAIN_LENGTH},
+    chains::Part,
     copy::ExtentCopy,
-    deltas::check_delta,
     fault::Fault,
     header::DeltaFrame,
     index::Anchor,
-    mend::Mending,
-    settle::Check,
-    sources::{Lineages, Purpose, Sources},
+    verifier::Check,
 };
 
 /// The most holders that a writer's offer can make this store ask.
@@ -102,12 +104,12 @@ impl Ladder<'_> {
     }
 }
 
-impl Store {
+impl Repairer {
     /// Makes sure that this store has a sound copy of an extent. What was lying around is read back first.
     pub async fn repair(self: &Arc<Self>, session: &Session, order: &RepairOrder) -> Result<()> {
-        self.check_fit()?;
+        self.chains.check_fit()?;
         let _anchor = {
-            let mut index = self.index.lock();
+            let mut index = self.chains.index.lock();
             index.note_repair(order.id);
             index.anchor(order.id)
         };
@@ -115,7 +117,7 @@ impl Store {
         let since = Instant::now().checked_sub(order.wanted_for);
         let goal = Goal {
             state,
-            durability: self.at_least(order.durability),
+            durability: self.chains.at_least(order.durability),
             check: since.map_or(Check::Unchecked, Check::Since),
             insists: order.insists,
         };
@@ -124,23 +126,23 @@ impl Store {
             let _turn = self.copying.turn(order.id).await;
             self.obtain(goal, sources).await
         };
-        let work = self.copying.repair_share.run(&self.traffic, work).map(Ok);
-        let chain = self.unless_disk(|disk| disk.hangs, work).await?.map_err(|fault| match fault {
+        let work = self.copying.repair_share.run(&self.chains.traffic, work).map(Ok);
+        let chain = self.chains.unless_disk(|disk| disk.hangs, work).await?.map_err(|fault| match fault {
             // The leader takes these two kinds for news of the sources.
             Fault::Failed(Error { kind: ErrorKind::NotFound | ErrorKind::Conflict, message, .. }) => {
                 Error::unavailable(message)
             }
             fault => fault.into(),
         })?;
-        self.index.lock().list(order.id);
-        self.compaction.note_repair(&chain);
-        self.check_fit()
+        self.chains.index.lock().list(order.id);
+        self.compactor.note_repair(&chain);
+        self.chains.check_fit()
     }
 
     /// Takes a state's chain from the first of its holders that can give it. The caller has anchored the state.
     ///
     /// A commit waits for this, and the writer can always send the extent whole. So every wait for another has an end.
-    pub(super) async fn take_over(
+    pub(crate) async fn take_over(
         self: &Arc<Self>,
         session: &Session,
         state: State,
@@ -150,7 +152,7 @@ impl Store {
         let goal =
             Goal { state, durability: offer.durability, check: Check::Unchecked, insists: offer.insists };
         let turn = timeout(SOURCE_ANSWERS_WITHIN, self.copying.turn(state.id)).await;
-        let _turn = turn.map_err(|_| self.absent(state.id))?;
+        let _turn = turn.map_err(|_| self.chains.absent(state.id))?;
         for holder in holders.chunks(1).take(MAX_HOLDERS_ASKED) {
             let Some(_permit) = self.copying.permit_to_take_from(&holder[0]).await else { continue };
             match self.obtain(goal, Sources::new(session, &self.copying, holder, Purpose::HandOver)).await {
@@ -163,7 +165,7 @@ impl Store {
                 Err(_) => {}
             }
         }
-        Err(self.absent(state.id))
+        Err(self.chains.absent(state.id))
     }
 
     /// The caller has the chain's turn.
@@ -173,12 +175,12 @@ impl Store {
         }
         let (mut known, mut result) = (None, None);
         for _ in 0..MAX_CLIMBS {
-            let lineages = sources.lineages(goal.state).await;
-            let now_known = Some((self.index.lock().lineage(goal.state), lineages.clone()));
+            let ancestries = sources.ancestries(goal.state).await;
+            let now_known = Some((self.chains.index.lock().ancestry(goal.state), ancestries.clone()));
             if std::mem::replace(&mut known, now_known) == known {
                 break;
             }
-            let ladder = self.ladder(goal, lineages, &mut sources).await?;
+            let ladder = self.ladder(goal, ancestries, &mut sources).await?;
             match self.climb(goal, ladder, &mut sources).await {
                 Err(fault @ (Fault::Absent(_) | Fault::Damaged(_) | Fault::Unreachable(_))) => {
                     result = Some(fault)
@@ -191,7 +193,7 @@ impl Store {
 
     /// The state's chain, if this store has it sound.
     async fn settled(self: &Arc<Self>, goal: Goal, state: State) -> Result<Option<Chain>> {
-        match self.settle(state, goal.durability, goal.check).await {
+        match self.verifier.settle(state, goal.durability, goal.check).await {
             Ok(chain) => Ok(Some(chain)),
             Err(Fault::Failed(error)) => Err(error),
             Err(_) => Ok(None),
@@ -202,25 +204,25 @@ impl Store {
     async fn ladder<'a>(
         self: &Arc<Self>,
         goal: Goal,
-        mut lineages: Lineages<'a>,
+        mut ancestries: Ancestries<'a>,
         sources: &mut Sources<'a>,
     ) -> Result<Ladder<'a>> {
         let (mut ladder, mut next) = (Ladder { rungs: Vec::new(), ground: None }, Some(goal.state));
         while let Some(state) = next {
-            let anchor = self.index.lock().anchor(state.id);
+            let anchor = self.chains.index.lock().anchor(state.id);
             if let Some(chain) = self.settled(goal, state).await? {
                 ladder.ground = Some((chain, anchor));
                 break;
             }
-            let (own, others) = (self.index.lock().ancestor(state), lineages.remove(&state));
+            let (own, others) = (self.chains.index.lock().ancestor(state), ancestries.remove(&state));
             let mut rung = Rung { own, others: others.unwrap_or_default(), _anchor: anchor };
             // A store's answer ends at the first gap in its chain, and it may have what lies below that. Even where this
             // store has the delta, another may have a base that it compacted there, and no other may be left.
             let has_enough =
                 rung.has_sound_copy() && ladder.rungs.iter().chain([&rung]).any(Rung::is_sound_elsewhere);
             if !has_enough && rung.others.len() < sources.answering().len() {
-                lineages = sources.lineages(state).await;
-                rung.others = lineages.remove(&state).unwrap_or_default();
+                ancestries = sources.ancestries(state).await;
+                rung.others = ancestries.remove(&state).unwrap_or_default();
             }
             next = rung.link().map(|link| link.parent);
             ladder.rungs.push(rung);
@@ -240,7 +242,7 @@ impl Store {
         for rung in ladder.rungs.iter().rev() {
             // A damaged delta is replaced wherever it lies, but a new one is held to the limit as a writer's is.
             if let Some(link) = rung.link().filter(|_| has_parent && rung.own.delta == Condition::Missing) {
-                self.fold_if_full(link.parent).await?;
+                self.compactor.fold_if_full(link.parent).await?;
             }
             if has_parent && self.copy_delta(goal, rung, sources).await? {
                 continue;
@@ -252,12 +254,12 @@ impl Store {
             has_parent = failure.is_none();
         }
         failure.map_or(Ok(()), Err)?;
-        let chain = self.settle(goal.state, goal.durability, Check::Unchecked).await?;
-        // A delta with a right checksum may be in quarantine for giving wrong bytes, and then so does its twin.
+        let chain = self.verifier.settle(goal.state, goal.durability, Check::Unchecked).await?;
+        // A delta with a right checksum may be in quarantine for giving wrong bytes, and then so does the other store's.
         if ladder.rungs.iter().any(|rung| rung.own.delta == Condition::Damaged) {
             let (chain, span) = (chain.clone(), 0..chain.head().seal.len as usize);
-            self.on_disk(move |store| {
-                chain.read(&store.index, |all| all.scan(&store.files, span, |_, _| {}))
+            self.on_disk(move |part| {
+                chain.read(&part.chains.index, |all| all.scan(&part.chains.files, span, |_, _| {}))
             })
             .await?;
         }
@@ -275,9 +277,9 @@ impl Store {
         if rung.own.delta == Condition::Sound {
             return Ok(true);
         }
-        let (mut arrival, place) = (self.buffer_for_delta(link).await?, DeltaFrame::of(link).delta());
+        let (mut arrival, place) = (self.cache.buffer_for_delta(link).await?, DeltaFrame::of(link).delta());
         let (delta, own_link) = (&mut arrival.buffer[place], link.clone());
-        match self.on_disk(move |store| store.find_delta(&own_link)).await {
+        match self.on_disk(move |part| part.chains.find_delta(&own_link)).await {
             Ok(own) => delta.copy_from_slice(&own),
             Err(Fault::Failed(error)) => return Err(error),
             Err(_) => {
@@ -297,7 +299,7 @@ impl Store {
         let copy = ExtentCopy::of_delta(link.clone(), arrival.buffer);
         self.keep_mended(copy.clone(), arrival.counted, goal.durability, Mending::default()).await?;
         copy.uncache_delta();
-        self.counters.repaired.fetch_add(link.len.into(), Relaxed);
+        self.repaired_bytes.fetch_add(link.len.into(), Relaxed);
         Ok(true)
     }
 }

@@ -11,60 +11,63 @@ use std::{
 use reshard_proto::chain::State;
 use tokio::time::sleep;
 
-use super::{ExtentCopy, Store, chain::Chain, fault::Fault};
+use super::Verifier;
+use crate::{chain::Chain, chains::Part, copy::ExtentCopy, fault::Fault};
 
 /// How often every file is looked at, so that repair and the status hear of a loss even if nothing is published.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// A file that the disk has refused to delete is tried again once in this many looks.
 const LOOKS_PER_DELETION: usize = 12;
 
-impl Store {
+impl Verifier {
     /// Looks at the files of a state's chain, so that one which is gone is fetched again before a delta comes on top.
     /// Those of an earlier release get their parity now.
-    pub(super) async fn look_at_chain(self: &Arc<Self>, state: State) -> Result<(), Fault> {
-        let copies = self.index.lock().chain(state).iter().flat_map(Chain::copies).cloned().collect();
+    pub(crate) async fn look_at_chain(self: &Arc<Self>, state: State) -> Result<(), Fault> {
+        let copies = self.chains.index.lock().chain(state).iter().flat_map(Chain::copies).cloned().collect();
         self.look_at(copies).await?;
         self.add_parity(state).await
     }
 
-    pub(super) async fn watch_files(self: Arc<Self>) {
+    pub(crate) async fn watch_files(self: Arc<Self>) {
         for round in 0.. {
             sleep(LOOK_EVERY).await;
             // A disk that doesn't answer, or fails, is reported by its own watch.
-            _ = self.look_at(self.copies()).await;
+            _ = self.look_at(self.chains.copies()).await;
             _ = self.touch_a_file(round).await;
             self.retry_unread().await;
-            if round % LOOKS_PER_DELETION == 0 && self.files.health.failure().is_none() {
-                self.blocking(|store| store.files.retry_deletions()).await;
+            if round % LOOKS_PER_DELETION == 0 && self.chains.files.health.failure().is_none() {
+                self.blocking(|part| part.chains.files.retry_deletions()).await;
             }
         }
     }
 
     /// Finds a disk that has died while the store has nothing to write or to read.
     async fn touch_a_file(self: &Arc<Self>, round: usize) -> Result<(), Fault> {
-        let mut copies = self.copies();
+        let mut copies = self.chains.copies();
         copies.retain(|copy| copy.is_on_disk());
         let Some(place) = round.checked_rem(copies.len()) else { return Ok(()) };
         let copy = copies.swap_remove(place);
         drop(copies);
-        self.on_disk(move |store| copy.with_file(&store.index, |file| file.touch())).await
+        self.on_disk(move |part| copy.with_file(&part.chains.index, |file| file.touch())).await
     }
 
     /// Tries again to list the folder and to read the headers, where the disk gave an error at the start.
-    pub(super) async fn retry_unread(self: &Arc<Self>) {
-        if self.files.may_hide_files() {
-            let list = |store: &Self| store.files.adopt_hidden(|found| store.index.lock().adopt_late(found));
+    pub(crate) async fn retry_unread(self: &Arc<Self>) {
+        if self.chains.files.may_hide_files() {
+            let list = |part: &Self| {
+                part.chains.files.adopt_hidden(|found| part.chains.index.lock().adopt_late(found))
+            };
             // This waits for a disk that hangs, since two listings at once could both take charge of a file.
             _ = self.blocking(list).await;
-            if !self.files.may_hide_files() {
-                self.index.lock().note_listed();
+            if !self.chains.files.may_hide_files() {
+                self.chains.index.lock().note_listed();
             }
         }
-        let files = self.index.lock().nameless();
+        let files = self.chains.index.lock().nameless();
         for unread in files.into_iter().filter(|file| file.is_unread) {
-            let retry = move |store: &Self| {
-                let found = store.files.adopt(unread.file.path().to_owned())?;
-                store.index.lock().adopt_again(&unread, found);
+            let retry = move |part: &Self| {
+                let found = part.chains.files.adopt(unread.file.path().to_owned())?;
+                part.chains.index.lock().adopt_again(&unread, found);
                 Ok(())
             };
             // The file stays in quarantine, which has been reported.
@@ -74,16 +77,16 @@ impl Store {
 
     /// Looks at the files of the copies that count as checked, and reads back those that have changed. One that is
     /// gone or wrong goes into quarantine.
-    pub(super) async fn look_at(self: &Arc<Self>, mut copies: Vec<Arc<ExtentCopy>>) -> Result<(), Fault> {
+    pub(crate) async fn look_at(self: &Arc<Self>, mut copies: Vec<Arc<ExtentCopy>>) -> Result<(), Fault> {
         copies.retain(|copy| copy.is_on_disk() && copy.checked.load(Relaxed));
         if copies.is_empty() {
             return Ok(());
         }
-        self.on_disk(move |store| copies.iter().try_for_each(|copy| store.look_at_one(copy))).await
+        self.on_disk(move |part| copies.iter().try_for_each(|copy| part.look_at_one(copy))).await
     }
 
     fn look_at_one(&self, copy: &Arc<ExtentCopy>) -> Result<(), Fault> {
-        let has_changed = copy.with_file(&self.index, |file| file.has_changed());
+        let has_changed = copy.with_file(&self.chains.index, |file| file.has_changed());
         match has_changed.and_then(|has_changed| if has_changed { self.verify(copy) } else { Ok(()) }) {
             Err(Fault::Damaged(_)) => Ok(()),
             result => result,

@@ -7,7 +7,7 @@ use reshard_base::timing::REPAIR_YIELDS_AT_MOST;
 use reshard_proto::ExtentId;
 use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
-use super::{gates::Gates, share::Share};
+use crate::{gates::Gates, share::Share};
 
 /// Repair gets one part in this many of a busy store's time.
 const SHARE_ONE_IN: u32 = 4;

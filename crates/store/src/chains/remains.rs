@@ -1,36 +1,25 @@
-//! Giving repair what is left of an extent: its ancestors, its seal, and deltas and single chunks from any file
+//! Finding what is left of an extent: its seal, and deltas and single chunks from any file
 //! that still has them.
 
 use std::{cmp::Reverse, sync::Arc};
 
 use bytes::Bytes;
-use futures::TryFutureExt;
-use reshard_base::{Error, Hash, Result};
-use reshard_net::Connection;
+use reshard_base::{Hash, Result};
 use reshard_proto::{
     ExtentId, Seal,
-    chain::{Link, State, check_seal},
-    message::DataResponse,
+    chain::{Link, State},
     salvage::{MAX_OUTLINES, Outline, Remains, Scraps},
 };
-use reshard_session::serve::{Served, reply, working};
 
-use super::{ExtentCopy, Store, copy::Nameless, fault::Fault, file::chunk_len, header::DeltaFrame};
+use super::Chains;
+use crate::{
+    copy::{ExtentCopy, Nameless},
+    fault::Fault,
+    file::chunk_len,
+    header::DeltaFrame,
+};
 
-impl Store {
-    /// Sends what this store has of a state and its ancestors.
-    pub async fn send_lineage(&self, connection: &mut Connection, state: State) -> Served {
-        let lineage = self.index.lock().lineage(state);
-        reply(connection, DataResponse::Lineage(lineage), &[]).await
-    }
-
-    /// Sends a delta, from whichever file has it right.
-    pub async fn send_delta(self: &Arc<Self>, connection: &mut Connection, link: Link) -> Served {
-        let read = self.on_disk_for(link.seal.id, move |store| store.find_delta(&link));
-        let delta = working(connection, read.err_into()).await?;
-        reply(connection, DataResponse::Done, &delta).await
-    }
-
+impl Chains {
     /// This store's copies of a delta, those in quarantine included.
     fn copies_of_delta(&self, link: &Link) -> Vec<Arc<ExtentCopy>> {
         let is_same = |own: &Link| (own.parent, own.len, own.sum) == (link.parent, link.len, link.sum);
@@ -39,7 +28,7 @@ impl Store {
         copies.filter(|copy| copy.link.as_ref().is_some_and(is_same)).cloned().collect()
     }
 
-    pub(super) fn find_delta(&self, link: &Link) -> Result<Bytes, Fault> {
+    pub(crate) fn find_delta(&self, link: &Link) -> Result<Bytes, Fault> {
         for copy in self.copies_of_delta(link) {
             match copy.read_delta(&self.index) {
                 Ok((delta, true)) => return Ok(delta),
@@ -49,25 +38,7 @@ impl Store {
         Err(Fault::Absent(format!("store {} has no good delta of {}", self.id, link.seal.id)))
     }
 
-    /// Sends what is left of a delta that this store has only damaged.
-    pub async fn send_scraps(self: &Arc<Self>, connection: &mut Connection, link: Link, skip: u32) -> Served {
-        reply_with_scraps(connection, self.on_disk(move |store| store.find_scraps(&link, skip))).await
-    }
-
-    /// Sends what is left of a chunk that this store has only damaged.
-    pub async fn send_chunk_scraps(
-        self: &Arc<Self>,
-        connection: &mut Connection,
-        seal: Seal,
-        chunk: u32,
-        skip: u32,
-    ) -> Served {
-        let chunk = check_chunk(&seal, chunk)?;
-        reply_with_scraps(connection, self.on_disk(move |store| store.find_chunk_scraps(&seal, chunk, skip)))
-            .await
-    }
-
-    pub(super) fn find_chunk_scraps(&self, seal: &Seal, chunk: usize, skip: u32) -> Result<Scraps, Fault> {
+    pub(crate) fn find_chunk_scraps(&self, seal: &Seal, chunk: usize, skip: u32) -> Result<Scraps, Fault> {
         let whole = self.index.lock().candidates(State::of(seal)).find(|copy| copy.link.is_none()).cloned();
         match (whole, skip) {
             (Some(whole), 0) => whole.with_file(&self.index, |file| file.read_chunk_scraps(seal, chunk)),
@@ -78,7 +49,7 @@ impl Store {
         }
     }
 
-    pub(super) fn find_scraps(&self, link: &Link, skip: u32) -> Result<Scraps, Fault> {
+    pub(crate) fn find_scraps(&self, link: &Link, skip: u32) -> Result<Scraps, Fault> {
         let copies = self.copies_of_delta(link);
         if copies.is_empty() {
             return self
@@ -107,19 +78,7 @@ impl Store {
         ranked.into_iter().nth(skip as usize).map(|(_, file)| file).ok_or_else(|| self.absent(seal.id))
     }
 
-    /// Sends what this store knows of an extent.
-    pub async fn send_remains(
-        self: &Arc<Self>,
-        connection: &mut Connection,
-        id: ExtentId,
-        digest: Hash,
-    ) -> Served {
-        let read = self.on_disk(move |store| Ok(store.remains(id, digest)?));
-        let remains = working(connection, read.err_into()).await?;
-        reply(connection, DataResponse::Remains(remains), &[]).await
-    }
-
-    fn remains(&self, id: ExtentId, digest: Hash) -> Result<Remains> {
+    pub(crate) fn remains(&self, id: ExtentId, digest: Hash) -> Result<Remains> {
         if let Ok(copy) = self.find_readable(id, digest) {
             return Ok(Remains::Seal(copy.seal.clone()));
         }
@@ -143,15 +102,7 @@ impl Store {
         Ok(Remains::Nameless(outlines))
     }
 
-    /// Sends one chunk, from whichever file has it right.
-    pub async fn send_chunk(self: &Arc<Self>, connection: &mut Connection, seal: Seal, chunk: u32) -> Served {
-        let chunk = check_chunk(&seal, chunk)?;
-        let read = self.on_disk_for(seal.id, move |store| store.find_chunk(&seal, chunk));
-        let bytes = working(connection, read.err_into()).await?;
-        reply(connection, DataResponse::Done, &bytes).await
-    }
-
-    pub(super) fn find_chunk(&self, seal: &Seal, chunk: usize) -> Result<Vec<u8>, Fault> {
+    pub(crate) fn find_chunk(&self, seal: &Seal, chunk: usize) -> Result<Vec<u8>, Fault> {
         let mut bytes = vec![0; chunk_len(seal, chunk)];
         if let Ok(copy) = self.find_readable(seal.id, seal.digest())
             && was_found(self.rebuild(&copy, |rebuilder| rebuilder.fill(chunk, &mut bytes)))?
@@ -172,23 +123,6 @@ impl Store {
         }
         Err(Fault::Absent(format!("store {} has no good chunk {chunk} of {}", self.id, seal.id)))
     }
-}
-
-/// Checks a seal and the number of a chunk that a peer has sent.
-fn check_chunk(seal: &Seal, chunk: u32) -> Result<usize> {
-    check_seal(seal)?;
-    let has_it = (chunk as usize) < seal.sums.len();
-    has_it
-        .then_some(chunk as usize)
-        .ok_or_else(|| Error::invalid(format!("{} has no chunk {chunk}", seal.id)))
-}
-
-async fn reply_with_scraps(
-    connection: &mut Connection,
-    read: impl Future<Output = Result<Scraps, Fault>>,
-) -> Served {
-    let Scraps { doubtful, bytes } = working(connection, read.err_into()).await?;
-    reply(connection, DataResponse::Scraps { doubtful }, &bytes).await
 }
 
 /// A failure that says nothing about the file stays one, so that no chunk is given up for lost because of it.

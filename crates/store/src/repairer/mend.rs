@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, Result};
+use reshard_base::Result;
 use reshard_plan::CHUNK_BYTES;
 use reshard_proto::{
     Durability, Seal,
@@ -18,12 +18,16 @@ use tokio::time::sleep;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::{
-    ExtentCopy, Store,
+    Repairer,
+    sources::{Sources, of_source},
+};
+use crate::{
+    arrival::{Arrival, check_arrival, read_chunks},
     chain::Chain,
+    chains::Part,
+    copy::ExtentCopy,
     fault::Fault,
     file::chunk_len,
-    receive::{Arrival, check_arrival, read_chunks},
-    sources::{Sources, of_source},
 };
 
 /// How often the store tries again to replace the files in quarantine whose sound copies are only in memory.
@@ -33,14 +37,14 @@ const MAX_SCRAP_FILES: u32 = 4096;
 
 /// What speaks for keeping a copy where room is short.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Mending {
+pub(crate) struct Mending {
     /// No store may have it sound.
     is_pieced: bool,
     /// No other store will take it.
     insists: bool,
 }
 
-impl Store {
+impl Repairer {
     /// Gets a state whole. `own` is what this store has of it. Of a damaged file, only the bad chunks are fetched.
     pub(super) async fn copy_whole(
         self: &Arc<Self>,
@@ -68,7 +72,7 @@ impl Store {
         };
         let (len, copy) = (seal.len, ExtentCopy::of_whole(seal, arrival.buffer));
         self.keep_mended(copy, arrival.counted, durability, Mending { is_pieced, insists }).await?;
-        self.counters.repaired.fetch_add(len.into(), Relaxed);
+        self.repaired_bytes.fetch_add(len.into(), Relaxed);
         Ok(())
     }
 
@@ -83,7 +87,7 @@ impl Store {
         if seal.digest() != digest {
             return Err(Fault::Unreachable(format!("{source} sent another extent than {id}")));
         }
-        let mut arrival = self.buffer_for(&seal).await?;
+        let mut arrival = self.cache.buffer_for(&seal).await?;
         let read = read_chunks(&mut connection, &mut arrival);
         let sums = sources.in_time(source, seal.len as usize, read).await?;
         connection.recycle();
@@ -97,7 +101,7 @@ impl Store {
         sources: &mut Sources<'_>,
     ) -> Result<(Seal, Arrival), Fault> {
         let lacks = |part: &str| Fault::Absent(format!("no store that answers has {part} of {}", state.id));
-        let mut seal = self.find_readable(state.id, state.digest).ok().map(|own| own.seal.clone());
+        let mut seal = self.chains.find_readable(state.id, state.digest).ok().map(|own| own.seal.clone());
         let mut outlines = Vec::new();
         for remains in sources.survey(state).await {
             match remains {
@@ -107,10 +111,10 @@ impl Store {
         }
         let recover = move |_: &Self| seal.or_else(|| recover_seal(state.id, state.digest, &outlines));
         let seal = self.blocking(recover).await.ok_or_else(|| lacks("the seal"))?;
-        let mut arrival = self.buffer_for(&seal).await?;
+        let mut arrival = self.cache.buffer_for(&seal).await?;
         for (chunk, bytes) in arrival.buffer.chunks_mut(CHUNK_BYTES).enumerate() {
             let own_seal = seal.clone();
-            match self.on_disk(move |store| store.find_chunk(&own_seal, chunk)).await {
+            match self.on_disk(move |part| part.chains.find_chunk(&own_seal, chunk)).await {
                 Ok(own) => bytes.copy_from_slice(&own),
                 Err(Fault::Failed(error)) => return Err(error.into()),
                 Err(_) if sources.fetch_chunk(&seal, chunk, bytes).await => {}
@@ -131,7 +135,7 @@ impl Store {
         sources: &mut Sources<'_>,
     ) -> Result<Option<Vec<u8>>> {
         let (request, own) = (|skip| DataRequest::ReadScraps { link: link.clone(), skip }, link.clone());
-        let find_own = move |store: &Self, skip| store.find_scraps(&own, skip);
+        let find_own = move |part: &Self, skip| part.chains.find_scraps(&own, skip);
         self.join_files(link.sum, link.len as usize, sources, request, find_own).await
     }
 
@@ -144,7 +148,7 @@ impl Store {
     ) -> Result<Option<Vec<u8>>> {
         let request = |skip| DataRequest::ReadChunkScraps { seal: seal.clone(), chunk: chunk as u32, skip };
         let own = seal.clone();
-        let find_own = move |store: &Self, skip| store.find_chunk_scraps(&own, chunk, skip);
+        let find_own = move |part: &Self, skip| part.chains.find_chunk_scraps(&own, chunk, skip);
         self.join_files(seal.sums[chunk], chunk_len(seal, chunk), sources, request, find_own).await
     }
 
@@ -169,7 +173,7 @@ impl Store {
                 .into_iter()
                 .unzip::<_, _, _, Vec<_>>();
             let find_own = find_own.clone();
-            match self.on_disk(move |store| find_own(store, skip)).await {
+            match self.on_disk(move |part| find_own(part, skip)).await {
                 Err(Fault::Failed(error)) => return Err(error),
                 own => scraps.extend(own),
             }
@@ -191,29 +195,29 @@ impl Store {
     /// Keeps a copy that repair or a hand-over has made.
     ///
     /// It is listed even if it was fetched only as an ancestor, since its version may live, and lose its other copies.
-    pub(super) async fn keep_mended(
+    pub(crate) async fn keep_mended(
         self: &Arc<Self>,
         copy: Arc<ExtentCopy>,
         counted: TaskTrackerToken,
         durability: Durability,
         Mending { is_pieced, insists }: Mending,
     ) -> Result<()> {
-        let credit_bytes = self.index.lock().bytes_awaiting_repair();
+        let credit_bytes = self.chains.index.lock().bytes_awaiting_repair();
         // A file in quarantine is freed only for another file, even if the version asks for none.
         if durability == Durability::Memory && credit_bytes == 0 {
-            return self.index.lock().insert_listed(copy);
+            return self.chains.index.lock().insert_listed(copy);
         }
-        self.blocking(move |store| {
+        self.blocking(move |part| {
             let _counted = counted;
-            let saved = store.save_copied(&copy, credit_bytes, insists);
-            saved.is_ok().then(|| store.read_back_if_suspect(&copy)).transpose()?;
+            let saved = part.compactor.save_copied(&copy, credit_bytes, insists);
+            saved.is_ok().then(|| part.read_back_if_suspect(&copy)).transpose()?;
             match saved {
                 Err(error) if durability == Durability::Disk => {
                     // Readers get it from memory until a disk has room.
-                    is_pieced.then(|| store.index.lock().set_aside(copy));
+                    is_pieced.then(|| part.chains.index.lock().set_aside(copy));
                     Err(error)
                 }
-                _ => store.index.lock().insert_listed(copy),
+                _ => part.chains.index.lock().insert_listed(copy),
             }
         })
         .await
@@ -221,29 +225,20 @@ impl Store {
 
     /// A disk that has spoiled a file may spoil its replacement too. The error then has the leader turn to another store.
     fn read_back_if_suspect(&self, copy: &Arc<ExtentCopy>) -> Result<()> {
-        if self.index.lock().damage_found() == 0 {
+        if self.chains.index.lock().damage_found() == 0 {
             return Ok(());
         }
-        self.read_back_or_free(copy)
-    }
-
-    /// Checks a file that has just been written, and isn't in the index yet.
-    pub(super) fn read_back_or_free(&self, copy: &Arc<ExtentCopy>) -> Result<()> {
-        self.verify(copy).map_err(|fault| {
-            copy.free();
-            let why = Error::from(fault).message;
-            Error::unavailable(format!("store {} can't read back what it has written: {why}", self.id))
-        })
+        self.verifier.read_back_or_free(copy)
     }
 
     /// Writes the sound chains of damaged files to the disk, where that failed at first or wasn't asked for. The leader
     /// sees a sound copy, so no repair would come back to them.
-    pub(super) async fn keep_replacing(self: Arc<Self>) {
+    pub(crate) async fn keep_replacing(self: Arc<Self>) {
         loop {
             sleep(REPLACE_EVERY).await;
-            let chains = self.index.lock().unsaved_replacements();
+            let chains = self.chains.index.lock().unsaved_replacements();
             for chain in chains {
-                if let Err(error) = self.blocking(move |store| store.save_replacement(&chain)).await {
+                if let Err(error) = self.blocking(move |part| part.save_replacement(&chain)).await {
                     tracing::warn!(%error, "can't replace a damaged file, and will try again");
                     break;
                 }
@@ -253,11 +248,11 @@ impl Store {
 
     fn save_replacement(&self, chain: &Chain) -> Result<()> {
         for copy in chain.copies().filter(|copy| !copy.is_on_disk()) {
-            let credit_bytes = self.index.lock().bytes_awaiting_repair();
-            self.save_making_room(copy, credit_bytes)?;
-            self.index.lock().note_change();
+            let credit_bytes = self.chains.index.lock().bytes_awaiting_repair();
+            self.compactor.save_making_room(copy, credit_bytes)?;
+            self.chains.index.lock().note_change();
         }
-        self.index.lock().free_replaced(chain.head().state());
+        self.chains.index.lock().free_replaced(chain.head().state());
         Ok(())
     }
 }

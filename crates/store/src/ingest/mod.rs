@@ -1,0 +1,243 @@
+//! Taking extents in from writers.
+
+mod admission;
+mod deltas;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use reshard_base::{Error, ErrorKind, Result};
+use reshard_net::Connection;
+use reshard_proto::{
+    Durability, ExtentId, Seal,
+    chain::{Link, State, check_seal},
+    message::{Body, Change, DataResponse, Descent},
+};
+use reshard_session::{
+    Session,
+    serve::{Failure, Served, reply, working},
+};
+use tokio::sync::Semaphore;
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use self::admission::{Admission, Transfer};
+use crate::{
+    arrival::{Arrival, Offer, check_arrival, read_chunks},
+    cache::Cache,
+    chains::{Chains, Part},
+    compactor::Compactor,
+    copy::ExtentCopy,
+    header::{DeltaFrame, Header},
+    repairer::Repairer,
+    verifier::{Check, Verifier},
+};
+
+/// How many files are written at a time. Their syncs share the file system's commits, and each takes a thread.
+const WRITES_AT_ONCE: usize = 64;
+
+impl Offer {
+    /// Whether it needs the disk, and another store's would do.
+    fn may_leave(&self) -> bool {
+        self.durability == Durability::Disk && !self.insists
+    }
+
+    /// The sending of so many bytes for it.
+    fn transfer(&self, len: u32, connection: &Connection) -> Transfer {
+        let (group, turn) = (self.seal.id.publish.group, self.turn);
+        Transfer { group, turn, bytes: len.into(), is_on_the_link: !connection.is_local() }
+    }
+}
+
+/// Takes extents and deltas from writers.
+pub struct Ingest {
+    chains: Arc<Chains>,
+    cache: Arc<Cache>,
+    compactor: Arc<Compactor>,
+    verifier: Arc<Verifier>,
+    repairer: Arc<Repairer>,
+    admission: Admission,
+    writes: Arc<Semaphore>,
+    stored_bytes: AtomicU64,
+}
+
+impl Part for Ingest {
+    fn chains(&self) -> &Chains {
+        &self.chains
+    }
+}
+
+impl Ingest {
+    pub(crate) fn new(
+        chains: Arc<Chains>,
+        cache: Arc<Cache>,
+        compactor: Arc<Compactor>,
+        verifier: Arc<Verifier>,
+        repairer: Arc<Repairer>,
+    ) -> Arc<Self> {
+        let (admission, writes) =
+            (Admission::new(cache.memory.limit()), Semaphore::new(WRITES_AT_ONCE).into());
+        Arc::new(Self {
+            chains,
+            cache,
+            compactor,
+            verifier,
+            repairer,
+            admission,
+            writes,
+            stored_bytes: 0.into(),
+        })
+    }
+
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        self.stored_bytes.load(Relaxed)
+    }
+
+    /// Takes an extent from a writer, and answers once it is as safe as asked.
+    pub async fn put(
+        self: &Arc<Self>,
+        session: &Session,
+        connection: &mut Connection,
+        offer: Offer,
+        descent: Option<Descent>,
+    ) -> Served {
+        self.chains.traffic.note();
+        check_seal(&offer.seal)?;
+        let offer = Offer { durability: self.chains.at_least(offer.durability), ..offer };
+        // An extent on no chain can go elsewhere for nothing, so it doesn't wait to see whether a late write was a hiccup.
+        if descent.is_none() && offer.may_leave() && self.chains.files.health.is_suspect() {
+            return Err(self.chains.slow_disk().into());
+        }
+        let state = State::of(&offer.seal);
+        let parent = descent.as_ref().map(|Descent { base, .. }| State {
+            id: ExtentId { publish: base.publish, ..state.id },
+            digest: base.digest,
+        });
+        if !self.for_writer(connection, &offer, self.has(state, offer.durability)).await? {
+            match self.take(session, connection, &offer, parent.zip(descent)).await {
+                Err(Failure::Refused(error)) if error.kind == ErrorKind::Full => {
+                    return Err(self.compactor.refuse(&offer, error).await.into());
+                }
+                taken => taken?,
+            }
+            self.chains.traffic.note();
+        }
+        let link = self.chains.index.lock().delta(state).and_then(|delta| delta.link.clone());
+        let is_delta = link.as_ref().is_some_and(|link| Some(link.parent) == parent);
+        let file_bytes =
+            crate::file_bytes(link.map_or(offer.seal.len as usize, |it| DeltaFrame::of(&it).len()));
+        reply(connection, DataResponse::Kept { is_delta, file_bytes }, &[]).await
+    }
+
+    /// Runs a part of a put. A writer that has other stores to try is sent away as soon as the disk is slow.
+    async fn for_writer<T>(
+        &self,
+        connection: &mut Connection,
+        offer: &Offer,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T, Failure> {
+        working(connection, self.chains.unless_disk(|disk| disk.is_slow && offer.may_leave(), Box::pin(work)))
+            .await
+    }
+
+    /// Keeps the extent as a delta if it can, and otherwise whole.
+    async fn take(
+        self: &Arc<Self>,
+        session: &Session,
+        connection: &mut Connection,
+        offer: &Offer,
+        descent: Option<(State, Descent)>,
+    ) -> Served {
+        match descent {
+            Some((parent, Descent { holders, change: Change::Delta { len, sum, inline }, .. })) => {
+                let link = Link { seal: offer.seal.clone(), parent, count: 0, len, sum };
+                let _anchor = self.chains.index.lock().anchor(parent.id);
+                let footing = self.footing(session, &link, &holders, offer);
+                if link.check().is_ok()
+                    && !self.has_refused(&link)
+                    && let Some(chain) = self.for_writer(connection, offer, footing).await?
+                {
+                    let count = chain.next_count(&self.chains.index.lock());
+                    drop(chain);
+                    return self.take_delta(connection, offer, Link { count, ..link.clone() }, inline).await;
+                }
+            }
+            Some((parent, Descent { change: Change::Unknown(lanes), .. })) => {
+                lanes.check(offer.seal.len as usize)?;
+                let whole = self.take_whole(connection, offer).await?;
+                return self
+                    .for_writer(connection, offer, self.save_as_delta(offer, (parent, lanes), whole))
+                    .await;
+            }
+            None => {}
+        }
+        let whole = self.take_whole(connection, offer).await?;
+        self.for_writer(connection, offer, self.save(offer.seal.clone(), whole, offer.durability)).await
+    }
+
+    async fn take_whole(&self, connection: &mut Connection, offer: &Offer) -> Result<Arrival, Failure> {
+        let transfer = offer.transfer(offer.seal.len, connection);
+        let admitted = async {
+            let permit = self.admission.enter(transfer).await;
+            Ok((permit, self.cache.buffer_for(&offer.seal).await?))
+        };
+        let (_permit, mut arrival) = self.for_writer(connection, offer, admitted).await?;
+        reply(connection, DataResponse::Admitted { delta: false }, &[]).await?;
+        if connection.recv::<Body>().await.map_err(Failure::Broken)? != Body::Full {
+            return Err(Failure::Broken(Error::invalid("a delta came unasked")));
+        }
+        if offer.durability == Durability::Disk {
+            // If there is no memory for it now, it is made when the file is written.
+            arrival.tail =
+                self.chains.files.begin_tail(&Header::of_extent(&offer.seal), arrival.buffer.len()).ok();
+        }
+        let sums = read_chunks(connection, &mut arrival).await.map_err(Failure::Broken)?;
+        Ok(check_arrival(&offer.seal, &sums).map(|()| arrival)?)
+    }
+
+    /// Whether it has the extent already, as durably as asked. It is listed then, even if it was only an ancestor.
+    pub(crate) async fn has(self: &Arc<Self>, state: State, durability: Durability) -> Result<bool> {
+        self.chains.check_fit()?;
+        let _anchor = self.chains.index.lock().anchor(state.id);
+        let has_it = self.verifier.look_at_chain(state).await.is_ok()
+            && self.verifier.settle(state, durability, Check::Unchecked).await.is_ok();
+        has_it.then(|| self.chains.index.lock().list(state.id));
+        Ok(has_it)
+    }
+
+    pub(crate) async fn save(
+        self: &Arc<Self>,
+        seal: Seal,
+        arrival: Arrival,
+        durability: Durability,
+    ) -> Result<()> {
+        let (len, copy) = (seal.len, ExtentCopy::of_whole(seal, arrival.buffer));
+        *copy.tail.lock() = arrival.tail;
+        self.keep_listed(copy, arrival.counted, durability).await?;
+        self.stored_bytes.fetch_add(len.into(), Relaxed);
+        Ok(())
+    }
+
+    /// Adds a copy that has arrived to the inventory, once it is as safe as asked.
+    pub(crate) async fn keep_listed(
+        self: &Arc<Self>,
+        copy: Arc<ExtentCopy>,
+        counted: TaskTrackerToken,
+        durability: Durability,
+    ) -> Result<()> {
+        if durability == Durability::Memory {
+            self.chains.index.lock().insert_listed(copy)?;
+            // If the store began to stop meanwhile, this copy may not be saved with the rest.
+            return self.chains.check_running();
+        }
+        // The thread keeps the turn, so that writers who hang up can't pile threads onto a disk that hangs.
+        let turn = self.writes.clone().acquire_owned().await;
+        self.blocking(move |part| {
+            let _held = (counted, turn);
+            part.compactor.save_making_room(&copy, 0)?;
+            part.chains.index.lock().insert_listed(copy)
+        })
+        .await
+    }
+}
