@@ -1,5 +1,7 @@
 # Who has which version
 
+The section on "all" is superseded by [whom to wait for](whom-to-wait-for.md).
+
 Nothing showed which worker served which version, so an on-policy trainer couldn't know when to sample again. The hard part is not the list, but that
 `wait_applied` must never return wrongly, with state that is kept out of the log.
 

@@ -51,3 +51,5 @@ In `crates/proto/tests/proto/fleets.rs`, `a_reader_that_is_killed_with_a_node_th
 ## Cost
 
 A node takes a second longer to stop if one of its readers is paused or finds no leader, and up to 2 s more if it has news and finds none itself.
+
+**How it ended.** No wait rests on the list any more: [the caller says whom to wait for](../whom-to-wait-for.md). `a_dead_reader_holds_no_wait_up_even_for_its_own_name` asserts that.

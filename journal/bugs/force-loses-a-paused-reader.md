@@ -33,3 +33,5 @@ expected to fail.
 ## Cost
 
 None.
+
+**How it ended.** No wait rests on the list any more: [the caller says whom to wait for](../whom-to-wait-for.md). `test_a_wait_does_not_pass_over_a_paused_reader_that_a_forced_voter_never_knew` asserts that.

@@ -53,3 +53,5 @@ A wait with `count` was never wrong.
   - a node that ends for good together with its readers, if one of them was in another network namespace or the leader changes too.
 - A listed reader with a node keeps one more descriptor and one empty file. Opening waits for the voters' copies, which is one round trip and at most one of the leader's ticks.
 - Protocol 5. The voters keep their copy in a new file, `census`, and no longer read `readers`.
+
+**How it ended.** No wait rests on the list any more: [the caller says whom to wait for](../whom-to-wait-for.md). `a_silent_reader_is_forgotten_but_still_waited_for_and_comes_back_if_it_lives` asserts that.

@@ -25,3 +25,5 @@ of the list would have to name them, and a rolling restart breaks those too, so 
 ## Test
 
 `a_reader_without_a_node_that_ends_during_an_election_leaves_the_list` in `crates/proto/tests/proto/fleets.rs` is expected to fail.
+
+**How it ended.** No wait rests on the list any more: [the caller says whom to wait for](../whom-to-wait-for.md). `a_dead_reader_holds_no_wait_up_even_for_its_own_name` asserts that.

@@ -65,3 +65,5 @@ after it. `a_paused_reader_that_no_voter_has_saved_is_still_waited_for` is expec
 - While the catalog is out of reach or the list is full, opening a reader takes 8 s or its `timeout`, where it took 1.5 s.
 - Each voter writes its copy once for each new leader.
 - Protocol 6. The file is as it was.
+
+**How it ended.** No wait rests on the list any more: [the caller says whom to wait for](../whom-to-wait-for.md). `a_new_leader_passes_over_no_reader_that_it_has_never_heard_of_and_answers_at_once` asserts that.

@@ -1,5 +1,7 @@
 """Errors, sorted by what the caller should do next."""
 
+from collections.abc import Sequence
+
 from . import _native
 
 
@@ -28,7 +30,13 @@ class Unavailable(Error):
 
 
 class Timeout(Error, TimeoutError):
-    """Time ran out. A commit's outcome may be unknown: wait again."""
+    """Time ran out. A commit's outcome may be unknown: wait again.
+
+    Attributes:
+        confirmed: From `Store.wait_applied`, the names of the readers that did confirm the version.
+    """
+
+    confirmed: Sequence[str] = ()
 
 
 class Denied(Error):

@@ -143,7 +143,10 @@ class Store(ClosingAfterCommits):
         return Reader(self, native, arrays, name)
 
     def readers(self, model: str, *, timeout: float | None = None) -> list[ReaderStatus]:
-        """Return the model's open readers by name, each with the version that it has just confirmed."""
+        """Return the model's readers by name, each with the version that it has just confirmed.
+
+        The list is advisory: it lacks readers that have been silent for 30 s, or since the leader changed.
+        """
         return [
             ReaderStatus(*it) for it in self._native.readers(_model(model), seconds(timeout, ASK_TIMEOUT))
         ]
@@ -154,25 +157,32 @@ class Store(ClosingAfterCommits):
         version: int | str,
         *,
         count: int | None = None,
+        names: Iterable[str] | None = None,
         match: str | None = None,
         timeout: float | None = None,
-    ) -> None:
-        """Wait until readers hold exactly this version. A `Timeout` names those that don't.
+    ) -> list[str]:
+        """Wait until readers hold exactly this version, and return the names of those that confirmed it.
+
+        Give `count` or `names`. A `Timeout` has the names of those that did confirm, as `confirmed`.
 
         Args:
             model: The model's name.
             version: A number, which needn't be committed yet, or a pin's name.
-            count: How many readers are enough. The default is all that match, and at least one.
-            match: A pattern for their whole names, with a shell's `*`, `?` and `[...]`.
+            count: How many readers are enough. With `names`, the default is all of those.
+            names: The readers to wait for. A name that is given twice stands for two readers.
+            match: With `count`, a pattern for their whole names, with a shell's `*`, `?` and `[...]`.
             timeout: Seconds to wait. The default is 600.
         """
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
+        if isinstance(names, str | bytes) or not isinstance(names, Iterable | None):
+            raise refuse("names", "a list of readers' names", names)
         among = (
             None if count is None else natural("count", count),
             None if match is None else text("match", match),
+            None if names is None else [text("a reader's name", it) for it in names],
         )
         number = self._number(model, version, deadline)
-        self._native.wait_applied(_model(model), number, among, deadline.left())
+        return self._native.wait_applied(_model(model), number, among, deadline.left())
 
     def hold(
         self,

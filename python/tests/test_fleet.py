@@ -2,6 +2,7 @@
 
 import json
 import os
+import pickle
 import signal
 import socket
 import subprocess
@@ -61,17 +62,17 @@ def test_a_reader_is_listed_with_what_its_arrays_hold(store, model, node):
         with reader.stage(2) as staged:
             staged.copy([Shard("w", np.zeros(8))])
             until_listed(store, model, [("a", 1, "behind")])
-            assert_held_up(store, model, 2, '"a" has 1')
+            assert_held_up(store, model, 2, '"a" has 1', count=1)
             store.pin(model, 1, "prod")
-            store.wait_applied(model, "prod")
+            assert store.wait_applied(model, "prod", names=["a"]) == ["a"]
             until_listed(store, model, [("a", 1, "pinned")])
 
             staged.copy([Shard("w", array[:4], offset=(0,))])
-            assert_held_up(store, model, 1, '"a" has none')
+            assert_held_up(store, model, 1, '"a" has none', names=["a"])
             staged.apply()
-            store.wait_applied(model, 2)
+            store.wait_applied(model, 2, count=1)
             reader.rebind([Shard("w", np.zeros(8))])
-            assert_held_up(store, model, 2, '"a" has none')
+            assert_held_up(store, model, 2, '"a" has none', names=["a"])
         reader.fetch()
         until_listed(store, model, [("a", 2, "current")])
         reader.close()
@@ -85,13 +86,31 @@ def test_a_wait_takes_a_count_and_a_pattern(store, model):
     assert readers[3].name == f"{socket.gethostname()}:{os.getpid()}"
     readers[0].fetch()
     readers[1].fetch()
-    store.wait_applied(model, 2, count=2)
-    store.wait_applied(model, 2, count=1, match="rollout-*")
-    assert_held_up(store, model, 2, 'match "rollout-*" have it; "rollout-1/tp-0" has none', match="rollout-*")
-    assert_held_up(store, model, 2, 'no open reader matches "rollout"', match="rollout")
+    assert store.wait_applied(model, 2, count=2) == names[:2]
+    assert store.wait_applied(model, 2, count=1, match="rollout-*") == names[1:2]
+    words = 'match "rollout-*" have it, and 2 must; "rollout-1/tp-0" has none'
+    assert_held_up(store, model, 2, words, count=2, match="rollout-*")
+    assert_held_up(store, model, 2, 'no listed reader matches "rollout"', count=1, match="rollout")
     readers[2].fetch()
-    store.wait_applied(model, 2, match="rollout-[01]*")
-    assert_held_up(store, model, 2, f'3 of 4 have it; "{readers[3].name}" has none')
+    store.wait_applied(model, 2, count=2, match="rollout-[01]*")
+    assert_held_up(store, model, 2, f'3 of 4 have it, and 4 must; "{readers[3].name}" has none', count=4)
+
+
+@pytest.mark.usefixtures("two_versions")
+def test_a_wait_takes_names_and_its_timeout_tells_who_confirmed(store, model):
+    readers = {name: store.reader(model, [Shard("w", np.zeros(8))], name=name) for name in "abc"}
+    for name, version in {"a": 2, "b": 1, "c": 2}.items():
+        readers[name].fetch(version)
+    assert store.wait_applied(model, 2, names={"c": 0, "a": 0}.keys()) == ["a", "c"]
+    assert store.wait_applied(model, 2, names=list("abc"), count=2) == ["a", "c"]
+    assert store.wait_applied(model, 2, names=[]) == []
+    for among in {"names": list("abcd")}, {"count": 3}:
+        deadline, confirmed = time.monotonic() + 90, None
+        while confirmed != ["a", "c"]:
+            with pytest.raises(reshard.Timeout) as caught:
+                store.wait_applied(model, 2, timeout=0, **among)
+            confirmed = pickle.loads(pickle.dumps(caught.value)).confirmed
+            assert set(confirmed) <= {"a", "c"} and time.monotonic() < deadline
 
 
 @pytest.mark.usefixtures("two_versions")
@@ -101,12 +120,12 @@ def test_a_paused_process_never_counts_and_a_killed_one_drops_out(store, model, 
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker:
         try:
             assert worker.stdout.readline() == b"2\n"
-            store.wait_applied(model, 2)
+            store.wait_applied(model, 2, count=1)
             worker.send_signal(signal.SIGSTOP)
             os.waitpid(worker.pid, os.WUNTRACED)
             assert_held_up(store, model, 2, '"other" doesn\'t answer', count=1)
             worker.send_signal(signal.SIGCONT)
-            store.wait_applied(model, 2)
+            store.wait_applied(model, 2, count=1)
         finally:
             worker.kill()
     until_listed(store, model, [])
@@ -117,7 +136,7 @@ def test_the_command_shows_names_as_text(store, model):
     name = "a\n\x1b[31m\tb"
     with store.reader(model, [Shard("w", np.zeros(8))], name=name) as reader:
         reader.fetch(1)
-        store.wait_applied(model, 1)
+        store.wait_applied(model, 1, count=1)
         listed = json.loads(subprocess.check_output([*COMMAND, "readers", model, "--json"]))
         text = subprocess.check_output([*COMMAND, "readers", model], text=True)
     [found] = listed["readers"]
@@ -134,11 +153,16 @@ def test_the_command_shows_names_as_text(store, model):
         (lambda store: store.reader("m", [], name="x" * 513), "reader name has 1 to 512 bytes"),
         (lambda store: store.reader("m", [], name=7), "a reader's name must be a string"),
         (lambda store: store.readers(""), "model name"),
-        (lambda store: store.wait_applied("m", None), "version must be"),
-        (lambda store: store.wait_applied("m", 0), "a version is 1 to"),
+        (lambda store: store.wait_applied("m", None, count=1), "version must be"),
+        (lambda store: store.wait_applied("m", 0, count=1), "a version is 1 to"),
         (lambda store: store.wait_applied("m", 1, count=-1), "count must be"),
         (lambda store: store.wait_applied("m", 1, match=["a"]), "match must be a string"),
         (lambda store: store.wait_applied("m", 1, match="a["), "no pattern"),
+        (lambda store: store.wait_applied("m", 1), r"pass count=N, or names=\["),
+        (lambda store: store.wait_applied("m", 1, match="a*"), "pass count=N"),
+        (lambda store: store.wait_applied("m", 1, names="abc"), "names must be a list"),
+        (lambda store: store.wait_applied("m", 1, names=3), "names must be a list"),
+        (lambda store: store.wait_applied("m", 1, names=[3]), "a reader's name must be a string"),
     ],
 )
 def test_bad_arguments_are_named(store, call, words):

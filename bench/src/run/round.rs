@@ -207,8 +207,10 @@ impl<'a> Round<'a> {
         }
         // It begins with the readers' wait, which has the job's timeout.
         let timeout = self.crew.job.timeout().saturating_mul(2);
+        let readers = workload.groups.iter().flat_map(|group| &group.hosts).flatten().count() as u64;
         let wait = self.crew.own.cluster.admin(|store| async move {
-            store.wait_applied(MODEL, version, Among::default(), timeout).await.map(|()| Some(now_ns()))
+            store.wait_applied(MODEL, version, Among::count(readers), timeout).await?;
+            Ok(Some(now_ns()))
         });
         tokio::select! {
             returned_ns = wait => returned_ns,

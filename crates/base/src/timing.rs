@@ -134,46 +134,18 @@ const _: () = {
 pub const READER_REPORTS_EVERY: Duration = Duration::from_secs(2);
 /// A reader that hasn't been heard of for this long is listed as silent.
 pub const READER_SILENT_AFTER: Duration = Duration::from_secs(6);
-/// How long a reader stays listed while its reporter is silent, unless it is known to be gone.
-pub const READER_FORGOTTEN_AFTER: Duration = SILENT_HOLD_LASTS;
-/// Within this time a reporter whose report was refused has tried again, even if it had to search for the leader.
-pub const REPORT_REPEATED_WITHIN: Duration = Duration::from_secs(40);
+/// A reader that hasn't been heard of for this long leaves the list, until it reports again.
+pub const READER_FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// The least time that readers get to answer a roll call.
 pub const ROLL_CALL_LASTS: Duration = Duration::from_millis(500);
-/// The longest that a voter's call for the leader's list of readers waits for a change, and how often it retries a save.
-pub const CENSUS_EVERY: Duration = Duration::from_millis(500);
-/// How long a voter waits for its disk, before it tells the leader that it has a change of that list.
-pub const CENSUS_SAVED_WITHIN: Duration = Duration::from_millis(250);
-/// How long a node that stops waits for its readers to end or to report by themselves.
-pub const READERS_LEAVE_WITHIN: Duration = Duration::from_secs(1);
-/// How long a node that stops waits to tell the leader of its readers, and again to save its copy of the list.
-pub const LAST_REPORT_WITHIN: Duration = Duration::from_secs(2);
-/// How long a reader that opens waits for a voter that has been sent that list.
-pub const CENSUS_COPIED_WITHIN: Duration = Duration::from_secs(1);
-/// The longest that a report waits for a majority of the voters to have its change. The reporter's next waits behind it.
-pub const CENSUS_MAJORITY_WITHIN: Duration = Duration::from_secs(2);
-/// How long a reader that opens leaves it to its node to have it listed. It then also reports by itself.
-pub const NODE_LISTS_READER_WITHIN: Duration = Duration::from_secs(1);
-/// How long a reader that opens waits to be listed. It then opens all the same.
-pub const READER_LISTED_WITHIN: Duration = Duration::from_secs(8);
-/// How long a new leader waits for readers that opened too late to be in its copy of the list.
-pub const READERS_REPORT_WITHIN: Duration = Duration::from_secs(8);
+/// How long a reader that opens waits to be listed. If its node hasn't seen to that by then, it also reports by itself.
+pub const READER_LISTED_WITHIN: Duration = Duration::from_secs(1);
 
 const _: () = {
     // A reader isn't called silent because one report met a silent voter.
     assert!(2 * ms(READER_REPORTS_EVERY) + ms(PATIENCE) < ms(READER_SILENT_AFTER));
-    // Nor because one waited for the voters.
-    assert!(ms(CENSUS_MAJORITY_WITHIN) + ms(READER_REPORTS_EVERY) < ms(READER_SILENT_AFTER));
-    // An opening outlasts a silent node and a silent voter, which its lifeline and its report may each try first.
-    assert!(
-        ms(NODE_LISTS_READER_WITHIN) + 2 * ms(PATIENCE) + ms(CENSUS_MAJORITY_WITHIN)
-            < ms(READER_LISTED_WITHIN)
-    );
-    // A reader whose node falls silent has reported by itself before a leader stops waiting for it.
-    assert!(ms(READER_REPORTS_EVERY) + ms(NODE_PATIENCE) < ms(READERS_REPORT_WITHIN));
-    assert!(ms(READERS_REPORT_WITHIN) + 4 * ms(PATIENCE) < ms(REPORT_REPEATED_WITHIN));
-    // The leader remembers a dead node until it has judged that node's readers.
-    assert!(2 * ms(READER_SILENT_AFTER) < ms(HOLD_LEASE));
+    // A reader whose node falls silent has reported by itself before it is forgotten, even past four lost voters.
+    assert!(ms(READER_REPORTS_EVERY) + ms(NODE_PATIENCE) + 4 * ms(PATIENCE) < ms(READER_FORGOTTEN_AFTER));
     // A roll call spans several of the ticks at which its answers are counted.
     assert!(4 * ms(LEADER_TICK) <= ms(ROLL_CALL_LASTS));
 };

@@ -147,7 +147,7 @@ async fn the_page_and_the_metrics_say_who_has_what_with_names_as_text() {
         let options = ListingOptions { name: Some(name.into()), ..Default::default() };
         let listing = store.listing(NAME, options, WAIT).await.unwrap();
         listing.set(Some(version));
-        store.wait_applied(NAME, version, Among { count: Some(1), pattern: None }, WAIT).await.unwrap();
+        store.wait_applied(NAME, version, Among::count(1), WAIT).await.unwrap();
         listings.push(listing);
     }
 

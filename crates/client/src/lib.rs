@@ -35,7 +35,7 @@ mod store;
 mod turns;
 mod writer;
 
-pub use fleet::{BeingWritten, Listing, ListingOptions};
+pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied};
 pub use hold::{Held, Tensor};
 pub use reader::{Checked, LastRead, Reader, Staged, Writing};
 pub use reshard_base::{Error, ErrorKind, NodeId, Result};

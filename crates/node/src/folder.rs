@@ -104,10 +104,6 @@ impl Folder {
         self.dir.join(CATALOG)
     }
 
-    pub fn census(&self) -> PathBuf {
-        self.dir.join("census")
-    }
-
     pub fn spill(&self) -> PathBuf {
         self.dir.join("spill")
     }

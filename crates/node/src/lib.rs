@@ -214,10 +214,6 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     if let Some(voter) = &voter {
         voter.get().shutdown().await;
     }
-    readers::part_with_all(&node).await;
-    if let Some(catalog) = &node.catalog {
-        catalog.save_readers().await;
-    }
     // Waited for, since that is what removes the socket's file.
     accepting.shutdown().await;
     let mut told_to_stop = matches!(result, Ok(Ending::Stopped));
@@ -279,7 +275,6 @@ struct Node {
     catalog: Option<CatalogServer>,
     pulse: Arc<Pulse>,
     vetted: data::Vetted,
-    parting: readers::Parting,
 }
 
 /// A node, and what its process has besides.
@@ -363,7 +358,7 @@ impl Node {
     fn is_in_transit(&self) -> bool {
         self.pulse.is_stopping()
             || self.pulse.lacks_its_voter()
-            || self.catalog.as_ref().is_some_and(|catalog| !catalog.has_caught_up())
+            || self.catalog.as_ref().is_some_and(|catalog| !catalog.voter.has_recovered())
     }
 
     /// Whether it does its whole job, so that a rolling restart may go on to the next node.

@@ -66,7 +66,6 @@ impl Needs {
             Revocations { known } if known.is_empty() => needs(Reader, []),
             Revocations { .. } => needs(Node, [Subject::Cluster]),
             Revoke { .. } => needs(Admin, [Subject::Cluster]),
-            Census { .. } => needs(Node, [Subject::Cluster]),
             Vet { subject, .. } => needs(Stager, [subject.clone()]),
         }
     }

@@ -47,8 +47,7 @@ impl Parts {
         if let Some((store, prefix)) = store.as_ref().zip(folder.as_ref().and_then(|it| it.extent_prefix())) {
             store.name_files(prefix);
         }
-        let census = folder.as_ref().map(|folder| folder.census());
-        let server = |consensus| CatalogServer::new(consensus, peer.clone(), session.clone(), census);
+        let server = |consensus| CatalogServer::new(consensus, peer.address.clone(), session.clone());
         let (catalog, lead) = consensus.map(server).unzip();
         let node = Node {
             peer,
@@ -60,7 +59,6 @@ impl Parts {
             catalog,
             pulse,
             vetted: Default::default(),
-            parting: Default::default(),
         };
         (Arc::new(node), async { _ = OptionFuture::from(lead).await })
     }

@@ -167,11 +167,18 @@ impl Store {
         py: Python<'_>,
         model: &str,
         version: u64,
-        among: (Option<u64>, Option<String>),
+        among: (Option<u64>, Option<String>, Option<Vec<String>>),
         timeout: f64,
-    ) -> PyResult<()> {
-        let among = Among { count: among.0, pattern: among.1 };
-        self.handle.call(py, async |store| store.wait_applied(model, version, among, seconds(timeout)).await)
+    ) -> PyResult<Vec<String>> {
+        let among = Among { count: among.0, pattern: among.1, names: among.2 };
+        let outcome = self
+            .handle
+            .call(py, async |store| Ok(store.wait_applied(model, version, among, seconds(timeout)).await))?;
+        outcome.or_else(|client::NotApplied { error, confirmed }| {
+            let error = crate::error::raise(error);
+            error.value(py).setattr("confirmed", confirmed)?;
+            Err(error)
+        })
     }
 
     fn hold(

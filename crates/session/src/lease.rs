@@ -58,8 +58,6 @@ pub(super) struct Leases {
     /// Takes the place of `holder` while a node can't find out which of its last process's holds are claimed. A
     /// renewal under `holder` would give those up.
     alias: Option<HolderId>,
-    /// The name of the lifeline that new claims get.
-    shared_lifeline: Option<u64>,
     /// Whether it has held for a reader that can't be given its lifeline.
     has_reader_apart: bool,
     /// Whether the last claim could not be made.
@@ -82,7 +80,6 @@ impl Leases {
             claims: own.map(|(_, socket)| Arc::new(Claims::beside(socket))),
             claimed: None,
             alias: None,
-            shared_lifeline: None,
             has_reader_apart: false,
             claims_fail: false,
         }
@@ -293,16 +290,6 @@ impl Session {
         leases.held.iter().filter(is_of_it).find_map(|hold| hold.loss.get().cloned()).map_or(Ok(()), Err)
     }
 
-    /// An id for the claim of one of a node's listed readers.
-    pub fn next_claim_id(&self, model: &str) -> HoldId {
-        self.leases.lock().next_id(model)
-    }
-
-    /// The lifeline that a node's new claims get. While a reader has a claim with another, the node's death counts as a silence.
-    pub fn shared_lifeline(&self) -> Option<u64> {
-        self.leases.lock().shared_lifeline
-    }
-
     /// Lets a node's reader keep a hold, whatever becomes of the node.
     pub async fn claim(self: &Arc<Self>, lease: &Lease, shares_network: bool) -> Result<Claim> {
         Ok(match self.claim_descriptors(lease.id(), shares_network).await? {
@@ -315,7 +302,7 @@ impl Session {
     ///
     /// A reader in another network namespace gets no lifeline, since a socket would be its way into this one. The node then
     /// names none from now on, so its death counts as a silence.
-    pub async fn claim_descriptors(&self, id: HoldId, shares_network: bool) -> Result<Option<Vec<OwnedFd>>> {
+    async fn claim_descriptors(&self, id: HoldId, shares_network: bool) -> Result<Option<Vec<OwnedFd>>> {
         let claims = self.leases.lock().claims.clone().expect("only a node has readers");
         if !shares_network && !std::mem::replace(&mut self.leases.lock().has_reader_apart, true) {
             self.renew_naming(None).await?;
@@ -341,13 +328,6 @@ impl Session {
             Err(error) if error.kind == ErrorKind::NotFound => Ok(None),
             taken => taken.map(Some),
         }
-    }
-
-    /// The ids that a node's readers claim now, unless its disk fails to tell.
-    pub async fn claims_in_use(&self) -> Option<BTreeSet<HoldId>> {
-        let claims = self.leases.lock().claims.clone()?;
-        let survey = timeout(SURVEY_WITHIN, self.environment.blocking(move || claims.survey())).await;
-        Some(survey.ok()?.ok()?.holds)
     }
 
     /// Notes the holds that a node's readers claim, and tells whether the end of its lifeline would show that none is left.
@@ -380,7 +360,6 @@ impl Session {
         if let Some(claims) = claims {
             let shared = (name, connection.share());
             self.environment.blocking(move || claims.set_lifeline(shared)).await;
-            self.leases.lock().shared_lifeline = Some(name);
         }
         self.renew_naming(Some(lifeline.insert(Lifeline { name, _connection: connection }))).await.map(drop)
     }

@@ -28,10 +28,8 @@ def test_a_reader_that_opens_behind_a_paused_node_is_listed(make_cluster):
     # This finds the node silent.
     assert worker("store.hold('m', 1).close()") == "None"
     assert worker(OPEN) == "0"
-    worker.process.send_signal(signal.SIGSTOP)
-    assert listed(store) == [("it", None)]
-    for it in worker.process, host.node:
-        it.send_signal(signal.SIGCONT)
+    until(lambda: listed(store) == [("it", None)], "the reader to be listed")
+    host.node.send_signal(signal.SIGCONT)
     fetch_and_die(store, worker)
 
 

@@ -71,37 +71,27 @@ async fn until_listed(rig: &Rig, expected: &[&str]) {
     .await;
 }
 
-async fn wait_for_all(rig: &Rig, version: u64) {
-    rig.store.wait_applied(MODEL, version, Among::default(), WAIT).await.unwrap();
+/// Waits for exactly these readers, which are in order.
+async fn wait_for(rig: &Rig, version: u64, names: &[&str]) {
+    let confirmed = rig.store.wait_applied(MODEL, version, Among::names(names.iter().copied()), WAIT).await;
+    assert_eq!(confirmed.unwrap(), names);
 }
 
 /// No wait succeeds, and one that the catalog answers has these words.
 async fn assert_held_up(rig: &Rig, version: u64, among: Among, words: &str) {
     until(&format!("a wait says {words:?}"), async || {
-        let error = rig.store.wait_applied(MODEL, version, among.clone(), BRIEF).await.unwrap_err();
+        let error = rig.store.wait_applied(MODEL, version, among.clone(), BRIEF).await.unwrap_err().error;
         assert_eq!(error.kind, Timeout);
         error.message.contains(words)
     })
     .await;
 }
 
-/// Waits until the three voters have saved a list with this reader.
-async fn until_voters_know(cluster: &Cluster, name: &str) {
-    let knows = |voter| {
-        let file = std::fs::read(cluster.data_dir(voter).join("census")).unwrap_or_default();
-        file.windows(name.len()).any(|bytes| bytes == name.as_bytes())
-    };
-    until("every voter has the list", async || (0..3).all(knows)).await;
-}
-
 /// A reader at version 2 that then stands still, once the leader knows of it.
 async fn frozen(rig: &Rig, host: Option<usize>, name: &'static str) -> (Runtime, Worker) {
     let open = async move |store: Store| {
         let worker = Worker::at(&store, name, 2).await;
-        store
-            .wait_applied(MODEL, 2, Among { count: Some(1), pattern: Some(name.into()) }, WAIT)
-            .await
-            .unwrap();
+        store.wait_applied(MODEL, 2, Among::names([name]), WAIT).await.unwrap();
         worker
     };
     rig.frozen_after(host, open).await
@@ -114,19 +104,26 @@ async fn readers_with_and_without_a_node_are_listed_until_they_close() {
     let mut alone = Worker::open(&rig.store, "alone").await;
     until_listed(&rig, &["alone empty", "near 1"]).await;
     assert_eq!(rig.store.readers(MODEL, WAIT).await.unwrap().readers[1].host, "host2");
-    assert_held_up(&rig, 2, Among::default(), r#"0 of 2 have it; "alone" has none, "near" has 1"#).await;
+    assert_held_up(&rig, 2, Among::count(2), r#"0 of 2 have it, and 2 must; "alone" has none, "near" has 1"#)
+        .await;
 
     let staged = near.reader.stage(Selector::Latest, WAIT).await.unwrap();
     alone.fetch(2).await;
-    assert_held_up(&rig, 2, Among::default(), r#"1 of 2 have it; "near" has 1"#).await;
-    tokio::join!(wait_for_all(&rig, 2), near.fetch(2));
+    assert_held_up(&rig, 2, Among::count(2), r#"1 of 2 have it, and 2 must; "near" has 1"#).await;
+    until("a wait that runs out tells who has the version", async || {
+        let among = Among::names(["alone", "near", "typo"]);
+        let failure = rig.store.wait_applied(MODEL, 2, among, BRIEF).await.unwrap_err();
+        failure.confirmed == ["alone"] && failure.error.message.contains(r#"no reader is listed as ["typo"]"#)
+    })
+    .await;
+    tokio::join!(wait_for(&rig, 2, &["alone", "near"]), near.fetch(2));
     near.fetch(1).await;
-    assert_held_up(&rig, 2, Among::default(), r#""near" has 1"#).await;
+    assert_held_up(&rig, 2, Among::count(2), r#""near" has 1"#).await;
 
     // A staged version doesn't keep its reader listed.
     drop((near, alone));
     until_listed(&rig, &[]).await;
-    assert_held_up(&rig, 2, Among::default(), "no reader is open").await;
+    assert_held_up(&rig, 2, Among::count(1), "no reader is listed").await;
     drop(staged);
     let unnamed = rig.store.listing(MODEL, named(""), WAIT).await.map(drop);
     assert_error(unnamed, InvalidArgument, &["a reader name has 1 to 512 bytes"]);
@@ -138,13 +135,13 @@ async fn a_target_that_is_being_written_never_counts() {
     for store in [rig.client_on(1).await, rig.store.clone()] {
         let listing = store.listing(MODEL, named("a"), WAIT).await.unwrap();
         listing.set(Some(1));
-        wait_for_all(&rig, 1).await;
+        wait_for(&rig, 1, &["a"]).await;
         let write = listing.begin_write();
-        assert_held_up(&rig, 1, Among::default(), r#""a" has none"#).await;
+        assert_held_up(&rig, 1, Among::count(1), r#""a" has none"#).await;
         write.leaves(Some(2));
-        assert_held_up(&rig, 2, Among::default(), r#""a" has none"#).await;
+        assert_held_up(&rig, 2, Among::count(1), r#""a" has none"#).await;
         drop(write);
-        wait_for_all(&rig, 2).await;
+        wait_for(&rig, 2, &["a"]).await;
     }
 }
 
@@ -154,11 +151,10 @@ async fn a_paused_reader_holds_a_wait_up_and_a_killed_one_drops_out() {
     let _healthy = Worker::at(&rig.client_on(1).await, "healthy", 2).await;
     for host in [Some(1), None] {
         let (runtime, worker) = frozen(&rig, host, "paused").await;
-        let both = Among { count: Some(2), pattern: None };
+        let both = Among::count(2);
         assert_held_up(&rig, 2, both, r#""paused" doesn't answer"#).await;
-        rig.store.wait_applied(MODEL, 2, Among { count: Some(1), pattern: None }, WAIT).await.unwrap();
+        rig.store.wait_applied(MODEL, 2, Among::count(1), WAIT).await.unwrap();
         runtime.shutdown_background();
-        wait_for_all(&rig, 2).await;
         until_listed(&rig, &["healthy 2"]).await;
         drop(worker);
     }
@@ -190,47 +186,41 @@ async fn readers_stay_listed_while_their_node_is_paused_killed_or_stopped() {
         rig.start(2).unwrap();
     };
     tokio::select! {
-        outcome = rig.store.wait_applied(MODEL, 2, Among::default(), FOREVER) => panic!("{outcome:?}"),
+        outcome = rig.store.wait_applied(MODEL, 2, Among::count(2), FOREVER) => panic!("{outcome:?}"),
         () = faults => {}
     }
     worker.fetch(2).await;
-    wait_for_all(&rig, 2).await;
+    wait_for(&rig, 2, &["behind", "done"]).await;
     drop(worker);
     until_listed(&rig, &["done 2"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_new_leader_knows_a_reader_that_it_has_never_heard_from() {
+async fn a_new_leader_passes_over_no_reader_that_it_has_never_heard_from() {
     let rig = with_two_versions(&[BOTH, BOTH, BOTH, STAGER]).await;
     let mut workers = Vec::new();
     for host in 0..3 {
         workers.push(Worker::at(&rig.client_on(host).await, &format!("on-{host}"), 2).await);
     }
     let (runtime, _paused) = frozen(&rig, Some(3), "paused").await;
-    until_voters_know(&rig, "paused").await;
-    let healthy = Among { count: None, pattern: Some("on-*".into()) };
-    let all = ["on-0 2", "on-1 2", "on-2 2", "paused silent"];
+    let (healthy, all) = (["on-0", "on-1", "on-2"], Among::names(["on-0", "on-1", "on-2", "paused"]));
 
     let leader = rig.leader().await;
     rig.pause(3);
     rig.kill(leader);
-    // This returns only once the new leader takes its list to be complete.
-    rig.store.wait_applied(MODEL, 2, healthy.clone(), WAIT).await.unwrap();
-    assert_held_up(&rig, 2, Among::default(), r#""paused" doesn't answer"#).await;
-    rig.resume(3);
-    until_listed(&rig, &all).await;
+    wait_for(&rig, 2, &healthy).await;
+    assert_held_up(&rig, 2, all.clone(), r#"no reader is listed as ["paused"]"#).await;
 
     rig.start(leader).unwrap();
-    rig.wait_ready(WAIT).await.unwrap();
-    until_voters_know(&rig, "paused").await;
-    rig.pause(3);
     (0..3).for_each(|voter| rig.kill(voter));
     (0..3).for_each(|voter| rig.start(voter).unwrap());
-    rig.store.wait_applied(MODEL, 2, healthy, WAIT).await.unwrap();
-    assert_held_up(&rig, 2, Among::default(), r#""paused" doesn't answer"#).await;
+    wait_for(&rig, 2, &healthy).await;
+    assert_held_up(&rig, 2, Among::count(4), "3 of 3 have it, and 4 must").await;
     rig.resume(3);
+    until_listed(&rig, &["on-0 2", "on-1 2", "on-2 2", "paused silent"]).await;
+    assert_held_up(&rig, 2, all, r#""paused" doesn't answer"#).await;
     runtime.shutdown_background();
-    wait_for_all(&rig, 2).await;
+    until_listed(&rig, &["on-0 2", "on-1 2", "on-2 2"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -244,10 +234,10 @@ async fn a_wait_outlasts_a_paused_leader() {
         rig.pause(leader);
         join_all(workers.iter_mut().map(|worker| worker.fetch(2))).await;
     };
-    tokio::join!(wait_for_all(&rig, 2), sync);
+    tokio::join!(wait_for(&rig, 2, &["alone", "near"]), sync);
     rig.resume(leader);
     until_listed(&rig, &["alone 2", "near 2"]).await;
-    assert_held_up(&rig, 1, Among { count: Some(1), pattern: None }, "0 of 2 have it").await;
+    assert_held_up(&rig, 1, Among::count(1), "0 of 2 have it").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -258,7 +248,7 @@ async fn a_hosts_reports_add_nothing_to_the_log() {
     let before = rig.counters(0).await.log_entries;
     let listings =
         join_all(names.map(async |name| store.listing(MODEL, named(&name), WAIT).await.unwrap())).await;
-    let all = Among { count: Some(READERS as u64), pattern: None };
+    let all = Among::count(READERS as u64);
     for version in 1..=10 {
         listings.iter().for_each(|listing| listing.set(Some(version)));
         rig.store.wait_applied(MODEL, version, all.clone(), WAIT).await.unwrap();
@@ -290,10 +280,10 @@ impl Inside {
         listing
     }
 
-    async fn wait(&self, version: u64, count: Option<u64>, pattern: &str, timeout: Duration) -> Result<()> {
-        let (store, among) = (self.1.clone(), Among { count, pattern: Some(pattern.into()) });
+    async fn wait(&self, version: u64, count: u64, pattern: &str, timeout: Duration) -> Result<Vec<String>> {
+        let (store, among) = (self.1.clone(), Among { pattern: Some(pattern.into()), ..Among::count(count) });
         let wait = async move { store.wait_applied(MODEL, version, among, timeout).await };
-        self.0.as_ref().unwrap().spawn(wait).await.unwrap()
+        self.0.as_ref().unwrap().spawn(wait).await.unwrap().map_err(Error::from)
     }
 }
 
@@ -317,22 +307,20 @@ async fn neither_side_of_a_partition_gets_a_wrong_answer() {
     let leader = (0..3).find(|host| cluster.address(*host) == leader.address).unwrap();
     let (minority, majority) = (Inside::new(&cluster, leader).await, Inside::new(&cluster, 3).await);
     let (cut_off, other) = (minority.list("a-cut-off", 1).await, majority.list("other", 1).await);
-    majority.wait(1, Some(2), "*", WAIT).await.unwrap();
-    until_voters_know(&cluster, "a-cut-off").await;
+    majority.wait(1, 2, "*", WAIT).await.unwrap();
 
     cluster.fabric().unwrap().isolate(leader).unwrap();
     [&cut_off, &other].iter().for_each(|listing| listing.set(Some(2)));
     let late = majority.list("a-late", 1).await;
     // All that the old leader knows by this name have the version.
-    assert_error(minority.wait(2, None, "a-*", 3 * BRIEF).await, Timeout, &[]);
-    majority.wait(2, None, "other", WAIT).await.unwrap();
+    assert_error(minority.wait(2, 1, "a-*", 3 * BRIEF).await, Timeout, &[]);
+    majority.wait(2, 1, "other", WAIT).await.unwrap();
     // All that the new leader has ever heard by this name have version 1, and so had the other one.
-    assert_error(majority.wait(1, None, "a-*", BRIEF).await, Timeout, &[]);
-    assert_error(majority.wait(1, Some(2), "a-*", BRIEF).await, Timeout, &[]);
+    assert_error(majority.wait(1, 2, "a-*", BRIEF).await, Timeout, &[]);
 
     cluster.fabric().unwrap().rejoin(leader).unwrap();
     late.set(Some(2));
     for side in [&minority, &majority] {
-        side.wait(2, Some(3), "*", WAIT).await.unwrap();
+        side.wait(2, 3, "*", WAIT).await.unwrap();
     }
 }

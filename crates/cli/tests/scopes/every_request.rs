@@ -63,7 +63,7 @@ fn from_catalog(request: &CatalogRequest) -> Gets {
         Ping | Lifeline(_) | Renew { .. } | Models | Status | SilentHolds | Timeline { .. } => Gets::Answer,
         Names | Fleets | ChangesMade | AwaitRoll { .. } => Gets::Answer,
         Revocations { .. } | Revoke { .. } => Gets::Refusal,
-        Report(_) | Census { .. } | Readers { .. } | WaitApplied { .. } => Gets::Refusal,
+        Report(_) | Readers { .. } | WaitApplied { .. } => Gets::Refusal,
         Layout(_) | Answer(_) => Gets::Absence,
         ByHash(request) => from_catalog(&decode(request, "a request").unwrap()),
         Open(_) | Attend { .. } | Leave { .. } | Align { .. } | Receipt(_) | Awaited { .. } => Gets::Refusal,
@@ -138,12 +138,11 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
             lifeline: None,
         }),
         AwaitRoll { reporter: 1, heard: Default::default() },
-        Census { voter: NodeId(1), known: (0, 0), readers: None },
         Revocations { known: [(1, Default::default())].into() },
         Revoke { credential: 1, warrant: Default::default() },
         Readers { model: model() },
         Fleets,
-        WaitApplied { model: model(), version: 1, among: Default::default(), within_ms: 0 },
+        WaitApplied { model: model(), version: 1, among: reshard_proto::Among::count(1), within_ms: 0 },
     ];
     requests.extend(changes(store).map(|change| Change { request: 1.into(), change }));
     requests.extend(heartbeats(known).map(Heartbeat));

@@ -3,10 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use reshard_base::{
-    Result,
-    timing::{NODE_LISTS_READER_WITHIN, READER_LISTED_WITHIN},
-};
+use reshard_base::{Result, timing::READER_LISTED_WITHIN};
 use reshard_proto::message::{ReaderReport, Subject};
 use reshard_session::Session;
 use tokio::{
@@ -130,8 +127,7 @@ impl Store {
         self.session().environment.name()
     }
 
-    /// Lists a reader that holds no version yet. It waits up to 8 s for the voters to have it, and if they are out of
-    /// reach goes on trying in the background.
+    /// Lists a reader that holds no version yet. If the leader doesn't answer within a second, that goes on in the background.
     pub async fn listing(&self, model: &str, options: ListingOptions, timeout: Duration) -> Result<Listing> {
         let environment = &self.session().environment;
         let name = options.name.unwrap_or_else(|| self.default_reader_name());
@@ -148,7 +144,7 @@ impl Store {
         // The leader would refuse it, and the reports of this process's other readers with it.
         Subject::Model(model.to_owned()).check_alone(self.url().scope())?;
         let target = Arc::<Target>::default();
-        let head_start = NODE_LISTS_READER_WITHIN.min(timeout / 2);
+        let head_start = READER_LISTED_WITHIN.min(timeout / 2);
         let task = Some(environment.spawn(reports::run(self.clone(), report, target.clone(), head_start)));
         let listing = Listing { name, target, session: self.session().clone(), task, _delays_close: None };
         _ = tokio::time::timeout(timeout.min(READER_LISTED_WITHIN), listing.target.is_listed.wait()).await;

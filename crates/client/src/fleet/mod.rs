@@ -3,13 +3,13 @@
 mod listing;
 mod reports;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, fmt, time::Duration};
 
 pub use listing::{BeingWritten, Listing, ListingOptions};
-use reshard_base::{Result, timing::ROLL_CALL_LASTS};
+use reshard_base::{Error, Result, timing::ROLL_CALL_LASTS};
 use reshard_proto::{
     Among, Fleet, ReaderState, ReaderStatus,
-    message::{CatalogRequest, CatalogResponse, Shortfall, name_pattern},
+    message::{CatalogRequest, CatalogResponse, Shortfall},
 };
 use reshard_session::{expect, unexpected_answer};
 use tokio::time::Instant;
@@ -20,25 +20,57 @@ use crate::Store;
 const MIN_WAIT: Duration = Duration::from_millis(100);
 /// By how much a wait may overrun its timeout, for a last roll call and the names of those behind.
 const OVERRUN: Duration = ROLL_CALL_LASTS.saturating_mul(2);
+/// The most names without a reader that a timeout gives.
+const MAX_ABSENT_NAMED: usize = 32;
+
+/// Why a wait for readers has failed, and how far it had come.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NotApplied {
+    /// Usually a timeout, which names the first readers that are behind.
+    pub error: Error,
+    /// The names of the readers that confirmed the version at the wait's last roll call.
+    pub confirmed: Vec<String>,
+}
+
+impl From<Error> for NotApplied {
+    fn from(error: Error) -> Self {
+        Self { error, confirmed: Vec::new() }
+    }
+}
+
+impl From<NotApplied> for Error {
+    fn from(failure: NotApplied) -> Self {
+        failure.error
+    }
+}
+
+impl fmt::Display for NotApplied {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.error.fmt(formatter)
+    }
+}
+
+impl std::error::Error for NotApplied {}
 
 impl Store {
-    /// The model's open readers. Each has confirmed its version during this call, or else is listed as silent.
+    /// The model's readers that the leader has lately heard of, which needn't be all that are open. Each has confirmed its
+    /// version during this call, or else is listed as silent.
     pub async fn readers(&self, model: &str, timeout: Duration) -> Result<Fleet> {
         let response = self.ask(CatalogRequest::Readers { model: model.to_owned() }, timeout).await?;
         expect!(response, CatalogResponse::Fleets(fleets) => fleets)?.pop().ok_or_else(unexpected_answer)
     }
 
-    /// Waits until readers hold exactly `version`, and have confirmed that during this call. A timeout names those
-    /// that don't, and may come up to a second late.
+    /// Waits until enough readers have confirmed, during this call, that they hold exactly `version`, and gives their names
+    /// in order. A timeout may come up to a second late.
     pub async fn wait_applied(
         &self,
         model: &str,
         version: u64,
         among: Among,
         timeout: Duration,
-    ) -> Result<()> {
-        among.pattern.as_deref().map(name_pattern).transpose()?;
-        let (began, mut shortfall) = (Instant::now(), None);
+    ) -> Result<Vec<String>, NotApplied> {
+        among.check()?;
+        let (began, mut answered, mut shortfall) = (Instant::now(), Instant::now(), None);
         let wait = async {
             while shortfall.is_none() || began.elapsed() < timeout {
                 let within = timeout.saturating_sub(began.elapsed()).max(MIN_WAIT);
@@ -49,43 +81,46 @@ impl Store {
                     .call(&CatalogRequest::WaitApplied { model, version, among, within_ms })
                     .await?
                 {
-                    CatalogResponse::Done => return Ok(true),
-                    CatalogResponse::Shortfall(now) => shortfall = Some(now),
+                    CatalogResponse::Names(confirmed) => return Ok(Some(confirmed)),
+                    CatalogResponse::Shortfall(now) => (shortfall, answered) = (Some(now), Instant::now()),
                     _ => return Err(unexpected_answer()),
                 }
             }
-            Ok(false)
+            Ok(None)
         };
-        if tokio::time::timeout(timeout.saturating_add(OVERRUN), wait).await.unwrap_or(Ok(false))? {
-            return Ok(());
+        let outcome = tokio::time::timeout(timeout.saturating_add(OVERRUN), wait).await;
+        if let Some(confirmed) = outcome.unwrap_or(Ok(None))? {
+            return Ok(confirmed);
         }
-        let state = shortfall.map_or("the catalog hasn't answered".into(), |it| explain(&it, &among));
+        let state = shortfall.as_ref().map_or("the catalog hasn't answered".into(), |it| explain(it, &among));
         let what = format!("waiting for readers of model {model:?} to apply version {version}: {state}");
-        Err(self.session().timed_out(timeout, &what))
+        // An answer from before the catalog fell silent may be of any age.
+        let is_fresh = answered + OVERRUN.saturating_mul(2) >= Instant::now();
+        let confirmed = shortfall.filter(|_| is_fresh).map(|it| it.confirmed).unwrap_or_default();
+        Err(NotApplied { error: self.session().timed_out(timeout, &what), confirmed })
     }
 }
 
-fn explain(Shortfall { matching, applied, behind, is_settling }: &Shortfall, among: &Among) -> String {
+fn explain(Shortfall { matching, confirmed, behind }: &Shortfall, among: &Among) -> String {
+    let applied = confirmed.len() as u64;
     let mut text = match (&among.pattern, matching) {
-        (None, 0) => "no reader is open".into(),
-        (Some(pattern), 0) => format!("no open reader matches {pattern:?}"),
+        (None, 0) if among.names.is_none() => "no reader is listed".into(),
+        (Some(pattern), 0) => format!("no listed reader matches {pattern:?}"),
         (None, _) => format!("{applied} of {matching} have it"),
         (Some(pattern), _) => format!("{applied} of the {matching} that match {pattern:?} have it"),
     };
-    if let Some(count) = among.count {
-        text += &format!(", and {count} must");
-    }
+    text += &format!(", and {} must", among.needed());
     if !behind.is_empty() {
         text += &format!("; {}", behind.iter().map(describe).collect::<Vec<_>>().join(", "));
     }
-    if let unnamed @ 1.. = (matching - applied).saturating_sub(behind.len() as u64) {
-        text += &format!(", and {unnamed} more");
+    if let unnamed @ 1.. = matching.saturating_sub(applied + behind.len() as u64) {
+        return format!("{text}, and {unnamed} more");
     }
-    if among.count.is_none() && behind.iter().any(|reader| reader.state == ReaderState::Silent) {
-        text += "; if a reader's host is gone for good, `reshard release` takes it off the list";
-    }
-    if *is_settling {
-        text += "; the catalog's leader may not have heard from every reader yet";
+    let listed: BTreeSet<_> = confirmed.iter().chain(behind.iter().map(|reader| &reader.name)).collect();
+    let absent = among.names.iter().flatten().filter(|name| !listed.contains(name));
+    let absent: Vec<_> = absent.take(MAX_ABSENT_NAMED).collect();
+    if !absent.is_empty() {
+        text += &format!("; no reader is listed as {absent:?}");
     }
     text
 }

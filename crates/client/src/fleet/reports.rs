@@ -7,16 +7,13 @@ use reshard_base::{
     Result,
     timing::{NODE_PATIENCE, READER_REPORTS_EVERY},
 };
-use reshard_net::{Connection, Lane, SocketFd};
+use reshard_net::{Connection, Lane};
 use reshard_proto::message::{DataRequest, DataResponse, ReaderReport, Roll};
 use reshard_session::{Session, expect};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::listing::Target;
-use crate::{Store, local::LocalNode};
-
-/// How many claims of nodes that have hung up a reader keeps, so that a node in a crash loop can't use up its descriptors.
-const MAX_EARLIER_CLAIMS: usize = 8;
+use crate::Store;
 
 struct Reports {
     session: Arc<Session>,
@@ -26,11 +23,6 @@ struct Reports {
     direct: Option<u64>,
     /// The edit that has that report.
     direct_edit: u64,
-    /// While these are open the reader stays listed, even if its node dies and this process is paused.
-    claim: Vec<Arc<SocketFd>>,
-    /// The claims of nodes that have hung up, oldest first. The leader may go by any of them until it has a later report.
-    /// They must go then, since a dead node's lifeline would keep the neighbours that died with it listed.
-    earlier_claims: Vec<Vec<Arc<SocketFd>>>,
     /// If the node hasn't had the reader listed by then, this process reports too.
     due: Instant,
 }
@@ -44,8 +36,6 @@ pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>, 
         last: first,
         direct: None,
         direct_edit: 0,
-        claim: Vec::new(),
-        earlier_claims: Vec::new(),
         due: Instant::now() + head_start,
     };
     let Some(node) = store.node() else { return reports.directly_until(std::future::pending()).await };
@@ -54,8 +44,7 @@ pub(super) async fn run(store: Store, first: ReaderReport, target: Arc<Target>, 
     let mut connected = reports.unlisted_until(connect()).await;
     loop {
         if let Ok(connection) = connected.and_then(|connection| connection.trusted_with(Some(&model))) {
-            let Err(error) = reports.through_node(node, connection).await;
-            reports.set_claim_aside();
+            let Err(error) = reports.through_node(connection).await;
             tracing::debug!(%error, "a reader reports without its node");
         }
         let reconnect = async {
@@ -76,20 +65,10 @@ impl Reports {
         self.last.clone()
     }
 
-    fn set_claim_aside(&mut self) {
-        if !self.claim.is_empty() {
-            self.earlier_claims.push(std::mem::take(&mut self.claim));
-        }
-        // The oldest stays, since a host that is cut off is listed under that one.
-        if self.earlier_claims.len() > MAX_EARLIER_CLAIMS {
-            self.earlier_claims.remove(MAX_EARLIER_CLAIMS / 2);
-        }
-    }
-
     /// Returns only when the node has hung up or refused. It never gives up on a silent node: one that woke up would
     /// take the end of the connection for the reader's.
-    async fn through_node(&mut self, node: &LocalNode, mut connection: Connection) -> Result<Infallible> {
-        let mut roll = self.introduce(node, &mut connection).await?;
+    async fn through_node(&mut self, mut connection: Connection) -> Result<Infallible> {
+        let mut roll = self.introduce(&mut connection).await?;
         let mut has_changed_ways = self.direct.is_some();
         loop {
             connection.send(&DataRequest::Report(self.refresh(roll, has_changed_ways))).await?;
@@ -102,7 +81,7 @@ impl Reports {
             while roll == self.last.roll {
                 tokio::select! {
                     biased;
-                    () = connection.has_news() => (roll, _) = self.hear(node, &mut connection).await?,
+                    () = connection.has_news() => (roll, _) = self.hear(&mut connection).await?,
                     () = self.target.changed.notified() => break,
                     () = &mut period => break,
                 }
@@ -111,12 +90,12 @@ impl Reports {
     }
 
     /// Waits until the leader has heard of the reader from this node, which may be out of its reach for ever.
-    async fn introduce(&mut self, node: &LocalNode, connection: &mut Connection) -> Result<Roll> {
+    async fn introduce(&mut self, connection: &mut Connection) -> Result<Roll> {
         let report = DataRequest::Report(self.refresh(Roll::default(), true));
         connection.send(&report).await?;
         loop {
             self.unlisted_until(connection.has_news()).await;
-            if let (roll, true) = self.hear(node, connection).await? {
+            if let (roll, true) = self.hear(connection).await? {
                 return Ok(roll);
             }
             // A node tells a silent reader nothing. The report keeps its sequence, so a direct one outranks it.
@@ -127,15 +106,11 @@ impl Reports {
     }
 
     /// Gives the node's last roll call, and whether the leader has had any of its reports of this reader.
-    async fn hear(&mut self, node: &LocalNode, connection: &mut Connection) -> Result<(Roll, bool)> {
-        let (claim, roll, listed, host) = expect!(connection.recv::<Result<_>>().await??,
-            DataResponse::Heard { claim, roll, listed, host } => (claim, roll, listed, host))?;
-        if claim > 0 {
-            self.claim = node.receive_claim(connection, claim).await?;
-        }
+    async fn hear(&mut self, connection: &mut Connection) -> Result<(Roll, bool)> {
+        let (roll, listed, host) = expect!(connection.recv::<Result<_>>().await??,
+            DataResponse::Heard { roll, listed, host } => (roll, listed, host))?;
         self.last.host = host;
         if listed > 0 {
-            self.earlier_claims.clear();
             _ = self.target.is_listed.set(());
         }
         if self.direct.take_if(|direct| listed > *direct).is_some() {
@@ -163,9 +138,6 @@ impl Reports {
             if self.direct.replace(report.sequence) != Some(report.sequence) {
                 self.direct_edit = self.session.report_reader(report);
                 edit = if edit == 0 { self.direct_edit } else { edit };
-            }
-            if heard.edit >= self.direct_edit {
-                self.earlier_claims.clear();
             }
             if heard.edit >= edit && edit > 0 {
                 _ = self.target.is_listed.set(());

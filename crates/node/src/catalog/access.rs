@@ -106,7 +106,7 @@ fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
     use CatalogRequest::*;
     match request {
         Open(_) | Receipt(_) | Heartbeat(_) | Renew { .. } | Leave { .. } | Report(_) => Ok(()),
-        Census { .. } | Revocations { .. } => Ok(()),
+        WaitApplied { .. } | Revocations { .. } => Ok(()),
         Align { .. } if bytes <= MAX_SMALL_REQUEST_BYTES + Trail::MAX_BYTES => Ok(()),
         Align { .. } => {
             Err(Error::invalid(format!("a rank has given too many steps at once: {bytes} bytes")))

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use reshard_base::{
-    Error, NodeId, Result,
+    Error, Result,
     timing::{LEADER_TICK, REPAIR_DEADLINE},
 };
 use reshard_proto::{
@@ -20,7 +20,6 @@ use tokio::sync::mpsc;
 use super::{
     Consensus,
     agenda::{Agenda, Input, Work},
-    census,
     passing::Routes,
 };
 
@@ -32,7 +31,6 @@ pub(super) async fn run(
     environment: Environment,
     voter: Arc<dyn Consensus>,
     routes: Arc<Routes>,
-    census: Arc<census::Copy>,
     mut inputs: mpsc::UnboundedReceiver<Input>,
 ) {
     let mut leadership = voter.leadership();
@@ -41,15 +39,14 @@ pub(super) async fn run(
     loop {
         let now = leadership.borrow_and_update().clone();
         let work = async {
-            let Leadership::Leading { term: raft_term } = now else {
+            let Leadership::Leading { .. } = now else {
                 while inputs.recv().await.is_some() {}
                 return std::future::pending().await;
             };
             epoch = epoch.wrapping_add(1);
             tracing::info!("this voter leads the catalog");
             let term = Term { environment: &environment, voter: &*voter, routes: &routes };
-            let mut leader = Leader::new(epoch, Time::ZERO);
-            leader.inherit(raft_term, census.get());
+            let leader = Leader::new(epoch, Time::ZERO);
             let error = term.lead(leader, &mut inputs).await;
             tracing::warn!(%error, "the leader starts afresh");
             tokio::time::sleep(LEADER_TICK).await;
@@ -77,24 +74,16 @@ impl<'a> Term<'a> {
             return error;
         }
         let mut agenda = Agenda::new(inputs);
-        leader.note_voters(self.voting());
         loop {
             let (now, event) = match agenda.next().await {
                 Ok(next) => next,
                 Err(error) => return error,
             };
-            if matches!(event, Event::Tick) {
-                leader.note_voters(self.voting());
-            }
             let clock = Clock { now, unix_ms: self.environment.unix_ms() };
             for action in self.voter.decide(&mut leader, clock, event) {
                 self.start(&mut agenda, action);
             }
         }
-    }
-
-    fn voting(&self) -> Vec<NodeId> {
-        self.voter.voters().iter().filter(|voter| voter.voting).map(|voter| voter.id).collect()
     }
 
     fn start(&self, agenda: &mut Agenda<'a>, action: Action) {

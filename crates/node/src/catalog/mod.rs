@@ -6,7 +6,6 @@ mod access;
 mod agenda;
 mod answers;
 mod callbacks;
-mod census;
 mod consensus;
 mod direct_reads;
 mod fencing;
@@ -19,7 +18,6 @@ mod witness;
 
 use std::{
     collections::BTreeMap,
-    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -34,11 +32,11 @@ pub(crate) use consensus::CurrentVoter;
 use futures::FutureExt;
 use reshard_base::{
     Era, Error, ErrorKind, NodeId, Result, Stamp, decode,
-    timing::{ATTEND_KEEPALIVE, KEEPALIVE, LAST_REPORT_WITHIN, PATIENCE},
+    timing::{ATTEND_KEEPALIVE, KEEPALIVE, PATIENCE},
 };
 use reshard_net::{Access, Connection, Role};
 use reshard_proto::{
-    NodeStats, Peer,
+    NodeStats,
     catalog::{Catalog, Change, Command, Outcome},
     leader::{Call, Event},
     message::{CatalogRequest, CatalogResponse},
@@ -125,7 +123,6 @@ pub(crate) struct CatalogServer {
     twins: twins::Twins,
     callbacks: Arc<callbacks::Callbacks>,
     witness: witness::Witness,
-    census: Arc<census::Copy>,
 }
 
 /// Messages to and from the catalog, heartbeats aside.
@@ -152,21 +149,17 @@ impl CatalogServer {
     /// Gives the server, and the task that leads whenever its voter does.
     pub fn new(
         voter: Arc<dyn Consensus>,
-        Peer { id, address }: Peer,
+        address: String,
         session: Arc<Session>,
-        census_file: Option<PathBuf>,
     ) -> (Self, impl Future<Output = ()> + Send + use<>) {
         let (inputs, receiver) = mpsc::unbounded_channel();
         let traffic = Arc::<Traffic>::default();
         let routes = Arc::new(passing::Routes::new(session.clone(), traffic.clone()));
         let twins = twins::Twins::new(voter.clone(), routes.clone());
         let witness = witness::Witness::new(voter.clone(), routes.clone(), address.clone());
-        let (census, environment) = (Arc::new(census::Copy::load(census_file)), session.environment.clone());
-        let lead = lead::run(environment, voter.clone(), routes.clone(), census.clone(), receiver);
+        let lead = lead::run(session.environment.clone(), voter.clone(), routes.clone(), receiver);
         let callbacks = Arc::new(callbacks::Callbacks::new(routes.clone()));
-        let lead =
-            futures::future::join3(lead, census.clone().follow(session.clone(), id), callbacks.clone().run())
-                .map(drop);
+        let lead = futures::future::join(lead, callbacks.clone().run()).map(drop);
         let (calls, direct, answers, fences, credentials) = Default::default();
         (
             Self {
@@ -184,20 +177,9 @@ impl CatalogServer {
                 twins,
                 callbacks,
                 witness,
-                census,
             },
             lead,
         )
-    }
-
-    /// Whether it could lead now, with all of the log and of the list of readers.
-    pub fn has_caught_up(&self) -> bool {
-        self.voter.has_recovered() && self.census.is_fresh()
-    }
-
-    /// Waits for the disk to take the list of readers.
-    pub async fn save_readers(&self) {
-        _ = tokio::time::timeout(LAST_REPORT_WITHIN, self.census.saved()).await;
     }
 
     pub fn report(&self, stats: &mut NodeStats) {
@@ -421,9 +403,7 @@ fn is_heartbeat(request: &CatalogRequest) -> bool {
     match request {
         CatalogRequest::Heartbeat(beat) => beat.inventory.is_none(),
         CatalogRequest::Attend { .. } | CatalogRequest::Renew { .. } | CatalogRequest::Ping => true,
-        CatalogRequest::Lifeline(_) | CatalogRequest::AwaitRoll { .. } | CatalogRequest::Census { .. } => {
-            true
-        }
+        CatalogRequest::Lifeline(_) | CatalogRequest::AwaitRoll { .. } => true,
         CatalogRequest::Report(report) => report.changed.is_empty() && report.closed.is_empty(),
         _ => false,
     }

@@ -77,8 +77,6 @@ struct Holder {
     heard: Time,
     lifeline: Option<u64>,
     is_dead: bool,
-    /// The ids in its last renewal that are no holds. A node's include the claims of its listed readers.
-    claims: BTreeSet<HoldId>,
 }
 
 impl Holder {
@@ -137,8 +135,8 @@ impl Holds {
         let last = self.holders.get(&holder).and_then(|by_scope| by_scope.get(&scope));
         let is_dead = last.is_some_and(|it| it.is_dead && lifeline.is_some() && it.lifeline == lifeline);
         let lifeline = lifeline.filter(|name| self.lifelines.contains_key(name));
-        let (name, claims) = (format!("{name:.MAX_NAME_CHARS$}"), lapsed.iter().copied().collect());
-        let speaker = Holder { name, heard: step.now, lifeline, is_dead, claims };
+        let name = format!("{name:.MAX_NAME_CHARS$}");
+        let speaker = Holder { name, heard: step.now, lifeline, is_dead };
         self.holders.entry(holder).or_default().insert(scope, speaker);
         CatalogResponse::Renewed { lapsed, has_lifeline: lifeline.is_some() }
     }
@@ -167,13 +165,6 @@ impl Holds {
         for holder in holders.filter(|holder| holder.lifeline == Some(name)) {
             (holder.heard, holder.is_dead) = (step.now, true);
         }
-    }
-
-    /// Whether the reader of `model` that had this claim is known to be gone. Either its node's lifeline has closed, or a
-    /// process of that node has renewed without the claim `after` this time.
-    pub fn is_given_up(&self, claim: HoldId, model: &str, after: Time) -> bool {
-        speaker(&self.holders, claim.holder(), model)
-            .is_some_and(|node| node.is_dead || node.heard > after && !node.claims.contains(&claim))
     }
 
     pub fn is_silent(&self, step: &Step, hold: HoldId) -> bool {

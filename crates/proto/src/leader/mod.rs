@@ -38,7 +38,7 @@ use crate::{
     Durability, ExtentId, HoldId, Peer, PublishId, Time,
     catalog::{self, Catalog, Command, NewGroup, Outcome},
     limits::{check_name, check_pin},
-    message::{CatalogRequest, CatalogResponse, Census, Occasion},
+    message::{CatalogRequest, CatalogResponse, Occasion},
     salvage::RepairOrder,
 };
 
@@ -213,16 +213,6 @@ impl Leader {
         Self { outbox: Outbox::default(), state }
     }
 
-    /// Starts the list of readers from this voter's copy. It comes before any event.
-    pub fn inherit(&mut self, raft_term: u64, census: Census) {
-        self.state.fleets.inherit(raft_term, census);
-    }
-
-    /// Says who has a vote, before any event and again after a change. A majority of them keeps the list of readers.
-    pub fn note_voters(&mut self, voters: Vec<NodeId>) {
-        self.state.fleets.note_voters(voters);
-    }
-
     /// Takes one event, and returns what to do.
     pub fn handle(&mut self, clock: Clock, catalog: &Catalog, event: Event) -> Vec<Action> {
         let step = &mut Step { now: clock.now, unix_ms: clock.unix_ms, catalog, outbox: &mut self.outbox };
@@ -299,11 +289,7 @@ impl State {
                 step.reply(call, Ok(CatalogResponse::Done));
             }
             ReleaseSilent { model } => {
-                let had_silent_readers = self.fleets.release_silent(step, &model);
-                // Readers may wait for a model that has no version yet.
-                if !had_silent_readers {
-                    step.catalog.model(&model)?;
-                }
+                step.catalog.model(&model)?;
                 self.holds.release_silent(step, call, &model);
             }
             SilentHolds => step.reply(call, Ok(CatalogResponse::Holds(self.holds.in_the_way(step, &scope)))),
@@ -350,7 +336,7 @@ impl State {
                 guidance.surplus = self.surplus.take_order(step, &self.nodes, &self.repair, node);
                 step.reply(call, Ok(CatalogResponse::Guidance(guidance)));
             }
-            Report(_) | AwaitRoll { .. } | Census { .. } | Readers { .. } | WaitApplied { .. } => {
+            Report(_) | AwaitRoll { .. } | Readers { .. } | WaitApplied { .. } => {
                 self.fleets.request(step, &self.holds, call, request)?
             }
             ByHash(_) | Answer(_) | Vet { .. } | Revocations { .. } | Revoke { .. } => {

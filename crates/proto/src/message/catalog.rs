@@ -7,7 +7,7 @@ use reshard_base::{Hash, NodeId, Scope};
 use reshard_plan::Declaration;
 use serde::{Deserialize, Serialize};
 
-use super::{Census, ReaderReport, Reading, Report, Roll, Roster, RosterKey, Shortfall, Subject};
+use super::{Reading, Report, Roll, Roster, RosterKey, Shortfall, Subject};
 use crate::{
     Among, Attempt, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus,
     HolderId, Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
@@ -107,14 +107,11 @@ pub enum CatalogRequest {
     Report(Report),
     /// Waits for a roll call after `heard` that concerns this reporter. Answered with `Roll`.
     AwaitRoll { reporter: u64, heard: Roll },
-    /// Waits briefly for another revision than the `known` one. Answered with `Census`, which is empty if there is none.
-    /// A new leader may answer `CopyWanted` instead, and the voter then asks again with the `readers` of its copy.
-    Census { voter: NodeId, known: (u64, u64), readers: Option<Vec<(u64, ReaderReport)>> },
     /// Calls the roll of a model's readers. Answered with `Fleets`: that one, with all its readers.
     Readers { model: String },
     /// Answered with `Fleets`: a summary for each model, from the last reports.
     Fleets,
-    /// Answered with `Done` once enough readers have confirmed the version, or with `Shortfall` after about
+    /// Answered with the `Names` of those that have confirmed the version once they are enough, or with `Shortfall` after about
     /// `within_ms` at most.
     WaitApplied { model: String, version: u64, among: Among, within_ms: u64 },
 }
@@ -189,10 +186,8 @@ pub enum CatalogResponse {
         has_lifeline: bool,
     },
     Roll(Roll),
-    Census(Option<Census>),
     Fleets(Vec<Fleet>),
     Shortfall(Shortfall),
-    CopyWanted,
 }
 
 /// One rank's wish to join a group.

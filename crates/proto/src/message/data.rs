@@ -185,10 +185,7 @@ pub enum DataResponse {
         sum: u64,
     },
     /// The leader's last roll call, the sequence of the reader's last report that it has, and the node's host.
-    /// `claim` counts the descriptors that follow, and that replace any earlier ones. While the reader keeps them, it stays
-    /// listed whatever becomes of the node.
     Heard {
-        claim: u8,
         roll: Roll,
         listed: u64,
         host: String,

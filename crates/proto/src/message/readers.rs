@@ -4,7 +4,7 @@ use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    HoldId, ReaderStatus,
+    ReaderStatus,
     limits::{check_name, check_rank},
 };
 
@@ -40,8 +40,6 @@ pub struct ReaderReport {
     pub roll: Roll,
     /// Set by its node, once it has stopped reporting with its connection still open.
     pub is_silent: bool,
-    /// Set by its node, which renews this id like a hold's for as long as the reader lives, even after a restart.
-    pub claim: Option<HoldId>,
 }
 
 impl ReaderReport {
@@ -67,17 +65,8 @@ pub struct Report {
     pub changed: Vec<ReaderReport>,
     /// The ids of those that it no longer reports.
     pub closed: Vec<u64>,
-    /// The lifeline whose end would show that its readers are dead. A node has none, since each of its readers has a claim.
+    /// The lifeline whose end would show that its readers are dead. A node has none, since its readers may outlive it.
     pub lifeline: Option<u64>,
-}
-
-/// The readers that a leader knows, without their versions. Voters keep a copy, so that the next leader misses none.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Census {
-    /// A number that grows from leader to leader, and how often that one's list had changed.
-    pub revision: (u64, u64),
-    /// Each reader, after its reporter.
-    pub readers: Vec<(u64, ReaderReport)>,
 }
 
 /// How far a wait for readers has come.
@@ -85,12 +74,10 @@ pub struct Census {
 pub struct Shortfall {
     /// How many readers match.
     pub matching: u64,
-    /// How many of them count.
-    pub applied: u64,
+    /// The names of those that have confirmed the version.
+    pub confirmed: Vec<String>,
     /// The first of the others.
     pub behind: Vec<ReaderStatus>,
-    /// Whether the leader is so new that it may not know every reader.
-    pub is_settling: bool,
 }
 
 /// Parses a pattern for readers' names.

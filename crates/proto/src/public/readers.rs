@@ -1,6 +1,12 @@
 //! Which reader has which version.
 
+use reshard_base::{Error, Result};
 use serde::{Deserialize, Serialize};
+
+use crate::{
+    limits::{MAX_READERS, check_name},
+    message::name_pattern,
+};
 
 /// An open reader. The ranks of a group are one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,11 +76,52 @@ impl Fleet {
     }
 }
 
-/// Which readers a wait is for. The default is all of them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Which readers a wait is for. The caller gives `count` or `names`, since nobody can know all readers.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Among {
-    /// How many are enough. Without it the wait is for all that match, and for at least one.
+    /// How many are enough. Without it, the wait is for all of `names`.
     pub count: Option<u64>,
-    /// A pattern for the whole name, with a shell's `*`, `?` and `[...]`.
+    /// Only readers count whose whole name fits this pattern, with a shell's `*`, `?` and `[...]`.
     pub pattern: Option<String>,
+    /// Only readers count that have these names. A name that is given twice stands for two readers.
+    pub names: Option<Vec<String>>,
+}
+
+impl Among {
+    /// Any `count` readers.
+    pub fn count(count: u64) -> Self {
+        Self { count: Some(count), pattern: None, names: None }
+    }
+
+    /// One reader for each of these names.
+    pub fn names(names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self { count: None, pattern: None, names: Some(names.into_iter().map(Into::into).collect()) }
+    }
+
+    /// How many readers must confirm.
+    pub fn needed(&self) -> u64 {
+        self.count.unwrap_or(self.names.as_ref().map_or(0, Vec::len) as u64)
+    }
+
+    /// Refuses a wait that doesn't say whom it is for, or that could never end.
+    pub fn check(&self) -> Result<()> {
+        self.pattern.as_deref().map(name_pattern).transpose()?;
+        let refusal: String = match (&self.names, self.count) {
+            (None, None) => {
+                "wait_applied needs to know whom to wait for, since a reader that is cut off can't be \
+                told from one that is gone: pass count=N, or names=[...]"
+                    .into()
+            }
+            (None, Some(_)) => return Ok(()),
+            (Some(_), _) if self.pattern.is_some() => "pass either names, or match with count".into(),
+            (Some(names), _) if names.len() > MAX_READERS => {
+                format!("a wait names at most {MAX_READERS} readers, not {}", names.len())
+            }
+            (Some(names), Some(count)) if count > names.len() as u64 => {
+                format!("count is {count}, but names has only {}", names.len())
+            }
+            (Some(names), _) => return names.iter().try_for_each(|name| check_name("reader", name)),
+        };
+        Err(Error::invalid(refusal))
+    }
 }

@@ -3,9 +3,8 @@
 //! Any report may be out of date by the time that it arrives. So reports only tell when a question is worth putting:
 //! before the leader answers, it *calls the roll*, and counts only the readers that have spoken since.
 
-mod copies;
-mod inheritance;
 mod register;
+mod tally;
 mod view;
 
 use std::{
@@ -13,13 +12,12 @@ use std::{
     time::Duration,
 };
 
-use copies::Copies;
-use inheritance::Inheritance;
 use register::Register;
 use reshard_base::{
-    Error, ErrorKind, NodeId, Result, Scope,
-    timing::{PATIENCE, READERS_REPORT_WITHIN, REPORT_REPEATED_WITHIN, ROLL_CALL_LASTS},
+    Error, Result, Scope,
+    timing::{PATIENCE, ROLL_CALL_LASTS},
 };
+use tally::Tally;
 use view::Listed;
 
 use super::{Call, Pending, Step, holds::Holds};
@@ -27,7 +25,7 @@ use crate::{
     Among, Time,
     leader::Action,
     limits::{MAX_VERSION, check_name},
-    message::{CatalogRequest, CatalogResponse, Census, Shortfall, name_pattern},
+    message::{CatalogRequest, CatalogResponse, Shortfall},
 };
 
 /// How often reporters are looked through, and questions for which there is no news.
@@ -45,95 +43,26 @@ pub(super) struct Question {
     goal: Option<(u64, Among)>,
     /// The roll call that must be answered, once one is under way.
     roll: Option<u64>,
+    /// Whether that roll call began when the time was up, only to find out who has the version.
+    is_last_roll: bool,
     until: Time,
-}
-
-/// The readers that match a goal.
-struct Tally<'a> {
-    matching: Vec<Listed<'a>>,
-    /// If enough of them seem to have the version, the last roll call that enough of those have answered.
-    answered: Option<u64>,
-}
-
-impl<'a> Tally<'a> {
-    fn new(listed: &[Listed<'a>], (version, among): &(u64, Among), is_settling: bool) -> Self {
-        let pattern = among.pattern.as_deref().map(|text| name_pattern(text).expect("it was checked"));
-        let matches = |reader: &&Listed| pattern.as_ref().is_none_or(|pattern| pattern.matches(reader.name));
-        let matching: Vec<_> = listed.iter().filter(matches).copied().collect();
-        let have_it = matching.iter().filter(|reader| reader.version == Some(*version) && !reader.is_silent);
-        let mut answers: Vec<u64> = have_it.map(|reader| reader.answered).collect();
-        answers.sort_unstable();
-        let answered = match among.count {
-            None if is_settling || answers.len() < matching.len() => None,
-            None => answers.first().copied(),
-            Some(0) => Some(u64::MAX),
-            Some(count) => answers.iter().rev().nth(count as usize - 1).copied(),
-        };
-        Self { matching, answered }
-    }
 }
 
 #[derive(Debug)]
 pub(super) struct Fleets {
     register: Register,
-    copies: Copies,
-    inheritance: Inheritance,
     questions: BTreeMap<Call, Question>,
-    began: Time,
-    /// Until then there may be readers that this leader doesn't know. It is worked out at the first tick.
-    settles: Option<Time>,
     next_scan: Time,
     has_news: bool,
 }
 
 impl Fleets {
     pub fn new(term: u64, now: Time) -> Self {
-        let (register, copies, questions) = (Register::new(term), Copies::default(), BTreeMap::new());
-        let inheritance = Inheritance::new(0, Census::default());
-        Self {
-            register,
-            copies,
-            inheritance,
-            questions,
-            began: now,
-            settles: None,
-            next_scan: now,
-            has_news: false,
-        }
-    }
-
-    pub fn inherit(&mut self, raft_term: u64, own: Census) {
-        self.register.inherit(&Census::default(), &own, self.began);
-        self.inheritance = Inheritance::new(raft_term, own);
-    }
-
-    pub fn note_voters(&mut self, voters: Vec<NodeId>) {
-        self.copies.voters = voters;
-    }
-
-    /// Whether the list has all readers that earlier leaders have acknowledged.
-    fn has_inherited(&mut self) -> bool {
-        self.inheritance.reign(&self.copies.voters).is_some()
-    }
-
-    /// A copy beyond the majority's may have a reader that the others' disks were too slow for. But one that comes long
-    /// after would bring back the dead.
-    fn takes_copies(&mut self, now: Time) -> bool {
-        now < self.began + READERS_REPORT_WITHIN || !self.has_inherited()
-    }
-
-    fn settle_copies(&mut self, step: &mut Step) {
-        let reign = self.inheritance.reign(&self.copies.voters);
-        self.copies.settle(step, &self.register, reign);
+        Self { register: Register::new(term), questions: BTreeMap::new(), next_scan: now, has_news: false }
     }
 
     pub fn forget_lifeline(&mut self, name: u64) {
         self.register.forget_lifeline(name);
-    }
-
-    /// Forgets the model's readers that nobody speaks for, on an operator's word. It tells whether there were any.
-    pub fn release_silent(&mut self, step: &Step, model: &str) -> bool {
-        self.register.forget_silent(step.now, |reader, _| reader.model == model)
     }
 
     pub fn request(
@@ -146,43 +75,18 @@ impl Fleets {
         match request {
             CatalogRequest::Report(report) => {
                 self.has_news = true;
-                let before = self.register.changes();
                 let response = self.register.report(step.now, holds, report);
-                // No wait may take "all readers" for those that there was room for.
-                if response.as_ref().is_err_and(|error| error.kind == ErrorKind::Full) {
-                    self.settles = Some(step.now + REPORT_REPEATED_WITHIN);
-                }
-                match response {
-                    Ok(response) if self.register.changes() != before => {
-                        self.copies.reply_once_copied(step.now, call, self.register.changes(), response)
-                    }
-                    response => step.reply(call, response),
-                }
-                self.settle_copies(step);
+                step.reply(call, response);
             }
             CatalogRequest::AwaitRoll { reporter, heard } => {
                 self.register.listen(step, call, reporter, heard)
-            }
-            CatalogRequest::Census { voter, known, readers } => {
-                if self.takes_copies(step.now) && self.inheritance.lacks(known) {
-                    let Some(readers) = readers else {
-                        step.reply(call, Ok(CatalogResponse::CopyWanted));
-                        return Ok(());
-                    };
-                    let newer = Census { revision: known, readers };
-                    self.register.inherit(&self.inheritance.newest, &newer, self.began);
-                    self.inheritance.newest = newer;
-                }
-                self.inheritance.note_compared(voter);
-                self.copies.ask(step, call, voter, known);
-                self.settle_copies(step);
             }
             CatalogRequest::Readers { model } => confirm_lead(step, call, model, None, PATIENCE)?,
             CatalogRequest::WaitApplied { model, version, among, within_ms } => {
                 if !(1..=MAX_VERSION).contains(&version) {
                     return Err(Error::invalid(format!("a version is 1 to {MAX_VERSION}, not {version}")));
                 }
-                among.pattern.as_deref().map(name_pattern).transpose()?;
+                among.check()?;
                 confirm_lead(step, call, model, Some((version, among)), Duration::from_millis(within_ms))?;
             }
             _ => unreachable!("not about readers"),
@@ -215,26 +119,17 @@ impl Fleets {
 
     /// Questions are answered here and not as reports come, so that a crowd of either costs one pass for each tick.
     pub fn tick(&mut self, step: &mut Step, holds: &Holds) {
-        let is_first_leader = step.catalog.stores.is_empty() && step.catalog.models.is_empty();
-        let settling = if is_first_leader { Duration::ZERO } else { READERS_REPORT_WITHIN };
-        let is_settling = step.now < *self.settles.get_or_insert(self.began + settling);
         if step.now >= self.next_scan {
             self.register.expire(step, holds);
-            if !self.takes_copies(step.now) {
-                self.register.forget_firsthand();
-            }
             (self.next_scan, self.has_news) = (step.now + SCAN_EVERY, true);
         }
-        self.settle_copies(step);
         let is_due = self.questions.values().any(|question| step.now >= question.until);
         if (std::mem::take(&mut self.has_news) || is_due) && !self.questions.is_empty() {
-            self.answer(step, is_settling);
+            self.answer(step);
         }
     }
 
-    fn answer(&mut self, step: &mut Step, is_settling: bool) {
-        let has_inherited = self.has_inherited();
-        let is_settling = is_settling || !has_inherited;
+    fn answer(&mut self, step: &mut Step) {
         let asked: BTreeSet<_> = self.questions.values().map(|question| question.model.clone()).collect();
         let models = view::by_model(self.register.members(step.now), |model| asked.contains(model));
         let (mut tallies, mut to_call) = (BTreeMap::new(), BTreeSet::new());
@@ -242,18 +137,18 @@ impl Fleets {
             let listed = models.get(&*question.model).map_or(&[][..], Vec::as_slice);
             let tally = question.goal.as_ref().map(|goal| {
                 let key = (question.model.clone(), goal.clone());
-                &*tallies.entry(key).or_insert_with(|| Tally::new(listed, goal, is_settling))
+                &*tallies.entry(key).or_insert_with(|| Tally::new(listed, goal))
             });
-            if tally.is_some_and(|tally| tally.answered.is_none()) {
-                question.roll = None;
-            } else if question.roll.is_none() {
-                question.roll = Some(self.register.next_roll());
+            let is_late = step.now >= question.until;
+            let seems_met = tally.is_none_or(|tally| tally.answered.is_some());
+            question.roll.take_if(|_| !seems_met && !question.is_last_roll);
+            if question.roll.is_none() && (seems_met || is_late) {
+                (question.roll, question.is_last_roll) = (Some(self.register.next_roll()), is_late);
                 question.until = question.until.max(step.now + ROLL_CALL_LASTS);
                 to_call.insert(question.model.clone());
             }
             let response = match tally {
-                Some(tally) => question.verdict(step, tally, is_settling),
-                None if !has_inherited && step.now < question.until => None,
+                Some(tally) => question.verdict(step, tally),
                 None => question.list(step, listed),
             };
             response.map(|response| step.reply(*call, Ok(response))).is_none()
@@ -272,7 +167,8 @@ fn confirm_lead(
     within: Duration,
 ) -> Result<()> {
     check_name("model", &model)?;
-    let question = Question { model, goal, roll: None, until: step.now + within.min(MAX_WAIT) };
+    let question =
+        Question { model, goal, roll: None, is_last_roll: false, until: step.now + within.min(MAX_WAIT) };
     step.start(Pending::Question(call, question), Action::Barrier);
     Ok(())
 }
@@ -287,19 +183,20 @@ impl Question {
     }
 
     /// The end of a wait, if it has come.
-    fn verdict(&self, step: &Step, tally: &Tally, is_settling: bool) -> Option<CatalogResponse> {
-        if self.roll.is_some() && tally.answered >= self.roll {
-            return Some(CatalogResponse::Done);
+    fn verdict(&self, step: &Step, tally: &Tally) -> Option<CatalogResponse> {
+        let roll = self.roll?;
+        let confirmed = || tally.confirmed(roll).map(|reader| reader.name.to_owned()).collect();
+        if tally.answered >= Some(roll) {
+            return Some(CatalogResponse::Names(confirmed()));
         }
-        let (version, among) = self.goal.as_ref().filter(|_| step.now >= self.until)?;
-        let readers = tally.matching.iter().map(|reader| reader.since(self.roll.unwrap_or(0)));
-        let behind: Vec<_> = readers.filter(|it| it.is_silent || it.version != Some(*version)).collect();
+        if step.now < self.until && !(self.is_last_roll && tally.have_all_answered(roll)) {
+            return None;
+        }
         let model = step.catalog.models.get(&self.model);
         Some(CatalogResponse::Shortfall(Shortfall {
             matching: tally.matching.len() as u64,
-            applied: (tally.matching.len() - behind.len()) as u64,
-            behind: behind.iter().take(MAX_NAMED).map(|reader| reader.status(model)).collect(),
-            is_settling: is_settling && among.count.is_none(),
+            confirmed: confirmed(),
+            behind: tally.behind(roll).take(MAX_NAMED).map(|reader| reader.status(model)).collect(),
         }))
     }
 }
