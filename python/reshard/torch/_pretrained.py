@@ -12,7 +12,7 @@ import torch
 
 from reshard import InvalidArgument
 
-from ._tracing import Computes, StandIn
+from ._tracing import Computes, StandIn, inputs_of
 
 #: What PEFT's files put before a model's keys.
 ADAPTER_PREFIX = "base_model.model."
@@ -93,8 +93,21 @@ def _converted(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn
         raise InvalidArgument(f'names="checkpoint" needs transformers 5: {error}') from error
     ignored = model._keys_to_ignore_on_save or ()
     kept: Any = {key: it for key, it in state.items() if key not in ignored}
-    saved: Mapping[str, StandIn] = revert_weight_conversion(model, kept)
+    saved: Mapping[str, StandIn] = revert_weight_conversion(model, dict(kept))
+    _check_nothing_left_out(model, kept, saved)
     return saved
+
+
+def _check_nothing_left_out(model: Any, state: Mapping[str, StandIn], saved: Mapping[str, StandIn]) -> None:
+    """transformers loses tensors without a word, as when its conversion gives several of them one name."""
+    used = {number for it in saved.values() if it.numel() for number in inputs_of(it.origins)}
+    lost = [key for key, it in state.items() if it.numel() and not inputs_of(it.origins) <= used]
+    if lost or sum(it.numel() for it in saved.values()) < sum(it.numel() for it in state.values()):
+        raise InvalidArgument(
+            f"transformers leaves {repr(lost[0]) if lost else 'a part of a tensor'} out of the checkpoint of "
+            f'this {type(model).__name__}; use names="module" on both sides, or load the model from a '
+            "checkpoint that isn't quantised"
+        )
 
 
 def _adapter(model: Any, state: Mapping[str, StandIn]) -> Mapping[str, StandIn]:

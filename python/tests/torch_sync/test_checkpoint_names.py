@@ -10,7 +10,7 @@ from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import apply_ac
 from torch.distributed.fsdp import FullyShardedDataParallel
 from torch.distributed.tensor.debug import CommDebugMode
 from torch.nn.parallel import DistributedDataParallel
-from transformers.core_model_loading import ConversionOps, WeightConverter
+from transformers.core_model_loading import ConversionOps, WeightConverter, WeightRenaming
 from transformers.distributed import DistributedConfig
 
 import reshard
@@ -192,9 +192,23 @@ class Doubles(ConversionOps):
         return {target_patterns[0]: next(iter(input_dict.values()))[0] * 2}
 
 
-def computing():
+class Halves(ConversionOps):
+    reverse_op = property(lambda self: self)
+
+    def convert(self, input_dict, target_patterns, **_):
+        return {target_patterns[0]: next(iter(input_dict.values()))[0].chunk(2)[0]}
+
+
+def converting(operation):
     model = build("llama", 1)
-    model._weight_conversions = [WeightConverter("old_norm.weight", "model.norm.weight", [Doubles()])]
+    model._weight_conversions = [WeightConverter("old_norm.weight", "model.norm.weight", [operation])]
+    return model
+
+
+def colliding():
+    """Two tensors get one name, as the experts of a gpt-oss do that was dequantised by transformers 5.18."""
+    model = build("llama", 1)
+    model._weight_conversions = [WeightRenaming("layers.0.input_layernorm", "layers.1.input_layernorm")]
     return model
 
 
@@ -204,7 +218,13 @@ def computing():
     [
         (lambda: torch.nn.Linear(2, 2), "checkpoint", "transformers or PEFT, not a Linear"),
         (lambda: dict(build("llama", 1).state_dict()), "checkpoint", "needs the model itself"),
-        (computing, "checkpoint", "not just its tensors rearranged, since it applies aten.mul"),
+        (
+            lambda: converting(Doubles()),
+            "checkpoint",
+            "not just its tensors rearranged, since it applies aten.mul",
+        ),
+        (lambda: converting(Halves()), "checkpoint", "leaves a part of a tensor out"),
+        (colliding, "checkpoint", r"leaves 'model.layers.[01].input_layernorm.weight' out"),
         (lambda: build("llama", 1), "hf", 'names must be "module" or "checkpoint"'),
     ],
 )
