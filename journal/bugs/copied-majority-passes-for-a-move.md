@@ -33,3 +33,7 @@ To move most voters at once by copying, the operator deletes one file in each co
 ## Still open
 
 Images of whole disks [can't be told](../knowing-a-copy.md#what-cant-be-known) from disks that have moved. The first test with `as_snapshot` is expected to fail.
+
+## How it ended
+
+It was not fixed, and no rule can fix it. A snapshot of a whole disk equals a power cut, from which the cluster must return unattended. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.

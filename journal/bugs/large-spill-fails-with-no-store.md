@@ -43,3 +43,7 @@ After these two faults a read outlasts its `timeout`. A reader with no network w
 
 A spill file is read twice. When that was first tried at real size, with 8.75 GB a host and a smaller page cache, the first version's pause went from 7.4 s to 23 s.
 Versions that come as patches or fit in memory are not affected.
+
+## How it ended
+
+It was not fixed, and no rule can fix it. Neither version's bytes are within reach. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.

@@ -43,3 +43,7 @@ The case of `test_they_do_so_without_the_referee` that also loses the store is e
 
 In each `fetch` and `apply` of a group, one round trip to the group's store, two on its first rank, and one connection to the last rank. A group's first has two more votes.
 The last rank listens on a port. A rank that a firewall keeps from it waits 10 s, once.
+
+## How it ended
+
+It was not fixed, and no rule can fix it. It is the problem of the two generals. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.

@@ -31,3 +31,7 @@ A restore needs its force even if nothing was committed after the backup.
 ## Still open
 
 A snapshot [can't be told](../knowing-a-copy.md#what-cant-be-known) from a restart. The first test with `as_snapshot` is expected to fail.
+
+## How it ended
+
+It was not fixed, and no rule can fix it. A snapshot of a whole disk equals a power cut, from which the cluster must return unattended. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.

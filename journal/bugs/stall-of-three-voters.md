@@ -48,3 +48,7 @@ That test takes twice as long.
 - The `commits` rule let a commit near a force have any second number, and compared steps by their first. A second number must now lie in a
   later band, and steps must be in order within each band.
 - The test of a drained store let a removed node stay in the status. It passes with its first assertion again.
+
+## How it ended
+
+It was not fixed, and no rule can fix it. Going on could lose a commit, so the refusal is right. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.

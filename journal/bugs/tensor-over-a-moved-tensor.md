@@ -38,3 +38,7 @@ In `test_storages.py`, the cases of torch's DLPack, and `test_an_imported_tensor
 ## Cost
 
 One more call into torch for each tensor in each copy, and a few reads once for each storage that torch can't resize.
+
+## How it ended
+
+It was not fixed, and no rule can fix it. It is the caller's use after free. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.

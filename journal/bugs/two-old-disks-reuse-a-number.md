@@ -40,3 +40,7 @@ Voters that go back to snapshots give a new client their old `latest` while ever
 stores come and go with its jobs. The same test with `as_snapshot` is expected to fail.
 
 [One snapshot is enough](copies-one-copy-and-one-snapshot.md) if another voter is a copy or has lost its log.
+
+## How it ended
+
+It was not fixed, and no rule can fix it. A snapshot of a whole disk equals a power cut, from which the cluster must return unattended. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.

@@ -1,4 +1,4 @@
-"""The mark for a test that shows a bug which is still open."""
+"""The mark for a test that shows a bug which is still open, or a limit of the fault model."""
 
 from pathlib import Path
 
