@@ -2,7 +2,7 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::hide_credentials;
+use crate::{ErrorCode, hide_credentials};
 
 /// The result of any call in reshard.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -31,7 +31,10 @@ pub enum ErrorKind {
 pub struct Error {
     /// What to do next.
     pub kind: ErrorKind,
-    /// What went wrong.
+    /// The cause, where programs need more than the kind.
+    #[serde(default)]
+    pub code: ErrorCode,
+    /// What went wrong, for people.
     pub message: String,
 }
 
@@ -39,7 +42,7 @@ macro_rules! constructors {
     ($($name:ident => $kind:ident),*) => {$(
         #[doc = concat!("An error of kind [`ErrorKind::", stringify!($kind), "`].")]
         pub fn $name(message: impl Into<String>) -> Self {
-            Self { kind: ErrorKind::$kind, message: hide_credentials(message.into()) }
+            Self::new(ErrorKind::$kind, message)
         }
     )*};
 }
@@ -48,6 +51,29 @@ impl Error {
     constructors!(invalid => InvalidArgument, not_found => NotFound, conflict => Conflict,
         unavailable => Unavailable, timeout => Timeout, denied => Denied, full => Full);
 
+    /// An error with no code beyond its kind.
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        Self { kind, code: ErrorCode::General, message: hide_credentials(message.into()) }
+    }
+
+    /// Gives the cause a name that programs can match.
+    pub fn with_code(self, code: ErrorCode) -> Self {
+        Self { code, ..self }
+    }
+
+    /// The code's stable name, or the kind's if there is no code.
+    pub fn code_name(&self) -> &'static str {
+        self.code.name().unwrap_or(match self.kind {
+            ErrorKind::InvalidArgument => "invalid_argument",
+            ErrorKind::NotFound => "not_found",
+            ErrorKind::Conflict => "conflict",
+            ErrorKind::Unavailable => "unavailable",
+            ErrorKind::Timeout => "timeout",
+            ErrorKind::Denied => "denied",
+            ErrorKind::Full => "full",
+        })
+    }
+
     /// Whether the same call may work later with nothing changed by the caller.
     pub fn is_transient(&self) -> bool {
         matches!(self.kind, ErrorKind::Unavailable | ErrorKind::Timeout)
@@ -55,7 +81,7 @@ impl Error {
 
     /// Puts what was being done in front of the message.
     pub fn context(self, what: impl fmt::Display) -> Self {
-        Self { kind: self.kind, message: hide_credentials(format!("{what}: {}", self.message)) }
+        Self { message: hide_credentials(format!("{what}: {}", self.message)), ..self }
     }
 }
 
@@ -74,7 +100,7 @@ impl From<io::Error> for Error {
             StorageFull | QuotaExceeded | OutOfMemory | FileTooLarge => ErrorKind::Full,
             _ => ErrorKind::Unavailable,
         };
-        Self { kind, message: error.to_string() }
+        Self::new(kind, error.to_string())
     }
 }
 

@@ -1,16 +1,26 @@
 use std::fmt;
 
 use crc_fast::CrcAlgorithm::Crc64Nvme;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The first 128 bits of a BLAKE3 hash. It names layouts, demands and extents.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Hash(pub [u8; 16]);
+pub struct Hash(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
 impl Hash {
     /// Hashes bytes.
     pub fn of(bytes: &[u8]) -> Self {
         Self(*blake3::hash(bytes).as_bytes().first_chunk().expect("BLAKE3 gives 32 bytes"))
+    }
+
+    /// For `#[serde(serialize_with)]`, in the released formats that store a hash without its length.
+    pub fn serialize_bare<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize(serializer)
+    }
+
+    /// Reads what [`Self::serialize_bare`] wrote.
+    pub fn deserialize_bare<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Deserialize::deserialize(deserializer).map(Self)
     }
 }
 

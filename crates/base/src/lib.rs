@@ -3,6 +3,7 @@
 
 #![forbid(unsafe_code)]
 
+mod code;
 mod error;
 mod hash;
 mod id;
@@ -11,7 +12,9 @@ mod scope;
 mod secrets;
 mod stamp;
 pub mod timing;
+pub mod wire;
 
+pub use code::ErrorCode;
 pub use error::{Context, Error, ErrorKind, Result};
 pub use hash::{Checksum, Hash, checksum};
 pub use id::{NodeId, random_u64};
@@ -20,7 +23,8 @@ pub use scope::{MAX_SCOPE_BYTES, Scope, fits_pattern};
 pub use secrets::hide_credentials;
 pub use stamp::{BareSighting, Era, Line, Reign, Sighting, Stamp};
 
-/// Encodes a message or a stored record.
+/// The frozen encoding, for what is hashed, signed or kept in a file. It is positional, so a type can't change once a
+/// release has encoded it this way. Messages use [`wire`].
 pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our types have an encoding")
 }

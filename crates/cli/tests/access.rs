@@ -14,7 +14,7 @@ use common::{
     raw::{ask_catalog, ask_data, connect, doors, heartbeat, opening},
     tensors::{check_fetch, cut, publish, small_model},
 };
-use reshard_base::{Hash, NodeId, Result, decode};
+use reshard_base::{Hash, NodeId, Result, wire::decode};
 use reshard_client::{DType, Durability, ErrorKind::*, PublishOptions, Selector, Shard};
 use reshard_net::{Address, Lane, MAX_FRAME_BYTES, Url};
 use reshard_plan::{Gather, MAX_EXTENT_BYTES};

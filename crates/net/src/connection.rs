@@ -1,4 +1,4 @@
-//! Frames over an authenticated stream: a little-endian `u32` length, then that many bytes of postcard.
+//! Frames over an authenticated stream: a little-endian `u32` length, then that many bytes of [`wire`].
 
 use std::{
     fmt, io,
@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, Result, timing::KEEPALIVE};
+use reshard_base::{Error, ErrorCode, Result, timing::KEEPALIVE, wire};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -110,6 +110,11 @@ impl Connection {
     /// What the client opened the connection for.
     pub fn lane(&self) -> Lane {
         self.lane
+    }
+
+    /// The highest version of the protocol that both sides speak.
+    pub fn protocol(&self) -> u16 {
+        self.stream.protocol
     }
 
     /// Whether this is a Unix socket.
@@ -232,6 +237,21 @@ impl Connection {
             if let Some(length) = self.read_header_or_keepalive().await? {
                 return self.read_message(length).await.map(Some);
             }
+        }
+    }
+
+    /// [`Connection::next_request`], but a request that needs a later release is answered with `refusal`, and the
+    /// connection carries on. So a new kind of request must not send a payload before its first answer.
+    pub async fn next_known_request<T: DeserializeOwned, R: Serialize + Sync>(
+        &mut self,
+        refusal: impl Fn(Error) -> R,
+    ) -> Result<Option<T>> {
+        loop {
+            let error = match self.next_request().await {
+                Err(error) if error.code == ErrorCode::UnknownMessage => error,
+                outcome => return outcome,
+            };
+            self.send(&refusal(error)).await?;
         }
     }
 
@@ -440,7 +460,7 @@ impl Connection {
         }
         self.frame_bytes.received += (HEADER_BYTES + length) as u64;
         self.state = State::Settled;
-        reshard_base::decode(&body, "a message").map_err(|error| error.context(&self.peer))
+        wire::decode(&body, "a message").map_err(|error| error.context(&self.peer))
     }
 }
 
@@ -472,10 +492,7 @@ fn is_hangup(error: &io::Error) -> bool {
 
 /// A message with its header.
 pub(crate) fn frame<T: Serialize + ?Sized>(message: &T) -> Result<Vec<u8>> {
-    let mut frame = postcard::to_io(message, vec![0; HEADER_BYTES])
-        .map_err(|error| Error::invalid(format!("cannot encode a message: {error}")))?;
-    // A message such as `()` has no bytes, and would pass for a keepalive. Decoding ignores the padding.
-    frame.resize(frame.len().max(HEADER_BYTES + 1), 0);
+    let mut frame = wire::encode_after(vec![0; HEADER_BYTES], message);
     let length = frame.len() - HEADER_BYTES;
     if length > MAX_FRAME_BYTES {
         return Err(Error::invalid(format!(

@@ -9,8 +9,11 @@
 //! ```
 //!
 //! TLS is used if either side wants it. When only the server does, that takes one more round trip.
+//!
+//! `Hello` and `Welcome` come after [`MAGIC`] and the sender's highest and lowest version of the protocol. Both sides
+//! then speak the highest that they have in common.
 
-use reshard_base::{Error, MAX_SCOPE_BYTES, Result, decode, encode};
+use reshard_base::{Error, ErrorCode, MAX_SCOPE_BYTES, Result, encode, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -20,18 +23,16 @@ use crate::{
     endpoint::Shared,
     stream::Stream,
     trust::Refusal,
+    versions::{LAST_WITHOUT_RANGE, PROTOCOL_VERSIONS, Versions},
 };
 
 #[cfg(test)]
 mod tests;
 
-/// The version of everything that processes say to each other. Different versions refuse to talk.
-pub const PROTOCOL_VERSION: u16 = 6;
-
-/// Each side starts with this and its version. That much must never change.
+/// Each side starts with this and its versions. That much must never change.
 const MAGIC: [u8; 8] = *b"reshard\0";
 /// The longest frame from a peer that has proved nothing.
-const MAX_HANDSHAKE_FRAME_BYTES: usize = 256;
+const MAX_HANDSHAKE_FRAME_BYTES: usize = 512;
 /// The same for a frame with a proof, which carries the credential's scope.
 const MAX_PROOF_FRAME_BYTES: usize = MAX_HANDSHAKE_FRAME_BYTES + MAX_SCOPE_BYTES;
 
@@ -39,12 +40,17 @@ const MAX_PROOF_FRAME_BYTES: usize = MAX_HANDSHAKE_FRAME_BYTES + MAX_SCOPE_BYTES
 pub(crate) struct Hello {
     pub lane: Lane,
     wants_tls: bool,
+    #[serde(with = "wire::frozen")]
     nonce: [u8; 32],
 }
 
 #[derive(Serialize, Deserialize)]
 enum Welcome {
-    Proceed { tls: bool, nonce: [u8; 32] },
+    Proceed {
+        tls: bool,
+        #[serde(with = "wire::frozen")]
+        nonce: [u8; 32],
+    },
     TooManyConnections,
 }
 
@@ -54,23 +60,32 @@ enum Signer {
     Server,
 }
 
-/// All that a proof vouches for, so that it is worthless on any other connection.
+/// A side's first message.
+pub(crate) struct Opening<T> {
+    pub message: T,
+    /// All that was sent, with the versions and the fields that this release doesn't know.
+    bytes: Vec<u8>,
+}
+
+/// All that a proof vouches for, so that it is worthless on any other connection, and nobody can lower the version.
 #[derive(Serialize)]
 struct Transcript {
-    hello: Hello,
-    welcome: Welcome,
+    hello: Vec<u8>,
+    welcome: Vec<u8>,
     tls_binding: Option<[u8; 32]>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Proof {
+    #[serde(with = "wire::frozen")]
     grant: Grant,
+    #[serde(with = "wire::frozen")]
     signature: Signature,
 }
 
 impl Transcript {
     fn message(&self, signer: Signer) -> Vec<u8> {
-        encode(&("reshard proof", PROTOCOL_VERSION, signer, self))
+        encode(&("reshard proof", signer, self))
     }
 
     fn prove(&self, signer: Signer, shared: &Shared) -> Proof {
@@ -88,16 +103,16 @@ impl Transcript {
 /// The client's side. Returns what the server proved.
 pub(crate) async fn open(stream: &mut Stream, lane: Lane, shared: &Shared) -> Result<Access> {
     let hello = Hello { lane, wants_tls: wants_tls(stream, shared), nonce: random_bytes() };
-    let mut first = opening(&hello)?;
     let mut session = hello.wants_tls.then(|| shared.tls.client()).transpose()?;
+    let hello = opening(&hello)?;
+    let mut first = hello.clone();
     if let Some(session) = &mut session {
         session.write_tls(&mut first)?;
     }
     // A server that turns us away may close before we write, and its reason is the better error.
     let written = stream.write(&first, &[], None).await;
-    check_version(read_version(stream).await?)?;
-    let welcome = read_frame(stream).await?;
-    let Welcome::Proceed { tls, .. } = welcome else {
+    let welcome = read_opening(stream).await?;
+    let Welcome::Proceed { tls, .. } = welcome.message else {
         return Err(Error::unavailable("it has reached its limit of connections"));
     };
     written?;
@@ -107,9 +122,9 @@ pub(crate) async fn open(stream: &mut Stream, lane: Lane, shared: &Shared) -> Re
         (false, None) => None,
         _ => return Err(Error::denied("it doesn't agree on whether to use TLS")),
     };
-    let transcript = Transcript { hello, welcome, tls_binding };
+    let transcript = Transcript { hello, welcome: welcome.bytes, tls_binding };
     stream.write(&frame(&transcript.prove(Signer::Client, shared))?, &[], None).await?;
-    let verdict: Result<Proof, Refusal> = read_up_to(stream, MAX_PROOF_FRAME_BYTES).await?;
+    let verdict: Result<Proof, Refusal> = read_proof(stream).await?;
     let proof = verdict.map_err(|refusal| refusal.error("the URL's credential"))?;
     let access = transcript
         .check(Signer::Server, &proof, shared)
@@ -124,23 +139,23 @@ pub(crate) async fn open(stream: &mut Stream, lane: Lane, shared: &Shared) -> Re
 }
 
 /// The server's first step, which takes no costly work.
-pub(crate) async fn greet(stream: &mut Stream) -> Result<Hello> {
-    if let Err(error) = check_version(read_version(stream).await?) {
-        // Our version lets the client say what is wrong too.
-        stream.write(&MAGIC, &PROTOCOL_VERSION.to_le_bytes(), None).await?;
-        return Err(error);
+pub(crate) async fn greet(stream: &mut Stream) -> Result<Opening<Hello>> {
+    let hello = read_opening(stream).await;
+    if hello.as_ref().is_err_and(|error| error.code == ErrorCode::NoCommonProtocol) {
+        // Our versions let the client say what is wrong too.
+        stream.write(&preamble(PROTOCOL_VERSIONS), &[], None).await?;
     }
-    read_frame(stream).await
+    hello
 }
 
 /// The rest of the server's side. Returns what the client proved.
-pub(crate) async fn admit(stream: &mut Stream, hello: Hello, shared: &Shared) -> Result<Access> {
-    let tls = wants_tls(stream, shared) || (hello.wants_tls && !stream.socket.is_unix());
-    let welcome = Welcome::Proceed { tls, nonce: random_bytes() };
-    stream.write(&opening(&welcome)?, &[], None).await?;
+pub(crate) async fn admit(stream: &mut Stream, hello: Opening<Hello>, shared: &Shared) -> Result<Access> {
+    let tls = wants_tls(stream, shared) || (hello.message.wants_tls && !stream.socket.is_unix());
+    let welcome = opening(&Welcome::Proceed { tls, nonce: random_bytes() })?;
+    stream.write(&welcome, &[], None).await?;
     let tls_binding = if tls { Some(stream.encrypt(shared.tls.server()?).await?) } else { None };
-    let transcript = Transcript { hello, welcome, tls_binding };
-    let outcome = transcript.check(Signer::Client, &read_up_to(stream, MAX_PROOF_FRAME_BYTES).await?, shared);
+    let transcript = Transcript { hello: hello.bytes, welcome, tls_binding };
+    let outcome = transcript.check(Signer::Client, &read_proof(stream).await?, shared);
     let verdict = outcome.as_ref().map(|_| transcript.prove(Signer::Server, shared));
     stream.write(&frame(&verdict)?, &[], None).await?;
     outcome.map_err(|refusal| refusal.error("its credential"))
@@ -155,8 +170,12 @@ fn wants_tls(stream: &Stream, shared: &Shared) -> bool {
     !stream.socket.is_unix() && shared.url.wants_tls(stream.socket.is_loopback())
 }
 
+fn preamble(versions: Versions) -> Vec<u8> {
+    [&MAGIC[..], &versions.highest.to_le_bytes(), &versions.lowest.to_le_bytes()].concat()
+}
+
 fn opening(message: &impl Serialize) -> Result<Vec<u8>> {
-    Ok([&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &frame(message)?].concat())
+    Ok([preamble(PROTOCOL_VERSIONS), frame(message)?].concat())
 }
 
 async fn read_array<const N: usize>(stream: &mut Stream) -> Result<[u8; N]> {
@@ -165,28 +184,32 @@ async fn read_array<const N: usize>(stream: &mut Stream) -> Result<[u8; N]> {
     Ok(bytes)
 }
 
-async fn read_version(stream: &mut Stream) -> Result<u16> {
+async fn read_versions(stream: &mut Stream) -> Result<Versions> {
     if read_array(stream).await? != MAGIC {
         return Err(Error::unavailable("it doesn't speak reshard's protocol"));
     }
-    Ok(u16::from_le_bytes(read_array(stream).await?))
+    let highest = u16::from_le_bytes(read_array(stream).await?);
+    let lowest = match highest {
+        ..=LAST_WITHOUT_RANGE => highest,
+        _ => u16::from_le_bytes(read_array(stream).await?),
+    };
+    Ok(Versions { lowest, highest })
 }
 
-fn check_version(version: u16) -> Result<()> {
-    if version == PROTOCOL_VERSION {
-        return Ok(());
-    }
-    Err(Error::invalid(format!(
-        "it speaks protocol version {version} and this process speaks version {PROTOCOL_VERSION}; \
-         run the same release of reshard on both"
-    )))
+/// Also settles the stream's version of the protocol.
+async fn read_opening<T: DeserializeOwned>(stream: &mut Stream) -> Result<Opening<T>> {
+    let versions = read_versions(stream).await?;
+    stream.protocol = PROTOCOL_VERSIONS.agree_with(versions)?;
+    let body = read_frame(stream, MAX_HANDSHAKE_FRAME_BYTES).await?;
+    let bytes = [&preamble(versions)[..], &(body.len() as u32).to_le_bytes(), &body].concat();
+    Ok(Opening { message: decode(&body)?, bytes })
 }
 
-async fn read_frame<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
-    read_up_to(stream, MAX_HANDSHAKE_FRAME_BYTES).await
+async fn read_proof<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+    decode(&read_frame(stream, MAX_PROOF_FRAME_BYTES).await?)
 }
 
-async fn read_up_to<T: DeserializeOwned>(stream: &mut Stream, limit: usize) -> Result<T> {
+async fn read_frame(stream: &mut Stream, limit: usize) -> Result<Vec<u8>> {
     let length = u32::from_le_bytes(read_array(stream).await?) as usize;
     if length > limit {
         return Err(Error::unavailable(format!(
@@ -195,5 +218,10 @@ async fn read_up_to<T: DeserializeOwned>(stream: &mut Stream, limit: usize) -> R
     }
     let mut body = vec![0; length];
     stream.read_exact(&mut body).await?;
-    decode(&body, "its handshake").map_err(|error| Error::unavailable(error.message))
+    Ok(body)
+}
+
+fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    wire::decode(body, "its handshake")
+        .map_err(|error| Error::unavailable(error.message).with_code(error.code))
 }

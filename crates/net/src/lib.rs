@@ -32,6 +32,7 @@ mod testing;
 mod tls;
 mod trust;
 mod url;
+mod versions;
 mod voucher;
 mod warrant;
 
@@ -42,7 +43,6 @@ pub use create::create_dir;
 pub use endpoint::Endpoint;
 pub use file_handle::file_handle;
 pub use fork::SocketFd;
-pub use handshake::PROTOCOL_VERSION;
 pub use host::{
     default_host_id, default_socket, host_name, is_damaged_metadata, knows_its_machine, make_private_dir,
     names_of_host, raise_file_limit, runtime_dir,
@@ -55,4 +55,5 @@ pub use replace::{draft_name, replace_file};
 pub use role::Role;
 pub use socket::Traffic;
 pub use url::Url;
+pub use versions::{PROTOCOL_VERSIONS, Versions};
 pub use voucher::Voucher;

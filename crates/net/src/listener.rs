@@ -26,7 +26,7 @@ use crate::{
     connection::Side,
     endpoint::Shared,
     fork::SocketFd,
-    handshake::{self, Hello},
+    handshake::{self, Hello, Opening},
     socket::{SOCKET_FLAGS, Socket, open_tcp, open_unix, unix_address},
     stream::Stream,
 };
@@ -171,13 +171,13 @@ impl Incoming {
 /// A connection that has named its lane and proved nothing. It may move to another runtime.
 pub struct Greeted {
     incoming: Incoming,
-    hello: Hello,
+    hello: Opening<Hello>,
 }
 
 impl Greeted {
     /// What the client wants the connection for.
     pub fn lane(&self) -> Lane {
-        self.hello.lane
+        self.hello.message.lane
     }
 
     /// Sets up TLS if it is due, and has both sides prove their credentials.

@@ -106,6 +106,8 @@ fn decrypted(tls: &mut rustls::Connection) -> &[u8] {
 
 pub(crate) struct Stream {
     pub socket: Patient,
+    /// The version of the protocol, once the handshake has settled it.
+    pub protocol: u16,
     tls: Option<Box<rustls::Connection>>,
     inbox: Inbox,
     /// What the socket didn't take of an [`Stream::offer`]. With TLS, rustls keeps it instead.
@@ -114,7 +116,13 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub fn new(link: Box<dyn Link>, patience: Duration) -> Self {
-        Self { socket: Patient::new(link, patience), tls: None, inbox: Inbox::default(), owed: Vec::new() }
+        Self {
+            socket: Patient::new(link, patience),
+            protocol: 0,
+            tls: None,
+            inbox: Inbox::default(),
+            owed: Vec::new(),
+        }
     }
 
     pub fn is_encrypted(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Proof of who wrote a message, for a recipient that gets it from a third party.
 
-use reshard_base::{Result, encode};
+use reshard_base::{Result, encode, wire};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -13,7 +13,9 @@ use crate::{
 /// another.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Voucher {
+    #[serde(with = "wire::frozen")]
     grant: Grant,
+    #[serde(with = "wire::frozen")]
     signature: Signature,
 }
 

@@ -22,7 +22,7 @@ pub(crate) type Vetted = Recent<(), 1024>;
 
 pub(crate) async fn serve(node: &Node, mut connection: Connection) -> Result<()> {
     connection.set_patience(PEER_PATIENCE);
-    while let Some(request) = connection.next_request().await? {
+    while let Some(request) = connection.next_known_request(Err::<DataResponse, _>).await? {
         match dispatch(node, &mut connection, request).await {
             Ok(()) => {}
             Err(Failure::Refused(error)) => connection.send(&Err::<DataResponse, _>(error)).await?,

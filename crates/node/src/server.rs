@@ -95,7 +95,7 @@ pub(crate) async fn serve_lane(node: &Node, mut connection: Connection) -> Resul
         (Lane::Catalog, Some(catalog)) => catalog.serve(connection).await?,
         (Lane::Raft, _) => reshard_raft::serve_as_witness(connection, node.peer.id, seen, called_by).await?,
         (Lane::Catalog, None) => {
-            while connection.next_request::<CatalogCall>().await?.is_some() {
+            while connection.next_known_request::<CatalogCall, _>(CatalogReply::refusal).await?.is_some() {
                 connection
                     .send(&CatalogReply::unstamped(Ok(CatalogResponse::Elsewhere(None)), seen().voters))
                     .await?;

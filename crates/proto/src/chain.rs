@@ -17,6 +17,7 @@ pub struct State {
     /// The extent.
     pub id: ExtentId,
     /// See [`Seal::digest`].
+    #[serde(serialize_with = "Hash::serialize_bare", deserialize_with = "Hash::deserialize_bare")]
     pub digest: Hash,
 }
 

@@ -20,11 +20,24 @@ pub struct PublishId {
 
 /// One extent of one publish.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "(u64, u64, u32)", into = "(u64, u64, u32)")]
 pub struct ExtentId {
     /// The publish.
     pub publish: PublishId,
     /// The extent's index in the layout.
     pub index: u32,
+}
+
+impl From<(u64, u64, u32)> for ExtentId {
+    fn from((group, sequence, index): (u64, u64, u32)) -> Self {
+        Self { publish: PublishId { group, sequence }, index }
+    }
+}
+
+impl From<ExtentId> for (u64, u64, u32) {
+    fn from(ExtentId { publish, index }: ExtentId) -> Self {
+        (publish.group, publish.sequence, index)
+    }
 }
 
 impl fmt::Display for ExtentId {

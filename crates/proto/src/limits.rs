@@ -6,8 +6,8 @@ use reshard_base::{Error, Result};
 pub const MAX_NAME_BYTES: usize = 512;
 /// The most metadata that one version carries, in bytes.
 pub const MAX_META_BYTES: usize = 1 << 20;
-/// The size of the catalog past which it takes no more versions or pins. It is half of what a voter can be sent.
-pub const MAX_CATALOG_BYTES: u64 = 1 << 30;
+/// The size of the catalog past which it takes no more versions or pins. A voter can be sent 2 GiB.
+pub const MAX_CATALOG_BYTES: u64 = 1280 << 20;
 /// The most ranks in a writer group.
 pub const MAX_WORLD_SIZE: u32 = 1 << 16;
 /// The most open readers that a cluster lists. Each rank of a group counts.

@@ -16,7 +16,7 @@ mod python {
     pyo3::import_exception!(reshard._errors, Full);
 }
 
-pub fn raise(Error { kind, message }: Error) -> PyErr {
+pub fn raise(Error { kind, message, .. }: Error) -> PyErr {
     match kind {
         ErrorKind::InvalidArgument => python::InvalidArgument::new_err(message),
         ErrorKind::NotFound => python::NotFound::new_err(message),

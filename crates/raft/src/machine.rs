@@ -112,7 +112,7 @@ impl<M: Machine> State for RwLock<M> {
     fn apply(&self, command: &[u8]) -> Result<Bytes> {
         let command = M::Command::load(command)?;
         let outcome = self.write().apply(command);
-        Ok(encode(&outcome).into())
+        Ok(reshard_base::wire::encode(&outcome).into())
     }
 
     fn freeze(&self) -> Frozen {

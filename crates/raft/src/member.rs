@@ -17,8 +17,9 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use reshard_base::{
-    Error, ErrorKind, NodeId, Result, Sighting, Stamp, decode, encode,
+    Error, ErrorKind, NodeId, Result, Sighting, Stamp,
     timing::{RAFT_DEADLINE, RAFT_HEARTBEAT, RAFT_LEASE, RAFT_START_WAIT},
+    wire::{decode, encode},
 };
 use tokio::{
     sync::{Notify, mpsc, watch},

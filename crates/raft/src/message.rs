@@ -162,7 +162,7 @@ mod tests {
 
     /// Most of these types are openraft's, so a new release of it can change the wire too.
     #[test]
-    fn the_wire_is_that_of_its_protocol_version() {
+    fn golden_messages_are_still_read() {
         Golden::default()
             .message::<Envelope>("Envelope")
             .message::<Result<Account>>("Account")
@@ -173,6 +173,6 @@ mod tests {
             .message::<Result<()>>("Joined")
             .message::<Result<Bytes>>("Echo")
             .message::<Result<bool>>("CalledBack")
-            .check_wire(reshard_net::PROTOCOL_VERSION);
+            .check();
     }
 }

@@ -11,7 +11,11 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use reshard_base::{Error, Line, Result, decode, encode, timing::RAFT_STATUS_TIMEOUT};
+use reshard_base::{
+    Error, Line, Result,
+    timing::RAFT_STATUS_TIMEOUT,
+    wire::{decode, encode},
+};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 

@@ -5,7 +5,11 @@ use futures::{
     FutureExt,
     future::{BoxFuture, ready},
 };
-use reshard_base::{Error, NodeId, Result, Sighting, decode, encode, timing::RAFT_PATIENCE};
+use reshard_base::{
+    Error, NodeId, Result, Sighting,
+    timing::RAFT_PATIENCE,
+    wire::{decode, encode},
+};
 use reshard_net::{Address, Connection, Endpoint, Lane, Role};
 
 use crate::{

@@ -8,7 +8,7 @@ use std::{
 
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 use parking_lot::RwLock;
-use reshard_base::{Context, Era, Error, NodeId, Result, Sighting, Stamp, decode, random_u64};
+use reshard_base::{Context, Era, Error, NodeId, Result, Sighting, Stamp, random_u64, wire::decode};
 use reshard_net::{Connection, Endpoint};
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};

@@ -285,7 +285,7 @@ async fn a_writer_credential_cannot_speak_raft() {
         let mut connection = writer.connect(&address, Lane::Raft, Duration::from_secs(60)).await?;
         let mut reply = vec![0; connection.recv().await?];
         connection.read_payload(&mut reply).await?;
-        reshard_base::decode::<reshard_base::Result<()>>(&reply, "a reply")?
+        reshard_base::wire::decode::<reshard_base::Result<()>>(&reply, "a reply")?
     };
     assert_eq!(refusal.await.unwrap_err().kind, ErrorKind::Denied);
 }

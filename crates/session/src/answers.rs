@@ -7,7 +7,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use reshard_base::{Error, ErrorKind, Hash, Result, decode, encode};
+use reshard_base::{
+    Error, ErrorKind, Hash, Result,
+    wire::{decode, encode},
+};
 use reshard_net::Address;
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use tokio::time::timeout;

@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{
-    Error, Result, Sighting, Stamp,
+    Error, ErrorCode, Result, Sighting, Stamp,
     timing::{ATTEND_PATIENCE, PATIENCE},
 };
 use reshard_net::{Address, Connection, Endpoint, Lane};
@@ -21,10 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{
-    CatalogCall, CatalogReply, Errand, Session, Signed, envelope::tells_of_older_catalog,
-    search::LeaderSearch,
-};
+use super::{CatalogCall, CatalogReply, Errand, Session, Signed, search::LeaderSearch};
 
 /// The pause before trying again, times the failures so far.
 const PAUSE_PER_FAILURE: Duration = Duration::from_millis(10);
@@ -217,7 +214,7 @@ impl Session {
         {
             self.revocations.hear(revocations);
         }
-        if let Some(error) = response.as_ref().err().filter(|error| tells_of_older_catalog(error)) {
+        if let Some(error) = response.as_ref().err().filter(|error| error.code == ErrorCode::OlderCatalog) {
             *self.bearings.refusal.lock() = Some(error.clone());
         }
         let mut search = self.bearings.search.lock();
@@ -296,7 +293,7 @@ impl Session {
                     return self.bearings.search.lock().add_hints(&voters);
                 }
                 // Reads through that node only wait, so their timeouts have nothing else to name.
-                Err(error) if tells_of_older_catalog(&error) => {
+                Err(error) if error.code == ErrorCode::OlderCatalog => {
                     self.note(&error.context("this host's node is refused"));
                 }
                 _ => {}

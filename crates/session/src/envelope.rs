@@ -4,13 +4,10 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use reshard_base::{Error, Result, Sighting, Stamp, encode};
+use reshard_base::{Error, ErrorCode, Result, Sighting, Stamp, wire::encode};
 use reshard_net::{Endpoint, Voucher};
 use reshard_proto::message::{CatalogRequest, CatalogResponse, DataRequest};
 use serde::{Deserialize, Serialize};
-
-/// The words by which a caller knows [`CatalogReply::older`].
-const OLDER: &str = "is older than one that this process has seen, or has forked from it";
 
 /// A call to a voter.
 #[derive(Serialize, Deserialize)]
@@ -67,19 +64,19 @@ pub struct CatalogReply {
     pub response: Result<CatalogResponse>,
 }
 
-/// Whether the error is that of [`CatalogReply::older`].
-pub(crate) fn tells_of_older_catalog(error: &Error) -> bool {
-    error.message.contains(OLDER)
-}
-
 impl CatalogReply {
     /// The refusal of the leader at `address`, whose catalog doesn't descend from the one that the caller has seen.
     pub fn older(address: &str) -> Self {
         let message = format!(
-            "the catalog at {address} {OLDER}; if its voters were restored from a backup, see \"Restoring every \
-             node\" in docs/operations.md"
+            "the catalog at {address} is older than one that this process has seen, or has forked from it; if its \
+             voters were restored from a backup, see \"Restoring every node\" in docs/operations.md"
         );
-        Self::unstamped(Err(Error::unavailable(message)), Vec::new())
+        Self::refusal(Error::unavailable(message).with_code(ErrorCode::OlderCatalog))
+    }
+
+    /// An error that doesn't speak for the catalog.
+    pub fn refusal(error: Error) -> Self {
+        Self::unstamped(Err(error), Vec::new())
     }
 
     /// A reply that doesn't speak for the catalog.

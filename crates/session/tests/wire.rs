@@ -2,13 +2,12 @@
 
 use reshard_base::Result;
 use reshard_golden::Golden;
-use reshard_net::PROTOCOL_VERSION;
 use reshard_plan::{DType, Demand, Shard};
 use reshard_proto::message::{Body, CatalogRequest, CatalogResponse, DataRequest, DataResponse};
 use reshard_session::{CatalogCall, CatalogReply};
 
 #[test]
-fn the_wire_is_that_of_its_protocol_version() {
+fn golden_messages_are_still_read() {
     let demand = Demand::of(&[Shard::part("w", DType::U8, &[4, 6], &[1, 2], &[2, 3])]).unwrap();
     Golden::default()
         .with("view", &demand)
@@ -20,5 +19,5 @@ fn the_wire_is_that_of_its_protocol_version() {
         .message::<Body>("Body")
         .message::<CatalogCall>("CatalogCall")
         .message::<CatalogReply>("CatalogReply")
-        .check_wire(PROTOCOL_VERSION);
+        .check();
 }

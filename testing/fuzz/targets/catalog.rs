@@ -4,7 +4,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use reshard_base::{Hash, NodeId, decode, encode};
+use reshard_base::{
+    Hash, NodeId,
+    wire::{decode, encode},
+};
 use reshard_fuzz::{declarations, seed};
 use reshard_plan::Layout;
 use reshard_proto::{
@@ -13,6 +16,7 @@ use reshard_proto::{
     leader::{Action, Call, Clock, Event, Leader},
     message::{CatalogRequest as Request, CatalogResponse, Closing, Heartbeat, Opening, Receipt},
 };
+use serde::Deserialize;
 
 /// A request is rarely followed by more than a few events. This many means that the leader spins.
 const MAX_EVENTS: usize = 100_000;
@@ -106,11 +110,10 @@ libfuzzer_sys::fuzz_target!(init: seed([conversation(0), conversation(1)]), |dat
     _ = decode::<CatalogResponse>(data, "an answer");
     _ = Command::from_stored(data);
     let (mut catalog, mut leader) = (Catalog::default(), Leader::new(1, Duration::ZERO));
-    let (mut clock, mut rest) = (Clock { now: Duration::ZERO, unix_ms: 0 }, data);
-    while let Ok(((pause, request), after)) = postcard::take_from_bytes::<(u8, Request)>(rest) {
-        rest = after;
+    let (mut clock, mut rest) = (Clock { now: Duration::ZERO, unix_ms: 0 }, minicbor_serde::Deserializer::new(data));
+    while let Ok((pause, request)) = <(u8, Request)>::deserialize(&mut rest) {
         clock.now += Duration::from_millis(100) * pause.into();
-        let mut events = VecDeque::from([Event::Request(Call(rest.len() as u64), request, reshard_base::Scope::ALL), Event::Tick]);
+        let mut events = VecDeque::from([Event::Request(Call(rest.decoder().position() as u64), request, reshard_base::Scope::ALL), Event::Tick]);
         for count in 0.. {
             assert!(count < MAX_EVENTS, "the leader doesn't come to rest");
             let Some(event) = events.pop_front() else { break };

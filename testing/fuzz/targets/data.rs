@@ -2,7 +2,10 @@
 
 #![no_main]
 
-use reshard_base::{Hash, NodeId, decode, encode};
+use reshard_base::{
+    Hash, NodeId,
+    wire::{decode, encode},
+};
 use reshard_fuzz::{LAYOUT, check_plan, demand, seed};
 use reshard_plan::{Plan, Profile};
 use reshard_proto::{

@@ -4,7 +4,7 @@
 
 use std::{sync::LazyLock, time::Duration};
 
-use reshard_base::encode;
+use reshard_base::wire::encode;
 use reshard_fuzz::{RUNTIME, URL, seed};
 use reshard_net::{Address, Connection, Endpoint, Lane, Listener};
 use reshard_proto::message::DataRequest;

@@ -5,7 +5,7 @@
 use std::{sync::LazyLock, time::Duration};
 
 use reshard_fuzz::{RUNTIME, URL, seed};
-use reshard_net::{Address, Endpoint, Lane, Listener, PROTOCOL_VERSION};
+use reshard_net::{Address, Endpoint, Lane, Listener, PROTOCOL_VERSIONS};
 use tokio::{
     io::AsyncWriteExt,
     net::{UnixListener, UnixStream},
@@ -25,8 +25,11 @@ static SOCKETS: LazyLock<(Endpoint, Listener, UnixListener)> = LazyLock::new(|| 
 
 /// An opening, then a frame as long as a proof.
 fn opening() -> Vec<u8> {
-    let frame = |len: u32| [&len.to_le_bytes()[..], &vec![0; len as usize]].concat();
-    [&b"reshard\0"[..], &PROTOCOL_VERSION.to_le_bytes(), &frame(34), &frame(195)].concat()
+    let frame = |body: &[u8]| [&(body.len() as u32).to_le_bytes()[..], body].concat();
+    let hello = [&b"\xa3\x64lane\x64Data\x69wants_tls\xf4\x65nonce\x58\x20"[..], &[0; 32]].concat();
+    let proof = [&b"\xa2\x65grant\x58\x83"[..], &[0; 131], b"\x69signature\x58\x40", &[0; 64]].concat();
+    let versions = [PROTOCOL_VERSIONS.highest, PROTOCOL_VERSIONS.lowest].map(u16::to_le_bytes).concat();
+    [&b"reshard\0"[..], &versions, &frame(&hello), &frame(&proof)].concat()
 }
 
 async fn say(mut stream: UnixStream, data: &[u8]) -> UnixStream {

@@ -2,34 +2,78 @@
 //!
 //! Every option is present and every collection has one item, so that no type is left out.
 
-use std::any::type_name;
-
-use serde::de::{
-    DeserializeSeed, Deserializer, EnumAccess, Error as _, IntoDeserializer, MapAccess, SeqAccess,
-    VariantAccess, Visitor, value::Error,
+use std::{
+    any::type_name,
+    collections::{BTreeMap, BTreeSet, VecDeque},
 };
 
-use crate::Golden;
+use reshard_base::encode;
+use serde::de::{
+    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error as _, IntoDeserializer, MapAccess,
+    SeqAccess, VariantAccess, Visitor, value::Error,
+};
 
 type Names = &'static [&'static str];
 
+/// What the samples so far have met.
+#[derive(Default)]
+pub(crate) struct Sampling {
+    /// The names of each struct's fields, and of each enum's variants.
+    pub fields: BTreeSet<String>,
+    /// The enums whose variants have their samples, or are waiting for them.
+    enums: BTreeSet<&'static str>,
+    pub bytes_by_field: BTreeMap<&'static str, Vec<u8>>,
+}
+
+pub(crate) struct Sample<T> {
+    /// The variant that it is there for.
+    pub variant: String,
+    pub value: T,
+    /// The bytes from which [`reshard_base::decode`] would have made it.
+    pub positional: Vec<u8>,
+}
+
+impl Sampling {
+    /// One sample, and another for each further variant of each enum that no earlier sample has met.
+    pub fn samples<T: DeserializeOwned>(&mut self) -> Vec<Sample<T>> {
+        let (mut waiting, mut samples) = (VecDeque::from([Vec::new()]), Vec::new());
+        while let Some(choices) = waiting.pop_front() {
+            let mut sampler = Sampler::new(self, choices);
+            let value = T::deserialize(&mut sampler)
+                .unwrap_or_else(|error| panic!("cannot make a sample of {}: {error}", type_name::<T>()));
+            waiting.extend(sampler.others);
+            samples.push(Sample { variant: sampler.variant, value, positional: sampler.positional });
+        }
+        samples
+    }
+}
+
 /// Makes one sample.
-pub(crate) struct Sampler<'a> {
-    golden: &'a mut Golden,
+struct Sampler<'a> {
+    sampling: &'a mut Sampling,
     /// The variant to take of each enum, in the order in which they are met. Later enums take their first.
     choices: Vec<u32>,
     enums_met: usize,
     /// The field that is being made.
     field: &'static str,
     /// The variant that this sample is there for.
-    pub variant: String,
+    variant: String,
+    positional: Vec<u8>,
     /// The choices that lead to the other variants of the enums that this sample was the first to meet.
-    pub others: Vec<Vec<u32>>,
+    others: Vec<Vec<u32>>,
 }
 
 impl<'a> Sampler<'a> {
-    pub fn new(golden: &'a mut Golden, choices: Vec<u32>) -> Self {
-        Self { golden, choices, enums_met: 0, field: "", variant: "-".into(), others: Vec::new() }
+    fn new(sampling: &'a mut Sampling, choices: Vec<u32>) -> Self {
+        Self {
+            sampling,
+            choices,
+            enums_met: 0,
+            field: "",
+            variant: "-".into(),
+            positional: Vec::new(),
+            others: Vec::new(),
+        }
     }
 
     /// Chooses a variant of the next enum. `full_name` tells the instances of a generic one apart.
@@ -40,7 +84,7 @@ impl<'a> Sampler<'a> {
             self.variant = format!("{name}::{}", variants[choice as usize]);
             return choice;
         }
-        let is_new = self.golden.enums.insert(full_name);
+        let is_new = self.sampling.enums.insert(full_name);
         if is_new {
             self.note(&format!("enum {name}"), variants);
             self.others
@@ -51,7 +95,7 @@ impl<'a> Sampler<'a> {
     }
 
     fn note(&mut self, name: &str, parts: Names) {
-        self.golden.fields.insert(format!("{name} {{ {} }}", parts.join(", ")));
+        self.sampling.fields.insert(format!("{name} {{ {} }}", parts.join(", ")));
     }
 
     fn items(&mut self, left: usize, fields: Names) -> Items<'_, 'a> {
@@ -63,6 +107,7 @@ impl<'a> Sampler<'a> {
 macro_rules! constants {
     ($($method:ident => $visit:ident($($value:expr)?),)*) => {$(
         fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+            $(self.positional.extend(encode(&$value));)?
             visitor.$visit($($value)?)
         }
     )*};
@@ -73,16 +118,16 @@ impl<'de> Deserializer<'de> for &mut Sampler<'_> {
 
     constants! {
         deserialize_bool => visit_bool(true),
-        deserialize_u8 => visit_u8(8),
-        deserialize_u16 => visit_u16(1600),
-        deserialize_u32 => visit_u32(320_000),
-        deserialize_u64 => visit_u64(64_000_000),
-        deserialize_i8 => visit_i8(-8),
-        deserialize_i16 => visit_i16(-1600),
-        deserialize_i32 => visit_i32(-320_000),
-        deserialize_i64 => visit_i64(-64_000_000),
-        deserialize_f32 => visit_f32(3.25),
-        deserialize_f64 => visit_f64(6.5),
+        deserialize_u8 => visit_u8(8_u8),
+        deserialize_u16 => visit_u16(1600_u16),
+        deserialize_u32 => visit_u32(320_000_u32),
+        deserialize_u64 => visit_u64(64_000_000_u64),
+        deserialize_i8 => visit_i8(-8_i8),
+        deserialize_i16 => visit_i16(-1600_i16),
+        deserialize_i32 => visit_i32(-320_000_i32),
+        deserialize_i64 => visit_i64(-64_000_000_i64),
+        deserialize_f32 => visit_f32(3.25_f32),
+        deserialize_f64 => visit_f64(6.5_f64),
         deserialize_char => visit_char('c'),
         deserialize_str => visit_str("t"),
         deserialize_string => visit_str("t"),
@@ -100,7 +145,9 @@ impl<'de> Deserializer<'de> for &mut Sampler<'_> {
     }
 
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_bytes(self.golden.bytes_by_field.get(self.field).map_or(b"b", Vec::as_slice))
+        let bytes = self.sampling.bytes_by_field.get(self.field).map_or(&b"b"[..], Vec::as_slice);
+        self.positional.extend(encode(bytes));
+        visitor.visit_bytes(bytes)
     }
 
     fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
@@ -108,6 +155,7 @@ impl<'de> Deserializer<'de> for &mut Sampler<'_> {
     }
 
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.positional.push(1);
         visitor.visit_some(self)
     }
 
@@ -115,11 +163,17 @@ impl<'de> Deserializer<'de> for &mut Sampler<'_> {
         visitor.visit_unit()
     }
 
-    fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &str, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_newtype_struct(self)
+    fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &str, visitor: V) -> Result<V::Value, Error> {
+        match name {
+            "Hash" => visitor.visit_newtype_struct(b"sixteen bytes..."[..].into_deserializer()),
+            // See `reshard_base::wire::frozen`.
+            "Frozen" => visitor.visit_some(self),
+            _ => visitor.visit_newtype_struct(self),
+        }
     }
 
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.positional.push(1);
         self.deserialize_tuple(1, visitor)
     }
 
@@ -137,6 +191,7 @@ impl<'de> Deserializer<'de> for &mut Sampler<'_> {
     }
 
     fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
+        self.positional.push(1);
         visitor.visit_map(self.items(1, &[]))
     }
 
@@ -157,6 +212,7 @@ impl<'de> Deserializer<'de> for &mut Sampler<'_> {
         visitor: V,
     ) -> Result<V::Value, Error> {
         let index = self.choose(type_name::<V::Value>(), name, variants);
+        self.positional.extend(encode(&index));
         visitor.visit_enum(Variant {
             sampler: self,
             index,

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use reshard_base::{Result, decode};
+use reshard_base::{Result, wire::decode};
 use reshard_proto::{
     HoldId, PublishId,
     message::{Ask, CatalogRequest, DataRequest, DataResponse, Tier},

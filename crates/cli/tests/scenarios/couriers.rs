@@ -1,7 +1,7 @@
 //! The leader's long answers, carried by other hosts.
 
 use futures::future::join_all;
-use reshard_base::{Error, encode};
+use reshard_base::{Error, wire::encode};
 use reshard_client::Selector;
 use reshard_net::{Address, Endpoint};
 use reshard_proto::message::{CatalogResponse, DataRequest, DataResponse, Resolved};

@@ -3,7 +3,7 @@
 use std::{process::Stdio, time::Duration};
 
 use reshard_client::{Commit, ConnectOptions, ErrorKind::*, PublishOptions, Sources, Store};
-use reshard_net::{PROTOCOL_VERSION, Role};
+use reshard_net::Role;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpListener,
@@ -166,7 +166,7 @@ async fn a_rank_whose_cluster_is_upgraded_in_mid_publish_admits_that_it_may_comm
     let upgraded = TcpListener::bind(rig.address(0)).await.unwrap();
     tokio::spawn(async move {
         while let Ok((mut peer, _)) = upgraded.accept().await {
-            _ = peer.write_all(&[&b"reshard\0"[..], &(PROTOCOL_VERSION + 1).to_le_bytes()].concat()).await;
+            _ = peer.write_all(&[&b"reshard\0"[..], &6u16.to_le_bytes()].concat()).await;
             _ = peer.read_to_end(&mut Vec::new()).await;
         }
     });

@@ -3,7 +3,10 @@
 
 use std::{collections::BTreeSet, fmt::Debug, time::Instant};
 
-use reshard_base::{Hash, NodeId, Result, Scope, decode, encode};
+use reshard_base::{
+    Hash, NodeId, Result, Scope,
+    wire::{decode, encode},
+};
 use reshard_client::{Durability, ErrorKind::*, Selector, WriterOptions};
 use reshard_net::{Address, Endpoint, Lane, Url};
 use reshard_plan::{Demand, Gather};
@@ -246,12 +249,13 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
     requests
 }
 
-/// Checks that the samples have every variant of their enum, whose number is the first byte of their encoding.
+/// Checks that the samples have every variant of their enum.
 fn assert_complete<T: Serialize + serde::de::DeserializeOwned>(samples: &[T]) {
-    let tried: BTreeSet<u8> = samples.iter().map(|sample| encode(sample)[0]).collect();
+    // The frozen encoding starts with the variant's number.
+    let tried: BTreeSet<u8> = samples.iter().map(|sample| reshard_base::encode(sample)[0]).collect();
     let count = tried.len() as u8;
     assert_eq!(tried, (0..count).collect(), "a kind of request isn't tried");
-    let unknown = |number| decode::<T>(&[number], "a request").err();
+    let unknown = |number| reshard_base::decode::<T>(&[number], "a request").err();
     assert_eq!(unknown(count), unknown(100), "the last kind of request isn't tried");
 }
 

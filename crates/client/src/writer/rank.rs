@@ -120,7 +120,7 @@ impl Rank {
 
     /// Keeps the first reason why this rank can't publish, for the other ranks and for later calls.
     pub fn fail(&self, error: &Error) {
-        _ = self.failure.set(Error { kind: error.kind, message: format!("failed to publish ({error})") });
+        _ = self.failure.set(Error { message: format!("failed to publish ({error})"), ..*error });
     }
 
     /// Adds to `Full` who keeps old versions in silence. Only an operator can tell whether they are gone.

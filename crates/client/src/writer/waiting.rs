@@ -29,7 +29,7 @@ impl Shortfall {
         };
         let error = match (find(false), find(true)) {
             (Some(lasting), Some(passing)) => {
-                Error { kind: lasting.kind, message: format!("{}; {}", lasting.message, passing.message) }
+                Error { message: format!("{}; {}", lasting.message, passing.message), ..*lasting }
             }
             (Some(error), None) | (None, Some(error)) => error.clone(),
             (None, None) => Error::unavailable("the cluster needs stores on two hosts"),
@@ -68,7 +68,7 @@ mod tests {
 
     /// Host "a" has a copy.
     fn shortfall(failures: &[(&str, ErrorKind)]) -> Shortfall {
-        let failure = |&(host, kind): &(&str, _)| (host.into(), Error { kind, message: host.into() });
+        let failure = |&(host, kind): &(&str, _)| (host.into(), Error::new(kind, host));
         Shortfall { holder: Some("a".into()), failures: failures.iter().map(failure).collect() }
     }
 

@@ -1,6 +1,6 @@
 //! Peers that hold no key, or the wrong one, and so can only be built from the inside.
 
-use reshard_base::{ErrorKind, Scope};
+use reshard_base::{ErrorKind, Scope, decode};
 
 use super::*;
 use crate::{
@@ -13,11 +13,6 @@ async fn serve(mut stream: Stream, shared: &Shared) -> Result<Access> {
     admit(&mut stream, hello, shared).await
 }
 
-async fn read_opening<T: DeserializeOwned>(stream: &mut Stream) -> T {
-    read_version(stream).await.unwrap();
-    read_frame(stream).await.unwrap()
-}
-
 /// What a server says to a client that never starts TLS, and sends the proof that `prove` makes.
 async fn outcome(
     (mut client, stream): (Stream, Stream),
@@ -25,9 +20,10 @@ async fn outcome(
     prove: impl FnOnce(&Transcript) -> Proof,
 ) -> Result<Access> {
     let client = async {
-        let hello = Hello { lane: Lane::Data, wants_tls: false, nonce: [7; 32] };
-        client.write(&opening(&hello).unwrap(), &[], None).await.unwrap();
-        let transcript = Transcript { hello, welcome: read_opening(&mut client).await, tls_binding: None };
+        let hello = opening(&Hello { lane: Lane::Data, wants_tls: false, nonce: [7; 32] }).unwrap();
+        client.write(&hello, &[], None).await.unwrap();
+        let welcome = read_opening::<Welcome>(&mut client).await.unwrap().bytes;
+        let transcript = Transcript { hello, welcome, tls_binding: None };
         client.write(&frame(&prove(&transcript)).unwrap(), &[], None).await.unwrap();
     };
     tokio::join!(serve(stream, server), client).0
@@ -128,13 +124,13 @@ async fn a_proxy_that_ends_tls_cannot_pass_the_proof_on() {
     let ((mut client, mut front), (mut back, stream)) = (remote_pair(), remote_pair());
     let proxy = async {
         let tls = crate::tls::Tls::default();
-        let hello: Hello = read_opening(&mut front).await;
-        back.write(&opening(&hello).unwrap(), &[], None).await.unwrap();
-        let welcome: Welcome = read_opening(&mut back).await;
-        front.write(&opening(&welcome).unwrap(), &[], None).await.unwrap();
+        let hello = read_opening::<Hello>(&mut front).await.unwrap();
+        back.write(&hello.bytes, &[], None).await.unwrap();
+        let welcome = read_opening::<Welcome>(&mut back).await.unwrap();
+        front.write(&welcome.bytes, &[], None).await.unwrap();
         front.encrypt(tls.server().unwrap()).await.unwrap();
         back.encrypt(tls.client().unwrap()).await.unwrap();
-        let proof: Proof = read_frame(&mut front).await.unwrap();
+        let proof: Proof = read_proof(&mut front).await.unwrap();
         back.write(&frame(&proof).unwrap(), &[], None).await.unwrap();
         // The refusal is swapped for the best that the proxy has: the client's own proof.
         front.write(&frame(&Ok::<_, Refusal>(proof)).unwrap(), &[], None).await.unwrap();
@@ -145,12 +141,48 @@ async fn a_proxy_that_ends_tls_cannot_pass_the_proof_on() {
     assert_not_genuine(opened);
 }
 
+/// What a server makes of a later release's client, which says that it speaks up to `sent` and signs for `signed`.
+async fn later_client(sent: u16, signed: u16) -> Result<u16> {
+    #[derive(Serialize)]
+    struct Later {
+        lane: Lane,
+        wants_tls: bool,
+        #[serde(with = "wire::frozen")]
+        nonce: [u8; 32],
+        site: &'static str,
+    }
+    let ((server, reader), (mut client, mut stream)) = (cluster(false), unix_pair());
+    let hello = |highest| {
+        let hello = Later { lane: Lane::Data, wants_tls: false, nonce: [7; 32], site: "far" };
+        [preamble(Versions { highest, ..PROTOCOL_VERSIONS }), frame(&hello).unwrap()].concat()
+    };
+    let client = async {
+        client.write(&hello(sent), &[], None).await.unwrap();
+        let welcome = read_opening::<Welcome>(&mut client).await.unwrap().bytes;
+        let proof =
+            Transcript { hello: hello(signed), welcome, tls_binding: None }.prove(Signer::Client, &reader);
+        client.write(&frame(&proof).unwrap(), &[], None).await.unwrap();
+    };
+    let serve = async {
+        let hello = greet(&mut stream).await?;
+        admit(&mut stream, hello, &server).await.map(|_| stream.protocol)
+    };
+    tokio::join!(serve, client).0
+}
+
+#[tokio::test]
+async fn a_later_release_is_admitted_at_the_common_version_unless_its_range_was_changed_on_the_way() {
+    let ours = PROTOCOL_VERSIONS.highest;
+    assert_eq!(later_client(ours + 3, ours + 3).await, Ok(ours));
+    assert_eq!(later_client(ours, ours + 3).await, Err(Error::denied("its credential is not genuine")));
+}
+
 #[test]
-fn the_wire_is_that_of_its_protocol_version() {
+fn golden_messages_are_still_read() {
     reshard_golden::Golden::default()
         .message::<Hello>("Hello")
         .message::<Welcome>("Welcome")
         .message::<Proof>("Proof")
         .message::<Result<Proof, Refusal>>("Verdict")
-        .check_wire(PROTOCOL_VERSION);
+        .check();
 }

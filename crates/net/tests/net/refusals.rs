@@ -1,8 +1,9 @@
 use reshard_base::{
+    ErrorCode,
     ErrorKind::{Denied, InvalidArgument, Unavailable},
     Result,
 };
-use reshard_net::{Address, Connection, Endpoint, Lane, MAX_FRAME_BYTES, PROTOCOL_VERSION, Role};
+use reshard_net::{Address, Connection, Endpoint, Lane, MAX_FRAME_BYTES, PROTOCOL_VERSIONS, Role, Versions};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -10,8 +11,8 @@ use tokio::{
 
 use crate::support::{LONG, Rig, TRANSPORTS, Transport, admin_url, assert_fails, pattern};
 
-fn preamble(version: u16) -> Vec<u8> {
-    [&b"reshard\0"[..], &version.to_le_bytes()].concat()
+fn preamble(versions: Versions) -> Vec<u8> {
+    [&b"reshard\0"[..], &versions.highest.to_le_bytes(), &versions.lowest.to_le_bytes()].concat()
 }
 
 /// What a server makes of `bytes`, and what it sends back.
@@ -48,28 +49,40 @@ async fn a_client_with_no_credential_gets_nothing() {
 
 #[tokio::test]
 async fn both_sides_name_a_version_mismatch() {
-    let newer = preamble(PROTOCOL_VERSION + 1);
-    let words =
-        format!("version {} and this process speaks version {PROTOCOL_VERSION}", PROTOCOL_VERSION + 1);
-    let (outcome, answer) = server_given(&newer).await;
-    assert_fails(outcome, InvalidArgument, &words);
-    assert_eq!(answer, preamble(PROTOCOL_VERSION));
-    assert_fails(client_given(&newer).await, InvalidArgument, &words);
+    let lowest = PROTOCOL_VERSIONS.highest + 1;
+    let later = Versions { lowest, highest: lowest + 2 };
+    for (opening, words) in [
+        (
+            preamble(later),
+            format!("{later} and this process speaks {PROTOCOL_VERSIONS}; upgrade this process"),
+        ),
+        (b"reshard\0\x06\0".to_vec(), "it runs reshard 0.4 or earlier".into()),
+    ] {
+        let (outcome, answer) = server_given(&opening).await;
+        assert_eq!(answer, preamble(PROTOCOL_VERSIONS));
+        for outcome in [outcome, client_given(&opening).await] {
+            assert_eq!(outcome.as_ref().unwrap_err().code, ErrorCode::NoCommonProtocol);
+            assert_fails(outcome, InvalidArgument, &words);
+        }
+    }
 }
 
 #[tokio::test]
 async fn frames_are_tiny_before_authentication() {
-    let bytes = [preamble(PROTOCOL_VERSION), 257u32.to_le_bytes().into()].concat();
-    assert_fails(server_given(&bytes).await.0, Unavailable, "the limit is 256");
-    assert_fails(client_given(&bytes).await, Unavailable, "the limit is 256");
+    let bytes = [preamble(PROTOCOL_VERSIONS), 513u32.to_le_bytes().into()].concat();
+    assert_fails(server_given(&bytes).await.0, Unavailable, "the limit is 512");
+    assert_fails(client_given(&bytes).await, Unavailable, "the limit is 512");
 }
 
 #[tokio::test]
 async fn garbage_at_any_point_of_a_handshake_is_refused() {
-    for wants_tls in [0, 1] {
+    for wants_tls in [0xf4, 0xf5] {
+        let fields =
+            [&b"\xa3\x64lane\x64Data\x69wants_tls"[..], &[wants_tls], b"\x65nonce\x58\x20", &[9; 32]]
+                .concat();
         let hello =
-            [preamble(PROTOCOL_VERSION), vec![34, 0, 0, 0, 2, wants_tls], vec![9; 32], vec![200, 0, 0, 0]];
-        let hello = hello.concat();
+            [preamble(PROTOCOL_VERSIONS), vec![fields.len() as u8, 0, 0, 0], fields, vec![200, 0, 0, 0]]
+                .concat();
         for cut in 0..=hello.len() {
             let bytes = [&hello[..cut], &pattern(1000)[cut + 1..]].concat();
             assert!(server_given(&bytes).await.0.is_err(), "cut at {cut}");
@@ -153,7 +166,7 @@ async fn an_oversize_frame_is_refused_by_both_sides() {
 async fn a_message_that_does_not_decode_can_still_be_answered() {
     let (mut client, mut server) = Rig::new(Transport::Tcp).await.pair().await;
     client.send(&u64::MAX).await.unwrap();
-    assert_fails(server.next_request::<Vec<u64>>().await, InvalidArgument, "cannot decode");
+    assert_fails(server.next_request::<Vec<u64>>().await, InvalidArgument, "doesn't understand");
     server.send("no").await.unwrap();
     assert_eq!(client.recv::<String>().await.unwrap(), "no");
 }

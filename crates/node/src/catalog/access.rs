@@ -1,6 +1,6 @@
 //! Who may ask the catalog what.
 
-use reshard_base::{Error, ErrorKind, Result, Scope, decode};
+use reshard_base::{Error, ErrorKind, Result, Scope, wire::decode};
 use reshard_net::{Access, Connection};
 use reshard_proto::{
     limits::MAX_NAME_BYTES,

@@ -1,7 +1,7 @@
 //! The answers that this voter gave as a hash, kept for the couriers that fetch them.
 
 use bytes::Bytes;
-use reshard_base::{Error, Hash, Result, encode};
+use reshard_base::{Error, Hash, Result, wire::encode};
 use reshard_proto::message::{CatalogResponse, Subject};
 use reshard_session::Recent;
 

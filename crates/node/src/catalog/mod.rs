@@ -31,8 +31,9 @@ pub use consensus::Consensus;
 pub(crate) use consensus::CurrentVoter;
 use futures::FutureExt;
 use reshard_base::{
-    Era, Error, ErrorKind, NodeId, Result, Stamp, decode,
+    Era, Error, ErrorKind, NodeId, Result, Stamp,
     timing::{ATTEND_KEEPALIVE, KEEPALIVE, PATIENCE},
+    wire::decode,
 };
 use reshard_net::{Access, Connection, Role};
 use reshard_proto::{
@@ -193,7 +194,11 @@ impl CatalogServer {
     pub async fn serve(&self, mut connection: Connection) -> Result<()> {
         loop {
             let before = frame_bytes(&connection);
-            let Some(CatalogCall { seen, errand }) = connection.next_request().await? else { return Ok(()) };
+            let Some(CatalogCall { seen, errand }) =
+                connection.next_known_request(CatalogReply::refusal).await?
+            else {
+                return Ok(());
+            };
             let asked = match errand {
                 Errand::Ask(request) => {
                     Ok(Asked::directly(&connection, request.into_owned(), frame_bytes(&connection) - before))

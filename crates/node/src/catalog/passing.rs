@@ -3,7 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use reshard_base::{Error, Result, Stamp, decode, encode, timing::PATIENCE};
+use reshard_base::{
+    Error, Result, Stamp,
+    timing::PATIENCE,
+    wire::{decode, encode},
+};
 use reshard_net::{Address, Lane};
 use reshard_proto::message::{CatalogResponse, DataRequest, DataResponse};
 use reshard_raft::Leadership;

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A change to the catalog.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variant")]
 pub enum Command {
     /// Adds a store, or updates its address and host.
@@ -73,7 +73,7 @@ pub enum Change {
 }
 
 /// What is fixed when a group is sealed.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewGroup {
     /// The model.
     pub model: String,
@@ -101,7 +101,7 @@ impl NewGroup {
 }
 
 /// The one entry that makes a version.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
     /// The publish.
     pub publish: PublishId,

@@ -1,8 +1,8 @@
 //! The replicated state: writer groups, layouts, versions, holds and stores. [`Catalog::apply`]
 //! changes it, in the same order on every voter.
 //!
-//! Raft keeps commands in its log and the catalog in its snapshots. The types here are their form in memory, and
-//! `stored` has the types that fix their bytes.
+//! Raft keeps commands in its log and the catalog in its snapshots. Both are stored as these types' tagged
+//! fields, so the rules of [`reshard_base::wire`] apply to them. `stored` reads the formats of earlier releases.
 
 mod command;
 mod model;
@@ -27,6 +27,7 @@ use numbering::Numbering;
 pub use requests::{RequestId, forgotten_request};
 use reshard_base::{Era, Error, Hash, NodeId, Result, Scope};
 pub(crate) use scopes::no_layout;
+use serde::{Deserialize, Serialize};
 pub use size::check_size;
 
 use crate::{
@@ -44,7 +45,7 @@ pub const GROUPS_PER_ERA: u64 = 1 << 32;
 pub type Warrants = BTreeMap<u64, Bytes>;
 
 /// A registered store.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Store {
     /// Its advertised address.
     pub address: String,
@@ -55,7 +56,7 @@ pub struct Store {
 }
 
 /// A sealed writer group.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
     /// What was fixed when it was sealed.
     pub sealed: NewGroup,
@@ -68,7 +69,7 @@ pub struct Group {
 }
 
 /// A hold.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
     /// The model.
     pub model: String,
@@ -79,7 +80,7 @@ pub struct Hold {
 }
 
 /// The replicated state.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     /// Models by name. A removed model stays, empty, so that its numbers aren't reused.
     pub models: BTreeMap<String, Model>,

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use reshard_base::{Error, Result};
+use serde::{Deserialize, Serialize};
 
 use super::{Commit, NewGroup, pins::Pins};
 use crate::{
@@ -11,7 +12,7 @@ use crate::{
 };
 
 /// A committed version. Its large parts are shared, so that a snapshot can start from a quick copy of the catalog.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
     /// Its description. The pins are kept in the model.
     pub info: Arc<VersionInfo>,
@@ -23,7 +24,7 @@ pub struct Version {
 }
 
 /// A named series of versions.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Model {
     pub(super) name: String,
     /// Its settings.

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use reshard_base::{Era, Line};
+use serde::{Deserialize, Serialize};
 
 use super::Model;
 
@@ -20,7 +21,7 @@ const EPOCH_MS: i64 = 1_767_225_600_000;
 pub(super) const OUTLIER: u64 = 1 << 52;
 
 /// Where the survivor's log ended when release 0.3 forced a majority. It only gives old snapshots their meaning.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Fork {
     pub end: End,
     /// The number of the era that the force opened.
@@ -29,7 +30,7 @@ pub(super) struct Fork {
 }
 
 /// A stamp of release 0.3.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct End {
     pub line: Line,
     pub entries: u64,
@@ -38,7 +39,7 @@ pub(super) struct End {
 }
 
 /// The number up to which no model may commit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Floor {
     /// No majority has been forced.
     #[default]
@@ -49,7 +50,7 @@ pub(super) enum Floor {
 }
 
 /// The numbers that may have been used and lost.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Numbering {
     pub(super) floor: Floor,
     /// The floors of the models that existed at a force.

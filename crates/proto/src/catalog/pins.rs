@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+use serde::{Deserialize, Serialize, Serializer};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "BTreeMap<String, u64>")]
 pub(super) struct Pins {
     by_name: BTreeMap<String, u64>,
     by_version: BTreeSet<(u64, String)>,
@@ -43,5 +46,11 @@ impl Pins {
 impl From<BTreeMap<String, u64>> for Pins {
     fn from(by_name: BTreeMap<String, u64>) -> Self {
         Self { by_version: by_name.iter().map(|(name, number)| (*number, name.clone())).collect(), by_name }
+    }
+}
+
+impl Serialize for Pins {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.by_name.serialize(serializer)
     }
 }

@@ -6,11 +6,11 @@ use super::Catalog;
 use crate::limits::MAX_CATALOG_BYTES;
 
 /// More than one extent of a manifest takes in a snapshot.
-const BYTES_PER_EXTENT: u64 = 40;
+const BYTES_PER_EXTENT: u64 = 48;
 /// More than a pin takes besides its name.
 const BYTES_PER_PIN: u64 = 12;
 /// More than a version or a model takes besides its names, its `meta` and its extents.
-const BYTES_PER_RECORD: u64 = 160;
+const BYTES_PER_RECORD: u64 = 384;
 
 impl Catalog {
     /// About how many bytes its models and layouts take in a snapshot. The rest is bounded by the clients that live.

@@ -75,7 +75,7 @@ pub(super) fn end(group: u64, rank: u32, kind: ErrorKind, reason: &str) -> Comma
     let reason = format!(
         "the writer group has ended: rank {rank} {reason:.MAX_REASON_CHARS$}; open a new writer on every rank"
     );
-    Command::EndGroup { group, reason: Error { kind, message: reason } }
+    Command::EndGroup { group, reason: Error::new(kind, reason) }
 }
 
 impl Presence {

@@ -7,10 +7,13 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placed {
     /// See [`Seal::digest`](crate::Seal::digest).
+    #[serde(rename = "d")]
     pub digest: Hash,
     /// Stores on different hosts.
+    #[serde(rename = "h")]
     pub holders: [NodeId; 2],
     /// Whether the holders were given, or made, a delta from the model's previous version. It is only a hint.
+    #[serde(rename = "c")]
     pub is_delta: bool,
 }
 
@@ -36,12 +39,16 @@ pub struct Manifest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestEntry {
     /// The extent's index in the layout.
+    #[serde(rename = "i")]
     pub index: u32,
     /// See [`Seal::digest`](crate::Seal::digest).
+    #[serde(rename = "d")]
     pub digest: Hash,
     /// Indices into [`Manifest::stores`].
+    #[serde(rename = "h")]
     pub holders: [u32; 2],
     /// See [`Placed::is_delta`].
+    #[serde(rename = "c")]
     pub is_delta: bool,
 }
 
@@ -49,12 +56,16 @@ pub struct ManifestEntry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Located {
     /// The extent's index in the layout.
+    #[serde(rename = "i")]
     pub index: u32,
     /// See [`Seal::digest`](crate::Seal::digest).
+    #[serde(rename = "d")]
     pub digest: Hash,
     /// Its holders' addresses.
+    #[serde(rename = "h")]
     pub holders: [String; 2],
     /// See [`Placed::is_delta`].
+    #[serde(rename = "c")]
     pub is_delta: bool,
 }
 

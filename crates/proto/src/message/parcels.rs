@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use reshard_base::{Checksum, Error, Hash, Result, checksum, encode};
+use reshard_base::{Checksum, Error, Hash, Result, checksum, encode, wire};
 use reshard_plan::{Gather, Stencil};
 use serde::{Deserialize, Serialize};
 
@@ -54,8 +54,10 @@ pub struct Goal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Order {
     /// Its extent, with the holders that an owner or a relay reads through to.
+    #[serde(rename = "e")]
     pub extent: Arc<Located>,
     /// What is wanted of the extent.
+    #[serde(rename = "f")]
     pub form: Form,
 }
 
@@ -65,9 +67,9 @@ pub enum Form {
     /// All of it, for an owner: the deltas since the base if they are shorter, and otherwise its bytes.
     Uncut,
     /// Some of its bytes, packed.
-    Packed(ParcelName, Gather),
+    Packed(ParcelName, #[serde(with = "wire::frozen")] Gather),
     /// A patch for each stencil.
-    Patches(ParcelName, Arc<[Stencil]>),
+    Patches(ParcelName, #[serde(with = "wire::frozen")] Arc<[Stencil]>),
 }
 
 /// Describes the bytes that follow it.
@@ -90,12 +92,16 @@ pub enum Head {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ParcelName {
     /// The extent's digest.
+    #[serde(rename = "d")]
     pub digest: Hash,
     /// The hash of the demand, or of the views if the parcel has patches.
+    #[serde(rename = "w")]
     pub demand: Hash,
     /// Names the order of the bytes in all parcels of the transfer.
+    #[serde(rename = "o")]
     pub order: Hash,
     /// The parcel's index in the transfer.
+    #[serde(rename = "i")]
     pub index: u32,
 }
 
@@ -158,10 +164,13 @@ impl PatchesHead {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hop {
     /// The digest of the state that it is applied to.
+    #[serde(rename = "f")]
     pub from: Hash,
     /// The digest of the state that it leads to.
+    #[serde(rename = "t")]
     pub to: Hash,
     /// Its length.
+    #[serde(rename = "l")]
     pub len: u32,
     /// The writer's checksum, bound to both digests.
     proof: u64,
@@ -189,5 +198,6 @@ pub struct Notice {
     /// A random number that stands for the host. A notice replaces the last one with the same.
     pub asker: u64,
     /// The stencils of each extent. An extent may be listed several times.
+    #[serde(with = "wire::frozen")]
     pub stencils: Vec<(u32, Arc<[Stencil]>)>,
 }

@@ -67,11 +67,15 @@ pub struct Roster {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// Its node's address.
+    #[serde(rename = "a")]
     pub address: String,
     /// An index into [`Roster::interests`].
+    #[serde(rename = "i")]
     pub interest: u32,
     /// Very many hosts with one demand form several sets of twins. This says which one it is in.
+    #[serde(rename = "s")]
     pub set: u8,
     /// Whether its last pull took much longer than the others'. Nobody then asks it for anything.
+    #[serde(rename = "l")]
     pub is_slow: bool,
 }

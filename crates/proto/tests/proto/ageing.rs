@@ -49,7 +49,7 @@ fn past_its_limit_it_takes_no_version_or_pin_until_it_has_shrunk() {
     rig.catalog.layouts.extend(ballast.clone().map(|hash| (hash, layout.clone())));
     rig.pass(1, &[]);
     let refused = rig.ask(closing(PublishId { sequence: 1, ..FIRST }, 0, [1, 2], Default::default()));
-    assert_refused(refused, ErrorKind::Full, "its limit is 1024 MiB");
+    assert_refused(refused, ErrorKind::Full, "its limit is 1280 MiB");
     let change = Change::Pin { model: MODEL.into(), version: 1, name: "best".into() };
     assert_refused(rig.ask(CatalogRequest::Change { request: 1.into(), change }), ErrorKind::Full, "`unpin`");
     assert!(rig.status().problems().iter().any(|problem| problem.contains("the catalog has")));

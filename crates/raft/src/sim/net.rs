@@ -7,7 +7,11 @@ use std::{
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use reshard_base::{Error, NodeId, Result, Sighting, checksum, decode, encode, timing::RAFT_PATIENCE};
+use reshard_base::{
+    Error, NodeId, Result, Sighting, checksum,
+    timing::RAFT_PATIENCE,
+    wire::{decode, encode},
+};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 

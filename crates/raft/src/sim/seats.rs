@@ -12,7 +12,7 @@ const AN_HOUR_MS: u64 = 3_600_000;
 /// Has the host lose every message that a packet doesn't hold.
 fn lose_large_messages(cluster: &Cluster, host: usize) {
     cluster.net.lock().stall = Box::new(move |from, to, request: &Request| {
-        [from, to].contains(&host) && reshard_base::encode(request).len() > 1400
+        [from, to].contains(&host) && reshard_base::wire::encode(request).len() > 1400
     });
 }
 
@@ -90,7 +90,7 @@ fn a_leader_keeps_its_seat_on_links_whose_queues_drop_most_large_messages() {
         let began = Instant::now();
         // Each round of echoes meets nine seconds in which nothing large passes.
         cluster.net.lock().stall = Box::new(move |_, _, request| {
-            reshard_base::encode(request).len() > 1400
+            reshard_base::wire::encode(request).len() > 1400
                 && !(8500..9000).contains(&(began.elapsed().as_millis() % 14_000))
         });
         for _ in 0..600 {

@@ -158,7 +158,7 @@ impl Stager {
         let renewal = Renewal::adopt(&self.session, hold);
         renewal.set_version(model, number);
         reply(connection, DataResponse::Done, &[]).await?;
-        match connection.next_request().await.map_err(Failure::Broken)? {
+        match connection.next_known_request(Err::<DataResponse, _>).await.map_err(Failure::Broken)? {
             None => return Ok(()),
             Some(DataRequest::Hold { model: named, selector, .. })
                 if named == model && selector == Selector::Number(number) => {}
@@ -199,7 +199,9 @@ impl Stager {
     ) -> Served {
         let _claim = self.grant(connection, &step.lease).await?;
         let mut lent = Lent(None);
-        while let Some(request) = connection.next_request().await.map_err(Failure::Broken)? {
+        while let Some(request) =
+            connection.next_known_request(Err::<DataResponse, _>).await.map_err(Failure::Broken)?
+        {
             match request {
                 DataRequest::Ping => {
                     // A holder only pings once it has all that it wants of the node.

@@ -39,7 +39,7 @@ fn whole(sequence: u64) -> Vec<u8> {
 /// The file of a delta that claims to lead to `sequence` from the state before, and leads to `result`.
 fn delta_to(sequence: u64, result: u64) -> Vec<u8> {
     let bytes = changes::encode(&Lanes::uniform(2, LEN), &state(sequence - 1), &state(result)).unwrap();
-    let parent = (GROUP, sequence - 1, INDEX, Hash::of(&seal(sequence - 1)));
+    let parent = (GROUP, sequence - 1, INDEX, Hash::of(&seal(sequence - 1)).0);
     let link = [seal(sequence), encode(&(parent, sequence, bytes.len() as u32, checksum(&bytes)))].concat();
     file(DELTA_MAGIC, &link, &[&link[..], &bytes].concat())
 }

@@ -7,11 +7,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshard_base::{Hash, NodeId};
+use reshard_base::NodeId;
 use serde::Deserialize;
 
-use super::format_3::{Durability, Error, Hold, Outcome, Peer, Settings, Store};
-use crate::{ExtentId, HoldId, PublishId};
+use super::format_3::{Durability, Error, ExtentId, Hash, Hold, Outcome, Peer, Settings, Store};
+use crate::{HoldId, PublishId};
 
 #[derive(Deserialize)]
 pub(super) enum Command {

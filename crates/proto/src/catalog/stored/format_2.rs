@@ -4,19 +4,19 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use reshard_base::{Hash, NodeId};
-use serde::{Deserialize, Serialize};
+use reshard_base::NodeId;
+use serde::Deserialize;
 
 use super::{
     format_3::{
-        self as new, Durability, Error, Group, Hold, NewGroup, Numbering, Outcome, Peer, Placed,
-        PublishOptions, Settings, Store,
+        self as new, Durability, Error, ExtentId, Group, Hash, Hold, NewGroup, Numbering, Outcome, Peer,
+        Placed, PublishOptions, Settings, Store,
     },
     upgrade::upgrade_values,
 };
-use crate::{ExtentId, HoldId, PublishId};
+use crate::{HoldId, PublishId};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(super) enum Command {
     RegisterStore { peer: Peer, host: String },
     OpenGroup { group: NewGroup, layout: Bytes },
@@ -29,7 +29,7 @@ pub(super) enum Command {
     NoteLoss,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(super) enum Change {
     Pin { model: String, version: u64, name: String },
     Unpin { model: String, name: String },
@@ -41,7 +41,7 @@ pub(super) enum Change {
     MovePin { model: String, version: u64, name: String },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(super) enum Selector {
     Latest,
     Number(u64),
@@ -49,7 +49,7 @@ pub(super) enum Selector {
     After(u64),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(super) struct Commit {
     pub publish: PublishId,
     pub options: PublishOptions,
@@ -58,7 +58,7 @@ pub(super) struct Commit {
     pub extents: Vec<Placed>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(super) struct Catalog {
     pub models: BTreeMap<String, Model>,
     pub groups: BTreeMap<u64, Group>,
@@ -73,7 +73,7 @@ pub(super) struct Catalog {
     pub changes: VecDeque<(u64, Result<Outcome, Error>)>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(super) struct Model {
     pub name: String,
     pub settings: Settings,
@@ -84,7 +84,7 @@ pub(super) struct Model {
     pub removed: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(super) struct Version {
     pub info: VersionInfo,
     pub extents: Vec<Placed>,
@@ -92,7 +92,7 @@ pub(super) struct Version {
     pub removed: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(super) struct VersionInfo {
     pub number: u64,
     pub meta: Option<String>,

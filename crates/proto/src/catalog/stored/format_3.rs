@@ -1,31 +1,48 @@
-//! The catalog's types as format 3 stores them. Once it is released they never change: a field that is added to
-//! a type in memory needs a format 4. Earlier formats take from here the types that they have in common with it.
+//! The catalog's types as format 3 stored them. They describe bytes that are on users' disks, so their fields, variants
+//! and order never change. Earlier formats take from here the types that they have in common with it.
+//!
+//! `Deserialize` reads those bytes. `Serialize` says what they mean now: it writes format 4, from which the types in memory
+//! are read by name. So a field that is added in memory gets its default, and one that is removed is skipped, with no
+//! change here. Anything else takes an attribute for serializing only, such as `rename(serialize)` or `serialize_with`.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
-    sync::Arc,
 };
 
 use bytes::Bytes;
-use reshard_base::{Hash, NodeId};
+use reshard_base::NodeId;
+use serde::{Deserialize, Serialize};
 
-use super::convert::{Stores, stored_as_they_are, stored_enum, stored_struct};
-use crate::{
-    ExtentId, HoldId, PublishId,
-    catalog::{self, numbering, pins::Pins},
-};
+use crate::{HoldId, PublishId};
 
-// Names are frozen themselves.
-stored_as_they_are!(Hash, NodeId, BTreeSet<NodeId>, [NodeId; 2], PublishId, ExtentId, HoldId);
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub(super) struct Hash(
+    #[serde(deserialize_with = "reshard_base::Hash::deserialize_bare")] reshard_base::Hash,
+);
 
-stored_enum!(Command for catalog::Command {
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(into = "crate::ExtentId")]
+pub(super) struct ExtentId {
+    publish: PublishId,
+    index: u32,
+}
+
+impl From<ExtentId> for crate::ExtentId {
+    fn from(ExtentId { publish, index }: ExtentId) -> Self {
+        Self { publish, index }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Command {
     RegisterStore { peer: Peer, host: String },
     OpenGroup { group: NewGroup, layout: Bytes },
     EndGroup { group: u64, reason: Error },
-    Commit(commit: Commit),
+    Commit(Commit),
     Hold { id: HoldId, model: String, selector: Selector, by_node: bool },
-    Release(holds: Vec<HoldId>),
+    Release(Vec<HoldId>),
     Move { extent: ExtentId, from: NodeId, to: NodeId },
     Change { request: RequestId, change: Change },
     NoteLoss,
@@ -34,79 +51,114 @@ stored_enum!(Command for catalog::Command {
     Revoke { credential: u64, warrant: Bytes },
     OpenStandby { group: NewGroup, layout: Bytes },
     NoteSite { store: NodeId, site: Site },
-    Displace(stores: Vec<NodeId>),
-});
+    Displace(Vec<NodeId>),
+}
 
-stored_struct!(RequestId for catalog::RequestId { number: u64, after: Option<u64> });
+#[derive(Serialize, Deserialize)]
+pub(super) struct RequestId {
+    pub number: u64,
+    pub after: Option<u64>,
+}
 
-stored_enum!(Change for catalog::Change {
+#[derive(Serialize, Deserialize)]
+pub(super) enum Change {
     Pin { model: String, version: u64, name: String },
     Unpin { model: String, name: String },
     Remove { model: String, version: Option<u64> },
     Configure { model: String, retain: Option<u32>, durability: Option<Durability> },
     Drain { node: NodeId, draining: bool },
-    RemoveNode(node: NodeId),
-    Revoke(credential: u64),
+    RemoveNode(NodeId),
+    Revoke(u64),
     MovePin { model: String, version: u64, name: String },
-    DrainSpare(node: NodeId),
-});
+    DrainSpare(NodeId),
+}
 
-stored_enum!(Selector for crate::Selector {
+#[derive(Serialize, Deserialize)]
+pub(super) enum Selector {
     Latest,
-    Number(number: u64),
-    Pin(name: String),
-    After(number: u64),
-    Changed(name: String, from: u64),
-});
+    Number(u64),
+    Pin(String),
+    After(u64),
+    Changed(String, u64),
+}
 
-stored_enum!(Durability for crate::Durability {
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all(serialize = "lowercase"))]
+pub(super) enum Durability {
     Memory,
     Disk,
-});
+}
 
-stored_struct!(Peer for crate::Peer { id: NodeId, address: String });
+#[derive(Serialize, Deserialize)]
+pub(super) struct Peer {
+    pub id: NodeId,
+    pub address: String,
+}
 
-stored_struct!(NewGroup for catalog::NewGroup {
-    model: String,
-    run: String,
-    layout: Hash,
-    bytes: u64,
-    tokens: Vec<u64>,
-    extents: Vec<Range<u32>>,
-    turns: Vec<u32>,
-    footing: Footing,
-});
+#[derive(Serialize, Deserialize)]
+pub(super) struct NewGroup {
+    pub model: String,
+    pub run: String,
+    pub layout: Hash,
+    pub bytes: u64,
+    pub tokens: Vec<u64>,
+    pub extents: Vec<Range<u32>>,
+    pub turns: Vec<u32>,
+    pub footing: Footing,
+}
 
-stored_enum!(Footing for crate::rejoin::Footing {
+#[derive(Serialize, Deserialize)]
+pub(super) enum Footing {
     Together,
     Reopened,
     Apart,
-});
+}
 
-stored_struct!(Commit for catalog::Commit {
-    publish: PublishId,
-    options: PublishOptions,
-    time_ms: u64,
-    durability: Durability,
-    extents: Vec<Placed>,
-    footprint: Option<Footprint>,
-});
+#[derive(Serialize, Deserialize)]
+pub(super) struct Commit {
+    pub publish: PublishId,
+    pub options: PublishOptions,
+    pub time_ms: u64,
+    pub durability: Durability,
+    pub extents: Vec<Placed>,
+    pub footprint: Option<Footprint>,
+}
 
-stored_struct!(Footprint for crate::Footprint { stored_bytes: u64, elements: u64, compared: u64, changed: u64 });
+#[derive(Serialize, Deserialize)]
+pub(super) struct Footprint {
+    pub stored_bytes: u64,
+    pub elements: u64,
+    pub compared: u64,
+    pub changed: u64,
+}
 
-stored_struct!(PublishOptions for crate::PublishOptions {
-    version: Option<u64>,
-    meta: Option<String>,
-    pin: Option<String>,
-    step: Option<i64>,
-    move_pin: bool,
-});
+#[derive(Serialize, Deserialize)]
+pub(super) struct PublishOptions {
+    pub version: Option<u64>,
+    pub meta: Option<String>,
+    pub pin: Option<String>,
+    pub step: Option<i64>,
+    pub move_pin: bool,
+}
 
-stored_struct!(Placed for crate::Placed { digest: Hash, holders: [NodeId; 2], is_delta: bool });
+#[derive(Serialize, Deserialize)]
+pub(super) struct Placed {
+    #[serde(rename(serialize = "d"))]
+    pub digest: Hash,
+    #[serde(rename(serialize = "h"))]
+    pub holders: [NodeId; 2],
+    #[serde(rename(serialize = "c"))]
+    pub is_delta: bool,
+}
 
-stored_struct!(Error for reshard_base::Error { kind: ErrorKind, message: String });
+#[derive(Serialize, Deserialize)]
+pub(super) struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+}
 
-stored_enum!(ErrorKind for reshard_base::ErrorKind {
+#[derive(Serialize, Deserialize)]
+pub(super) enum ErrorKind {
     InvalidArgument,
     NotFound,
     Conflict,
@@ -114,116 +166,142 @@ stored_enum!(ErrorKind for reshard_base::ErrorKind {
     Timeout,
     Denied,
     Full,
-});
-
-stored_struct!(Catalog for catalog::Catalog {
-    models: BTreeMap<String, Model>,
-    groups: BTreeMap<u64, Group>,
-    layouts: BTreeMap<Hash, Bytes>,
-    holds: BTreeMap<HoldId, Hold>,
-    stores: BTreeMap<NodeId, Store>,
-    sites: BTreeMap<NodeId, Site>,
-    displaced: BTreeSet<NodeId>,
-    revoked: BTreeSet<u64>,
-    warrants: BTreeMap<u64, Bytes>,
-    published: BTreeMap<PublishId, (String, u64)>,
-    last_group: u64,
-    numbering: Numbering,
-    ended_groups: VecDeque<u64>,
-    changes: VecDeque<(u64, Result<Outcome, Error>)>,
-    changes_forgotten: u64,
-});
-
-stored_struct!(Model for catalog::Model {
-    name: String,
-    settings: Settings,
-    latest: u64,
-    versions: BTreeMap<u64, Version>,
-    pins: BTreeMap<String, u64>,
-    group: Option<u64>,
-    removed: bool,
-});
-
-impl Stores<Pins> for BTreeMap<String, u64> {
-    fn store(pins: &Pins) -> Self {
-        pins.by_name().clone()
-    }
-
-    fn load(self) -> Pins {
-        self.into()
-    }
 }
 
-stored_struct!(Settings for crate::Settings { retain: u32, durability: Durability });
-
-impl Stores<Arc<crate::VersionInfo>> for VersionInfo {
-    fn store(live: &Arc<crate::VersionInfo>) -> Self {
-        Self::store(&**live)
-    }
-
-    fn load(self) -> Arc<crate::VersionInfo> {
-        Arc::new(Stores::load(self))
-    }
+#[derive(Serialize, Deserialize)]
+pub(super) struct Catalog {
+    pub models: BTreeMap<String, Model>,
+    pub groups: BTreeMap<u64, Group>,
+    pub layouts: BTreeMap<Hash, Bytes>,
+    pub holds: BTreeMap<HoldId, Hold>,
+    pub stores: BTreeMap<NodeId, Store>,
+    pub sites: BTreeMap<NodeId, Site>,
+    pub displaced: BTreeSet<NodeId>,
+    pub revoked: BTreeSet<u64>,
+    pub warrants: BTreeMap<u64, Bytes>,
+    pub published: BTreeMap<PublishId, (String, u64)>,
+    pub last_group: u64,
+    pub numbering: Numbering,
+    pub ended_groups: VecDeque<u64>,
+    pub changes: VecDeque<(u64, Result<Outcome, Error>)>,
+    pub changes_forgotten: u64,
 }
 
-stored_struct!(Version for catalog::Version {
-    info: VersionInfo,
-    extents: Vec<Placed>,
-    holds: u64,
-    removed: bool,
-});
+#[derive(Serialize, Deserialize)]
+pub(super) struct Model {
+    pub name: String,
+    pub settings: Settings,
+    pub latest: u64,
+    pub versions: BTreeMap<u64, Version>,
+    pub pins: BTreeMap<String, u64>,
+    pub group: Option<u64>,
+    pub removed: bool,
+}
 
-stored_struct!(VersionInfo for crate::VersionInfo {
-    number: u64,
-    meta: Option<String>,
-    run: String,
-    time_ms: u64,
-    pins: Vec<String>,
-    bytes: u64,
-    durability: Durability,
-    layout: Hash,
-    publish: PublishId,
-    step: Option<i64>,
-    footprint: Option<Footprint>,
-    reverted_to: Option<u64>,
-});
+#[derive(Serialize, Deserialize)]
+pub(super) struct Settings {
+    pub retain: u32,
+    pub durability: Durability,
+}
 
-stored_struct!(Group for catalog::Group {
-    sealed: NewGroup,
-    committed: u64,
-    last_version: u64,
-    ended: Option<Error>,
-});
+#[derive(Serialize, Deserialize)]
+pub(super) struct Version {
+    pub info: VersionInfo,
+    pub extents: Vec<Placed>,
+    pub holds: u64,
+    pub removed: bool,
+}
 
-stored_struct!(Hold for catalog::Hold { model: String, version: u64, by_node: bool });
+#[derive(Serialize, Deserialize)]
+pub(super) struct VersionInfo {
+    pub number: u64,
+    pub meta: Option<String>,
+    pub run: String,
+    pub time_ms: u64,
+    pub pins: Vec<String>,
+    pub bytes: u64,
+    pub durability: Durability,
+    pub layout: Hash,
+    pub publish: PublishId,
+    pub step: Option<i64>,
+    pub footprint: Option<Footprint>,
+    pub reverted_to: Option<u64>,
+}
 
-stored_struct!(Store for catalog::Store { address: String, host: String, draining: bool });
+#[derive(Serialize, Deserialize)]
+pub(super) struct Group {
+    pub sealed: NewGroup,
+    pub committed: u64,
+    pub last_version: u64,
+    pub ended: Option<Error>,
+}
 
-stored_struct!(Site for crate::Site { folder: String, mount: String, within: String });
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hold {
+    pub model: String,
+    pub version: u64,
+    pub by_node: bool,
+}
 
-stored_enum!(Outcome for catalog::Outcome {
+#[derive(Serialize, Deserialize)]
+pub(super) struct Store {
+    pub address: String,
+    pub host: String,
+    pub draining: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Site {
+    pub folder: String,
+    pub mount: String,
+    pub within: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Outcome {
     Done,
-    Group(id: u64),
-    Version(number: u64),
-    Settings(settings: Settings),
-});
+    Group(u64),
+    Version(u64),
+    Settings(Settings),
+}
 
-stored_struct!(Numbering for numbering::Numbering {
-    floor: Floor,
-    own_floors: BTreeMap<String, u64>,
-    highest: u64,
-});
+#[derive(Serialize, Deserialize)]
+pub(super) struct Numbering {
+    pub floor: Floor,
+    pub own_floors: BTreeMap<String, u64>,
+    pub highest: u64,
+}
 
-stored_enum!(Floor for numbering::Floor {
+#[derive(Serialize, Deserialize)]
+pub(super) enum Floor {
     None,
-    At(floor: u64),
-    Watching(floor: u64, fork: Fork),
-});
+    At(u64),
+    Watching(u64, Fork),
+}
 
-stored_struct!(Fork for numbering::Fork { end: Stamp, era: u64, groups: (u64, u64) });
+#[derive(Serialize, Deserialize)]
+pub(super) struct Fork {
+    pub end: Stamp,
+    pub era: u64,
+    pub groups: (u64, u64),
+}
 
-stored_struct!(Stamp for numbering::End { line: Line, entries: u64, alone: bool, reach: u64 });
+#[derive(Serialize, Deserialize)]
+pub(super) struct Stamp {
+    pub line: Line,
+    pub entries: u64,
+    pub alone: bool,
+    pub reach: u64,
+}
 
-stored_struct!(Line for reshard_base::Line { era: Era, branch: u64 });
+#[derive(Serialize, Deserialize)]
+pub(super) struct Line {
+    pub era: Era,
+    pub branch: u64,
+}
 
-stored_struct!(Era for reshard_base::Era { number: u64, forced_at_us: u64 });
+#[derive(Serialize, Deserialize)]
+pub(super) struct Era {
+    pub number: u64,
+    pub forced_at_us: u64,
+}

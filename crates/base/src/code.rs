@@ -1,0 +1,41 @@
+//! The stable names of errors' causes.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! codes {
+    ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
+        /// An error's cause, for programs. Its message is only for people, and may change in any release.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        pub enum ErrorCode {
+            $($(#[$doc])* #[serde(rename = $name)] $variant,)*
+            /// Nothing is known beyond the kind. A later release's code reads as this.
+            #[default]
+            #[serde(other, rename = "")]
+            General,
+        }
+
+        impl ErrorCode {
+            /// The name of each code but [`Self::General`].
+            pub const NAMES: &[&str] = &[$($name),*];
+
+            pub(crate) fn name(self) -> Option<&'static str> {
+                match self {
+                    $(Self::$variant => Some($name),)*
+                    Self::General => None,
+                }
+            }
+        }
+    };
+}
+
+// In the order of the alphabet. A released name never changes.
+codes! {
+    /// A message or a record is damaged.
+    MalformedMessage = "malformed_message",
+    /// The peer's release and this one have no version of the protocol in common.
+    NoCommonProtocol = "no_common_protocol",
+    /// The catalog is older than one that this process has seen, or has forked from it.
+    OlderCatalog = "older_catalog",
+    /// A message or a record is sound, but needs a later release.
+    UnknownMessage = "unknown_message",
+}
