@@ -82,6 +82,46 @@ def test_a_published_model_loads_from_its_export(store, model, tmp_path, family)
     assert_same(loaded.state_dict(), trainer.bfloat16().state_dict())
 
 
+OWN_CODE = {
+    "configuration_cool.py": """import transformers
+class CoolConfig(transformers.LlamaConfig):
+    pass
+""",
+    "modeling_cool.py": """import transformers
+from .configuration_cool import CoolConfig
+from .cooling import cool
+class Cool(transformers.LlamaForCausalLM):
+    config_class = CoolConfig
+    def forward(self, *arguments, **keywords):
+        return cool(super().forward(*arguments, **keywords))
+""",
+    "cooling.py": """def cool(result):
+    result.logits = result.logits / 2
+    return result
+""",
+}
+
+
+@pytest.mark.parametrize("runs_it", [True, False])
+def test_an_export_loads_as_the_class_that_was_trained(store, model, tmp_path, monkeypatch, runs_it):
+    monkeypatch.setattr(transformers.dynamic_module_utils, "HF_MODULES_CACHE", str(tmp_path / "modules"))
+    monkeypatch.syspath_prepend(tmp_path / "modules")
+    build("tied llama", 1).save_pretrained(start := tmp_path / "start")
+    for name, code in OWN_CODE.items():
+        (start / name).write_text(code)
+    classes = {"AutoConfig": "configuration_cool.CoolConfig", "AutoModelForCausalLM": "modeling_cool.Cool"}
+    config = json.loads((start / "config.json").read_text())
+    (start / "config.json").write_text(json.dumps(config | {"auto_map": classes}))
+    trainer = load(start, trust_remote_code=runs_it)
+    assert (type(trainer).__name__ == "Cool") == runs_it
+
+    publish(store, model, trainer, names="checkpoint")
+    succeeds("export", model, tmp_path / "out")
+    loaded = load(tmp_path / "out", trust_remote_code=True)
+    assert type(loaded).__name__ == type(trainer).__name__
+    assert torch.equal(logits(loaded), logits(trainer))
+
+
 def test_a_file_that_stays_the_same_is_stored_once(two_stores, model):
     trainer, vocabulary = build("llama", 1), random.Random(0).randbytes(8 << 20)
     with reshard.connect(two_stores.url) as store:

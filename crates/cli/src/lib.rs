@@ -10,13 +10,14 @@ mod manage;
 mod members;
 mod node;
 mod output;
+mod paths;
 mod runtime;
 mod safetensors;
 mod up;
 
 use std::ffi::OsString;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use reshard_base::{ErrorKind, Result};
 
 /// `bench` saw a wrong or failed read, or `chaos` a broken promise.
@@ -85,7 +86,9 @@ enum Command {
 /// as `["/usr/bin/reshard"]` or `["python3", "-m", "reshard"]`: `up` and `bench` start processes with it.
 /// It takes over SIGINT and SIGTERM, so the process should exit when it returns.
 pub fn main(args: Vec<OsString>, program: Vec<OsString>) -> u8 {
-    let command = Command::try_parse_from(["reshard".into()].into_iter().chain(args.clone()));
+    let command = paths::local_only(Command::command())
+        .try_get_matches_from(["reshard".into()].into_iter().chain(args.clone()))
+        .and_then(|matches| Command::from_arg_matches(&matches));
     let is_server = matches!(command, Ok(Command::Node(_) | Command::Up(_)));
     let outcome = match command {
         Ok(command) => run(command, program, args),

@@ -20,6 +20,24 @@ fn with_a_version() -> Cluster {
 }
 
 #[test]
+fn a_url_is_never_taken_for_a_local_path() {
+    let cluster = with_a_version();
+    let commands: [&[&str]; 5] = [
+        &["export", "m", "s3://bucket/ckpt"],
+        &["export", "m", "gs://bucket/model.safetensors"],
+        &["import", "m", "hf://team/model"],
+        &["init", "--dir", "s3://bucket/cluster", "--voters", "127.0.0.1:1"],
+        &["credential", "issue", "reader", "--out", "s3://bucket/reader.url"],
+    ];
+    for words in commands {
+        cluster.run(words).fails(InvalidArgument, &["is a URL", "local path"]);
+    }
+    assert!(!cluster.home.path("s3:").exists() && !cluster.home.path("gs:").exists());
+    cluster.json(&["export", "m", "./s3://bucket/ckpt"]);
+    assert!(cluster.home.path("s3:/bucket/ckpt/model.safetensors.index.json").exists());
+}
+
+#[test]
 fn a_folder_whose_loader_takes_other_weights_is_refused() {
     let cluster = with_a_version();
     let names = [

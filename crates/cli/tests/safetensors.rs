@@ -258,10 +258,8 @@ fn files_that_disagree_with_their_index_are_refused() {
     file("f/one.safetensors", "a");
     file("f/two.safetensors", "a");
     import("f", &["\"a\"", "one.safetensors", "two.safetensors"]);
-    let indexes: [(&str, &[&str]); 6] = [
+    let indexes: [(&str, &[&str]); 4] = [
         (r#""a": "one.safetensors", "b": "three.safetensors""#, &["\"b\"", "three.safetensors", "missing"]),
-        (r#""a": "one.safetensors", "b": "one.safetensors""#, &["\"b\"", "one.safetensors", "lacks"]),
-        (r#""b": "one.safetensors""#, &["\"a\"", "one.safetensors"]),
         (r#""a": "one.safetensors", "a": "two.safetensors""#, &["\"a\"", "twice"]),
         (r#""a": "../f/one.safetensors""#, &["\"a\"", "outside"]),
         ("oops", &[INDEX]),
@@ -276,4 +274,19 @@ fn files_that_disagree_with_their_index_are_refused() {
     fs::create_dir(home.path("empty")).unwrap();
     import("empty", &["no .safetensors file"]);
     assert_eq!(cluster.json(&["ls"]), json!([]));
+}
+
+#[test]
+fn an_index_may_list_a_tensor_that_no_shard_has() {
+    let cluster = Cluster::start();
+    let home = &cluster.home;
+    write_raw(home, "f/one.safetensors", &format!("{{{}}}", entry("a", "U8", "[4]", 0, 4)), 4);
+    for map in [json!({"a": "one.safetensors", "b": "one.safetensors"}), json!({"b": "one.safetensors"})] {
+        fs::write(home.path("f").join(INDEX), json!({ "weight_map": map }).to_string()).unwrap();
+        let ran = cluster.run(&["import", "m", "f"]);
+        assert_eq!(ran.code, Some(0), "{ran:?}");
+        common::assert_mentions(&ran.stderr, &["\"b\"", "one.safetensors", "lacks"]);
+        cluster.json(&["export", "m", "out.safetensors"]);
+        assert_eq!(load(&home.path("out.safetensors")).0, load(&home.path("f/one.safetensors")).0);
+    }
 }

@@ -157,7 +157,7 @@ class _RenamedScan(Scan):
     def declared_ties(self) -> Mapping[str, str]:
         return _pretrained.ties(self._bare().module)
 
-    def files(self, dtype: torch.dtype | None) -> dict[str, str]:
+    def files(self, dtype: torch.dtype | None) -> dict[str, bytes | str]:
         if not self._naming.has_config:
             return {}
         return _pretrained.config_files(self._bare().module, dtype, self._adapted())

@@ -5,7 +5,9 @@ from __future__ import annotations
 import copy
 import json
 import sys
+import tempfile
 from collections.abc import Collection, Mapping
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -63,7 +65,7 @@ def left_out_for_ties(model: Any, memory: Mapping[str, object], adapted: Collect
     return {key for key, to in tied.items() if key != to and key in memory and memory[key] == memory.get(to)}
 
 
-def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]) -> dict[str, str]:
+def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]) -> dict[str, bytes | str]:
     """The files that say how to load the weights. `adapted` are the keys that a merged adapter changes."""
     if _has_adapter(model):
         return {"adapter_config.json": _adapter_config(model)}
@@ -75,9 +77,28 @@ def config_files(model: Any, dtype: torch.dtype | None, adapted: Collection[str]
     if _unties(model, adapted):
         for it in (config, config.get_text_config()):
             it.tie_word_embeddings = False
-    files = {"config.json": config.to_json_string()}
+    files = _own_code(model, config) | {"config.json": config.to_json_string()}
     if model.can_generate():
         files["generation_config.json"] = model.generation_config.to_json_string()
+    return files
+
+
+def _own_code(model: Any, config: Any) -> dict[str, bytes | str]:
+    """The modules of a model or a config whose class came with its checkpoint.
+
+    Afterwards `config.auto_map` names these classes, and none that an export would lack.
+    """
+    from transformers.dynamic_module_utils import custom_object_save
+
+    with tempfile.TemporaryDirectory() as folder:
+        for it in (model, config):
+            if it._auto_class is not None:
+                custom_object_save(it, folder, config)
+        files: dict[str, bytes | str] = {path.name: path.read_bytes() for path in Path(folder).iterdir()}
+    for kind, name in list(getattr(config, "auto_map", {}).items()):
+        # A name such as "team/repository--module.Class" is loaded from that repository.
+        if isinstance(name, str) and "--" not in name and f"{name.partition('.')[0]}.py" not in files:
+            del config.auto_map[kind]
     return files
 
 

@@ -122,7 +122,7 @@ class Scan:
         """For keys that a checkpoint may leave out, the tensor that loading takes their values from."""
         return {}
 
-    def files(self, dtype: torch.dtype | None) -> dict[str, str]:
+    def files(self, dtype: torch.dtype | None) -> dict[str, bytes | str]:
         """The files that belong with these tensors, if they are stored as `dtype`."""
         return {}
 

@@ -102,14 +102,16 @@ impl Checkpoint {
         for (place, name) in names(&parts) {
             homes.insert(name.clone(), place);
         }
-        if let Some((name, file)) = listed().find(|(name, _)| !homes.contains_key(*name)) {
-            let unlisted = homes.keys().find(|name| !index.weight_map.contains_key(*name));
-            let hint = unlisted.map(|name| format!(", and it doesn't list {name:?}")).unwrap_or_default();
-            return Err(Error::invalid(format!(
-                "{path:?} puts tensor {name:?} in {file:?}, which lacks it{hint}"
-            )));
+        let (present, spare): (Vec<_>, Vec<_>) = listed().partition(|(name, _)| homes.contains_key(*name));
+        if let Some((name, file)) = spare.first() {
+            tracing::warn!(
+                "{path:?} puts tensor {name:?} in {file:?}, which lacks it, so the version won't have it \
+                 (tensors like it: {})",
+                spare.len()
+            );
         }
-        let overruled: Vec<_> = listed().filter(|(name, file)| parts[homes[*name]].path != *file).collect();
+        let overruled: Vec<_> =
+            present.iter().filter(|(name, file)| parts[homes[*name]].path != *file).collect();
         if let Some((name, file)) = overruled.first() {
             tracing::warn!(
                 "{path:?} puts tensor {name:?} in {file:?}, but transformers takes it from {:?}, and so does \
