@@ -1,5 +1,7 @@
 # Loops of short calls
 
+Superseded by [watches](watches.md), as to which promise gives way.
+
 ## The problem
 
 A worker that polled with `stage(after=n, timeout=0.05)` got whole versions, which the node kept between calls, but never a sparse one of 1 GiB. Verifying its

@@ -41,3 +41,5 @@ A stale answer for `after=` would be a wrong one. With `timeout=`, also inside `
 ## Cost
 
 None.
+
+**Ended** by making `after=` a [watch](../watches.md), which gives up freshness and keeps the timeout. The test now passes.

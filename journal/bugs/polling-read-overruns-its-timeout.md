@@ -12,3 +12,5 @@ a staging too if a version commits between any two calls. With a shorter timeout
 return a stale version, and both are worse. So nothing was changed.
 
 **Test.** `test_a_call_that_continues_overtaken_work_keeps_its_timeout` in `python/tests/test_patching.py`, expected to fail.
+
+**Ended** by making `after=` a [watch](../watches.md), which gives up freshness and keeps the timeout. The test now passes.

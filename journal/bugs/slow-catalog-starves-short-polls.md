@@ -13,3 +13,5 @@ My first version gave that time only to the confirmation. A reader with a node s
 **Test.** `test_short_polls_get_a_version_from_a_catalog_that_is_slower_than_they_are`, in `python/tests/faults/test_stalled_reads.py`.
 
 **Cost.** While the catalog is slow, one poll for each version overruns its timeout by the time of two holds. If a hold takes over 5 s, only a longer timeout gets a version.
+
+**Later.** That patience is deleted. A [watch](../watches.md) asks the catalog nothing, and other calls keep their timeouts.

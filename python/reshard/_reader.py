@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from . import _native
-from ._arguments import TRANSFER_TIMEOUT, Deadline, read_timeout, seconds, selector, text
+from ._arguments import TRANSFER_TIMEOUT, Deadline, Selector, read_timeout, seconds, selector, text
 from ._closing import Closing
 from ._dtypes import numpy_dtype
 from ._errors import Full, InvalidArgument, NotFound
@@ -75,18 +75,33 @@ class Reader(Closing):
     ) -> int:
         """Fill the arrays with one version, and return its number. If it fails, they are as they were.
 
-        `version` is a number or a pin's name, and by default the latest. With `after`, it is the newest
-        version that exists above that number, and the call waits for one, by default for ever. With a pin
-        and `changed_from`, it waits in the same way until the pin names another version than that. A call
-        that times out leaves its work running, and the next one with the same arguments continues it,
-        for which it may overrun its own timeout.
+        `version` is a number or a pin's name, and by default the latest. With `after`, it is a version above
+        that number, and the call waits for one, by default for ever. With a pin and `changed_from`, it waits
+        in the same way until the pin names another version than that. Unless it names a number, a call leaves
+        a version that can't be read for the one that has taken its place.
+
+        A call that times out or is cancelled leaves its work running, and the next one with the same
+        arguments continues it. With `after`, that call returns the finished work even if a newer version has
+        come since, unless this store has been told of it. Any other call asks the catalog again.
 
         A failure leaves the arrays half written only in the rare cases that docs/guarantees.md lists, and
         `Reader.version` is then None.
         """
-        deadline = Deadline(read_timeout(timeout, selector(version, after, changed_from)), 0)
-        with self.stage(version, after=after, changed_from=changed_from, timeout=timeout) as staged:
-            return staged.apply(None if timeout is None else deadline.left())
+        which = selector(version, after, changed_from)
+        deadline = Deadline(limit := read_timeout(timeout, which), 0)
+        while True:
+            with self._stage(which, limit) as staged:
+                try:
+                    staged._native.give_way(True)
+                    return staged.apply(None if timeout is None else deadline.left())
+                except NotFound as error:
+                    if not staged._native.moves_on(str(error)):
+                        raise
+                except BaseException as error:
+                    if not isinstance(error, Exception) and self.version != staged.version:
+                        staged._native.set_aside()
+                    raise
+            limit = deadline.left()
 
     def stage(
         self,
@@ -102,14 +117,8 @@ class Reader(Closing):
         It takes the arguments of `fetch`. With `wait=False` it returns at once and stages in the background.
         """
         which = selector(version, after, changed_from)
-        staged = Staged(self, self._native.stage(which, read_timeout(timeout, which)))
-        if wait:
-            try:
-                staged.wait()
-            except BaseException:
-                staged.close()
-                raise
-        return staged
+        limit = read_timeout(timeout, which)
+        return self._stage(which, limit) if wait else Staged(self, self._native.stage(which, limit))
 
     def rebind(self, shards: Iterable[Shard]) -> None:
         """Use other arrays with the same boxes from now on, also for versions that are already staged."""
@@ -123,6 +132,23 @@ class Reader(Closing):
     def close(self) -> None:
         """Release the reader's staged versions, and end its waits in other threads."""
         self._native.close()
+
+    def _stage(self, which: Selector, timeout: float, preferred: int | None = None) -> "Staged":
+        """Stage and wait. A rank that catches up with another gives that one's version as `preferred`."""
+        staged = Staged(self, self._native.stage(which, timeout, preferred))
+        try:
+            staged.wait()
+        except BaseException:
+            # The call may have been cancelled just as it got the version.
+            staged._native.set_aside()
+            staged.close()
+            raise
+        return staged
+
+    def _misfit(self) -> Info | None:
+        """The version whose tensors the shards didn't fit, if that is how the last staging failed."""
+        found = self._native.misfit()
+        return None if found is None else describe(found)
 
 
 class Staged(Closing):

@@ -20,7 +20,7 @@ from ._arguments import (
     text,
 )
 from ._closing import ClosingAfterCommits
-from ._errors import InvalidArgument
+from ._errors import InvalidArgument, NotFound
 from ._fleet import ReaderStatus
 from ._info import Info, describe
 from ._reader import Held, Reader
@@ -209,8 +209,17 @@ class Store(ClosingAfterCommits):
     ) -> "NDArray[Any]":
         """Return a tensor, or `tensor[index]`, as a new NumPy array. The default version is the latest."""
         deadline = Deadline(timeout, TRANSFER_TIMEOUT)
-        with self.hold(model, version, timeout=deadline.left()) as held:
-            return held.get(name, index=... if index is None else index, timeout=deadline.left())
+        unread = None
+        while True:
+            with self.hold(model, version, timeout=deadline.left()) as held:
+                try:
+                    held._native.give_way()
+                    return held.get(name, index=... if index is None else index, timeout=deadline.left())
+                except NotFound:
+                    # The latest, or the pin, may have moved on from a version that can't be read.
+                    if held.version in (version, unread) or name not in held.info.tensors:
+                        raise
+                    unread = held.version
 
     def info(self, model: str, version: int | str | None = None, *, timeout: float | None = None) -> Info:
         """Describe a version, by default the latest."""

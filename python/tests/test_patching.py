@@ -7,7 +7,6 @@ import threading
 import numpy as np
 import pytest
 from conftest import extent_sizes
-from known import known_bug
 
 import reshard
 from reshard import Shard
@@ -265,7 +264,6 @@ def test_a_trainer_whose_versions_stay_equal_is_warned_once(store, model, caplog
         assert sum("state_dict()" in record.message for record in caplog.records) == warnings
 
 
-@known_bug("polling-read-overruns-its-timeout")
 def test_a_call_that_continues_overtaken_work_keeps_its_timeout(store, model, trainer):
     """A call that has no time can't have pulled a version that was committed just before it."""
     with store.reader(model, Worker.shards(np.zeros_like(trainer.versions[1]))) as reader:

@@ -215,6 +215,8 @@ pub const ANNOUNCE_DELTAS_WITHIN: Duration = Duration::from_millis(80);
 pub const SOURCE_LATE_AT_LEAST: Duration = Duration::from_millis(300);
 /// How long a host that is asked as an owner waits for its own readers to want that version, before it refuses.
 pub const OWNER_WAITS_FOR_READERS: Duration = Duration::from_millis(250);
+/// A read that named no number leaves its version for another once no source has given some part of it for this long.
+pub const UNREADABLE_AFTER: Duration = Duration::from_secs(3);
 /// How long cuts, uncut extents and cutters' memory outlast the last request for them.
 pub const CUTS_LAST: Duration = Duration::from_secs(5);
 /// How long a source expects the stencils of a notice.

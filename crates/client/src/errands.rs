@@ -75,9 +75,11 @@ impl<K: PartialEq + Send + 'static, T: Send + 'static> Errands<K, T> {
         self.errand(environment, key, Work::InCall(work.boxed(), to_keep), Instant::now())
     }
 
-    /// What an earlier call left under this key.
+    /// What an earlier call left under this key. A cancelled call may leave its work only after the next has begun
+    /// afresh, so the oldest counts.
     pub fn resume(&self, environment: &Environment, key: &K) -> Option<Errand<K, T>> {
-        let kept = self.0.lock().kept.extract_if(.., |kept| kept.key == *key).last()?;
+        let kept =
+            self.0.lock().kept.extract_if(.., |kept| kept.key == *key).min_by_key(|kept| kept.began)?;
         Some(self.errand(environment, kept.key, kept.work, kept.began))
     }
 

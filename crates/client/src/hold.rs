@@ -1,6 +1,14 @@
 //! Holding a version, and one-off reads from it.
 
-use std::{convert::identity, ops::Range, sync::Arc, time::Duration};
+use std::{
+    convert::identity,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use reshard_base::{Error, Hash, Result};
 use reshard_memory::Pool;
@@ -46,6 +54,9 @@ pub struct Held {
     store: Store,
     model: String,
     id: HoldId,
+    /// What it was asked for by.
+    selector: Selector,
+    gives_way: AtomicBool,
     version: VersionInfo,
     layout: Arc<Layout>,
     resolved: Arc<OnceCell<Resolved>>,
@@ -87,6 +98,8 @@ impl Held {
             store: store.clone(),
             model: model.to_owned(),
             id,
+            selector,
+            gives_way: AtomicBool::new(false),
             version,
             layout,
             resolved: Arc::new(resolved),
@@ -94,6 +107,12 @@ impl Held {
             pool: private_pool(),
             _keeper: keeper,
         })
+    }
+
+    /// Has its reads fail with `NotFound` once no store gives the version and its selector has come to mean another.
+    #[doc(hidden)]
+    pub fn give_way(&self) {
+        self.gives_way.store(true, Relaxed);
     }
 
     /// The version.
@@ -149,10 +168,15 @@ impl Held {
     fn fill(&self, staging: Loan) -> impl Future<Output = Result<Loan>> + use<> {
         let (session, resolved) = (self.store.session().clone(), self.resolved.clone());
         let (model, version, id) = (self.model.clone(), self.version.clone(), self.id);
+        let selector = if self.gives_way.load(Relaxed) {
+            self.selector.clone()
+        } else {
+            Selector::Number(version.number)
+        };
         async move {
             let resolved =
                 resolved.get_or_try_init(|| Box::pin(session.resolve_same(&model, &version, id))).await?;
-            Box::pin(staging.fill(id, resolved)).await.map(|()| staging)
+            Box::pin(staging.fill((id, &selector), resolved)).await.map(|()| staging)
         }
     }
 

@@ -29,6 +29,7 @@ mod errands;
 mod fleet;
 mod hold;
 mod local;
+mod moving_on;
 mod reader;
 mod revert;
 mod store;

@@ -21,7 +21,10 @@ use reshard_session::expect;
 use reshard_session::{Environment, Session};
 use reshard_stager::Stagings;
 
-use crate::{Held, ListingOptions, Reader, Tensor, Writer, WriterOptions, local::LocalNode, writer::Manner};
+use crate::{
+    Held, ListingOptions, Reader, Tensor, Writer, WriterOptions, local::LocalNode, moving_on::MovingOn,
+    writer::Manner,
+};
 
 const MAY_STILL_CHANGE: &str = "asking the catalog, which may still make the change";
 
@@ -204,7 +207,9 @@ impl Store {
     /// Keeps a version from being deleted.
     pub async fn hold(&self, model: &str, selector: Selector, timeout: Duration) -> Result<Held> {
         let what = || format!("waiting for a version of model {model:?} to hold");
-        self.session.within(timeout, what, Held::take(self, model, selector, true)).await
+        let held = self.session.within(timeout, what, Held::take(self, model, selector, true)).await?;
+        self.session.marks.lock().note_returned(model, held.version().number);
+        Ok(held)
     }
 
     /// Reads one tensor, or one range of it in each dimension.
@@ -216,7 +221,19 @@ impl Store {
         ranges: Option<&[Range<u64>]>,
         timeout: Duration,
     ) -> Result<Tensor> {
-        let get = async { Held::take(self, model, selector, false).await?.get(tensor, ranges).await };
+        let get = async {
+            let moving_on = MovingOn::default();
+            loop {
+                let held = Held::take(self, model, selector.clone(), false).await?;
+                held.give_way();
+                let (number, has_it) = (held.version().number, held.layout().tensor(tensor).is_some());
+                match held.get(tensor, ranges).await {
+                    Err(error) if has_it && moving_on.resolves_again(&selector, number, &error) => drop(held),
+                    got => return got.inspect(|_| self.session.marks.lock().note_returned(model, number)),
+                }
+                moving_on.leave_dead_end(self, model, &selector).await;
+            }
+        };
         self.session.within(timeout, || format!("reading tensor {tensor:?} of model {model:?}"), get).await
     }
 

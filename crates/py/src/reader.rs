@@ -45,11 +45,19 @@ impl Reader {
 #[pymethods]
 impl Reader {
     /// Starts staging in the background, where it goes on whoever has the GIL.
-    fn stage(&self, py: Python<'_>, which: Option<Which>, timeout: f64) -> PyResult<Staged> {
+    #[pyo3(signature = (which, timeout, preferred=None))]
+    fn stage(
+        &self,
+        py: Python<'_>,
+        which: Option<Which>,
+        timeout: f64,
+        preferred: Option<u64>,
+    ) -> PyResult<Staged> {
         let (reader, outcome) = (self.handle.get()?, Arc::new(SetOnce::new()));
         let result = outcome.clone();
         let stage = async move {
-            _ = result.set(without_panics(reader.stage(selector(which), seconds(timeout))).await.flatten());
+            let stage = reader.stage_preferring(selector(which), preferred, seconds(timeout));
+            _ = result.set(without_panics(stage).await.flatten());
         };
         let task = AbortOnDropHandle::new(self.handle.process.runtime_for(py, self.bytes)?.spawn(stage));
         let listing = self.listing()?.as_ref().map(Arc::downgrade).unwrap_or_default();
@@ -61,6 +69,13 @@ impl Reader {
     /// Lists the reader with the version of the arrays that it was given in place of its last.
     fn note_rebound(&self, arrays: &Arrays) -> PyResult<()> {
         self.listing().map(|listing| listing.iter().for_each(|listing| listing.set(arrays.readers_version())))
+    }
+
+    /// The version whose tensors the shards didn't fit, if that is how the last staging failed.
+    fn misfit(&self) -> PyResult<Option<Version>> {
+        self.handle
+            .get()
+            .map(|reader| reader.misfit().map(|(version, layout)| Version::new(&version, &layout)))
     }
 
     fn keep_mirror(&self) -> PyResult<()> {
@@ -169,6 +184,19 @@ impl Staged {
         Ok(Checked { handle, own, may_fail, wrote: AtomicBool::new(false) })
     }
 
+    /// Says whether it is a step of a fetch. Staging must have ended.
+    fn give_way(&self, gives_way: bool) -> PyResult<()> {
+        self.0
+            .get()
+            .map(|staging| staging.outcome.get().into_iter().flatten().for_each(|it| it.give_way(gives_way)))
+    }
+
+    /// Whether the fetch should stage again, after a `NotFound` with this message.
+    fn moves_on(&self, message: &str) -> PyResult<bool> {
+        let moves_on = |staged: &client::Staged| staged.moves_on(&Error::not_found(message));
+        self.0.get().map(|staging| staging.outcome.get().into_iter().flatten().any(moves_on))
+    }
+
     /// Has the reader keep it for the next call that asks for the same, if staging has succeeded.
     fn set_aside(&self) {
         if let Some(Ok(staged)) = self.0.get().ok().as_ref().and_then(|staging| staging.outcome.get()) {
@@ -229,6 +257,10 @@ pub struct Held(pub Handle<client::Held>);
 
 #[pymethods]
 impl Held {
+    fn give_way(&self) -> PyResult<()> {
+        self.0.get().map(|held| held.give_way())
+    }
+
     fn read(&self, py: Python<'_>, arrays: &Arrays, timeout: f64) -> PyResult<()> {
         let (locked, owners) = arrays.lock(py)?;
         self.0.call_moving(py, arrays.bytes, async |held| {

@@ -18,9 +18,16 @@ pub struct Mark {
     read: u64,
     /// The last version that its own writers committed.
     committed: u64,
+    /// The highest number that a call has given to its caller. Unlike `read`, it leaves out work in the background.
+    returned: u64,
 }
 
 impl Mark {
+    /// The highest version that the client's user has been told of.
+    pub fn told(self) -> u64 {
+        self.returned.max(self.committed)
+    }
+
     /// Checks the version that a call gave as the latest.
     pub fn check(self, model: &str, number: u64) -> Result<()> {
         let seen = self.read.max(self.committed);
@@ -52,6 +59,14 @@ impl Marks {
         if number > self.of(model).read {
             self.by_model.entry(model.to_owned()).or_default().read = number;
         }
+    }
+
+    /// Notes a number that a call gives to its caller.
+    pub fn note_returned(&mut self, model: &str, number: u64) {
+        if number > self.of(model).returned {
+            self.by_model.entry(model.to_owned()).or_default().returned = number;
+        }
+        self.note_read(model, number);
     }
 
     /// Notes which era a version is from, and refuses it if this client may know other contents for its number.
@@ -105,18 +120,21 @@ impl Marks {
                     return Ok(());
                 }
                 mark.check(model, latest)?;
-                self.note_read(model, latest);
+                self.note_returned(model, latest);
             }
             (Versions { model } | Revert { model, .. }, Numbers(numbers)) => {
-                self.note_read(model, numbers.last().copied().unwrap_or(0))
+                self.note_returned(model, numbers.last().copied().unwrap_or(0))
             }
             (Info { model, .. } | Resolve { model, .. }, Resolved(resolved)) => {
                 mark.check(model, resolved.version.number)?;
                 self.note_version(model, &resolved.version)?;
                 self.note_read(model, resolved.version.number);
+                if matches!(request, Info { .. }) {
+                    self.note_returned(model, resolved.version.number);
+                }
             }
             (CatalogRequest::Models, CatalogResponse::Models(models)) => {
-                models.iter().for_each(|model| self.note_read(&model.name, model.latest.unwrap_or(0)));
+                models.iter().for_each(|model| self.note_returned(&model.name, model.latest.unwrap_or(0)));
             }
             (Open(opening), Opened(opened)) => _ = self.groups.insert(opening.model.clone(), opened.group),
             (Receipt(receipt), Committed { version, .. }) => {

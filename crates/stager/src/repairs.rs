@@ -2,9 +2,9 @@
 
 use std::{convert::Infallible, time::Duration};
 
-use reshard_base::{Error, Result};
+use reshard_base::{Error, Result, timing::UNREADABLE_AFTER};
 use reshard_proto::{
-    ExtentId, HoldId,
+    ExtentId, HoldId, Selector,
     message::{CatalogRequest, CatalogResponse, Resolved},
     pull::LossCheck,
 };
@@ -20,24 +20,27 @@ const REFRESH_EVERY: Duration = Duration::from_millis(500);
 pub(crate) enum Progress {
     #[default]
     Pulling,
-    /// No source would give some part. `lacking` is an extent that both its holders say they lack.
+    /// No source would give some part. `lacking` is an extent that both its holders say they lack. `lasted` is
+    /// how long ago that part was first stuck.
     Stuck {
         lacking: Option<u32>,
+        lasted: Duration,
     },
     Complete,
 }
 
-/// Returns once the pulls are complete, or the version is lost. Whenever they are stuck, they are given the
-/// catalog's current manifest.
+/// Returns once the pulls are complete. Whenever they are stuck, they are given the catalog's current manifest.
+///
+/// It fails with `NotFound` if the version is lost, or if they stay stuck and `selector` has come to mean another version.
 pub(crate) async fn await_completion(
     session: &Session,
     model: &str,
-    hold: HoldId,
+    (hold, selector): (HoldId, &Selector),
     resolved: &Resolved,
     pull: &Pull,
 ) -> Result<()> {
     let (repairs, mut progress) =
-        (follow_repairs(session, model, hold, resolved, pull), pull.progress.clone());
+        (follow_repairs(session, model, (hold, selector), resolved, pull), pull.progress.clone());
     let complete =
         async { progress.wait_for(|progress| matches!(progress, Progress::Complete)).await.is_ok() };
     tokio::select! {
@@ -50,7 +53,7 @@ pub(crate) async fn await_completion(
 async fn follow_repairs(
     session: &Session,
     model: &str,
-    hold: HoldId,
+    (hold, selector): (HoldId, &Selector),
     resolved: &Resolved,
     pull: &Pull,
 ) -> Result<Infallible> {
@@ -60,13 +63,19 @@ async fn follow_repairs(
     loop {
         progress.changed().await.map_err(|_| Error::unavailable("staging has stopped"))?;
         let now = progress.borrow_and_update().clone();
-        let lacking = match now {
+        let (lacking, lasted) = match now {
             Progress::Pulling => continue,
-            Progress::Stuck { lacking } => lacking,
+            Progress::Stuck { lacking, lasted } => (lacking, lasted),
             // The caller sees this too. The task has ended, which mustn't be taken for a failure.
             Progress::Complete => std::future::pending().await,
         };
-        let current = session.resolve_same(model, &resolved.version, hold).await?.manifest;
+        let current = session.resolve_same(model, &resolved.version, hold).await?;
+        if lasted >= UNREADABLE_AFTER && means_another(selector, &current) {
+            return Err(Error::not_found(format!(
+                "no store gives all of version {number} of model {model:?}, and another version has taken its place"
+            )));
+        }
+        let current = current.manifest;
         let keeps_lacking = loss.next_round(&current, lacking.is_some());
         if let Some(index) = lacking.filter(|_| keeps_lacking) {
             let question = CatalogRequest::IsLost(ExtentId { publish, index });
@@ -78,5 +87,13 @@ async fn follow_repairs(
         }
         pull.locate(&current);
         tokio::time::sleep(REFRESH_EVERY).await;
+    }
+}
+
+fn means_another(selector: &Selector, current: &Resolved) -> bool {
+    match selector {
+        Selector::Number(_) => false,
+        Selector::Latest | Selector::After(_) => current.newest > current.version.number,
+        Selector::Pin(pin) | Selector::Changed(pin, _) => !current.version.pins.contains(pin),
     }
 }

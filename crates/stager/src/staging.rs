@@ -12,7 +12,7 @@ use reshard_base::{Error, Hash, Result};
 use reshard_memory::Buffer;
 use reshard_plan::{Demand, Plan};
 use reshard_proto::{
-    HoldId, Located, Manifest, PublishId,
+    HoldId, Located, Manifest, PublishId, Selector,
     message::{Head, ParcelName, Resolved},
 };
 use reshard_session::Session;
@@ -107,10 +107,11 @@ impl Loan {
         Want(Arc::downgrade(&self.0))
     }
 
-    /// Returns once every parcel is staged, from exactly the extents that the commit names.
-    pub async fn fill(&self, hold: HoldId, resolved: &Resolved) -> Result<()> {
+    /// Returns once every parcel is staged, from exactly the extents that the commit names. `read` is the hold, and
+    /// what the reader asked for.
+    pub async fn fill(&self, read: (HoldId, &Selector), resolved: &Resolved) -> Result<()> {
         let _want = self.want(&resolved.manifest);
-        await_completion(&self.session, &self.slots.model, hold, resolved, &self.pull).await?;
+        await_completion(&self.session, &self.slots.model, read, resolved, &self.pull).await?;
         if let Some(failure) = self.slots.failure.get() {
             return Err(failure.clone());
         }

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import torch.distributed as dist
 
-from reshard import InvalidArgument, LastRead, Staged, Store, Timeout, _native
+from reshard import InvalidArgument, LastRead, NotFound, Staged, Store, Timeout, _native
 from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline, flag, read_timeout, refuse, selector
 from reshard._closing import Closing
 from reshard._fleet import group_name
@@ -50,7 +50,7 @@ class _Attempt(NamedTuple):
 
 def _give_up(staged: Staged, _kind: object, error: BaseException | None, _traceback: object) -> None:
     """Ranks that poll would never all have a version in the same call if the first to have it let it go."""
-    if isinstance(error, Timeout):
+    if isinstance(error, Timeout) or not isinstance(error, Exception):
         staged._native.set_aside()
     staged.close()
 
@@ -183,15 +183,15 @@ class Subscriber(Closing):
         asked = choice["version"]
         with ExitStack() as unless_returned:
 
-            def attempt(look: Look, choice: Choice) -> _Vote:
+            def attempt(look: Look, preferred: int | None = None) -> _Vote:
                 deadline = Deadline(read_timeout(timeout, selector(**choice)), 0)
-                staged = self._target.stage(look, choice, deadline)
-                unless_returned.push(partial(_give_up, staged))
-                self._target.check_ties(look, staged, deadline.left())
-                self._target.preload(staged, deadline.left())
-                checked = self._target.check_tensors(staged, deadline.left()) if applies else None
-                attempts.append(_Attempt(look, staged, checked))
-                return self._vote(attempts[-1], asked)
+                while True:
+                    staged = self._target.stage(look, choice, deadline, preferred)
+                    unless_returned.push(partial(_give_up, staged))
+                    if found := self._prepare(look, staged, deadline, applies=applies):
+                        attempts.append(found)
+                        return self._vote(found, asked)
+                    preferred = None
 
             def catch_up(mine: _Vote, ahead: _Vote) -> _Vote:
                 if mine.version == (newest := ahead.version):
@@ -201,24 +201,39 @@ class Subscriber(Closing):
                 # A second look could be a collective call of the module's, which the ranks ahead don't make.
                 look, staged, _ = attempts[-1]
                 staged.close()
-                return attempt(look, Choice(version=newest, after=None, changed_from=None))
+                return attempt(look, newest)
 
             def agree() -> bool:
                 # Every rank resolves the version itself, so that none waits for another before it pulls.
                 look = self._target.look if applies else self._target.look_to_stage
-                votes = call.agree(lambda: attempt(look(), choice))
+                votes = call.agree(lambda: attempt(look()))
                 if len(given := sorted({vote.name for vote in votes})) > 1:
                     raise InvalidArgument(f"a group is one reader, but its ranks have the names {given}")
-                ahead = max(votes, key=lambda vote: vote.version)
-                if any(vote.version != ahead.version for vote in votes):
-                    # The ranks that have the newest hold it, so it can't be deleted meanwhile.
-                    mine = votes[self._team.rank]
-                    votes = call.agree(lambda: catch_up(mine, ahead))
+                tried = None
+                while len({vote.version for vote in votes}) > 1:
+                    # A rank that didn't get the version which was tried has moved on, and the others follow.
+                    ahead = max((it for it in votes if it.version != tried), key=lambda it: it.version)
+                    votes, tried = call.agree(partial(catch_up, votes[self._team.rank], ahead)), ahead.version
                 return self._check(call, votes)
 
             may_fail = call.all_or_none(agree) if applies else agree()
             unless_returned.pop_all()
         return attempts[-1], may_fail
+
+    def _prepare(self, look: Look, staged: Staged, deadline: Deadline, *, applies: bool) -> _Attempt | None:
+        """Pull all else that the version needs. It is None if that can't be read, so another is wanted."""
+        staged._native.give_way(True)
+        try:
+            self._target.check_ties(look, staged, deadline.left())
+            self._target.preload(staged, deadline.left())
+            checked = self._target.check_tensors(staged, deadline.left()) if applies else None
+        except NotFound as error:
+            if not staged._native.moves_on(str(error)):
+                raise
+            staged.close()
+            return None
+        staged._native.give_way(False)
+        return _Attempt(look, staged, checked)
 
     def _vote(self, attempt: _Attempt, asked: int | str | None) -> _Vote:
         look, staged, checked = attempt

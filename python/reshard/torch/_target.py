@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 import torch
 
 from reshard import Info, InvalidArgument, LastRead, NotFound, Reader, Staged, Store, _native
-from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline
+from reshard._arguments import TRANSFER_TIMEOUT, Choice, Deadline, selector
 
 from . import _fsdp
 from ._binding import Binding, shards_of
@@ -21,9 +21,6 @@ from ._offloading import named, refuse_offloaded, with_elements
 from ._overlap import refuse_mapped_twice
 from ._ownership import lasting
 from ._state import Found, Scan, Scanner, State, resolve
-
-#: The least seconds for holding a version that staging has just found, or a loop of short calls would stall.
-HOLD_PATIENCE = 0.5
 
 
 class Look:
@@ -140,24 +137,28 @@ class Target:
         if self._open is not None:
             self._open[1].let_go()
 
-    def stage(self, look: Look, choice: Choice, deadline: Deadline) -> Staged:
+    def stage(self, look: Look, choice: Choice, deadline: Deadline, preferred: int | None = None) -> Staged:
         """Stage the target's boxes of those tensors that the version has."""
-        try:
-            staged = self._opened()[0].stage(**choice, timeout=deadline.left())
-        except (NotFound, InvalidArgument):
-            # A hold tells a missing version from one that the reader must be opened for in another way.
-            return self._stage_matched(look, choice, deadline)
-        if self._matched is not None and staged.info.layout == self._matched.layout:
-            return staged
-        if look.loader is None:
-            keys = match(look.scan, self._entries, staged.info, {})
-            if keys.read == self.keys.read and keys.twins == self.keys.twins:
-                self.keys, self._matched = keys, staged.info
+        while True:
+            reader = self._opened()[0]
+            try:
+                staged = reader._stage(selector(**choice), deadline.left(), preferred)
+            except (NotFound, InvalidArgument):
+                # The reader may have to be opened in another way for this version's tensors.
+                if (info := reader._misfit()) is None or self._is_matched(info):
+                    raise
+                self._match(look, info)
+                continue
+            if self._is_matched(staged.info):
                 return staged
-        with staged:
-            return self._stage_matched(
-                look, Choice(version=staged.version, after=None, changed_from=None), deadline
-            )
+            if look.loader is None:
+                keys = match(look.scan, self._entries, staged.info, {})
+                if keys.read == self.keys.read and keys.twins == self.keys.twins:
+                    self.keys, self._matched = keys, staged.info
+                    return staged
+            with staged:
+                self._match(look, staged.info)
+                staged._native.set_aside()
 
     def check_ties(self, look: Look, staged: Staged, timeout: float | None) -> None:
         """Refuse a version that gives one tensor of the target two different values."""
@@ -252,18 +253,17 @@ class Target:
     def _options(self, name: str) -> dict[str, bool]:
         return {"cast": bool(self._cast(name))}
 
-    def _stage_matched(self, look: Look, choice: Choice, deadline: Deadline) -> Staged:
-        self._opened()
-        patience = max(deadline.left(), HOLD_PATIENCE)
-        with self._store.hold(self._model, **choice, timeout=patience) as held:
-            if look.asleep is not None:
-                raise InvalidArgument(
-                    f"version {held.version} doesn't fit the target as it last was, so the target is "
-                    f"needed to stage it: {look.asleep}"
-                )
-            look.fit(held.info)
-            self._bind(look, held.info)
-            return self._opened()[0].stage(held.version, timeout=deadline.left())
+    def _is_matched(self, info: Info) -> bool:
+        return self._matched is not None and info.layout == self._matched.layout
+
+    def _match(self, look: Look, info: Info) -> None:
+        if look.asleep is not None:
+            raise InvalidArgument(
+                f"version {info.version} doesn't fit the target as it last was, so the target is "
+                f"needed to stage it: {look.asleep}"
+            )
+        look.fit(info)
+        self._bind(look, info)
 
     def _bind(self, look: Look, info: Info | None) -> None:
         reader, old = self._open or (None, None)

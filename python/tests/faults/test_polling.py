@@ -1,11 +1,11 @@
 """A worker that polls, on a link where staging outlasts both a poll and the gap between versions."""
 
 import numpy as np
-from known import known_bug
+import pytest
 
 import reshard
 
-from .rig import PATIENCE, Remote, shell
+from .rig import PATIENCE, Remote, publish, shell
 
 WORKER = """
 import asyncio
@@ -19,7 +19,6 @@ async def poll():
 0"""
 
 
-@known_bug("cancelled-polls-starve")
 def test_a_loop_of_cancelled_reads_gets_a_version(make_cluster):
     cluster = make_cluster(["voter", "store", "stager"]).up()
     host, weights = cluster.hosts[2], np.zeros(1 << 19, np.uint32)
@@ -33,4 +32,20 @@ def test_a_loop_of_cancelled_reads_gets_a_version(make_cluster):
             version = writer.publish().wait(timeout=PATIENCE)
             if (answer := worker("asyncio.run(poll())")) != "None":
                 break
-    assert answer == str(version)
+    assert answer.isdigit() and 0 < int(answer) <= version, answer
+
+
+@pytest.mark.parametrize("has_node", [False, True])
+def test_no_poll_waits_for_a_slow_catalog(make_cluster, has_node):
+    cluster = make_cluster(["catalog", "store", "store"], slow_disks=True).up()
+    store = reshard.connect(cluster.url, socket=cluster.hosts[1].socket, node=has_node, timeout=PATIENCE)
+    publish(store, "m", 1, pin="prod")
+    reader = store.reader("m", [reshard.Shard("w", np.zeros(1024, np.int32))])
+    # A hold takes this long, which is less than a poll once overran by.
+    cluster.hosts[0].slow_file.write_text("300")
+    for arguments in [{}, {"version": 1}, {"version": "prod"}, {"version": "prod", "changed_from": 0}]:
+        with reader.stage(**arguments) as staged:
+            staged._native.set_aside()
+        with pytest.raises(reshard.Timeout):
+            reader.fetch(**arguments, timeout=0.01)
+        assert reader.fetch(**arguments) == 1

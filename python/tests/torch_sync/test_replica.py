@@ -1,5 +1,6 @@
 """A replica of eight ranks never runs on two versions."""
 
+import contextlib
 import itertools
 import os
 import signal
@@ -96,6 +97,25 @@ def test_with_one_rank_delayed_and_one_failing(ranks, model, commits):
     assert [error for error, _ in first] == [None, "raise", None, "timeout", None, "late"] * (ROUNDS // 6)
     for (_, before), (error, now) in itertools.pairwise(first):
         assert now == before if error else now > before
+
+
+def poll(store, model: str) -> list[float]:
+    rank, history = Rank(store, model), []
+    while len(history) < 3:
+        # Versions come meanwhile, so the ranks' watches find different ones.
+        time.sleep(0.03 * rank.rank)
+        dist.barrier()
+        with contextlib.suppress(reshard.Timeout):
+            version = rank.subscriber.fetch(after=rank.subscriber.version or 0, timeout=0.3)
+            assert rank.running() == [version]
+            history.append(version)
+    rank.subscriber.close()
+    return history
+
+
+def test_ranks_that_poll_agree_although_versions_overtake_them(ranks, model, commits):
+    first, *others = ranks.run(poll, model)
+    assert all(history == first for history in others) and first == sorted(set(first))
 
 
 def lose_a_rank(store, model: str) -> list[float]:

@@ -118,6 +118,8 @@ pub enum Call {
     },
     Latest(Result<Option<u64>>),
     Versions(Result<Vec<u64>>),
+    /// The first of a reader's calls with `after` this number is about to begin. The others continue it.
+    Watching(u64),
     /// A stage, hold, info or get.
     Resolve {
         selector: Selector,

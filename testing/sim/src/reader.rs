@@ -1,13 +1,13 @@
 //! The workers of a reader host, which use the product's reader. Each is a process that keeps its arrays.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use reshard_client::{Destinations, Error, ErrorKind, Reader, Result, Selector, Store, VersionInfo};
 use reshard_proto::HoldId;
 
 use crate::{
     faults,
-    judge::{self, Question},
+    judge::{self, Question, Watch},
     network::flip_a_bit,
     operator::{self, SERVED},
     process::Process,
@@ -35,6 +35,7 @@ struct Worker {
     array: Vec<u8>,
     /// What the array held before the last read.
     earlier: Vec<u8>,
+    watch: Watch,
 }
 
 /// Tells the judge when a worker lets go of a version, or dies.
@@ -82,12 +83,17 @@ async fn run(process: Rc<Process>, habit: Habit, model: &'static str, view: Part
     let mut last = 0;
     while !world().closing.get() {
         if habit == Habit::Follows {
-            last = worker.read(Selector::After(last)).await.unwrap_or(last);
+            let read = match chance(0.2) {
+                true => worker.poll(Selector::After(last)).await,
+                false => worker.read(Selector::After(last), DEADLINE).await,
+            };
+            last = read.unwrap_or(last);
             sleep_ms(1..100).await;
             continue;
         }
         if habit == Habit::FollowsPin {
-            if let Some(read) = worker.read(Selector::Changed(SERVED.into(), last)).await {
+            let timeout = if chance(0.5) { some_ms(0..20) } else { DEADLINE };
+            if let Some(read) = worker.read(Selector::Changed(SERVED.into(), last), timeout).await {
                 note("pin followed", (worker.process.machine, read));
                 judge::progress::followed(worker.process.machine, read);
                 last = read;
@@ -100,7 +106,7 @@ async fn run(process: Rc<Process>, habit: Habit, model: &'static str, view: Part
         let choices = [Selector::Latest, Selector::Number(recent), Selector::Pin("best".into())];
         let selector = choices[below(choices.len())].clone();
         if chance(0.6) {
-            worker.read(selector).await
+            worker.read(selector, DEADLINE).await
         } else {
             worker.hold_and_read(selector, Worker::lag).await
         };
@@ -123,13 +129,39 @@ impl Worker {
             }
         };
         let array = vec![0xA5; view.shards()[0].bytes() as usize];
-        Self { process, model, view, store, reader, earlier: array.clone(), array }
+        Self { process, model, view, store, reader, earlier: array.clone(), array, watch: Watch::default() }
+    }
+
+    /// Makes a few short calls, between which versions may overtake the work.
+    async fn poll(&mut self, selector: Selector) -> Option<u64> {
+        for _ in 0..4 {
+            if let Some(read) = self.read(selector.clone(), some_ms(0..3)).await {
+                return Some(read);
+            }
+            sleep_ms(0..3000).await;
+            let question = Question::new(self.model);
+            if chance(0.3)
+                && let Ok(Some(latest)) = self.store.latest(self.model, DEADLINE).await
+            {
+                question.latest(latest);
+                self.watch.told(latest, question);
+            }
+        }
+        None
     }
 
     /// Gives the version, if it was read.
-    async fn read(&mut self, selector: Selector) -> Option<u64> {
-        let question = self.begin();
-        let staged = self.reader.stage(selector.clone(), DEADLINE).await;
+    async fn read(&mut self, selector: Selector, timeout: Duration) -> Option<u64> {
+        let mut question = self.begin();
+        if let Selector::After(after) = selector {
+            self.watch.called(after, question);
+        }
+        let staged = self.reader.stage(selector.clone(), timeout).await;
+        if let (Selector::After(_), Ok(staged)) = (&selector, &staged) {
+            // An earlier call may have taken the hold.
+            self.process.tap.hold.set(Some(staged.hold_id()));
+            question = self.watch.question_for(staged.version().number);
+        }
         let holding = self.held(question, &selector, staged.as_ref().map(|staged| staged.version()))?;
         let staged = staged.ok()?;
         self.lag(staged.version()).await;

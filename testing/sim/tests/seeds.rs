@@ -58,6 +58,7 @@ const MUST_HAPPEN: &[&str] = &[
     "version deleted",
     "version read",
     "version reverted",
+    "watch overtaken",
     "wipe",
 ];
 

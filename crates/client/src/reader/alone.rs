@@ -11,7 +11,7 @@ use super::{
     base::{Contents, State},
     patches::Received,
     plans::{Bound, Wanted},
-    supply::{Arrival, BaseNow, Hold, verify},
+    supply::{Arrival, Hold, Request, verify},
     whole::Buffer,
 };
 use crate::{Store, hold::Keeper};
@@ -24,12 +24,14 @@ pub(super) struct Alone<'a> {
 }
 
 impl Alone<'_> {
-    pub async fn arrive(&self, selector: &Selector, base: BaseNow<'_>) -> Result<(Arc<Hold>, Arrival)> {
+    pub async fn arrive(&self, request: &Request<'_>) -> Result<(Arc<Hold>, Arrival)> {
+        let Request { held_as, selector, base, .. } = *request;
         let audience = LoneReader(&self.wanted.demand, || base().map(|base| base.contents.basis));
-        let (lease, _pulling_ahead) = self.stages.resolve(selector, &audience, || {}).await?;
+        let (lease, _pulling_ahead) = self.stages.resolve(held_as, &audience, || {}).await?;
         let (id, version, since) = (lease.id(), lease.resolved.version.clone(), Instant::now());
-        let bound = self.wanted.bind(self.store, version.layout).await?;
-        let arrival = self.pull(id, &lease.resolved, &bound, base()).await?;
+        *request.held.lock() = Some(version.number);
+        let bound = self.wanted.bind_version(self.store, &version).await?;
+        let arrival = self.pull((id, selector), &lease.resolved, &bound, base()).await?;
         self.stages.give_notice(&bound.layout, &lease.resolved.manifest, vec![self.wanted.demand.clone()]);
         Ok((Arc::new(Hold { id, version, bound, keeper: Keeper::Own(Box::new(lease)), since }), arrival))
     }
@@ -37,7 +39,7 @@ impl Alone<'_> {
     /// Pulls a version that is held already.
     pub async fn pull(
         &self,
-        hold: HoldId,
+        read: (HoldId, &Selector),
         resolved: &Resolved,
         bound: &Arc<Bound>,
         base: Option<Arc<State>>,
@@ -45,7 +47,7 @@ impl Alone<'_> {
         let (view, version) = (&self.wanted.demand, &resolved.version);
         let contents = Contents::new(version, resolved.manifest.extents.iter().map(|it| it.digest).collect());
         let basis = base.as_ref().map(|base| base.contents.basis);
-        let reason = match self.stages.patches(view, basis, hold, resolved, &bound.layout).await? {
+        let reason = match self.stages.patches(view, basis, read, resolved, &bound.layout).await? {
             Ok(cut) => {
                 let with_digest = |(extent, patch)| ((extent, contents.digests[extent as usize]), patch);
                 let patches = cut.patches.into_iter().map(with_digest).collect();
@@ -61,7 +63,7 @@ impl Alone<'_> {
         }
         let staging = self.stages.open(version.publish, &bound.layout, view, Need::Reader)?;
         let planned = bound.plan_for(view, || staging.plan().clone())?;
-        staging.fill(hold, resolved).await?;
+        staging.fill(read, resolved).await?;
         let is_dense = !resolved.manifest.extents.iter().any(|entry| entry.is_delta);
         Ok(Arrival::Whole {
             contents,

@@ -1,213 +1,294 @@
-//! Staging a version over as many calls as it takes.
+//! Staging a version over as many calls as it takes. See `journal/watches.md`.
 //!
-//! A call that times out leaves its attempt running. The next call with the same selector waits for that attempt, and
-//! then asks what the selector means now, since its answer must be no older than the call.
+//! A call that times out leaves its attempt running, and the next call with the same selector waits for that attempt.
+//! [`Selector::After`] is a *watch*, whose calls count as one, so that call takes what the attempt has found. With any
+//! other selector an answer must be no older than its call, which therefore asks the catalog again.
 
 use std::{
     future::ready,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use parking_lot::{Mutex, Once};
-use reshard_base::{Error, Result};
-use reshard_proto::{PublishId, Relapse, Selector, VersionInfo};
-use tokio::time::{Instant, timeout, timeout_at};
+use reshard_base::{Error, ErrorKind, Result};
+use reshard_proto::{PublishId, Relapse, Selector};
+use tokio::time::Instant;
 
-use super::{base::Standing, registration::Registration, source::Source, stage::Stage, supply::Supply};
+use super::{
+    base::Standing,
+    registration::Registration,
+    source::Source,
+    stage::Stage,
+    supply::{Hold, Request, Supply},
+};
 use crate::{
     Held,
     errands::{Errand, Errands},
+    moving_on::MovingOn,
 };
-
-/// The least time that a call gets to confirm an earlier call's version, however short its timeout is.
-const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(500);
-/// A confirmation that is later than this shows an outage, and not a slow catalog.
-const LATEST_ANSWER: Duration = Duration::from_secs(5);
 
 /// A reader that casts is warned if more than this share of a version has changed.
 const MOSTLY_CHANGED: f64 = 0.5;
 /// How many selectors a reader remembers whose attempts have given way.
 const SELECTORS_SPARED: usize = 4;
 
-/// What an attempt gave.
-#[derive(Clone)]
+/// The number of the call that began an attempt, and what the attempt gave.
+type Finished = (u64, Outcome);
+
 enum Outcome {
-    Staged(Arc<Stage>),
-    Failed(Error),
+    /// `confirmation` is a later hold, which has shown that the selector still means this version.
+    Staged { stage: Arc<Stage>, confirmation: Option<Box<Held>>, keeps_loan: bool },
+    /// The selector is known to have meant this publish, if any, before the attempt.
+    Failed(Error, Option<PublishId>),
     /// It took this long. The node has the version whole, and may use its room if another read needs it.
     LeftWithNode(Duration),
 }
 
-impl Outcome {
-    fn keepable(self) -> Self {
-        match self {
-            Self::Staged(stage) if stage.is_only_a_loan() => Self::LeftWithNode(stage.meter.read().stage),
-            other => other,
+/// Makes an outcome fit to wait for the next call.
+fn keepable((call, outcome): Finished) -> Finished {
+    let outcome = match outcome {
+        Outcome::Staged { stage, keeps_loan: false, .. } if stage.is_only_a_loan() => {
+            Outcome::LeftWithNode(stage.meter.read().stage)
         }
-    }
+        Outcome::Staged { stage, keeps_loan, .. } => {
+            Outcome::Staged { stage, confirmation: None, keeps_loan }
+        }
+        other => other,
+    };
+    (call, outcome)
+}
+
+fn is_watch(selector: &Selector) -> bool {
+    matches!(selector, Selector::After(_))
 }
 
 /// One reader's attempts to stage.
 pub(super) struct Attempts {
     pub source: Arc<Source>,
     pub standing: Arc<Standing>,
-    registration: Arc<Registration>,
-    errands: Errands<Selector, Outcome>,
-    /// What the selector meant when an attempt last turned out to be of no use, unless a call has ended since.
-    missed: Mutex<Option<PublishId>>,
-    /// How long a confirmation took that came after its call had ended. The next is given twice that.
-    late_answer: Arc<Mutex<Duration>>,
+    stager: Arc<Stager>,
+    errands: Errands<Selector, Finished>,
+    /// How many calls have begun.
+    calls: AtomicU64,
     /// An attempt gives way to a call that asks for something else, but only once: these may be polled in turn.
     gave_way: Mutex<Vec<Selector>>,
     /// Each staged version has a clone.
-    stages: Arc<()>,
-    has_warned_of_cast: Arc<Once>,
+    _stages: Arc<()>,
+}
+
+/// What an attempt needs. It may outlive the call that began it.
+struct Stager {
+    source: Arc<Source>,
+    standing: Arc<Standing>,
+    registration: Registration,
+    moving_on: MovingOn,
+    /// Whether a second call has come for a watch's work. Borrowing the node's buffer again may outlast any of its calls.
+    is_polled: AtomicBool,
+    stages: Weak<()>,
+    has_warned_of_cast: Once,
 }
 
 impl Attempts {
     pub fn new(source: Source, standing: Standing, registration: Registration) -> Self {
-        Self {
-            source: Arc::new(source),
-            standing: Arc::new(standing),
-            registration: Arc::new(registration),
-            errands: Errands::default(),
-            missed: Mutex::default(),
-            late_answer: Arc::default(),
-            gave_way: Mutex::default(),
-            stages: Arc::default(),
-            has_warned_of_cast: Arc::new(Once::new()),
-        }
+        let (source, standing, stages) = (Arc::new(source), Arc::new(standing), Arc::new(()));
+        let stager = Arc::new(Stager {
+            source: source.clone(),
+            standing: standing.clone(),
+            registration,
+            moving_on: MovingOn::default(),
+            is_polled: AtomicBool::new(false),
+            stages: Arc::downgrade(&stages),
+            has_warned_of_cast: Once::new(),
+        });
+        let (errands, calls, gave_way) = Default::default();
+        Self { source, standing, stager, errands, calls, gave_way, _stages: stages }
     }
 
-    /// Gives the staged version, with a fresh hold on it if an earlier call began it. `None` means that time ran out.
+    pub fn moving_on(&self) -> &MovingOn {
+        &self.stager.moving_on
+    }
+
+    /// Gives the staged version, with the hold that has confirmed it if that was needed. It may be dropped at any time.
+    /// It sets `is_confirming` once it asks the catalog about an earlier call's work.
     pub async fn stage(
         &self,
         selector: &Selector,
-        limit: Duration,
-    ) -> Option<Result<(Arc<Stage>, Option<Held>)>> {
-        let ended = self.resume_or_begin(selector, limit).await?;
-        *self.missed.lock() = None;
-        self.errands.forget(selector);
-        Some(ended)
-    }
-
-    async fn resume_or_begin(
-        &self,
-        selector: &Selector,
-        limit: Duration,
-    ) -> Option<Result<(Arc<Stage>, Option<Held>)>> {
-        let began = Instant::now();
-        let left = |at_least: Duration| limit.saturating_sub(began.elapsed()).max(at_least);
-        let (mut patience, mut spent) = (Duration::ZERO, Duration::ZERO);
-        if let Some(earlier) = self.errands.resume(&self.source.session().environment, selector) {
-            let outcome = timeout(limit, earlier).await.ok()?;
-            let unconfirmed = self.finished(selector, outcome.clone());
-            let to_hold = CONFIRMATION_PATIENCE.max(2 * std::mem::take(&mut *self.late_answer.lock()));
-            let held = self.confirm(selector, left(to_hold)).await?;
-            unconfirmed.stop();
-            let held = match held {
-                Ok(held) => held,
-                Err(error) => return Some(Err(error)),
-            };
-            let meant = held.version().publish;
-            let missed = self.missed.lock().replace(meant);
-            if let Outcome::LeftWithNode(took) = outcome {
-                spent = took;
+        preferred: Option<u64>,
+        is_confirming: &AtomicBool,
+    ) -> Result<(Arc<Stage>, Option<Held>)> {
+        let (call, told) = (self.calls.fetch_add(1, Relaxed) + 1, self.stager.told());
+        let begin = |spent| self.begin(call, selector, preferred, spent);
+        let mut errand = match self.errands.resume(&self.source.session().environment, selector) {
+            Some(earlier) if preferred.is_none() => {
+                self.stager.is_polled.fetch_or(is_watch(selector), Relaxed);
+                earlier
             }
-            // A revert has the same publish under another number, which the reader would go on to misreport.
-            let is_meant =
-                |staged: &VersionInfo| (staged.publish, staged.number) == (meant, held.version().number);
-            patience = match outcome {
-                Outcome::Staged(stage) if is_meant(&stage.hold.version) => {
-                    return Some(Ok((stage, Some(held))));
+            earlier => {
+                earlier.into_iter().for_each(Errand::stop);
+                begin(Duration::ZERO)
+            }
+        };
+        let answer = loop {
+            let (begun_in, outcome) = errand.await;
+            errand = match outcome {
+                Outcome::LeftWithNode(took) => begin(took),
+                outcome if begun_in != call && !is_watch(selector) => {
+                    is_confirming.store(true, Relaxed);
+                    self.errand(call, selector, self.stager.clone().confirm(selector.clone(), outcome))
                 }
-                Outcome::Failed(error) if missed == Some(meant) => return Some(Err(error)),
-                // Versions come or go faster than short calls collect them, so only a longer call can return one.
-                Outcome::Staged(stage) if missed.is_some() => 2 * stage.meter.read().stage + to_hold,
-                Outcome::LeftWithNode(took) if missed.is_some() => 2 * took + to_hold,
-                Outcome::LeftWithNode(_) => to_hold,
-                _ => Duration::ZERO,
+                // Work that began after the client was told of a version is below it only if that version is gone.
+                Outcome::Staged { stage, .. } if stage.hold.version.number < told && stage.told < told => {
+                    begin(Duration::ZERO)
+                }
+                Outcome::Staged { stage, confirmation, .. } => {
+                    break Ok((stage, confirmation.map(|held| *held)));
+                }
+                Outcome::Failed(error, _) => break Err(error),
             };
-        }
-        match timeout(left(patience), self.begin(selector)).await.ok()? {
-            Outcome::Staged(stage) => {
-                stage.meter.add_staging(spent);
-                Some(Ok((stage, None)))
-            }
-            Outcome::Failed(error) => Some(Err(error)),
-            Outcome::LeftWithNode(_) => unreachable!("only an outcome that is kept is left with the node"),
-        }
+        };
+        self.stager.is_polled.store(false, Relaxed);
+        self.errands.forget(selector);
+        answer
     }
 
-    /// Asks what the selector means now. An answer that misses the `limit` still shows how long the next may take.
-    async fn confirm(&self, selector: &Selector, limit: Duration) -> Option<Result<Held>> {
-        let (store, model, selector) =
-            (self.source.store.clone(), self.source.wanted.model.clone(), selector.clone());
-        let mut answer = Box::pin(async move { Held::take(&store, &model, selector, true).await });
-        let asked = Instant::now();
-        if let Ok(held) = timeout(limit, &mut answer).await {
-            return Some(held);
-        }
-        let late_answer = self.late_answer.clone();
-        self.source.session().environment.spawn(async move {
-            if let Ok(Ok(_)) = timeout_at(asked + LATEST_ANSWER, answer).await {
-                *late_answer.lock() = asked.elapsed();
-            }
-        });
-        None
+    /// Keeps a staged version for the next call with its selector.
+    pub fn set_aside(&self, stage: Arc<Stage>) {
+        let (selector, keeps_loan) = (stage.selector.clone(), is_watch(&stage.selector));
+        drop(self.errand(0, &selector, ready(Outcome::Staged { stage, confirmation: None, keeps_loan })));
     }
 
-    /// Keeps a staged version for the next call with this selector.
-    pub fn set_aside(&self, selector: &Selector, stage: Arc<Stage>) {
-        drop(self.finished(selector, Outcome::Staged(stage)));
+    fn errand(
+        &self,
+        call: u64,
+        selector: &Selector,
+        work: impl Future<Output = Outcome> + Send + 'static,
+    ) -> Errand<Selector, Finished> {
+        let work = async move { (call, work.await) };
+        self.errands.begin(&self.source.session().environment, selector.clone(), work, keepable)
     }
 
-    fn finished(&self, selector: &Selector, outcome: Outcome) -> Errand<Selector, Outcome> {
-        self.errands.begin(
-            &self.source.session().environment,
-            selector.clone(),
-            ready(outcome),
-            Outcome::keepable,
-        )
-    }
-
-    fn begin(&self, selector: &Selector) -> Errand<Selector, Outcome> {
+    /// `spent` is the time of an earlier attempt, whose bytes the node has kept.
+    fn begin(
+        &self,
+        call: u64,
+        selector: &Selector,
+        preferred: Option<u64>,
+        spent: Duration,
+    ) -> Errand<Selector, Finished> {
         {
             let mut gave_way = self.gave_way.lock();
             let stopped = self.errands.stop_all_but(&gave_way);
             gave_way.splice(..0, stopped);
             gave_way.truncate(SELECTORS_SPARED);
         }
-        let (source, standing, registration) =
-            (self.source.clone(), self.standing.clone(), self.registration.clone());
-        let (key, selector) = (selector.clone(), selector.clone());
-        let (stages, warning) = (Arc::downgrade(&self.stages), self.has_warned_of_cast.clone());
+        let (stager, key, selector) = (self.stager.clone(), selector, selector.clone());
         let attempt = async move {
-            let relapse = (source.session().delta && !standing.keeps_base()).then_some(Relapse::AllDense);
-            let (hold, supply) =
-                match Box::pin(source.stage(&registration, &selector, &|| standing.base(), relapse)).await {
-                    Ok(staged) => staged,
-                    Err(error) => return Outcome::Failed(error),
-                };
-            let is_dense = matches!(&supply, Supply::Whole(whole) if whole.is_dense);
-            let is_large = is_dense || hold.version.changed_fraction() > Some(MOSTLY_CHANGED);
-            if is_large && standing.last_read.lock().is_some() && hold.bound.narrows {
-                warning.call_once(|| warn_of_cast(&source.wanted.model, hold.version.number));
-            }
-            standing.note_staged(hold.version.publish, is_dense);
-            let stage = Arc::new(Stage::new(hold, supply, stages.upgrade().unwrap_or_default()));
-            // Then an engine that stages while it sleeps never falls behind. But a mirror that ran ahead of another staged
-            // version would cost that one the whole view.
-            if standing.wants_mirror.load(Relaxed) && stage.is_alone() {
-                let (began, staged) = (Instant::now(), stage.clone());
-                let advance = move || standing.advance_mirror(&staged.hold.bound, &staged.supply);
-                source.session().environment.blocking(advance).await;
-                stage.meter.add_staging(began.elapsed());
-            }
-            Outcome::Staged(stage)
+            let staged = stager.attempt(&selector, preferred).await;
+            stager.outcome(staged.inspect(|stage| stage.meter.add_staging(spent)), None)
         };
-        self.errands.begin(&self.source.session().environment, key, attempt, Outcome::keepable)
+        self.errand(call, key, attempt)
+    }
+}
+
+impl Stager {
+    fn told(&self) -> u64 {
+        self.source.session().marks.lock().of(&self.source.wanted.model).told()
+    }
+
+    fn outcome(&self, staged: Result<Arc<Stage>>, meant: Option<PublishId>) -> Outcome {
+        match staged {
+            Ok(stage) => {
+                let keeps_loan = is_watch(&stage.selector) && self.is_polled.load(Relaxed);
+                Outcome::Staged { stage, confirmation: None, keeps_loan }
+            }
+            Err(error) => Outcome::Failed(error, meant),
+        }
+    }
+
+    /// Asks what the selector means now, and begins again unless an earlier call's outcome is still the answer.
+    async fn confirm(self: Arc<Self>, selector: Selector, earlier: Outcome) -> Outcome {
+        // The question must not wait for a pin that has moved back, or it would keep the earlier version held.
+        let (question, unwanted) = match &selector {
+            Selector::Changed(pin, from) => (Selector::Pin(pin.clone()), Some(*from)),
+            other => (other.clone(), None),
+        };
+        let held = match Held::take(&self.source.store, &self.source.wanted.model, question, true).await {
+            Ok(held) => Some(held).filter(|held| Some(held.version().number) != unwanted),
+            Err(error) if error.kind == ErrorKind::NotFound && selector.waits() => None,
+            Err(error) => return Outcome::Failed(error, None),
+        };
+        // A revert has the same publish under another number, which the reader would go on to misreport.
+        let meant = held.as_ref().map(|held| (held.version().publish, held.version().number));
+        let publish = meant.map(|(publish, _)| publish);
+        match earlier {
+            Outcome::Staged { stage, .. }
+                if meant == Some((stage.hold.version.publish, stage.hold.version.number)) =>
+            {
+                return Outcome::Staged { stage, confirmation: held.map(Box::new), keeps_loan: false };
+            }
+            // An old error counts only once it has come twice for the same version.
+            Outcome::Failed(error, before) if before.is_some() && before == publish => {
+                return Outcome::Failed(error, before);
+            }
+            stale => drop((stale, held)),
+        }
+        self.outcome(self.attempt(&selector, None).await, publish)
+    }
+
+    async fn attempt(&self, selector: &Selector, preferred: Option<u64>) -> Result<Arc<Stage>> {
+        let (Self { source, standing, .. }, told) = (self, self.told());
+        let (hold, supply) = Box::pin(self.bring_readable(selector, preferred)).await?;
+        let is_dense = matches!(&supply, Supply::Whole(whole) if whole.is_dense);
+        let is_large = is_dense || hold.version.changed_fraction() > Some(MOSTLY_CHANGED);
+        if is_large && standing.last_read.lock().is_some() && hold.bound.narrows {
+            self.has_warned_of_cast.call_once(|| warn_of_cast(&source.wanted.model, hold.version.number));
+        }
+        standing.note_staged(hold.version.publish, is_dense);
+        let siblings = self.stages.upgrade().unwrap_or_default();
+        let stage = Arc::new(Stage::new(hold, supply, selector.clone(), told, siblings));
+        // Then an engine that stages while it sleeps never falls behind. But a mirror that ran ahead of another staged
+        // version would cost that one the whole view.
+        if standing.wants_mirror.load(Relaxed) && stage.is_alone() {
+            let (began, staged, standing) = (Instant::now(), stage.clone(), standing.clone());
+            let advance = move || standing.advance_mirror(&staged.hold.bound, &staged.supply);
+            source.session().environment.blocking(advance).await;
+            stage.meter.add_staging(began.elapsed());
+        }
+        Ok(stage)
+    }
+
+    /// Brings the first version here that can be read: the preferred one, and then those that the selector means.
+    async fn bring_readable(
+        &self,
+        selector: &Selector,
+        mut preferred: Option<u64>,
+    ) -> Result<(Arc<Hold>, Supply)> {
+        let Self { source, standing, moving_on, .. } = self;
+        loop {
+            if preferred.is_none() {
+                moving_on.leave_dead_end(&source.store, &source.wanted.model, selector).await;
+            }
+            *source.wanted.misfit.lock() = None;
+            let request = Request {
+                held_as: &preferred.map_or_else(|| selector.clone(), Selector::Number),
+                selector,
+                base: &|| standing.base(),
+                relapse: (source.session().delta && !standing.keeps_base()).then_some(Relapse::AllDense),
+                held: &Mutex::new(preferred.take()),
+            };
+            let error = match source.stage(&self.registration, &request).await {
+                Ok(staged) => return Ok(staged),
+                Err(error) => error,
+            };
+            let unread = request.held.lock().filter(|_| source.wanted.misfit.lock().is_none());
+            if !unread.is_some_and(|number| moving_on.resolves_again(selector, number, &error)) {
+                return Err(error);
+            }
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use reshard_base::{Error, Result};
 use reshard_net::Connection;
 use reshard_plan::{Demand, Plan};
 use reshard_proto::{
-    HoldId, Relapse, Selector,
+    HoldId,
     message::{DataRequest, DataResponse, Waiter},
 };
 use reshard_session::unexpected_answer;
@@ -18,7 +18,7 @@ use super::{
     patches::Received,
     plans::{Bound, Wanted},
     registration::Mappings,
-    supply::{Arrival, BaseNow, Hold, verify},
+    supply::{Arrival, Hold, Request, verify},
     whole::Buffer,
 };
 use crate::{
@@ -33,30 +33,31 @@ pub(super) struct ByNode<'a> {
     pub node: &'a LocalNode,
     pub wanted: &'a Wanted,
     pub mappings: &'a Mappings,
-    /// Why the reader has no base to offer, if it has read before.
-    pub relapse: Option<Relapse>,
+    pub request: &'a Request<'a>,
     /// The hold to use in the place of a new one.
     pub under: Option<HoldId>,
 }
 
 impl ByNode<'_> {
-    pub async fn arrive(&self, selector: &Selector, base: BaseNow<'_>) -> Result<(Arc<Hold>, Arrival)> {
-        let model = &self.wanted.model;
+    pub async fn arrive(&self) -> Result<(Arc<Hold>, Arrival)> {
+        let (model, Request { held_as, base, .. }) = (&self.wanted.model, self.request);
         let first_base = base();
         let basis = first_base.as_ref().map(|base| base.contents.basis);
         let waiter = Waiter { view: self.wanted.demand.hash(), basis };
         let (mut asked, mut response) =
-            self.node.ask_for_hold(model, selector, Some(waiter), self.under).await?;
+            self.node.ask_for_hold(model, held_as, Some(waiter), self.under).await?;
         let mut ahead = None;
         if let (DataResponse::Patches { .. }, Some(base)) = (&response, first_base) {
-            let bound = self.wanted.bind(self.store, base.contents.basis.layout).await?;
+            let bound =
+                self.wanted.bind(self.wanted.layout(self.store, base.contents.basis.layout).await?)?;
             let received = Received::new(base, None);
             let (received, next) = self.receive(&mut asked.connection, &bound, received, response).await?;
             (ahead, response) = (Some(received), next);
         }
         let mut held = asked.into_hold(response).await?;
         let since = Instant::now();
-        let bound = self.wanted.bind(self.store, held.version.layout).await?;
+        *self.request.held.lock() = Some(held.version.number);
+        let bound = self.wanted.bind_version(self.store, &held.version).await?;
         let arrival = self.stage(&mut held, &bound, base(), ahead).await?;
         let (id, version) = (held.id, held.version.clone());
         let keeper = Keeper::Node(held.keep(self.store.session(), model));
@@ -93,7 +94,8 @@ impl ByNode<'_> {
             known: known.as_ref().map(Demand::hash),
             basis: base.as_ref().map(|base| base.contents.basis),
             damaged: *bound.damaged_spill.lock(),
-            relapse: self.relapse,
+            relapse: self.request.relapse,
+            selector: self.request.selector.clone(),
         };
         let mut response = self.node.exchange(&mut held.connection, &request).await?;
         if let DataResponse::Patching { order, digests } = response {

@@ -26,13 +26,16 @@ mod threads;
 mod whole;
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use reshard_base::Result;
-use reshard_plan::{Destinations, Shard};
-use reshard_proto::{Selector, limits::check_name};
+use reshard_plan::{Destinations, Layout, Shard};
+use reshard_proto::{Selector, VersionInfo, limits::check_name};
 
 use self::{attempts::Attempts, base::Standing, plans::Wanted, registration::Registration, source::Source};
 pub use self::{
@@ -41,6 +44,9 @@ pub use self::{
     staged::{Staged, Writing},
 };
 use crate::{Listing, Store, local::NodeError};
+
+const UNCONFIRMED: &str = ", while checking that an earlier call's work is still the answer; if that keeps happening, give \
+                           a longer timeout, or poll with after=";
 
 /// One worker's view of a model. Dropping it takes the view out of its host's demand.
 pub struct Reader {
@@ -107,12 +113,35 @@ impl Reader {
     /// Brings the view of a version to this host and verifies it, without touching the caller's arrays.
     ///
     /// If it times out or is dropped, staging goes on for a while, and the next call with this selector continues it.
-    /// That call may overrun a short timeout to confirm that the version is still the one that is meant.
+    /// With [`Selector::After`] that call gives the staged version even if a newer one has come since, unless this
+    /// client has been told of that. With any other selector it asks the catalog again, within its timeout.
+    ///
+    /// Unless the selector is a number, it leaves a version that can't be read for the one that the selector means by then.
     pub async fn stage(&self, selector: Selector, timeout: Duration) -> Result<Staged> {
-        self.attempts.source.session().environment.check_running()?;
-        let late = || Err(self.attempts.source.session().timed_out(timeout, &self.describe(&selector)));
-        let staged = self.attempts.stage(&selector, timeout).await.unwrap_or_else(late)?;
-        Ok(Staged::new(&self.attempts, selector, staged, timeout))
+        self.stage_preferring(selector, None, timeout).await
+    }
+
+    /// [`Self::stage`], with the `preferred` version as the answer if that can be read. It is for a replica's rank that
+    /// catches up with another, to which the selector has meant that version.
+    pub async fn stage_preferring(
+        &self,
+        selector: Selector,
+        preferred: Option<u64>,
+        timeout: Duration,
+    ) -> Result<Staged> {
+        let (session, model) = (self.attempts.source.session(), &self.attempts.source.wanted.model);
+        session.environment.check_running()?;
+        let is_confirming = AtomicBool::new(false);
+        let stage = self.attempts.stage(&selector, preferred, &is_confirming);
+        let what = || self.describe(&selector) + if is_confirming.load(Relaxed) { UNCONFIRMED } else { "" };
+        let staged = Staged::new(&self.attempts, session.within(timeout, what, stage).await?, timeout);
+        session.marks.lock().note_returned(model, staged.version().number);
+        Ok(staged)
+    }
+
+    /// The version whose tensors the view didn't fit, if that is how the last staging failed.
+    pub fn misfit(&self) -> Option<(VersionInfo, Arc<Layout>)> {
+        self.attempts.source.wanted.misfit.lock().clone()
     }
 
     /// Stages and applies, and returns the version's number. It fails like [`Self::stage`] and [`Staged::write`].
@@ -123,9 +152,16 @@ impl Reader {
         timeout: Duration,
     ) -> Result<u64> {
         let began = tokio::time::Instant::now();
-        let staged = self.stage(selector, timeout).await?;
-        staged.write(Writing::View, destinations, timeout.saturating_sub(began.elapsed()), || {}).await?;
-        Ok(staged.version().number)
+        let left = || timeout.saturating_sub(began.elapsed());
+        let mut staged = self.stage(selector.clone(), timeout).await?;
+        loop {
+            staged.give_way(true);
+            match staged.write(Writing::View, destinations, left(), || {}).await {
+                Err(error) if staged.moves_on(&error) => drop(staged),
+                written => return written.map(|()| staged.version().number),
+            }
+            staged = self.stage(selector.clone(), left()).await?;
+        }
     }
 
     fn describe(&self, selector: &Selector) -> String {

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
 use reshard_plan::{ApplyPlan, Demand, Destinations, Layout, PatchPlan, Plan, Shard, Sum, View};
+use reshard_proto::VersionInfo;
 
 use super::threads::Threads;
 use crate::Store;
@@ -16,6 +17,8 @@ pub(super) struct Wanted {
     shards: Vec<Shard>,
     threads: Threads,
     bound: Mutex<Option<Arc<Bound>>>,
+    /// The version whose tensors the view didn't fit, if that is how the last staging failed.
+    pub misfit: Mutex<Option<(VersionInfo, Arc<Layout>)>>,
 }
 
 impl Wanted {
@@ -23,14 +26,36 @@ impl Wanted {
         let demand = Demand::of(&shards)?;
         let bytes = shards.iter().map(Shard::bytes).fold(0, u64::saturating_add);
         let threads = Threads::for_view(bytes, available_threads);
-        Ok(Self { model: model.to_owned(), demand, shards, threads, bound: Mutex::default() })
+        Ok(Self {
+            model: model.to_owned(),
+            demand,
+            shards,
+            threads,
+            bound: Mutex::default(),
+            misfit: Mutex::default(),
+        })
     }
 
-    pub async fn bind(&self, store: &Store, layout: Hash) -> Result<Arc<Bound>> {
-        if let Some(bound) = self.bound.lock().clone().filter(|bound| bound.layout.hash() == layout) {
+    pub async fn bind_version(&self, store: &Store, version: &VersionInfo) -> Result<Arc<Bound>> {
+        let layout = self.layout(store, version.layout).await?;
+        self.bind(layout.clone()).inspect_err(|_| *self.misfit.lock() = Some((version.clone(), layout)))
+    }
+
+    pub async fn layout(&self, store: &Store, hash: Hash) -> Result<Arc<Layout>> {
+        match self.bound_to(hash) {
+            Some(bound) => Ok(bound.layout.clone()),
+            None => store.layout(hash).await,
+        }
+    }
+
+    fn bound_to(&self, layout: Hash) -> Option<Arc<Bound>> {
+        self.bound.lock().clone().filter(|bound| bound.layout.hash() == layout)
+    }
+
+    pub fn bind(&self, layout: Arc<Layout>) -> Result<Arc<Bound>> {
+        if let Some(bound) = self.bound_to(layout.hash()) {
             return Ok(bound);
         }
-        let layout = store.layout(layout).await?;
         let view = View::bind(&layout, &self.shards)
             .map_err(|error| error.context(format!("model {:?}", self.model)))?;
         let is_narrower =

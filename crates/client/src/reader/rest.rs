@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use reshard_base::Result;
 use reshard_plan::{Destinations, Sum, View};
-use reshard_proto::Relapse;
+use reshard_proto::{Relapse, Selector};
 
 use super::{
     last_read::Meter,
@@ -45,7 +45,8 @@ impl Rest {
             has_room
         };
         let batch = Vec::from_iter(self.missing.iter().take_while(has_room).copied());
-        let Some(pulled) = source.pull_batch(hold, &batch, patience).await? else { return Ok(false) };
+        let read = (hold, &Selector::Number(hold.version.number));
+        let Some(pulled) = source.pull_batch(read, &batch, patience).await? else { return Ok(false) };
         meter.add(hold.bound.bytes_of(batch), Some(Relapse::SpillFailed));
         self.pulled = pulled;
         Ok(true)

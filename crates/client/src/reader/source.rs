@@ -22,7 +22,7 @@ use super::{
     patches::Draft,
     plans::Wanted,
     registration::{Mappings, Registration},
-    supply::{Arrival, BaseNow, Hold, Supply},
+    supply::{Arrival, Hold, Request, Supply},
     whole::Whole,
 };
 use crate::{Store, hold::Keeper, local::NodeError};
@@ -32,6 +32,9 @@ use crate::{Store, hold::Keeper, local::NodeError};
 const MAX_PULLED_BYTES: u64 = 64 << 20;
 /// How long a reader that has a node tries the stores for pieces. It may have that node's socket and no network.
 pub(super) const PIECES_PATIENCE: Duration = Duration::from_secs(10);
+
+/// A held version, and the selector for whose newer meaning a pull that is stuck gives up.
+pub(super) type Read<'a> = (&'a Arc<Hold>, &'a Selector);
 
 pub(super) struct Source {
     pub store: Store,
@@ -63,42 +66,47 @@ impl Source {
     pub async fn stage(
         &self,
         registration: &Registration,
-        selector: &Selector,
-        base: BaseNow<'_>,
-        relapse: Option<Relapse>,
+        request: &Request<'_>,
     ) -> Result<(Arc<Hold>, Supply)> {
-        let (hold, mut arrival) = self.arrive(registration, selector, base, relapse).await?;
-        if let (Arrival::Whole { reason, .. }, Some(relapse)) = (&mut arrival, relapse) {
+        let (hold, mut arrival) = self.arrive(registration, request).await?;
+        if let (Arrival::Whole { reason, .. }, Some(relapse)) = (&mut arrival, request.relapse) {
             *reason = relapse.reason().into();
         }
         self.note_arrival(matches!(arrival, Arrival::Whole { .. }));
-        let supply = self.complete(&hold, arrival).await?;
+        let supply = self.complete((&hold, request.selector), arrival).await?;
         Ok((hold, supply))
     }
 
     /// Brings a held version here once more, from another base or from none.
     pub async fn stage_again(
         &self,
-        hold: &Arc<Hold>,
+        (hold, selector): Read<'_>,
         base: Option<Arc<State>>,
         why: Relapse,
     ) -> Result<Supply> {
         // The buffer is needed only once, so nothing is kept of it.
         let (store, wanted, mappings) = (&self.store, &*self.wanted, &Mappings::default());
+        let request = &Request {
+            held_as: &Selector::Number(hold.version.number),
+            selector,
+            base: &|| base.clone(),
+            relapse: Some(why),
+            held: &Mutex::default(),
+        };
         let resolved = loop {
             if let Some(node) = store.node() {
-                let arrive = async |under| {
-                    let by_node = ByNode { store, node, wanted, mappings, relapse: Some(why), under };
-                    by_node.arrive(&Selector::Number(hold.version.number), &|| base.clone()).await
-                };
+                let arrive =
+                    async |under| ByNode { store, node, wanted, mappings, request, under }.arrive().await;
                 let arrived = match Box::pin(arrive(None)).await {
                     // A version that a user has removed takes no new hold, and can still be read under the old one.
-                    Err(error) if error.kind == ErrorKind::NotFound => Box::pin(arrive(Some(hold.id))).await,
+                    Err(error) if error.kind == ErrorKind::NotFound && request.held.lock().is_none() => {
+                        Box::pin(arrive(Some(hold.id))).await
+                    }
                     arrived => arrived,
                 };
                 match arrived {
                     Ok((again, arrival)) if again.version.publish == hold.version.publish => {
-                        return Box::pin(self.complete(&again, arrival)).await;
+                        return Box::pin(self.complete((&again, selector), arrival)).await;
                     }
                     Err(error) if !error.is_transient() => return Err(error),
                     _ => {}
@@ -109,20 +117,20 @@ impl Source {
             }
         };
         let alone = Alone { store, wanted, stages: &store.own_stages(&wanted.model) };
-        let arrival = alone.pull(hold.id, &resolved, &hold.bound, base).await?;
-        Box::pin(self.complete(hold, arrival)).await
+        let arrival = alone.pull((hold.id, selector), &resolved, &hold.bound, base.clone()).await?;
+        Box::pin(self.complete((hold, selector), arrival)).await
     }
 
     /// Replaces some of the patches by whole pieces, or all of them by the whole view if that is too much.
     pub async fn mend(
         &self,
-        hold: &Arc<Hold>,
+        read @ (hold, _): Read<'_>,
         mut draft: Draft,
         pieces: &[usize],
         why: Relapse,
     ) -> Result<Supply> {
-        let Some(pulled) = self.pull_pieces(hold, pieces).await? else {
-            return self.stage_again(hold, None, why).await;
+        let Some(pulled) = self.pull_pieces(read, pieces).await? else {
+            return self.stage_again(read, None, why).await;
         };
         draft.replace(&hold.bound, pieces, pulled);
         let patches =
@@ -131,19 +139,23 @@ impl Source {
     }
 
     /// Pulls some pieces whole. It gives `None` if the view should be staged whole instead.
-    pub async fn pull_pieces(&self, hold: &Hold, pieces: &[usize]) -> Result<Option<Vec<Bytes>>> {
+    pub async fn pull_pieces(
+        &self,
+        read @ (hold, _): Read<'_>,
+        pieces: &[usize],
+    ) -> Result<Option<Vec<Bytes>>> {
         let (bound, view_bytes) = (&hold.bound, hold.bound.own_plan().bytes());
         if bound.bytes_of(pieces.iter().copied()) > MAX_PULLED_BYTES.max(view_bytes / 16).min(view_bytes / 2)
         {
             return Ok(None);
         }
-        self.pull_batch(hold, pieces, PIECES_PATIENCE).await
+        self.pull_batch(read, pieces, PIECES_PATIENCE).await
     }
 
     /// Pulls pieces from the stores onto the heap. A reader that has a node gives up after `patience`, with `None`.
     pub async fn pull_batch(
         &self,
-        hold: &Hold,
+        (hold, selector): Read<'_>,
         pieces: &[usize],
         patience: Duration,
     ) -> Result<Option<Vec<Bytes>>> {
@@ -151,7 +163,14 @@ impl Source {
             let plan = hold.bound.pieces();
             let stencils = pieces.iter().map(|&piece| (plan.extents()[piece], plan.stencil(piece).clone()));
             let resolved = self.resolve_again(hold).await?;
-            pull_pieces(self.session(), &self.wanted.model, hold.id, &resolved, stencils.collect()).await
+            pull_pieces(
+                self.session(),
+                &self.wanted.model,
+                (hold.id, selector),
+                &resolved,
+                stencils.collect(),
+            )
+            .await
         };
         let patience = if matches!(hold.keeper, Keeper::Node(_)) { patience } else { crate::FOREVER };
         tokio::time::timeout(patience, pull).await.ok().transpose()
@@ -162,7 +181,7 @@ impl Source {
     }
 
     /// Pulls the pieces whose patches were refused.
-    async fn complete(&self, hold: &Arc<Hold>, arrival: Arrival) -> Result<Supply> {
+    async fn complete(&self, read @ (hold, _): Read<'_>, arrival: Arrival) -> Result<Supply> {
         match arrival {
             Arrival::Whole { contents, planned, buffer, is_dense, reason } => {
                 Ok(Supply::Whole(Arc::new(Whole {
@@ -184,7 +203,7 @@ impl Source {
                     "{count} patches to version {number} of model {model:?} don't add up to their stores' sums, \
                      so those pieces are pulled whole"
                 );
-                self.mend(hold, draft, &refused, Relapse::WrongPatches).await
+                self.mend(read, draft, &refused, Relapse::WrongPatches).await
             }
         }
     }
@@ -201,18 +220,14 @@ impl Source {
     async fn arrive(
         &self,
         registration: &Registration,
-        selector: &Selector,
-        base: BaseNow<'_>,
-        relapse: Option<Relapse>,
+        request: &Request<'_>,
     ) -> Result<(Arc<Hold>, Arrival)> {
         let (store, wanted, mappings) = (&self.store, &*self.wanted, &*self.mappings);
         loop {
             if let Some(node) = store.node() {
                 let by_node = async {
                     registration.ensure(self, node).await?;
-                    ByNode { store, node, wanted, mappings, relapse, under: None }
-                        .arrive(selector, base)
-                        .await
+                    ByNode { store, node, wanted, mappings, request, under: None }.arrive().await
                 };
                 match by_node.await.map_err(NodeError::from) {
                     Ok(arrived) => {
@@ -236,7 +251,7 @@ impl Source {
                 .get_or_insert_with(|| Arc::new(store.own_stages(&wanted.model)))
                 .clone();
             let alone = Alone { store, wanted, stages: &stages };
-            if let Some(arrived) = store.without_node(alone.arrive(selector, base)).await {
+            if let Some(arrived) = store.without_node(alone.arrive(request)).await {
                 return arrived;
             }
         }

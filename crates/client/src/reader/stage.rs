@@ -1,21 +1,27 @@
 //! What this process has of one staged version. It outlasts the calls that time out.
 
-use std::{convert::identity, sync::Arc};
+use std::{
+    convert::identity,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use parking_lot::Mutex;
 use reshard_base::Result;
-use reshard_proto::Relapse;
+use reshard_proto::{Relapse, Selector};
 
 use super::{
     base::State,
     last_read::Meter,
     mirror::Mirror,
     patches::Patches,
-    source::Source,
+    source::{Read, Source},
     supply::{Hold, Supply},
     whole::{Buffer, Whole},
 };
-use crate::errands::Errands;
+use crate::{errands::Errands, moving_on::may_move_on};
 
 /// What has to be pulled before anything can be written.
 pub(super) enum Lack {
@@ -45,6 +51,14 @@ pub(super) enum Runner {
 
 pub(super) struct Stage {
     pub hold: Arc<Hold>,
+    /// What the caller asked for.
+    pub selector: Selector,
+    /// The highest version that the client had been told of when staging began.
+    pub told: u64,
+    /// Whether a pull fails once the version can't be read and the selector means another. Otherwise it goes on waiting.
+    pub gives_way: AtomicBool,
+    /// Whether a pull has come to that, or has found the version lost.
+    pub is_unreadable: AtomicBool,
     /// The version as it was staged.
     pub supply: Supply,
     pub meter: Arc<Meter>,
@@ -57,10 +71,14 @@ pub(super) struct Stage {
 }
 
 impl Stage {
-    pub fn new(hold: Arc<Hold>, supply: Supply, siblings: Arc<()>) -> Self {
+    pub fn new(hold: Arc<Hold>, supply: Supply, selector: Selector, told: u64, siblings: Arc<()>) -> Self {
         Self {
             meter: Meter::of_staging(&hold, &supply),
             hold,
+            selector,
+            told,
+            gives_way: AtomicBool::new(false),
+            is_unreadable: AtomicBool::new(false),
             supply,
             siblings,
             mirror: Mutex::default(),
@@ -106,31 +124,46 @@ impl Stage {
         lack: Lack,
     ) -> Result<Progress> {
         let (environment, hold) = (&source.session().environment, self.hold.clone());
+        let selector = match self.is_unreadable.load(Relaxed) {
+            true => Selector::Number(hold.version.number),
+            false => self.selector.clone(),
+        };
         let pull = self.pulls.resume(environment, &runner).unwrap_or_else(|| {
-            let (source, meter) = (source.clone(), self.meter.clone());
+            let (source, meter, selector, from) =
+                (source.clone(), self.meter.clone(), selector.clone(), from.clone());
             let pull = async move {
-                Ok(Progress { supply: Box::pin(pull(&source, &hold, lack, &meter)).await?, ..from })
+                Ok(Progress {
+                    supply: Box::pin(pull(&source, (&hold, &selector), lack, &meter)).await?,
+                    ..from
+                })
             };
             self.pulls.begin(environment, runner, pull, identity)
         });
-        let progress = pull.await?;
-        Ok(self.progress.lock().insert(progress).clone())
+        match pull.await {
+            Ok(progress) => Ok(self.progress.lock().insert(progress).clone()),
+            Err(error) if may_move_on(&selector, &error) => {
+                self.is_unreadable.store(true, Relaxed);
+                // A caller that has been given this version's number wants no other, so the next pull waits for it.
+                if self.gives_way.load(Relaxed) { Err(error) } else { Ok(from) }
+            }
+            Err(error) => Err(error),
+        }
     }
 }
 
-async fn pull(source: &Source, hold: &Arc<Hold>, lack: Lack, meter: &Meter) -> Result<Supply> {
+async fn pull(source: &Source, read @ (hold, _): Read<'_>, lack: Lack, meter: &Meter) -> Result<Supply> {
     let count_pieces =
         |pieces: &[usize], why| meter.add(hold.bound.bytes_of(pieces.iter().copied()), Some(why));
     let (base, why) = match lack {
         Lack::Pieces(patches, pieces, why) => {
-            let supply = source.mend(hold, patches.reopen(), &pieces, why).await?;
+            let supply = source.mend(read, patches.reopen(), &pieces, why).await?;
             match &supply {
                 Supply::Patches(_) => count_pieces(&pieces, why),
                 Supply::Whole(_) => meter.add_supply(hold, &supply, why),
             }
             return Ok(supply);
         }
-        Lack::Damaged(whole, pieces) => match source.pull_pieces(hold, &pieces).await? {
+        Lack::Damaged(whole, pieces) => match source.pull_pieces(read, &pieces).await? {
             Some(pulled) => {
                 count_pieces(&pieces, Relapse::SpillFailed);
                 return whole.mend(&pieces, pulled).map(|()| Supply::Whole(whole));
@@ -140,5 +173,5 @@ async fn pull(source: &Source, hold: &Arc<Hold>, lack: Lack, meter: &Meter) -> R
         Lack::PatchesFrom(base) => (Some(base), Relapse::MovedOn),
         Lack::Everything(why) => (None, why),
     };
-    source.stage_again(hold, base, why).await.inspect(|supply| meter.add_supply(hold, supply, why))
+    source.stage_again(read, base, why).await.inspect(|supply| meter.add_supply(hold, supply, why))
 }

@@ -1,15 +1,15 @@
 //! A staged version, and the ways to apply it.
 
 use std::{
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use reshard_base::{ErrorKind, Result};
+use reshard_base::{Error, ErrorKind, Result};
 use reshard_memory::Sharing;
 use reshard_plan::{Destinations, Layout, Shard};
-use reshard_proto::{Selector, VersionInfo};
+use reshard_proto::{HoldId, VersionInfo};
 
 use super::{
     aside::Aside,
@@ -46,8 +46,7 @@ pub struct Staged {
     stage: Arc<Stage>,
     /// The hold of the call that returned it, if an earlier call staged it.
     confirmation: Option<Held>,
-    /// The reader's attempts, and what this one asked for.
-    origin: (Weak<Attempts>, Selector),
+    attempts: Weak<Attempts>,
     /// How long a blocking call may pull.
     timeout: Duration,
     /// What a blocking call that failed has left running.
@@ -57,16 +56,16 @@ pub struct Staged {
 impl Staged {
     pub(super) fn new(
         attempts: &Arc<Attempts>,
-        selector: Selector,
         (stage, confirmation): (Arc<Stage>, Option<Held>),
         timeout: Duration,
     ) -> Self {
+        stage.gives_way.store(false, Relaxed);
         Self {
             source: attempts.source.clone(),
             standing: attempts.standing.clone(),
             stage,
             confirmation,
-            origin: (Arc::downgrade(attempts), selector),
+            attempts: Arc::downgrade(attempts),
             timeout: timeout.max(MIN_PULL_TIMEOUT),
             aside: Mutex::default(),
         }
@@ -101,9 +100,31 @@ impl Staged {
     /// Has the reader keep this version for its next `stage` or `fetch` with the same selector, as it does when a call
     /// times out. It is for a replica's rank whose vote has failed because another rank was slower.
     pub fn set_aside(&self) {
-        if let Some(attempts) = self.origin.0.upgrade() {
-            attempts.set_aside(&self.origin.1, self.stage.clone());
+        if let Some(attempts) = self.attempts.upgrade().filter(|_| !self.stage.is_unreadable.load(Relaxed)) {
+            attempts.set_aside(self.stage.clone());
         }
+    }
+
+    /// Says whether this is a step of a fetch, whose caller doesn't know the version yet and would take another. If the
+    /// arrays lack something that can't be read, a check or a write then fails, and the fetch [moves on](Self::moves_on).
+    pub fn give_way(&self, gives_way: bool) {
+        self.stage.gives_way.store(gives_way, Relaxed);
+    }
+
+    /// Whether the fetch should drop this and stage again after this failure, which has left the arrays as they were.
+    pub fn moves_on(&self, error: &Error) -> bool {
+        let Stage { selector, gives_way, is_unreadable, hold, .. } = &*self.stage;
+        let resolves_again =
+            |it: Arc<Attempts>| it.moving_on().resolves_again(selector, hold.version.number, error);
+        gives_way.load(Relaxed)
+            && is_unreadable.load(Relaxed)
+            && self.attempts.upgrade().is_some_and(resolves_again)
+    }
+
+    /// The hold under which it was staged.
+    #[doc(hidden)]
+    pub fn hold_id(&self) -> HoldId {
+        self.stage.hold.id
     }
 
     /// Brings the caller's arrays to this version, and blocks meanwhile. It has the effect of [`Self::write`]. It works
@@ -219,6 +240,7 @@ impl Staged {
             };
             let written = checked.try_write(destinations)?;
             if written.is_torn() {
+                self.stage.gives_way.store(false, Relaxed);
                 on_torn();
             }
             match written {

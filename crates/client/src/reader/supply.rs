@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use reshard_base::{Hash, Result};
-use reshard_proto::{HoldId, VersionInfo, message::Patch};
+use reshard_proto::{HoldId, Relapse, Selector, VersionInfo, message::Patch};
 use reshard_session::Session;
 use tokio::time::Instant;
 
@@ -36,6 +37,19 @@ pub(super) enum Supply {
 pub(super) enum Arrival {
     Whole { contents: Contents, planned: Arc<Planned>, buffer: Buffer, is_dense: bool, reason: String },
     Patches(Draft),
+}
+
+/// One try to hold a version and bring it here.
+pub(super) struct Request<'a> {
+    /// What to resolve and hold.
+    pub held_as: &'a Selector,
+    /// What the caller asked for. The try fails if no store gives the version and this has come to mean another.
+    pub selector: &'a Selector,
+    pub base: BaseNow<'a>,
+    /// Why the reader has no base to offer, if it has read before.
+    pub relapse: Option<Relapse>,
+    /// Gets the version's number once it is held.
+    pub held: &'a Mutex<Option<u64>>,
 }
 
 /// Gives the reader's base at that moment. It may move while a version is waited for.

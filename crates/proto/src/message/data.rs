@@ -96,13 +96,15 @@ pub enum DataRequest {
     /// descriptor. `known` is a demand that the reader has, and needn't be sent. With a `basis` it may be
     /// answered with `Patching` and any number of `Patches` first. `Done` in the place of `Staged` then says that
     /// they are all. `damaged` is the `buffer` of a spill file that the reader has failed to read.
-    /// `relapse` says why it has no use for patches.
+    /// `relapse` says why it has no use for patches. `selector` is what its caller asked for: if the version can't be
+    /// read and that has come to mean another, the answer is `NotFound`.
     Stage {
         view: Hash,
         known: Option<Hash>,
         basis: Option<Basis>,
         damaged: Option<u64>,
         relapse: Option<crate::Relapse>,
+        selector: Selector,
     },
     /// Answered with `Done` while the node's renewals of the hold reach the catalog.
     Ping,

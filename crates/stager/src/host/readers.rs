@@ -215,13 +215,14 @@ impl Stager {
                     drop(step);
                     return reply(connection, DataResponse::Done, &[]).await;
                 }
-                DataRequest::Stage { view, known, basis, damaged, relapse } if lent.0.is_none() => {
+                DataRequest::Stage { view, known, basis, damaged, relapse, selector } if lent.0.is_none() => {
                     if let Some(file) = damaged {
                         model.stages.condemn(file);
                     }
                     let waiter = Waiter { view, basis };
-                    let Some((staging, reason)) =
-                        self.stage(connection, model, &step, waiter, relapse, handover.take()).await?
+                    let Some((staging, reason)) = self
+                        .stage(connection, model, (&step, &selector), waiter, relapse, handover.take())
+                        .await?
                     else {
                         reply(connection, DataResponse::Done, &[]).await?;
                         continue;
@@ -239,7 +240,7 @@ impl Stager {
         &self,
         connection: &mut Connection,
         model: &Model,
-        step: &Step,
+        (step, selector): (&Step, &Selector),
         waiter: Waiter,
         relapse: Option<Relapse>,
         handover: Option<Handover>,
@@ -259,7 +260,7 @@ impl Stager {
             }
             Ok(layout)
         };
-        let read = Read { model, step, waiter, lag, layout: working(connection, settled).await? };
+        let read = Read { model, step, selector, waiter, lag, layout: working(connection, settled).await? };
         let target = Target {
             publish: resolved.version.publish,
             layout: &read.layout,
@@ -308,7 +309,7 @@ impl Stager {
             Ok(patching) => patching,
             Err(reason) => return Ok(Err(reason)),
         };
-        let fill = patching.fill(step.lease.id(), resolved);
+        let fill = patching.fill((step.lease.id(), read.selector), resolved);
         let fill = self.waits.time(publish, patching.view_bytes(), patching.tally(), fill);
         send_patches(connection, (&patching, waiter.view), handover, &resolved.manifest, fill).await
     }
@@ -333,7 +334,7 @@ impl Stager {
                 staging => break staging?,
             }
         };
-        let fill = staging.fill(read.step.lease.id(), resolved);
+        let fill = staging.fill((read.step.lease.id(), read.selector), resolved);
         self.waits.time(staging.publish(), staging.plan().bytes(), staging.tally(), fill).await?;
         Ok(staging)
     }
@@ -343,6 +344,8 @@ impl Stager {
 struct Read<'a> {
     model: &'a Model,
     step: &'a Step,
+    /// What the reader's caller asked for.
+    selector: &'a Selector,
     waiter: Waiter,
     /// How far the version is behind the newest.
     lag: u64,

@@ -18,7 +18,7 @@ pub use patching::{ViewPatches, pull_pieces};
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Demand, Layout};
 use reshard_proto::{
-    HoldId, Manifest, PublishId,
+    HoldId, Manifest, PublishId, Selector,
     message::{Basis, Goal, Resolved, Waiter},
 };
 use reshard_session::Recent;
@@ -98,13 +98,13 @@ impl Stagings {
         &self,
         view: &Demand,
         basis: Option<Basis>,
-        hold: HoldId,
+        read: (HoldId, &Selector),
         resolved: &Resolved,
         layout: &Arc<Layout>,
     ) -> Result<Result<ViewPatches, &'static str>> {
         let target = Target { publish: resolved.version.publish, layout, manifests: &[&resolved.manifest] };
         match self.patching_for(view.hash(), basis, vec![view.clone()], target).await {
-            Ok(patching) => patching.fill(hold, resolved).await.map(|()| patching.patches_of(view.hash())),
+            Ok(patching) => patching.fill(read, resolved).await.map(|()| patching.patches_of(view.hash())),
             Err(reason) => Ok(Err(reason)),
         }
     }

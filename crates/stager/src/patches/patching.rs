@@ -7,7 +7,7 @@ use reshard_base::{Error, Hash, Result};
 use reshard_memory::Pool;
 use reshard_plan::{Layout, Stencil};
 use reshard_proto::{
-    HoldId, Located, Manifest,
+    HoldId, Located, Manifest, Selector,
     message::{Goal, Head, ParcelName, Patch, Resolved},
 };
 use reshard_session::Session;
@@ -96,9 +96,9 @@ impl Patching {
     }
 
     /// Returns once it has given up, or has the patches of exactly the extents that the commit names.
-    pub async fn fill(&self, hold: HoldId, resolved: &Resolved) -> Result<()> {
+    pub async fn fill(&self, read: (HoldId, &Selector), resolved: &Resolved) -> Result<()> {
         self.locate(&resolved.manifest);
-        await_completion(&self.session, &self.goal.model, hold, resolved, &self.pull).await?;
+        await_completion(&self.session, &self.goal.model, read, resolved, &self.pull).await?;
         let contents = self.shelf.contents.borrow();
         match contents
             .parcels
@@ -164,7 +164,7 @@ impl Patching {
 pub async fn pull_pieces(
     session: &Arc<Session>,
     model: &str,
-    hold: HoldId,
+    read: (HoldId, &Selector),
     resolved: &Resolved,
     pieces: Vec<(u32, Stencil)>,
 ) -> Result<Vec<Bytes>> {
@@ -178,7 +178,7 @@ pub async fn pull_pieces(
     };
     let orders = Arc::new(Orders::of_pieces(pieces));
     let patching = Patching::start(session, goal, &layout, orders.clone(), Reach::Stores(None), None);
-    patching.fill(hold, resolved).await?;
+    patching.fill(read, resolved).await?;
     let patches = patching.patches_at(0).expect("without a budget it never gives up");
     let whole = |((_, patch), wanted): ((u32, Patch), &Wanted)| match patch {
         Patch::Whole(bytes) if bytes.len() as u64 == wanted.bytes => Ok(bytes),

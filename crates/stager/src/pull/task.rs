@@ -70,6 +70,8 @@ pub(super) struct Puller<S> {
     running: BTreeMap<task::Id, (RequestId, AbortHandle)>,
     arrivals: (mpsc::UnboundedSender<Arrival>, mpsc::UnboundedReceiver<Arrival>),
     waiters: BTreeMap<u32, Vec<oneshot::Sender<()>>>,
+    /// When each parcel that hasn't come was first refused by all its sources.
+    stuck_since: BTreeMap<u32, Instant>,
     /// The bytes that have come, and for how long a request has been out.
     bytes: u64,
     busy: Duration,
@@ -95,6 +97,7 @@ impl<S: Sink> Puller<S> {
             running: BTreeMap::new(),
             arrivals: mpsc::unbounded_channel(),
             waiters: BTreeMap::new(),
+            stuck_since: BTreeMap::new(),
             bytes: 0,
             busy: Duration::ZERO,
         }
@@ -267,8 +270,9 @@ impl<S: Sink> Puller<S> {
             Action::Stuck { parcel, lacking } => {
                 self.waiters.remove(&parcel);
                 let lacking = lacking.then(|| self.extent_of(parcel).index);
+                let lasted = self.stuck_since.entry(parcel).or_insert_with(Instant::now).elapsed();
                 if !self.is_halted {
-                    self.progress.send_replace(Progress::Stuck { lacking });
+                    self.progress.send_replace(Progress::Stuck { lacking, lasted });
                 }
                 self.is_halted |= lacking.is_some();
             }
@@ -280,6 +284,7 @@ impl<S: Sink> Puller<S> {
         (self.stages[parcel as usize], self.here, self.bytes) =
             (Stage::Here, self.here + 1, self.bytes + bytes);
         self.waiters.remove(&parcel);
+        self.stuck_since.remove(&parcel);
         self.scheduler.arrived(now, request, parcel, bytes);
         if has_crossed_link {
             self.link.meter.lock().record(now, bytes);

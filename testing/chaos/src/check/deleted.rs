@@ -23,7 +23,7 @@ pub fn check(judge: &mut Judge, history: &History) {
         let is_back = |name: &Name| {
             gone.get(name).is_some_and(|proof| {
                 let is_undone = |lapse: &Lapse| lapse.overlaps(proof.from, proof.to) && lapse.to < entry.to;
-                history.before(proof.to, entry.from) && !history.lapses.iter().any(is_undone)
+                history.before(proof.to, history.asked(entry, call)) && !history.lapses.iter().any(is_undone)
             })
         };
         if let Some(name) = shown_by(call).into_iter().find(is_back) {

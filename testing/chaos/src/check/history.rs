@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use reshard_base::{Error, ErrorKind};
-use reshard_client::Durability;
+use reshard_client::{Durability, Selector};
 
 use super::{
     forced::{Lapse, has_leapt, lapses},
@@ -64,6 +64,8 @@ pub struct History<'a> {
     pub publishes: BTreeMap<Stamp, Publish<'a>>,
     pub versions: BTreeMap<u64, Version<'a>>,
     pub reverts: Vec<Revert>,
+    /// When each client began to watch for a version after some number.
+    watches: BTreeMap<(&'a str, u64), Time>,
 }
 
 impl<'a> History<'a> {
@@ -82,9 +84,18 @@ impl<'a> History<'a> {
             publishes,
             versions,
             reverts,
+            watches: BTreeMap::new(),
         };
         calls.for_each(|(entry, call)| history.add(entry, call));
         history
+    }
+
+    /// The earliest time at which a call's answer may have been true. The calls of a reader's watch count as one.
+    pub fn asked(&self, entry: &Entry, call: &Call) -> Time {
+        let Call::Resolve { selector: Selector::After(after), result: Ok(_) } = call else {
+            return entry.from;
+        };
+        self.watches.get(&(entry.who.as_str(), *after)).map_or(entry.from, |began| entry.from.min(*began))
     }
 
     fn add(&mut self, entry: &'a Entry, call: &'a Call) {
@@ -110,6 +121,7 @@ impl<'a> History<'a> {
             Call::Published { stamp, result: Err(error) } if error.kind != ErrorKind::Timeout => {
                 self.publishes.entry(*stamp).or_default().refusals.insert(&entry.who, error);
             }
+            Call::Watching(after) => _ = self.watches.entry((&entry.who, *after)).or_insert(entry.from),
             Call::Reverted { result: Ok(version), .. } => self.saw_revert(entry, *version, None),
             Call::Latest(Ok(Some(version))) => self.saw(entry, *version, None),
             Call::Versions(Ok(versions)) => {

@@ -163,7 +163,7 @@ fn retention(history: &History, removals: &BTreeMap<u64, Time>) -> Vec<Claim> {
             lapse.to < entry.to
                 && history.versions.get(&latest).is_none_or(|version| version.began <= lapse.to)
         };
-        (!history.lapses.iter().any(is_revived)).then_some((latest, entry.from))
+        (!history.lapses.iter().any(is_revived)).then_some((latest, history.asked(entry, call)))
     });
     let publishes =
         history.versions.iter().map(|(number, version)| (number.saturating_sub(1), version.began));

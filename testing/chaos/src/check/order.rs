@@ -3,6 +3,9 @@
 //! Version numbers are unique and only grow, so there is just one order that the calls can have had: by number,
 //! with each commit before its readers. A history is linearizable exactly when no call ended before one that
 //! precedes it in that order began. That needs no search, so the verdict is never "unknown".
+//!
+//! A reader's calls with the same `after` are one watch, which begins with the first of them. Its answer must still be no
+//! lower than any that its own client has had.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -65,7 +68,7 @@ pub fn check(judge: &mut Judge, history: &History) {
     });
     let reads = history.calls.iter().filter_map(|&(entry, call)| {
         let place = Place { version: latest_in(call)?, is_read: true };
-        Some((Operation { place, from: entry.from, to: entry.to }, entry))
+        Some((Operation { place, from: history.asked(entry, call), to: entry.to }, entry))
     });
     let (operations, entries): (Vec<_>, Vec<&Entry>) = commits.chain(reads).unzip();
     judge.report.checked.ordered_calls += operations.len() as u64;

@@ -168,6 +168,26 @@ fn one_clients_latest_may_not_fall_whatever_the_skew() {
 }
 
 #[test]
+fn only_a_watch_may_be_overtaken_and_only_since_it_began_and_unknown_to_its_client() {
+    let broken = |began, selector, told: Option<u64>| {
+        let mut record = Record::good().call(250, Call::Versions(Ok(vec![2])));
+        let others = record.0.len();
+        record = record.call(began, Call::Watching(0));
+        record = told.into_iter().fold(record, |record, latest| record.latest(280, latest));
+        record = record.found(300, selector, 1, stamp(1, 0));
+        record.0[others..].iter_mut().for_each(|entry| entry.who = "watcher".into());
+        record.broken()
+    };
+    assert_eq!(broken(150, Selector::After(0), None), []);
+    assert_eq!(broken(150, Selector::After(0), Some(2)), [Rule::Order]);
+    assert_eq!(broken(230, Selector::After(0), None), [Rule::Order]);
+    assert_eq!(broken(270, Selector::After(0), None), [Rule::Order, Rule::Kept]);
+    assert_eq!(broken(150, Selector::Latest, None), [Rule::Order, Rule::Kept]);
+    let anothers = Record::good().call(150, Call::Watching(0));
+    assert_eq!(anothers.found(300, Selector::After(0), 1, stamp(1, 0)).broken(), [Rule::Order]);
+}
+
+#[test]
 fn a_commit_that_nobody_was_told_of_may_show_but_never_goes_back() {
     let unanswered = || Record::good().unanswered(300, stamp(1, 2));
     assert_eq!(unanswered().latest(400, 2).broken(), []);

@@ -27,6 +27,7 @@ impl Client {
             if self.one_in(4) {
                 arrays.nick(&mut self.random);
             }
+            self.note_watch(model, &selector)?;
             let before = arrays.sums();
             let (from, patience) = (self.now(), self.patience());
             let mut into = arrays.destinations();

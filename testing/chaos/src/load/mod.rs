@@ -94,6 +94,8 @@ struct Client {
     recorder: Recorder,
     random: fastrand::Rng,
     progress: fs::File,
+    /// The number after which its reader last asked for a version.
+    watched: std::cell::Cell<Option<u64>>,
 }
 
 impl Client {
@@ -162,6 +164,16 @@ impl Client {
         self.record(model, from, Call::Resolve { selector, result }).map(|()| outcome.ok())
     }
 
+    /// Records the start of a watch, unless a reader's call with this selector continues the last one.
+    fn note_watch(&self, model: Model, selector: &Selector) -> Result<()> {
+        match *selector {
+            Selector::After(after) if self.watched.replace(Some(after)) != Some(after) => {
+                self.record(model, self.now(), Call::Watching(after))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Reads into poisoned buffers, and records what they hold afterwards. Gives how the read ended.
     async fn read(
         &self,
@@ -222,8 +234,13 @@ pub async fn work(job: Job) -> Result<()> {
         store = connect(options, Duration::MAX) => store?,
         _ = terminate.recv() => return Ok(()),
     };
-    let client =
-        Client { store: store.clone(), recorder, random: fastrand::Rng::with_seed(job.seed), progress };
+    let client = Client {
+        store: store.clone(),
+        recorder,
+        random: fastrand::Rng::with_seed(job.seed),
+        progress,
+        watched: Default::default(),
+    };
     tokio::select! {
         played = client.play(job.part) => played?,
         _ = terminate.recv() => {}

@@ -22,7 +22,13 @@ impl Client {
         let mut before = arrays.sums();
         loop {
             tokio::time::sleep(BATCH).await;
-            let (from, selector) = (self.now(), Selector::After(arrays.version.unwrap_or(0)));
+            // The watch must then not give less.
+            if self.one_in(30) {
+                self.latest(model).await?;
+            }
+            let selector = Selector::After(arrays.version.unwrap_or(0));
+            self.note_watch(model, &selector)?;
+            let from = self.now();
             let (outcome, were_patches) = if stages {
                 let staged = reader.stage(selector.clone(), POLL_TIMEOUT).await;
                 let were_patches = staged.as_ref().is_ok_and(|staged| staged.is_patches());

@@ -100,6 +100,7 @@ impl Client {
         if !selector.waits() {
             self.mark(Mark::LastTransferBegan)?;
         }
+        self.note_watch(model, &selector)?;
         let (asked, stage) = (self.now(), async |selector| reader.stage(selector, TIMEOUT).await);
         let staged = self.resolve(model, selector, stage, Staged::version).await?;
         Ok(staged.map(|staged| Ready { staged, asked, since: self.now() }))

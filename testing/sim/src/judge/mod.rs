@@ -169,6 +169,7 @@ pub fn told(model: &str, publish: Option<PublishId>, content: Content, outcome: 
 }
 
 /// A question about a model, made just before it is sent.
+#[derive(Clone, Copy)]
 pub struct Question {
     model: &'static str,
     asked: Time,
@@ -199,6 +200,35 @@ impl Question {
             }
         }
         refusals::resolved(&self, selector, answer);
+    }
+}
+
+/// A reader's calls with the same [`Selector::After`]. Those that time out and the one that ends them count as one.
+#[derive(Default)]
+pub struct Watch {
+    first: Option<(u64, Question)>,
+    /// The highest latest that its client has been told, and when it asked for that.
+    told: Option<(u64, Question)>,
+}
+
+impl Watch {
+    pub fn called(&mut self, after: u64, question: Question) {
+        self.first = self.first.filter(|(earlier, _)| *earlier == after).or(Some((after, question)));
+    }
+
+    pub fn told(&mut self, latest: u64, question: Question) {
+        self.told = self.told.filter(|(earlier, _)| *earlier >= latest).or(Some((latest, question)));
+    }
+
+    /// The question that this number must be a right answer to. One below the client's latest is right only if it has
+    /// been the newest since, because those above it were removed.
+    pub fn question_for(&self, number: u64) -> Question {
+        let (_, first) = self.first.expect("it has been called");
+        if number < order::newest_seen(first.model) {
+            note("watch overtaken", number);
+        }
+        let told = self.told.filter(|(latest, question)| number < *latest && question.asked > first.asked);
+        told.map_or(first, |(_, question)| question)
     }
 }
 

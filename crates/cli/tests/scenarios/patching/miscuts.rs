@@ -56,7 +56,10 @@ async fn cut(
 ) -> Result<(Hash, Vec<(u32, Hash)>, Vec<Patch>)> {
     let layout = session.layout(lease.resolved.version.layout, None).await?;
     let stages = Stagings::new(session.clone(), MODEL, Pool::new(Budget::new("nothing", 0), false));
-    let cut = stages.patches(view, basis, lease.id(), &lease.resolved, &layout).await?.unwrap();
+    let cut = stages
+        .patches(view, basis, (lease.id(), &Selector::Latest), &lease.resolved, &layout)
+        .await?
+        .unwrap();
     let with_digest = |(at, patch)| ((at, lease.resolved.manifest.extents[at as usize].digest), patch);
     let (extents, patches) = cut.patches.into_iter().map(with_digest).unzip();
     Ok((cut.order, extents, patches))
