@@ -238,7 +238,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
             basis: None,
             damaged: None,
             relapse: None,
-            selector: Selector::Latest,
+            selector: None,
         },
         Ping,
         Release,

@@ -95,7 +95,7 @@ impl ByNode<'_> {
             basis: base.as_ref().map(|base| base.contents.basis),
             damaged: *bound.damaged_spill.lock(),
             relapse: self.request.relapse,
-            selector: self.request.selector.clone(),
+            selector: Some(self.request.selector.clone()),
         };
         let mut response = self.node.exchange(&mut held.connection, &request).await?;
         if let DataResponse::Patching { order, digests } = response {

@@ -104,7 +104,7 @@ pub enum DataRequest {
         basis: Option<Basis>,
         damaged: Option<u64>,
         relapse: Option<crate::Relapse>,
-        selector: Selector,
+        selector: Option<Selector>,
     },
     /// Answered with `Done` while the node's renewals of the hold reach the catalog.
     Ping,

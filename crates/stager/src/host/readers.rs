@@ -220,6 +220,7 @@ impl Stager {
                         model.stages.condemn(file);
                     }
                     let waiter = Waiter { view, basis };
+                    let selector = selector.unwrap_or(Selector::Number(step.lease.resolved.version.number));
                     let Some((staging, reason)) = self
                         .stage(connection, model, (&step, &selector), waiter, relapse, handover.take())
                         .await?
