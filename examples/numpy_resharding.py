@@ -3,7 +3,6 @@
 Run `reshard up` first. The ranks are threads here, and would be processes in a real job.
 """
 
-import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -14,7 +13,7 @@ SHAPE, TRAINERS, WORKERS, STEPS = (8, 6), 4, 2, 3
 START = np.arange(48, dtype=np.float32).reshape(SHAPE)
 
 store = reshard.connect()
-launch = uuid.uuid4().hex
+launch = store.launch()  # In a real job, rank 0 draws this and broadcasts it.
 before = store.latest("matrix") or 0
 
 
@@ -22,7 +21,7 @@ def train(rank: int) -> None:
     rows = SHAPE[0] // TRAINERS
     weights = START[rank * rows : (rank + 1) * rows].copy()
     shard = reshard.Shard("w", weights, offset=(rank * rows, 0), shape=SHAPE)
-    with store.writer("matrix", [shard], rank=rank, world_size=TRAINERS, run=launch) as writer:
+    with store.writer("matrix", [shard], rank=rank, world_size=TRAINERS, launch=launch) as writer:
         for step in range(1, STEPS + 1):
             weights += 1
             writer.publish(step=step)

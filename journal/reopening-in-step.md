@@ -1,5 +1,7 @@
 # Reopening in step
 
+Superseded by [launches](launches.md).
+
 Since this was written, [a publish of several ranks must name its step](bugs/left-out-publish-mixes-steps.md), so the counting
 below is gone. Launches are also [told apart by their master](bugs/two-launches-commit-a-mix.md).
 

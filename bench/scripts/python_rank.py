@@ -107,7 +107,7 @@ class Rank:
     """Each method follows the order of the same name, and returns the answer."""
 
     def __init__(self, setup: dict[str, Any]) -> None:
-        self.model, self.launch, self.timeout = setup["model"], setup["writer"], setup["timeout_s"]
+        self.model, self.place, self.timeout = setup["model"], setup["writer"], setup["timeout_s"]
         self.store = reshard.connect(
             node=not setup["no_node"], delta=not setup["no_delta"], timeout=self.timeout
         )
@@ -118,14 +118,14 @@ class Rank:
 
     def open(self) -> object:
         shards = [shard for part in self.parts for shard in part.shards()]
-        if self.launch:
-            self.writer = self.store.writer(self.model, shards, **self.launch, timeout=self.timeout)
+        if self.place:
+            self.writer = self.store.writer(self.model, shards, **self.place, timeout=self.timeout)
         else:
             self.reader = self.store.reader(self.model, shards, timeout=self.timeout)
         return "ready"
 
     def prepare(self, version: int) -> object:
-        if self.launch or self.checked is None:
+        if self.place or self.checked is None:
             self.fill(version)
             return "ready"
         dice = random.Random(f"{self.data['seed']} {self.reading['rank']} {version}")
@@ -142,7 +142,7 @@ class Rank:
         self.step = version
         for part in self.parts:
             for bits, expected in part.batches(version):
-                bits[:] = expected if self.launch else ~expected
+                bits[:] = expected if self.place else ~expected
 
     def publish(self, at_ns: int) -> object:
         time.sleep(max(0, at_ns - time.monotonic_ns()) / 1e9)

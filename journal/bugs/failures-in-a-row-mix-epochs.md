@@ -81,3 +81,8 @@ In `python/tests/test_recovery.py`: `test_ranks_that_retry_their_steps_pair_no_t
 
 A job whose steps begin again is ended if its ranks reopen a whole epoch apart. It may also be if all [go back to the start of an epoch](level-ranks-are-ended.md#what-stays-open) just after its turn.
 The request `Align` has changed, within protocol 6. Each publish notes its step in a short list.
+
+## How it ended
+
+The trails are gone. Within a [launch](../launches.md) a step never falls, a rank that breaks that ends the launch, and a restarted rank is refused.
+`test_steps_that_begin_again_end_the_launch_and_pair_no_two_epochs` in `python/tests/test_recovery.py` runs the old loop, with epochs of one step too.

@@ -1,4 +1,4 @@
-# Open: a leftover rank that nothing tells from the new ones joins them
+# A leftover rank that nothing tells from the new ones joins them
 
 ## Found by
 
@@ -37,3 +37,9 @@ What parts the two must come from outside, which is what `run` is for. A run nam
 
 `test_a_leftover_with_the_new_ranks_environment_stays_out` in `python/tests/faults/test_open_edges.py`, which is
 expected to fail.
+
+## How it ended
+
+Ranks no longer name their own run. Rank 0 draws a [launch](../launches.md), and only ranks that have it gather. The argument above stands: the
+second of its two runs now differs from the first, in the id. `test_a_leftover_with_the_new_ranks_run_step_and_environment_stays_out` in
+`python/tests/faults/test_launches.py` asserts it.

@@ -33,3 +33,8 @@ A doubt also ends once a rank goes past the end of the short epoch on which it r
 ## Cost
 
 The request `Align` has one more number, within protocol 6.
+
+## How it ended
+
+Going back to a checkpoint is now said, by drawing a new [launch](../launches.md), so nothing has to tell it from moving on.
+`test_a_trainer_goes_back_to_checkpoints_in_new_launches` in `python/tests/test_recovery.py` covers it.

@@ -25,7 +25,7 @@ from ._fleet import ReaderStatus
 from ._info import Info, describe
 from ._reader import Held, Reader
 from ._shard import Shard, examine
-from ._writer import DrawnRun, LastCommits, Writer
+from ._writer import LastCommits, Writer
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
@@ -86,6 +86,15 @@ class Store(ClosingAfterCommits):
     def __repr__(self) -> str:
         return f"<reshard.Store {self._native.url}>"
 
+    def launch(self) -> str:
+        """Draw a new launch's id. Rank 0 calls this and broadcasts the result, for every rank's `writer`.
+
+        A launch is a fixed set of processes whose steps only grow. Draw one whenever the job starts, a rank
+        restarts, or the trainer goes back to a checkpoint. Never keep one in a file or a variable of the
+        environment, where a restarted rank would find it.
+        """
+        return _native.draw_launch()
+
     def writer(
         self,
         model: str,
@@ -93,6 +102,7 @@ class Store(ClosingAfterCommits):
         *,
         rank: int | None = None,
         world_size: int | None = None,
+        launch: str | None = None,
         run: str | None = None,
         aliases: Mapping[str, str] | None = None,
         timeout: float | None = None,
@@ -104,20 +114,21 @@ class Store(ClosingAfterCommits):
             shards: This rank's arrays. It may give several boxes of a tensor, or none.
             rank: From 0. Only a group of one rank may leave it out.
             world_size: How many ranks open together. The default is one.
-            run: A name that one launch's ranks share, unique to that launch. One rank needs none.
+            launch: What `launch()` gave rank 0. One rank needs none.
+            run: A label for people, which each version keeps. Rank 0's counts.
             aliases: More names for tensors, as {alias: tensor}. Tied weights are stored once this way.
             timeout: Seconds to wait for the other ranks.
         """
-        launch = (*_launch(rank, world_size, run), isinstance(run, DrawnRun))
+        place = _place(rank, world_size, launch, run)
         if not isinstance(aliases, Mapping | None):
             raise refuse("aliases", "a mapping from an alias to a tensor's name", aliases)
         pairs = [
             (text("an alias", alias), text("a tensor's name", to)) for alias, to in (aliases or {}).items()
         ]
         arrays = examine(shards, writable=False)
-        native = self._native.writer(_model(model), arrays, launch, pairs, seconds(timeout, TRANSFER_TIMEOUT))
+        native = self._native.writer(_model(model), arrays, place, pairs, seconds(timeout, TRANSFER_TIMEOUT))
         self._last_commits.note_opening(model)
-        writer = Writer(self, (model, launch[0]), native, arrays)
+        writer = Writer(self, (model, place[0]), native, arrays)
         self._writers[writer] = None
         return writer
 
@@ -344,17 +355,18 @@ def _model(name: str) -> str:
     return text("a model's name", name)
 
 
-def _launch(rank: int | None, world_size: int | None, run: str | None) -> tuple[int, int, str | None]:
+def _place(
+    rank: int | None, world_size: int | None, launch: str | None, run: str | None
+) -> tuple[int, int, str | None, str | None]:
     """No default may let one rank pass for a whole group."""
     if rank is not None and world_size is None:
         raise InvalidArgument("a writer that gives its rank must give world_size too")
     ranks = 1 if world_size is None else natural("world_size", world_size, bits=32)
     if ranks > 1 and rank is None:
         raise InvalidArgument(f"a writer with world_size={ranks} must give its rank")
-    if ranks > 1 and run is None:
-        raise InvalidArgument(f"{ranks} ranks need run=, a name that they share and no other launch has")
     return (
         0 if rank is None else natural("rank", rank, bits=32),
         ranks,
+        None if launch is None else text("launch", launch),
         None if run is None else text("run", run),
     )

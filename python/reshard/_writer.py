@@ -32,12 +32,6 @@ class Commit:
         return self._native.wait(seconds(timeout, TRANSFER_TIMEOUT))
 
 
-class DrawnRun(str):
-    """A run's name that its ranks drew together. No other launch has it, so their launcher needn't agree."""
-
-    __slots__ = ()
-
-
 #: A model and a rank.
 Seat = tuple[str, int]
 
@@ -98,7 +92,8 @@ class Writer(ClosingAfterCommits):
         Args:
             shards: Other arrays with the same boxes, for this publish only.
             step: The training step, kept with the version. All ranks must give the same. In a group of
-                several ranks, each must give this or `version`.
+                several ranks, each must give this or `version`. Within a launch it never falls, and repeats
+                only after its publish has failed.
             version: A number higher than any before. The default is the next one.
             meta: Anything that JSON can hold, kept with the version.
             pin: A pin to set in the same commit.
@@ -106,6 +101,7 @@ class Writer(ClosingAfterCommits):
             timeout: Seconds to wait for the previous commit.
         """
         self._native.check_open()
+        unnoted_step, commit = step, None
         try:
             deadline = Deadline(timeout, TRANSFER_TIMEOUT)
             arrays = self._arrays if shards is None else self._like_opened(shards)
@@ -118,11 +114,14 @@ class Writer(ClosingAfterCommits):
             }
             # Waiting here lets the arrays be checked just before they are copied.
             self._native.ready(deadline.left())
+            unnoted_step = None
             self._last = commit = self._native.publish(arrays, options, deadline.left())
             self._store._last_commits.note(self._seat, commit)
             return Commit(commit)
         except BaseException as error:
-            self._fail_publish(error, step)
+            if commit is not None:
+                self._native.note_lost_commit()
+            self._fail_publish(error, unnoted_step)
             raise
 
     def rebind(self, shards: Iterable[Shard]) -> None:

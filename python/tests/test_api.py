@@ -23,10 +23,10 @@ def publish(store, model, array=WHOLE, **options):
 
 
 def open_ranks(store, model, shards_by_rank, run="run"):
-    ranks = len(shards_by_rank)
+    ranks, launch = len(shards_by_rank), store.launch()
 
     def open_rank(rank):
-        return store.writer(model, shards_by_rank[rank], rank=rank, world_size=ranks, run=run)
+        return store.writer(model, shards_by_rank[rank], rank=rank, world_size=ranks, launch=launch, run=run)
 
     with ThreadPoolExecutor(ranks) as pool:
         return list(pool.map(open_rank, range(ranks)))

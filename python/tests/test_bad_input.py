@@ -185,19 +185,24 @@ def test_closing_a_store_closes_what_it_opened(store, published):
 
 def test_a_missing_rank_is_named(store, model):
     with pytest.raises(reshard.Timeout, match="rank 1"):
-        store.writer(model, [Shard("w", zeros(), shape=(4, 4))], rank=0, world_size=2, run="run", timeout=2)
+        store.writer(
+            model, [Shard("w", zeros(), shape=(4, 4))], rank=0, world_size=2, launch=store.launch(), timeout=2
+        )
 
 
 @pytest.mark.parametrize(
     ("call", "cause"),
     [
         (lambda store, model: store.writer(model, [], rank=0), "world_size"),
-        (lambda store, model: store.writer(model, [], world_size=2, run="r"), "rank"),
-        (lambda store, model: store.writer(model, [], rank=0, world_size=2), "run="),
-        (lambda store, model: store.writer(model, [], rank=2, world_size=2, run="r"), "rank"),
-        (lambda store, model: store.writer(model, [], rank="0", world_size=2, run="r"), "rank"),
+        (lambda store, model: store.writer(model, [], world_size=2, launch=store.launch()), "rank"),
+        (lambda store, model: store.writer(model, [], rank=0, world_size=2, run="job"), "`launch=`"),
+        (lambda store, model: store.writer(model, [], rank=0, world_size=2, launch="job"), "not a launch"),
+        (lambda store, model: store.writer(model, [], rank=2, world_size=2, launch=store.launch()), "rank"),
+        (lambda store, model: store.writer(model, [], rank="0", world_size=2, launch=store.launch()), "rank"),
         (
-            lambda store, model: store.writer(model, [Shard("w", zeros())], rank=0, world_size=2, run="r"),
+            lambda store, model: store.writer(
+                model, [Shard("w", zeros())], rank=0, world_size=2, launch=store.launch()
+            ),
             "shape",
         ),
         (lambda store, model: store.writer(model, [Shard("w", zeros(), offset=(4, 0))]), "shape"),

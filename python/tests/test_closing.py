@@ -14,9 +14,11 @@ PATIENCE = 120
 
 
 def open_two(stores, model):
+    launch = stores[0].launch()
+
     def open_rank(rank):
         shards = [Shard("w", np.zeros(1), (rank,), (2,))]
-        return stores[rank].writer(model, shards, rank=rank, world_size=2, run="run", timeout=PATIENCE)
+        return stores[rank].writer(model, shards, rank=rank, world_size=2, launch=launch, timeout=PATIENCE)
 
     with ThreadPoolExecutor(2) as pool:
         return list(pool.map(open_rank, range(2)))

@@ -70,7 +70,7 @@ def calls():
         yield f"fetch {name}", lambda s, m, odd, n=name: fetch(s, m, shards(), **{n: odd})
     for name in ("step", "version", "meta", "pin", "move_pin", "timeout"):
         yield f"publish {name}", lambda s, m, odd, n=name: publish(s, m, shards(), **{n: odd})
-    for name in ("model", "rank", "world_size", "run", "aliases"):
+    for name in ("model", "rank", "world_size", "launch", "run", "aliases"):
         yield f"writer {name}", lambda s, m, odd, n=name: publish(s, m, shards(), {n: odd})
     for name in ("url", "socket", "node", "delta"):
         yield (

@@ -131,13 +131,14 @@ def test_asyncio_waits_without_blocking_and_cancels_cleanly(store, model):
     [
         "store.reader(model, shards).fetch(after=0)",
         "store.hold(model, after=0)",
-        "store.writer(model, shards, rank=0, world_size=2, run='alone')",
+        "store.writer(model, shards, rank=0, world_size=2, launch=store.launch())",
         "import asyncio; asyncio.run(reshard.to_thread(store.hold, model, after=0))",
         """
+launch = store.launch()
 idle = threading.Thread(target=lambda: globals().update(
-    other=reshard.connect().writer(model, [], rank=1, world_size=2, run='two')))
+    other=reshard.connect().writer(model, [], rank=1, world_size=2, launch=launch)))
 idle.start()
-with store, store.writer(model, shards, rank=0, world_size=2, run='two') as writer:
+with store, store.writer(model, shards, rank=0, world_size=2, launch=launch) as writer:
     writer.publish(step=1).wait()""",
     ],
 )
@@ -195,15 +196,16 @@ def test_children_forked_from_a_busy_parent_can_connect(cluster, model):
 
 def test_a_forked_child_does_not_keep_its_dead_parents_rank_alive(store, model):
     script = """
-        writer = store.writer(model, shards, rank=1, world_size=2, run="run")
+        writer = store.writer(model, shards, rank=1, world_size=2, launch="LAUNCH")
         if os.fork() == 0:
             sys.stdin.readline()
             os._exit(0)
         print()
         time.sleep(600)
     """
-    process = start(script, model)
-    commit = store.writer(model, [], rank=0, world_size=2, run="run").publish(step=1)
+    launch = store.launch()
+    process = start(script.replace("LAUNCH", launch), model)
+    commit = store.writer(model, [], rank=0, world_size=2, launch=launch).publish(step=1)
     process.stdout.readline()
     os.kill(process.pid, signal.SIGKILL)
     try:

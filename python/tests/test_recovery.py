@@ -9,7 +9,6 @@ from dataclasses import dataclass, field
 
 import numpy as np
 import pytest
-from known import known_bug
 
 import reshard
 from reshard import Shard
@@ -36,33 +35,34 @@ class Trainer:
     retries: bool = False
     renames: bool = False
     reconnects: bool = False
-    #: The step at which the numbers that it gives as `step` begin again.
-    new_epoch: int = STEPS + 1
-    steps: int = STEPS
-    failing_step: int = FAILING_STEP
+    launch: str = ""
     errors: list[list[str]] = field(default_factory=lambda: [[] for _ in range(RANKS)])
     sent: threading.Semaphore = field(default_factory=lambda: threading.Semaphore(0))
+    timed_out: threading.Event = field(default_factory=threading.Event)
 
     def run(self):
         """Returns the steps that were saved."""
         with reshard.connect(self.url) as store, ThreadPoolExecutor(RANKS) as pool:
             store.configure(self.model, retain=100)
+            self.launch = store.launch()
             list(pool.map(self.rank, range(RANKS)))
             saved = [set(store.get(self.model, "w", it).tolist()) for it in store.versions(self.model)]
         assert all(len(steps) == 1 for steps in saved), saved
         return [steps.pop() for steps in saved]
 
     def open(self, store, rank, array):
-        run = f"launch-{len(self.errors[rank]) if self.renames else 0}"
+        run = f"run-{len(self.errors[rank]) if self.renames else 0}"
         shards = [Shard("w", array, (rank,), (RANKS,))]
-        return store.writer(self.model, shards, rank=rank, world_size=RANKS, run=run, timeout=PATIENCE)
+        return store.writer(
+            self.model, shards, rank=rank, world_size=RANKS, launch=self.launch, run=run, timeout=PATIENCE
+        )
 
     def rank(self, rank):
         store, array = reshard.connect(self.url), np.zeros(1, np.int64)
         writer, step, faulty = self.open(store, rank, array), 1, rank == 0
-        while step <= self.steps:
+        while step <= STEPS:
             array[:] = step
-            fault = self.fault if faulty and step == self.failing_step else None
+            fault = self.fault if faulty and step == FAILING_STEP else None
             faulty &= fault is None
             try:
                 self.publish(writer, rank, step, fault)
@@ -76,7 +76,9 @@ class Trainer:
         writer.close(PATIENCE)
 
     def publish(self, writer, rank, step, fault):
-        if fault is not None:
+        if self.fault == "timeout" and rank > 0 and step == FAILING_STEP:
+            assert self.timed_out.wait(PATIENCE)
+        elif fault not in (None, "timeout"):
             assert all(self.sent.acquire(timeout=PATIENCE) for _ in range(RANKS - 1))
         if fault == "abandon":
             writer.abandon("out of memory")
@@ -86,14 +88,18 @@ class Trainer:
                 other.writer(self.model, [Shard("w", np.zeros(RANKS, np.int64))]).close()
         commit = writer.publish(
             Interrupting() if fault == "Ctrl-C" else None,
-            step=step if step < self.new_epoch else step - self.new_epoch + 1,
+            step=step,
             meta=float("nan") if fault == "bad meta" else None,
             timeout=PATIENCE,
         )
-        if rank > 0 and step == self.failing_step:
+        if rank > 0 and step == FAILING_STEP:
             self.sent.release()
         if fault == "timeout":
-            raise reshard.Timeout("the caller stopped waiting for a commit that goes on to succeed")
+            # The commit goes on to succeed, but this rank has stopped waiting for it.
+            try:
+                commit.wait(0)
+            finally:
+                self.timed_out.set()
         if rank in self.waiting:
             commit.wait(PATIENCE)
 
@@ -121,33 +127,26 @@ def test_ranks_that_give_steps_meet_again(cluster, model, habits):
     assert saved[-4:] == [6, 7, 8, 9]
 
 
-def test_ranks_that_reopen_in_two_epochs_pair_no_steps_of_both(cluster, model):
-    assert Trainer(cluster.url, model, failing_step=9, new_epoch=11, steps=20).run()[-2:] == [19, 20]
-
-
 def train_in_epochs(store, model, epoch, failing_step, failures, *, first=0, retries=False, skips=False):
-    """Give each version's steps, and the errors. Only rank 0 waits for commits, and only it fails.
+    """Give each version's steps, and what ended each rank. Only rank 0 waits for commits, and only it fails.
 
-    The ranks reopen after any error, unless it is one of the `skips`.
+    The ranks reopen after any error, unless it is one of the `skips`, and stop once they can't.
     `epoch` may be the lengths of the epochs in turn.
     """
-    opening, errors, last_commits = threading.Barrier(2), [], {}
+    launch, last_commits = store.launch(), {}
     steps = [step for length in np.atleast_1d(epoch) for step in range(length)]
 
     def train(rank):
         array, writer, step, to_fail = np.zeros(1, np.int64), None, first, failures * (rank == 0)
-        was_skipped = False
+        shards = [Shard("w", array, (rank,), (2,))]
         while step < failing_step + 40:
             array[:] = step
-            if writer is None:
-                try:
-                    # The other rank hears of no skip, so this one then opens alone.
-                    if not was_skipped:
-                        opening.wait(PATIENCE)
-                except threading.BrokenBarrierError:
-                    return
-                shards = [Shard("w", array, (rank,), (2,))]
-                writer = store.writer(model, shards, rank=rank, world_size=2, run="run", timeout=PATIENCE)
+            try:
+                writer = writer or store.writer(
+                    model, shards, rank=rank, world_size=2, launch=launch, timeout=PATIENCE
+                )
+            except reshard.InvalidArgument as error:
+                return str(error)
             try:
                 meta = None
                 if to_fail and step >= failing_step:
@@ -157,63 +156,42 @@ def train_in_epochs(store, model, epoch, failing_step, failures, *, first=0, ret
                 if rank == 0:
                     commit.wait(PATIENCE)
             except reshard.Error as error:
-                errors.append(cause := str(error))
-                was_skipped = "the writer is still open" in cause
-                if not (skips and was_skipped):
+                if not (skips and "the writer is still open" in str(error)):
                     writer = None
-                    if retries and "count `step` across epochs" not in cause:
+                    if retries:
                         continue
             step += 1
-        opening.abort()
-        if writer is not None:
-            # The other rank may still be skipping, and needs the group for that.
-            with suppress(reshard.Error):
-                last_commits[rank].wait(PATIENCE)
-            writer.abandon("the job is over")
+        return "finished"
 
     store.configure(model, retain=100)
     with ThreadPoolExecutor(2) as pool:
-        list(pool.map(train, range(2)))
+        ends = list(pool.map(train, range(2)))
     # Closing the store would raise a failure that nobody has seen.
     for commit in last_commits.values():
-        try:
+        with suppress(reshard.Error):
             commit.wait(PATIENCE)
-        except reshard.Error as error:
-            errors.append(str(error))
-    saved = [set(store.get(model, "w", it).tolist()) for it in store.versions(model)]
-    return saved, errors
+    return [set(store.get(model, "w", it).tolist()) for it in store.versions(model)], ends
 
 
 @pytest.mark.parametrize(
     ("epoch", "failing_step", "failures"),
-    [
-        *[(3, 4, 1), (3, 5, 1), (3, 6, 1), (4, 6, 1), (5, 8, 1), (3, 4, 3), (6, 10, 3), (10, 15, 5)],
-        *[(2, 4, 2), ((10, 2, 10), 10, 1), ((10, 2, 10), 8, 1)],
-        pytest.param((10, 1, 10), 9, 1, marks=known_bug("failures-in-a-row-mix-epochs")),
-    ],
+    [(1, 0, 1), (1, 5, 1), (2, 0, 2), (3, 0, 3), (3, 1, 1), (3, 2, 1), (6, 4, 3), ((10, 1, 10), 9, 1)],
+    ids=str,
 )
-@pytest.mark.parametrize("skips", [False, True])
-def test_short_epochs_pair_no_steps_when_only_one_rank_waits(
-    store, model, epoch, failing_step, failures, skips
+@pytest.mark.parametrize("habits", [{}, {"skips": True}, {"retries": True}], ids=str)
+def test_steps_that_begin_again_end_the_launch_and_pair_no_two_epochs(
+    store, model, epoch, failing_step, failures, habits
 ):
-    """Each failure leaves such ranks one more step apart. Both stop once either has done its steps."""
-    saved, errors = train_in_epochs(store, model, epoch, failing_step, failures, skips=skips)
-    assert len(saved) >= failing_step and all(len(steps) == 1 for steps in saved), saved
-    has_recovered = max(saved[-1]) > failing_step + 30
-    is_an_epoch_apart = failures == epoch
-    assert has_recovered or (is_an_epoch_apart and any("count `step` across epochs" in it for it in errors))
+    """Each failure leaves such ranks one more step apart."""
+    saved, ends = train_in_epochs(store, model, epoch, failing_step, failures, **habits)
+    assert all(len(steps) == 1 and max(steps) < np.max(epoch) for steps in saved), saved
+    assert len(saved) >= min(failing_step, np.max(epoch))
+    assert all("the launch is over" in it and "store.launch()" in it for it in ends), ends
 
 
-@pytest.mark.parametrize(("epoch", "failing_step", "failures"), [(3, 4, 3), (5, 7, 5)])
-@pytest.mark.parametrize("skips", [False, True])
-def test_ranks_that_retry_their_steps_pair_no_two_epochs(store, model, epoch, failing_step, failures, skips):
-    saved, _ = train_in_epochs(store, model, epoch, failing_step, failures, retries=True, skips=skips)
-    assert len(saved) >= failing_step and all(len(steps) == 1 for steps in saved), saved
-
-
-def test_a_job_that_was_resumed_near_the_end_of_an_epoch_gets_over_a_failure(store, model):
-    saved, errors = train_in_epochs(store, model, 20, 18, 1, first=17, skips=True)
-    assert all(len(steps) == 1 for steps in saved) and max(saved[-1]) > 50, (saved, errors)
+def test_a_job_that_was_resumed_gets_over_failures_in_a_row(store, model):
+    saved, _ = train_in_epochs(store, model, 30, 18, 3, first=17, skips=True)
+    assert all(len(steps) == 1 for steps in saved) and max(saved[-1]) >= 28, saved
 
 
 @pytest.mark.parametrize("habits", [{}, {"fault": "abandon"}, {"retries": True}], ids=str)
@@ -222,32 +200,34 @@ def test_ranks_that_fail_at_one_step_lose_no_other(cluster, model, habits):
     assert saved == [it for it in range(1, STEPS + 1) if it != FAILING_STEP or "retries" in habits]
 
 
-def open_two(store, model):
+def open_two(store, model, launch=None):
+    launch = launch or store.launch()
+
     def open_rank(rank):
-        return store.writer(
-            model, [Shard("w", np.zeros(1), (rank,), (2,))], rank=rank, world_size=2, run="run"
-        )
+        shards = [Shard("w", np.zeros(1), (rank,), (2,))]
+        return store.writer(model, shards, rank=rank, world_size=2, launch=launch, timeout=PATIENCE)
 
     with ThreadPoolExecutor(2) as pool:
         return list(pool.map(open_rank, range(2)))
 
 
-def test_a_trainer_that_goes_back_to_a_checkpoint_skips_nothing(store, model):
-    first, second = open_two(store, model)
-    first.abandon("the loss is NaN")
-    with pytest.raises(reshard.Conflict):
-        second.publish(step=50).wait()
-    with pytest.raises(reshard.Conflict):
-        second.publish(step=51)
-    commits = [writer.publish(step=40) for writer in open_two(store, model)]
-    assert [commit.wait() for commit in commits] == [1, 1]
+def save(writers, step):
+    (version,) = {commit.wait(PATIENCE) for commit in [writer.publish(step=step) for writer in writers]}
+    return version
+
+
+def assert_over(store, model, launch, cause):
+    """Each rank is refused at once, even alone."""
+    for rank in 1, 0:
+        with pytest.raises(reshard.InvalidArgument, match=f"the launch is over.*{cause}.*store.launch"):
+            store.writer(model, [], rank=rank, world_size=2, launch=launch, timeout=PATIENCE)
 
 
 @pytest.mark.parametrize("others_wait", [True, False])
-@pytest.mark.parametrize("checkpoints", [(41, 31, 21, 11), (50, 50, 50, 50)], ids=str)
-def test_a_trainer_goes_back_to_checkpoints_again_and_again(store, model, checkpoints, others_wait):
+@pytest.mark.parametrize("checkpoints", [(41, 31, 21, 11), (50, 50, 50, 50), (0, 0, 0, 0)], ids=str)
+def test_a_trainer_goes_back_to_checkpoints_in_new_launches(store, model, checkpoints, others_wait):
     writers = open_two(store, model)
-    assert [commit.wait(PATIENCE) for commit in [writer.publish(step=49) for writer in writers]] == [1, 1]
+    assert save(writers, 49) == 1
     for step in 50, *checkpoints[:-1]:
         commit = writers[1].publish(step=step)
         with pytest.raises(reshard.InvalidArgument, match="meta"):
@@ -255,93 +235,97 @@ def test_a_trainer_goes_back_to_checkpoints_again_and_again(store, model, checkp
         with pytest.raises(reshard.Conflict):
             commit.wait(PATIENCE) if others_wait else writers[1].publish(step=step + 1)
         writers = open_two(store, model)
-    commits = [writer.publish(step=checkpoints[-1]) for writer in writers]
-    assert [commit.wait(PATIENCE) for commit in commits] == [2, 2]
+    assert save(writers, checkpoints[-1]) == 2
 
 
-class TwoRanks:
-    """Each publishes its training step, and gives that step's place in the epoch as `step`."""
-
-    def __init__(self, store, model, epoch, good_steps):
-        self.store, self.model, self.epoch = store, model, epoch
-        self.writers = open_two(store, model)
-        for at in good_steps:
-            self.save(at)
-
-    def publish(self, rank, at, **options):
-        shards = [Shard("w", np.full(1, float(at)), (rank,), (2,))]
-        return self.writers[rank].publish(shards, step=at % self.epoch, timeout=PATIENCE, **options)
-
-    def save(self, at):
-        commits = [self.publish(rank, at) for rank in range(2)]
-        try:
-            version = commits[0].wait(PATIENCE)
-        finally:
-            commits[1].wait(PATIENCE)
-        assert self.store.get(self.model, "w", version).tolist() == [at, at]
-
-    def fail(self, fault, places):
-        """Rank 0 fails. Rank 1 has sent its step, and hears of that at the next. Both then reopen."""
-        commit = self.publish(1, places[1])
-        if fault == "close":
-            self.writers[0].close(PATIENCE)
-        else:
-            with pytest.raises(reshard.InvalidArgument, match="meta"):
-                self.publish(0, places[0], meta=float("nan"))
-        with pytest.raises(reshard.Conflict):
-            self.publish(1, places[1] + 1)
-        with pytest.raises(reshard.Conflict):
-            commit.wait(PATIENCE)
-        self.writers = open_two(self.store, self.model)
+@pytest.mark.parametrize(("step", "cause"), [(4, "step 4 after step 5"), (5, "step 5 twice")])
+@pytest.mark.parametrize("when", ["at once", "in a new writer", "after the group's end", "in a bad call"])
+def test_a_step_that_falls_or_repeats_ends_the_launch_for_good(store, model, step, cause, when):
+    launch = store.launch()
+    writers = open_two(store, model, launch)
+    assert save(writers, 5) == 1
+    if when == "in a new writer":
+        writers = open_two(store, model, launch)
+    elif when == "after the group's end":
+        writers[1].close(PATIENCE)
+    is_bad = when == "in a bad call"
+    with pytest.raises(reshard.InvalidArgument, match="meta" if is_bad else cause):
+        writers[0].publish(step=step, meta=float("nan") if is_bad else None)
+    with pytest.raises(reshard.InvalidArgument, match=cause):
+        writers[0].publish(step=6)
+    assert_over(store, model, launch, cause)
+    assert save(open_two(store, model), step) == 2
 
 
-@pytest.mark.parametrize("epoch", [10, 1000])
-def test_ranks_that_go_back_and_fail_again_at_the_turn_of_an_epoch_meet_in_one(store, model, epoch):
-    ranks = TwoRanks(store, model, epoch, range(epoch - 4, epoch - 1))
-    ranks.fail("close", [epoch - 1] * 2)
-    ranks.fail("close", [epoch - 2] * 2)
-    ahead = ranks.publish(1, epoch)
-    with pytest.raises(reshard.Conflict, match="was skipped"):
-        ranks.publish(0, epoch - 1).wait(PATIENCE)
-    assert ranks.publish(0, epoch).wait(PATIENCE) == ahead.wait(PATIENCE) == 4
-    assert store.get(model, "w", 4).tolist() == [epoch, epoch]
+def test_a_fall_lets_the_publish_before_it_commit(store, model):
+    launch = store.launch()
+    first, second = open_two(store, model, launch)
+    commit = first.publish(step=5)
+    with pytest.raises(reshard.Timeout):
+        first.publish(step=0, timeout=0)
+    with pytest.raises(reshard.InvalidArgument, match="step 0 after step 5"):
+        store.writer(model, [], rank=0, world_size=2, launch=launch)
+    assert second.publish(step=5).wait(PATIENCE) == commit.wait(PATIENCE) == 1
 
 
-@pytest.mark.parametrize(
-    ("failures", "resumed"),
-    [
-        ([("close", (999, 999))], 999),
-        ([("meta", (997, 997)), ("meta", (998, 999))], 999),
-        pytest.param([("close", (1000, 1000))], 1000, marks=known_bug("level-ranks-are-ended", certain=True)),
-    ],
-    ids=str,
-)
-def test_ranks_that_resume_at_one_step_at_the_turn_of_an_epoch_go_on(store, model, failures, resumed):
-    first = failures[0][1][0]
-    ranks = TwoRanks(store, model, 1000, range(first - 3, first))
-    for fault, places in failures:
-        ranks.fail(fault, places)
-    for at in range(resumed, resumed + 3):
-        ranks.save(at)
+def test_a_rank_that_has_heard_of_no_failure_may_retry_in_a_new_writer(store, model):
+    """Its ranks have agreed on the failure among themselves."""
+    launch = store.launch()
+    first, second = open_two(store, model, launch)
+    second.publish(step=5)
+    with pytest.raises(reshard.InvalidArgument, match="meta"):
+        first.publish(step=5, meta=float("nan"))
+    assert save(open_two(store, model, launch), 5) == 1
 
 
 @pytest.mark.parametrize("failures", [1000, 5000])
 def test_a_trainer_that_reopens_after_many_failed_steps_goes_on(store, model, failures):
-    writers, first = open_two(store, model), 2**62
-    for writer in writers:
+    launch, first = store.launch(), 2**62
+    for writer in open_two(store, model, launch):
         for step in range(first, first + failures):
             with pytest.raises(reshard.Error):
                 writer.publish(step=step, meta=float("nan"))
-    commits = [writer.publish(step=first + failures) for writer in open_two(store, model)]
-    assert [commit.wait(PATIENCE) for commit in commits] == [1, 1]
+    assert save(open_two(store, model, launch), first + failures) == 1
 
 
-def test_a_skipped_publish_is_caught_by_its_step(store, model):
+def test_a_left_out_publish_is_caught_by_its_step(store, model):
     writers = open_two(store, model)
-    for commit in [writer.publish(step=step) for step, writer in enumerate(writers)]:
-        with pytest.raises(reshard.InvalidArgument, match="step 0 and step 1"):
+    save(writers, 0)
+    for commit in [writer.publish(step=step) for step, writer in enumerate(writers, 1)]:
+        with pytest.raises(reshard.InvalidArgument, match="step 1 and step 2"):
             commit.wait()
+    assert store.versions(model) == [1]
+
+
+def test_ranks_that_begin_at_different_steps_never_commit(store, model):
+    launch = store.launch()
+    for steps in (9, 0), (9, 9):
+        writers = open_two(store, model, launch)
+        for commit in [writer.publish(step=step) for step, writer in zip(steps, writers, strict=True)]:
+            with pytest.raises(reshard.InvalidArgument, match=r"First steps must be equal.*store\.launch"):
+                commit.wait(PATIENCE)
     assert store.versions(model) == []
+
+
+def test_a_launch_outlasts_many_launches_of_other_models(store, model):
+    launch = store.launch()
+    save(open_two(store, model, launch), 1)
+    for _ in range(20):
+        open_two(store, f"{model}-checkpoints")
+    assert save(open_two(store, model, launch), 2) == 2
+
+
+def test_the_run_is_a_label_and_rank_0s_counts(store, model):
+    launch = store.launch()
+
+    def publish(rank):
+        shards = [Shard("w", np.zeros(1), (rank,), (2,))]
+        with store.writer(model, shards, rank=rank, world_size=2, launch=launch, run=f"run {rank}") as writer:
+            return writer.publish(step=1).wait(PATIENCE)
+
+    with ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(publish, range(2))) == [1, 1]
+    assert store.info(model).run == "run 0"
 
 
 def test_several_ranks_must_say_which_step_they_publish(store, model):
@@ -363,26 +347,30 @@ def test_a_version_number_stands_for_the_step(store, model):
     assert store.versions(model) == [5]
 
 
-RESTARTED_RANK = """
+RANK_1 = """
 import sys, numpy as np, reshard
-model, *steps = sys.argv[1:]
-array = np.zeros(1, np.int64)
-shards = [reshard.Shard("w", array, (1,), (2,))]
-with reshard.connect().writer(model, shards, rank=1, world_size=2, run="job") as writer:
-    for step in map(int, steps):
-        array[:] = step
-        writer.publish(step=step)
+model, launch = sys.argv[1:]
+shards = [reshard.Shard("w", np.zeros(1), (1,), (2,))]
+with reshard.connect().writer(model, shards, rank=1, world_size=2, launch=launch) as writer:
+    writer.publish(step=5)
 """
 
 
-def test_a_restarted_rank_catches_up_with_a_survivor_that_saw_no_error(store, model):
-    for own, others in ((5, ["5"]), (6, ["4", "5", "6"])):
-        with subprocess.Popen([sys.executable, "-c", RESTARTED_RANK, model, *others]) as rank:
+def test_a_restarted_rank_is_refused_until_rank_0_draws_a_new_launch(store, model):
+    def publish_with_a_new_process(launch):
+        with subprocess.Popen([sys.executable, "-c", RANK_1, model, launch]) as rank:
             try:
-                shards = [Shard("w", np.full(1, own), (0,), (2,))]
-                with store.writer(model, shards, rank=0, world_size=2, run="job", timeout=PATIENCE) as writer:
-                    version = writer.publish(step=own).wait(PATIENCE)
+                shards = [Shard("w", np.zeros(1), (0,), (2,))]
+                with store.writer(model, shards, rank=0, world_size=2, launch=launch) as writer:
+                    version = writer.publish(step=5).wait(PATIENCE)
                 assert rank.wait(PATIENCE) == 0
+                return version
             finally:
                 rank.kill()
-        assert store.get(model, "w", version).tolist() == [own, own]
+
+    launch = store.launch()
+    assert publish_with_a_new_process(launch) == 1
+    command = [sys.executable, "-c", RANK_1, model, launch]
+    restarted = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE, check=False)
+    assert "InvalidArgument" in restarted.stderr and "admits no new process" in restarted.stderr
+    assert publish_with_a_new_process(store.launch()) == 2

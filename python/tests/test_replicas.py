@@ -17,12 +17,13 @@ def test_replicas_that_drift_apart_later_are_named(store, model, drifting, store
         {name: np.arange(12, dtype=np.float32).reshape(3, 4).copy(order) for name in ("a", "mean", "z")}
         for order in "CCF"
     ]
+    launch = store.launch()
 
     def open_rank(rank):
         shards = [
             Shard(name, array, (0, 0), array.shape, store_as=store_as) for name, array in arrays[rank].items()
         ]
-        return store.writer(model, shards, rank=rank, world_size=3, run="run")
+        return store.writer(model, shards, rank=rank, world_size=3, launch=launch)
 
     with ThreadPoolExecutor(3) as pool:
         writers = list(pool.map(open_rank, range(3)))

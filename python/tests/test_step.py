@@ -9,7 +9,7 @@ from reshard import Shard
 WEIGHTS = [Shard("w", np.zeros(4, np.float32))]
 
 
-def test_a_step_is_any_integer_and_need_not_grow(store, model):
+def test_without_a_launch_a_step_is_any_integer_and_need_not_grow(store, model):
     with store.writer(model, WEIGHTS) as writer:
         for step in [400, 400, 0, -3, np.int32(7), 2**63 - 1, -(2**63), None]:
             assert store.info(model, writer.publish(step=step).wait()).step == step

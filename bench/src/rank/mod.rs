@@ -180,7 +180,13 @@ impl Rank {
         self.handle = match &self.setup.writer {
             Some(writer) => {
                 let (rank, world_size, run) = (writer.rank, writer.world_size, writer.run.clone());
-                let options = WriterOptions { rank, world_size, run, ..Default::default() };
+                let options = WriterOptions {
+                    rank,
+                    world_size,
+                    launch: Some(writer.launch.parse()?),
+                    run,
+                    ..Default::default()
+                };
                 Handle::Writer(Box::new(self.store.writer(model, shards, options, self.timeout).await?))
             }
             None => Handle::Reader(Box::new(self.store.reader(model, shards, self.timeout).await?)),

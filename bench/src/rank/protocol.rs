@@ -27,6 +27,7 @@ pub struct Setup {
 pub struct WriterSetup {
     pub rank: u32,
     pub world_size: u32,
+    pub launch: String,
     pub run: String,
 }
 

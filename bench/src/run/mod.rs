@@ -19,6 +19,7 @@ use futures::future::join_all;
 use report::Report;
 use reshard_base::{Context, Error, Result, random_u64};
 use reshard_client::Durability;
+use reshard_client::LaunchId;
 use reshard_kit::Network;
 use round::{Record, Round};
 
@@ -126,7 +127,7 @@ async fn change_ranks(crew: &Crew<'_>, version: u64) -> Result<Option<f64>> {
     if !workload.relaunch_at.contains(&version) {
         return Ok(None);
     }
-    crew.everywhere(Step::RelaunchWriters { run: new_run() }).await?;
+    crew.everywhere(Step::RelaunchWriters { launch: LaunchId::draw(random_u64) }).await?;
     open_writers(crew).await.map(Some)
 }
 
@@ -144,10 +145,6 @@ async fn open_writers(crew: &Crew<'_>) -> Result<f64> {
     let opening = Instant::now();
     crew.ask(Team::Writers, Order::Open).await?;
     Ok(opening.elapsed().as_secs_f64())
-}
-
-fn new_run() -> String {
-    format!("bench-{:016x}", random_u64())
 }
 
 /// Starts the nodes, configures the model and starts the ranks.
@@ -181,7 +178,7 @@ async fn start(crew: &Crew<'_>) -> Result<()> {
         .await?;
 
     progress(job, "Starting the ranks");
-    crew.everywhere(Step::StartRanks { run: new_run() }).await.map(drop)
+    crew.everywhere(Step::StartRanks { launch: LaunchId::draw(random_u64) }).await.map(drop)
 }
 
 fn note_failures(job: &Job, record: &Record) {

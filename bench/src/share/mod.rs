@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use rank_process::RankProcess;
 use rates::Rates;
 use reshard_base::{Context, Error, Result};
+use reshard_client::LaunchId;
 use reshard_kit::{Cluster, Network, Signals, Usage};
 use rustix::process::Signal;
 use step::{Counters, Kind, Outcome, Step, Used};
@@ -94,10 +95,10 @@ impl<'a> Share<'a> {
         match step {
             Step::Clock => outcome.clock_ns = now_ns(),
             Step::StartNodes { url } => self.cluster.start_all(url.parse()?)?,
-            Step::StartRanks { run } => self.start_ranks(&run, |_| true).await?,
-            Step::RelaunchWriters { run } => {
+            Step::StartRanks { launch } => self.start_ranks(launch, |_| true).await?,
+            Step::RelaunchWriters { launch } => {
                 self.team(Team::Writers)?.lock().await.clear();
-                self.start_ranks(&run, |team| team == Team::Writers).await?;
+                self.start_ranks(launch, |team| team == Team::Writers).await?;
             }
             Step::Churn { version } => self.churn(version).await?,
             Step::ProbeMachine => self.probe_machine().await?,
@@ -140,7 +141,7 @@ impl<'a> Share<'a> {
         Ok(spawned)
     }
 
-    async fn start_ranks(&self, run: &str, wanted: fn(Team) -> bool) -> Result<()> {
+    async fn start_ranks(&self, launch: LaunchId, wanted: fn(Team) -> bool) -> Result<()> {
         for (place, host) in self.job.local_hosts() {
             let Some(team) = host.team.filter(|&team| wanted(team)) else { continue };
             let mut ranks = self.team(team)?.lock().await;
@@ -151,7 +152,7 @@ impl<'a> Share<'a> {
             tokio::task::yield_now().await;
         }
         for (&team, ranks) in self.teams.iter().filter(|(team, _)| wanted(**team)) {
-            all(ranks.lock().await.iter_mut().map(|rank| rank.set_up(self.job, team, run))).await?;
+            all(ranks.lock().await.iter_mut().map(|rank| rank.set_up(self.job, team, Some(launch)))).await?;
         }
         Ok(())
     }
@@ -172,7 +173,7 @@ impl<'a> Share<'a> {
             }
             let replace = async |rank: &mut RankProcess| {
                 *rank = self.spawn_rank(rank.host, team, rank.rank)?;
-                rank.set_up(job, team, "").await?;
+                rank.set_up(job, team, None).await?;
                 rank.tell(&Order::Open).await?;
                 rank.hear().await
             };

@@ -3,6 +3,7 @@
 use std::{collections::HashSet, process::Stdio, time::Duration};
 
 use reshard_base::{Error, Result};
+use reshard_client::LaunchId;
 use reshard_kit::{Cluster, Process};
 use reshard_net::Role;
 use serde::Serialize;
@@ -55,9 +56,14 @@ impl RankProcess {
     }
 
     /// Tells the rank who it is, and waits until it has connected.
-    pub async fn set_up(&mut self, job: &Job, team: Team, run: &str) -> Result<Reply> {
+    pub async fn set_up(&mut self, job: &Job, team: Team, launch: Option<LaunchId>) -> Result<Reply> {
         let (workload, mesh) = (&job.workload, team.mesh(&job.workload));
-        let writer = || WriterSetup { rank: self.rank, world_size: mesh.ranks(), run: run.to_owned() };
+        let writer = || WriterSetup {
+            rank: self.rank,
+            world_size: mesh.ranks(),
+            launch: launch.expect("writers start in a launch").to_string(),
+            run: "bench".into(),
+        };
         let parts = mesh.parts(self.rank);
         let reader = || {
             let earlier_ranks =

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Add};
 
+use reshard_client::LaunchId;
 use reshard_client::NodeStats;
 use reshard_kit::Usage;
 use serde::{Deserialize, Serialize};
@@ -20,9 +21,9 @@ pub enum Step {
     /// Start the nodes of the cluster that has this administrator's URL.
     StartNodes { url: String },
     /// Start the ranks, and wait until they have connected.
-    StartRanks { run: String },
+    StartRanks { launch: LaunchId },
     /// Kill the writers, and start others in their place.
-    RelaunchWriters { run: String },
+    RelaunchWriters { launch: LaunchId },
     /// Before this version, end the reader hosts that leave, and replace the readers that turn over.
     Churn { version: u64 },
     /// Measure the rates of memory and disk, and get ready for the next step.

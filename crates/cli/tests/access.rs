@@ -94,7 +94,13 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
     above_writer.extend([heartbeat(NodeId(1), true), heartbeat(holder, false)]);
     let writes = [
         opening("m".into(), 1),
-        CatalogRequest::Leave { group: publish.group, rank: 0, reason: "left".into(), lacks_room: false },
+        CatalogRequest::Leave {
+            group: publish.group,
+            rank: 0,
+            reason: "left".into(),
+            lacks_room: false,
+            ends_launch: false,
+        },
         CatalogRequest::Receipt(Receipt { publish, rank: 0, extents: vec![], closing: None }),
     ];
     let for_nodes = [

@@ -28,7 +28,7 @@ async fn every_rank_of_a_bad_group_learns_why() {
         (rows(4, 8, [8, 4], "f32"), 3, &["world", "rank"]),
     ];
     for (second, world_size, words) in cases {
-        let group = WriterOptions::default();
+        let group = WriterOptions { launch: Some(store.launch()), ..WriterOptions::default() };
         let opens =
             [(0, 2, rows(0, 4, [8, 4], "f32")), (1, world_size, second)].map(|(rank, world_size, shard)| {
                 store.writer("m", vec![shard], WriterOptions { rank, world_size, ..group.clone() }, WAIT)

@@ -79,7 +79,12 @@ async fn status_names_holds_late_ranks_and_dead_nodes() {
 
     let _held = store.hold("m", Selector::Latest, WAIT).await.unwrap();
     let ranks = [0, 1, 2].map(|rank| cut(&small_model(2), &[(rank, 3)]));
-    let group = WriterOptions { world_size: 3, run: "launch".into(), ..WriterOptions::default() };
+    let group = WriterOptions {
+        world_size: 3,
+        launch: Some(store.launch()),
+        run: "launch".into(),
+        ..WriterOptions::default()
+    };
     let opens = (0..).zip(&ranks).map(|(rank, pieces)| {
         store.writer("m", shards(pieces), WriterOptions { rank, ..group.clone() }, WAIT)
     });

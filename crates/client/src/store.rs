@@ -15,6 +15,7 @@ use reshard_proto::{
     ClusterStatus, Durability, Manifest, ModelSummary, NodeStats, Selector, Settings, SyncReport,
     VersionInfo,
     catalog::Change,
+    launch::LaunchId,
     message::{CatalogRequest, CatalogResponse, DataRequest, DataResponse},
 };
 use reshard_session::expect;
@@ -23,7 +24,6 @@ use reshard_stager::Stagings;
 
 use crate::{
     Held, ListingOptions, Reader, Tensor, Writer, WriterOptions, local::LocalNode, moving_on::MovingOn,
-    writer::Manner,
 };
 
 const MAY_STILL_CHANGE: &str = "asking the catalog, which may still make the change";
@@ -148,6 +148,12 @@ impl Store {
         _ = tokio::time::timeout(timeout, self.session.goodbyes.wait()).await;
     }
 
+    /// Draws a new launch. Rank 0 does that whenever its job starts or goes back to a checkpoint, and sends it to the
+    /// other ranks for their [`WriterOptions::launch`].
+    pub fn launch(&self) -> LaunchId {
+        LaunchId::draw(|| self.session.environment.random_u64())
+    }
+
     /// Opens one rank of a writer group, and returns once all ranks have.
     pub async fn writer(
         &self,
@@ -156,19 +162,7 @@ impl Store {
         options: WriterOptions,
         timeout: Duration,
     ) -> Result<Writer> {
-        Writer::open(self, model, shards, options, Manner::Named, timeout).await
-    }
-
-    /// [`Self::writer`] for ranks that have drawn their run's name together, so that no other launch can have it.
-    #[doc(hidden)]
-    pub async fn writer_of_drawn_run(
-        &self,
-        model: &str,
-        shards: Vec<Shard>,
-        options: WriterOptions,
-        timeout: Duration,
-    ) -> Result<Writer> {
-        Writer::open(self, model, shards, options, Manner::Drawn, timeout).await
+        Writer::open(self, model, shards, options, false, timeout).await
     }
 
     /// The same, for a group that leaves the model's open writers alone unless it commits, as an import's does.
@@ -180,7 +174,7 @@ impl Store {
         options: WriterOptions,
         timeout: Duration,
     ) -> Result<Writer> {
-        Writer::open(self, model, shards, options, Manner::Standby, timeout).await
+        Writer::open(self, model, shards, options, true, timeout).await
     }
 
     /// Opens a reader. The model needn't exist yet: the shards are checked against each version's layout.

@@ -2,7 +2,6 @@
 
 use std::{
     env, fs, io,
-    net::{IpAddr, ToSocketAddrs},
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
 };
@@ -18,26 +17,6 @@ use rustix::{
 use crate::Url;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-
-/// What else the host that is called `name` may be called: that name, and its addresses. If it is this host, those are
-/// all its names and addresses but loopback, which says nothing of which host is meant. It may wait for a name server.
-pub fn names_of_host(name: &str) -> Vec<String> {
-    let is_anywhere = |address: &IpAddr| address.is_loopback() || address.is_unspecified();
-    let found = (name.trim_matches(['[', ']']), 0).to_socket_addrs().into_iter().flatten();
-    let mut addresses: Vec<_> = found.map(|found| found.ip()).collect();
-    let own: Vec<_> =
-        if_addrs::get_if_addrs().into_iter().flatten().map(|interface| interface.ip()).collect();
-    let mut names = Vec::new();
-    if addresses.iter().any(|address| is_anywhere(address) || own.contains(address)) {
-        names.push(host_name());
-        addresses.extend(own);
-    }
-    if name != "localhost" && name.parse::<IpAddr>().is_err() {
-        names.push(name.to_owned());
-    }
-    addresses.retain(|address| !is_anywhere(address));
-    names.into_iter().chain(addresses.iter().map(IpAddr::to_string)).collect()
-}
 
 /// This user's private folder for sockets: `$RESHARD_RUNTIME_DIR`, else `/tmp/reshard-UID`. It is created.
 ///

@@ -45,7 +45,7 @@ pub use file_handle::file_handle;
 pub use fork::SocketFd;
 pub use host::{
     default_host_id, default_socket, host_name, is_damaged_metadata, knows_its_machine, make_private_dir,
-    names_of_host, raise_file_limit, runtime_dir,
+    raise_file_limit, runtime_dir,
 };
 pub use link::{Dialling, Link, Transport};
 pub use listener::{Greeted, Incoming, Listener, MAX_CONNECTIONS};

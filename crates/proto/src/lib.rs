@@ -10,23 +10,21 @@
 
 #![forbid(unsafe_code)]
 
-mod attempt;
 pub mod catalog;
 pub mod chain;
 mod ids;
 mod inventory;
+pub mod launch;
 pub mod leader;
 pub mod limits;
 pub mod message;
 pub mod placement;
 mod public;
 pub mod pull;
-pub mod rejoin;
 pub mod salvage;
 mod site;
 pub mod sizing;
 
-pub use attempt::{Attempt, Rendezvous};
 pub use ids::*;
 pub use inventory::*;
 pub use message::manifest::*;

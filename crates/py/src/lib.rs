@@ -33,7 +33,7 @@ mod _native {
         store::Store,
         targets::refuse_mapped_twice,
         wait::{Canceller, check_cancelled},
-        writer::{Commit, Writer},
+        writer::{Commit, Writer, draw_launch},
     };
 
     #[pymodule_export]

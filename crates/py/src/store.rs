@@ -97,22 +97,26 @@ impl Store {
         py: Python<'_>,
         model: &str,
         arrays: &Arrays,
-        launch: (u32, u32, Option<String>, bool),
+        place: (u32, u32, Option<String>, Option<String>),
         aliases: Vec<(String, String)>,
         timeout: f64,
     ) -> PyResult<Writer> {
-        let (rank, world_size, run, is_drawn) = launch;
-        let run = run.unwrap_or_else(|| WriterOptions::default().run);
-        let (shards, options) = (arrays.shards.clone(), WriterOptions { rank, world_size, run, aliases });
-        let writer = self.handle.call_moving(py, arrays.bytes, async |store| match is_drawn {
-            true => store.writer_of_drawn_run(model, shards, options, seconds(timeout)).await,
-            false => store.writer(model, shards, options, seconds(timeout)).await,
+        let ((rank, world_size, launch, run), shards) = (place, arrays.shards.clone());
+        let writer = self.handle.call_moving(py, arrays.bytes, async |store| {
+            let run = run.or_else(|| launch.clone()).unwrap_or_else(|| WriterOptions::default().run);
+            let launch = launch.as_deref().map(str::parse).transpose()?;
+            let options = WriterOptions { rank, world_size, launch, run, aliases };
+            store.writer(model, shards, options, seconds(timeout)).await
         })?;
         Ok(Writer(self.handle.child("writer", Some(writer).into())))
     }
 
-    fn writer_would_continue(&self, model: &str, rank: u32, world_size: u32) -> PyResult<bool> {
-        Ok(reshard_client::Writer::would_continue(&*self.handle.get()?, model, rank, world_size))
+    /// Whether this rank has met a failure in a launch, and whether it would continue in its old group.
+    fn launch_state(&self, model: &str, launch: &str, rank: u32, world_size: u32) -> PyResult<(bool, bool)> {
+        let store = self.handle.get()?;
+        let state = |launch| reshard_client::Writer::launch_state(&store, model, launch, rank, world_size);
+        let state = launch.parse().map(state).unwrap_or_default();
+        Ok((state.has_failed, state.would_continue))
     }
 
     /// With no `name`, the reader isn't listed.

@@ -1,7 +1,7 @@
 //! Publishing.
 
 use pyo3::prelude::*;
-use reshard_client::{self as client, Error, PublishOptions};
+use reshard_client::{self as client, Error, LaunchId, PublishOptions};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
@@ -19,6 +19,12 @@ struct Options {
     pin: Option<String>,
     step: Option<i64>,
     move_pin: bool,
+}
+
+/// A new launch's id.
+#[pyfunction]
+pub fn draw_launch() -> String {
+    LaunchId::draw(reshard_base::random_u64).to_string()
 }
 
 /// Empty while it is being closed. No call keeps the lock while it waits, since a signal's handler may close the
@@ -63,8 +69,13 @@ impl Writer {
         self.tell(client::Writer::vouch);
     }
 
+    /// The call has an error already. If this step ends the launch, the next writer says so.
     fn note_failed_step(&self, step: i64) {
-        self.tell(move |writer| writer.note_failed_step(step));
+        self.tell(move |writer| _ = writer.note_failed_step(step));
+    }
+
+    fn note_lost_commit(&self) {
+        self.tell(|writer| writer.note_lost_commit());
     }
 
     fn abandon(&self, reason: String) {

@@ -6,7 +6,7 @@
 use std::{
     any::Any,
     panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
-    sync::{Arc, LazyLock},
+    sync::Arc,
     time::SystemTime,
 };
 
@@ -19,8 +19,6 @@ use tokio::{
     task::{AbortHandle, JoinHandle, JoinSet},
 };
 use tokio_util::task::AbortOnDropHandle;
-
-use crate::launcher::{Agent, RANKS_VARIABLE};
 
 /// The values of which a process has one, each of its own type.
 pub type Globals = Mutex<Vec<Arc<dyn Any + Send + Sync>>>;
@@ -43,14 +41,6 @@ pub trait Process: Send + Sync {
     fn host_id(&self) -> Result<String>;
     /// See [`Environment::name`].
     fn name(&self) -> String;
-    /// See [`Environment::names_of_host`].
-    fn names_of_host(&self, name: Option<&str>) -> Vec<String> {
-        name.into_iter().map(Into::into).collect()
-    }
-    /// See [`Environment::is_orphaned`].
-    fn is_orphaned(&self) -> bool {
-        false
-    }
     /// See [`Environment::global`].
     fn globals(&self) -> &Globals;
 }
@@ -65,8 +55,6 @@ pub struct Environment {
 impl Environment {
     /// The operating system's process, with the caller's runtime.
     pub fn real() -> Self {
-        // An orphan has new ancestors, so its agent can only be found early.
-        LazyLock::force(&AGENT);
         Self::new(Arc::new(RealProcess))
     }
 
@@ -147,18 +135,6 @@ impl Environment {
         self.process.name()
     }
 
-    /// The names and addresses by which others may know the host that this one calls `name`. With none it gives this
-    /// host's name.
-    pub async fn names_of_host(&self, name: Option<String>) -> Vec<String> {
-        let process = self.process.clone();
-        self.blocking(move || process.names_of_host(name.as_deref())).await
-    }
-
-    /// Whether torchrun started the process, and has ended since the process first connected.
-    pub fn is_orphaned(&self) -> bool {
-        self.process.is_orphaned()
-    }
-
     /// The process's one value of this type. It stands in for a `static`, which simulated processes would share.
     pub fn global<T: Default + Send + Sync + 'static>(&self) -> Arc<T> {
         let mut globals = self.process.globals().lock();
@@ -176,9 +152,6 @@ async fn supervised<T: Send>(process: Arc<dyn Process>, task: impl Future<Output
     process.supervise(Box::pin(async { output = Some(task.await) })).await;
     output.expect("supervision returns only once the task has")
 }
-
-static AGENT: LazyLock<Option<Agent>> =
-    LazyLock::new(|| std::env::var_os(RANKS_VARIABLE).and_then(|_| Agent::find()));
 
 struct RealProcess;
 
@@ -213,14 +186,6 @@ impl Process for RealProcess {
 
     fn name(&self) -> String {
         format!("{}:{}", reshard_net::host_name(), std::process::id())
-    }
-
-    fn names_of_host(&self, name: Option<&str>) -> Vec<String> {
-        name.map_or_else(|| vec![reshard_net::host_name()], reshard_net::names_of_host)
-    }
-
-    fn is_orphaned(&self) -> bool {
-        AGENT.is_some_and(Agent::has_ended)
     }
 
     fn globals(&self) -> &Globals {

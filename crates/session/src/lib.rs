@@ -9,7 +9,6 @@ mod catalog;
 mod claims;
 mod envelope;
 mod environment;
-mod launcher;
 mod lease;
 mod marks;
 mod once;

@@ -4,20 +4,18 @@ from __future__ import annotations
 
 import math
 import os
-import secrets
 from collections import Counter
-from collections.abc import Callable, Hashable, Iterable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
 
 from reshard import Commit, InvalidArgument, Shard, Store, Writer
-from reshard._arguments import refuse, text
+from reshard._arguments import flag, refuse, text
 from reshard._closing import ClosingAfterCommits
 from reshard._files import file_shards
 from reshard._shard import examine
-from reshard._writer import DrawnRun
 
 from . import _names
 from ._binding import Binding
@@ -33,10 +31,19 @@ from ._yielded import Copies, Survey
 class _Agreed(NamedTuple):
     """What the ranks settled when they last made a Publisher for a model."""
 
-    run: str
+    launch: str | None
     aliases: dict[str, str]
     #: What the source yields, if it is of that kind.
     survey: Survey | None
+
+
+class _Past(NamedTuple):
+    """What one rank brings to the choice of a launch."""
+
+    launch: str | None
+    has_failed: bool
+    relaunch: bool
+    drawn: str
 
 
 class BySource(NamedTuple):
@@ -45,7 +52,7 @@ class BySource(NamedTuple):
     dtype_of: Callable[[str, Mapping[str, torch.Tensor]], torch.dtype | None]
 
 
-# By process id and model. A new Publisher keeps the run's name, so that the ranks' steps are compared.
+# By process id and model. After a failure a new Publisher keeps the launch, in which ranks are levelled.
 _agreed: dict[tuple[int, str], _Agreed] = {}
 
 
@@ -53,7 +60,7 @@ class Publisher(ClosingAfterCommits):
     """Publishes a module or a dict of tensors. Every rank of `group` makes one, and they open together.
 
     After any failure, and to change the tensors' names, shapes or cuts, every rank makes a new one. Give
-    `publish` a `step`, so that ranks which heard of the failure one step apart meet again.
+    `publish` a `step` that grows, so that ranks which heard of the failure one step apart meet again.
 
     Args:
         store: From `reshard.connect`.
@@ -67,6 +74,8 @@ class Publisher(ClosingAfterCommits):
         names: "checkpoint" publishes the names, shapes and config that the model's `save_pretrained` would.
         merge_lora: Publish a PEFT model as its base model with the LoRA merged in. The model doesn't change.
         files: Small files by name, such as a tokenizer's, for `reshard export` to write. Rank 0's count.
+        relaunch: Start a new launch even after a failure, to go back to a checkpoint or to admit a restarted
+            rank. All ranks must then go on from one step. With no failure, each Publisher starts one.
         timeout: Seconds to wait for the other ranks.
     """
 
@@ -81,6 +90,7 @@ class Publisher(ClosingAfterCommits):
         names: Names = "module",
         merge_lora: bool = False,
         files: Mapping[str, bytes | str] | None = None,
+        relaunch: bool = False,
         timeout: float | None = None,
     ) -> None:
         self._source, self._store_as = source, store_as
@@ -90,10 +100,12 @@ class Publisher(ClosingAfterCommits):
 
         key = (os.getpid(), text("the model's name", name))
         last = _agreed.get(key)
+        old = None if last is None else last.launch
+        has_failed, would_continue = store._native.launch_state(name, old or "", team.rank, team.size)
         looks: list[Survey | tuple[Scan, dict[str, Entry]]] = []
         settled: list[tuple[Scan, dict[str, Entry]]] = []
 
-        def prepare(survey: Survey | None = None) -> tuple[str, str | None]:
+        def prepare(survey: Survey | None = None) -> tuple[_Past, str | None]:
             if not (
                 store_as is None
                 or store_as in CASTABLE
@@ -108,17 +120,18 @@ class Publisher(ClosingAfterCommits):
             looks.append(look)
             own = {} if isinstance(look, Survey) or team.rank else look[0].files(self._main_dtype(*look))
             self._files: list[Shard] = [] if team.rank else file_shards(own, files)
-            run = secrets.token_hex(8) if last is None else last.run
-            return run, look.wholes() if isinstance(look, Survey) else None
+            past = _Past(old, has_failed, flag("relaunch", relaunch), store.launch())
+            return past, look.wholes() if isinstance(look, Survey) else None
 
-        if last is not None and store._native.writer_would_continue(name, team.rank, team.size):
+        if last is not None and would_continue and not relaunch:
             # Only this rank has had an error, for a skipped publish. The others are in no collective.
-            (run, _), self._aliases, survey = prepare(last.survey), last.aliases, last.survey
+            prepare(last.survey)
+            launch, self._aliases, survey = last
             self._bind_first(*self._settle(looks.pop()), team.size)
         else:
             call = team.call(f"Publisher() of model {name!r}", timeout)
-            runs, wholes = zip(*call.agree(prepare), strict=True)
-            run, look = runs[0], looks.pop()
+            pasts, wholes = zip(*call.agree(prepare), strict=True)
+            launch, look = _next_launch(pasts), looks.pop()
             survey = look.shared_with(wholes, team.rank) if isinstance(look, Survey) else None
             call.agree(lambda: settled.append(self._settle(survey or look)))
             scan, entries = settled.pop()
@@ -126,7 +139,7 @@ class Publisher(ClosingAfterCommits):
                 call, {it: self._memory(it, entry) for it, entry in entries.items()}
             )
             call.agree(lambda: self._bind_first(scan, entries, team.size))
-        _agreed[key] = _Agreed(run, self._aliases, survey)
+        _agreed[key] = _Agreed(launch, self._aliases, survey)
         binding = self._binding
         assert binding is not None
         self._writer: Writer = store.writer(
@@ -134,7 +147,7 @@ class Publisher(ClosingAfterCommits):
             binding.shards,
             rank=team.rank,
             world_size=team.size,
-            run=DrawnRun(run),
+            launch=launch,
             aliases=self._aliases,
             timeout=timeout,
         )
@@ -175,6 +188,10 @@ class Publisher(ClosingAfterCommits):
         """Wait for the last commit, and end the group. It raises a failure that nobody has seen yet."""
         self._binding = self._copies = None
         self._writer.close(timeout)
+
+    def _vouch(self) -> None:
+        """The ranks have just voted, and relaunch after any failure, so the next step is only a label."""
+        self._writer._native.vouch()
 
     def _first_look(self, survey: Survey | None) -> Survey | tuple[Scan, dict[str, Entry]]:
         """A source that yields may make collective calls, so it isn't run if there is a survey of it."""
@@ -274,6 +291,20 @@ class Publisher(ClosingAfterCommits):
         if callable(self._store_as):
             return self._store_as(name)
         return self._store_as if scan.tensors[entry.locals[0].position].dtype in CASTABLE else None
+
+
+def _next_launch(pasts: Sequence[_Past]) -> str | None:
+    """Ranks may have heard of a failure a step apart, and only their old launch can level them again."""
+    if len(pasts) == 1:
+        return None
+    if any(it.relaunch for it in pasts) or not any(it.has_failed for it in pasts):
+        return pasts[0].drawn
+    if len({it.launch for it in pasts}) > 1:
+        raise InvalidArgument(
+            "the last Publisher failed, and not all of these ranks were in its launch; bring all ranks to "
+            "one step, and give `relaunch=True` on each"
+        )
+    return pasts[0].launch
 
 
 def _refuse_changes(names: Iterable[str]) -> None:

@@ -174,6 +174,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
 
     def _publish(self, publisher: Publisher, step: int) -> int:
         timeout = self._init.timeout
+        publisher._vouch()
         return publisher.publish(step=step, meta=self._meta, timeout=timeout).wait(timeout)
 
     def _publish_unless_changed(self, publisher: Publisher, step: int) -> int | None:
@@ -192,7 +193,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         rank, buffers = self._team.rank, self._buffers
         self._meta = _buffers.meta_for({it for _, endings in buffers for it in endings})
         of_others = {name for whole, _ in buffers[:rank] for name in whole}
-        options = dict(init.publisher)
+        options = {**init.publisher, "relaunch": True}
 
         def choose() -> None:
             if "names" not in options:

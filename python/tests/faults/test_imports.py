@@ -36,11 +36,14 @@ def stuck_in_mid_publish(make_cluster):
     """A cluster with room for one version, its weights, and two ranks, of which one has published them."""
     cluster = make_cluster(["voter"] * 2, ["--disk", "30MiB"]).up()
     store = cluster.connect()
+    launch = store.launch()
     weights = np.random.default_rng(0).integers(0, 256, 20 << 20, dtype=np.uint8)
 
     def open_rank(rank):
         shards = [] if rank else [reshard.Shard("w", weights, (0,), weights.shape)]
-        return store.writer("m", shards, rank=rank, world_size=2, run="stuck", timeout=PATIENCE)
+        return store.writer(
+            "m", shards, rank=rank, world_size=2, launch=launch, run="stuck", timeout=PATIENCE
+        )
 
     with ThreadPoolExecutor(2) as pool:
         ranks = list(pool.map(open_rank, range(2)))

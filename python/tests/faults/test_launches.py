@@ -1,18 +1,12 @@
 """Ranks of two launches that have one run name."""
 
-import subprocess
-import sys
-
-import pytest
-
 from .rig import PATIENCE, Remote, until, within
 
 OPEN = """
 shards = [reshard.Shard("w", np.full(1, {value}), ({rank},), (2,))]
-writer = reshard.connect().writer("m", shards, rank={rank}, world_size=2, run="job", timeout={timeout})
+place = dict(rank={rank}, world_size=2, launch="{launch}", run="job")
+writer = reshard.connect().writer("m", shards, **place, timeout={timeout})
 writer.publish(step=1).wait()"""
-TORCHRUN = {"TORCHELASTIC_RUN_ID": "none", "TORCHELASTIC_RESTART_COUNT": "0", "WORLD_SIZE": "2"}
-TORCHRUN |= {"TORCHELASTIC_MAX_RESTARTS": "0"}
 
 
 def waiting(cluster):
@@ -21,56 +15,17 @@ def waiting(cluster):
     return sorted(it["waiting_for"] for it in groups if it["phase"] == "opening")
 
 
-@pytest.mark.parametrize("own_name", ["localhost", "10.98.0.1"])
-def test_launches_with_different_masters_commit_no_mix(make_cluster, own_name):
+def test_a_leftover_with_the_new_ranks_run_step_and_environment_stays_out(make_cluster):
     cluster = make_cluster(["voter"] * 3).up()
-    first, second, third = cluster.hosts
-    first.run("ip addr add 10.98.0.1/24 dev eth0")
-
-    def start(host, rank, master, port, value):
-        variables = TORCHRUN | {"GROUP_WORLD_SIZE": "2", "GROUP_RANK": str(rank), "RANK": str(rank)}
-        variables |= {"MASTER_ADDR": master, "MASTER_PORT": str(port)}
-        remote = Remote(host)
-        remote(f"import os; os.environ.update({variables})\n0")
-        remote.send(OPEN.format(rank=rank, value=value, timeout=10 * PATIENCE))
-        return remote
-
-    master = start(first, 0, own_name, 29500, 1)
-    _strangers = start(second, 1, first.ip, 29501, 2), start(second, 1, third.ip, 29500, 3)
-    until(lambda: waiting(cluster) == [[0], [0], [1]], "three launches that wait apart")
-    partner = start(second, 1, first.ip, 29500, 1)
-    assert [master.receive(), partner.receive()] == ["1", "1"]
-    assert cluster.connect().get("m", "w").tolist() == [1, 1]
-
-
-def test_ranks_that_drew_their_run_name_gather_whatever_their_masters(make_cluster):
-    ranks = [Remote(host) for host in make_cluster(["voter"] * 2).up().hosts]
-    for rank, remote in enumerate(ranks):
-        variables = TORCHRUN | {"MASTER_ADDR": "localhost", "MASTER_PORT": str(29500 + rank)}
-        remote(f"import os; os.environ.update({variables}); from reshard._writer import DrawnRun\n0")
-        remote.send(OPEN.format(rank=rank, value=1, timeout=PATIENCE).replace('"job"', 'DrawnRun("job")'))
-    assert [remote.receive() for remote in ranks] == ["1", "1"]
-
-
-# What setproctitle does: it moves the variables, and overwrites the bytes that /proc shows.
-SET_TITLE = """
-import ctypes, os
-os.environ.update(dict(os.environ))
-start, end = map(int, open("/proc/self/stat").read().split()[49:51])
-ctypes.memset(start, 0, end - start)
-"""
-
-
-@pytest.mark.parametrize("prelude", ["", SET_TITLE], ids=["plain", "titled"])
-def test_a_rank_whose_torchrun_was_killed_stops_opening(make_cluster, prelude):
-    cluster = make_cluster(["voter"] * 3).up()
-    script = prelude + "import numpy as np, reshard" + OPEN.format(rank=1, value=1, timeout=PATIENCE)
-    rank = [sys.executable, "-c", script]
-    agent = f"import os, subprocess; subprocess.run({rank}, env=os.environ | {TORCHRUN})"
-    process = cluster.hosts[0].popen([sys.executable, "-c", agent], stderr=subprocess.PIPE, text=True)
-    until(lambda: waiting(cluster) == [[0]], "the rank")
-    process.kill()
-    assert "Conflict: the torchrun that started this rank has ended" in process.stderr.read()
+    store = cluster.connect()
+    old, new = store.launch(), store.launch()
+    leftover, first, second = map(Remote, cluster.hosts)
+    leftover.send(OPEN.format(rank=1, value=1, launch=old, timeout=10 * PATIENCE))
+    until(lambda: waiting(cluster) == [[0]], "the leftover")
+    first.send(OPEN.format(rank=0, value=2, launch=new, timeout=10 * PATIENCE))
+    until(lambda: waiting(cluster) == [[0], [1]], "two launches that wait apart")
+    assert [second(OPEN.format(rank=1, value=2, launch=new, timeout=PATIENCE)), first.receive()] == ["1", "1"]
+    assert store.get("m", "w").tolist() == [2, 2]
 
 
 def test_a_dead_ranks_opening_does_not_end_a_launch_that_is_gathering(make_cluster):
@@ -81,8 +36,10 @@ def test_a_dead_ranks_opening_does_not_end_a_launch_that_is_gathering(make_clust
         rank.send(f"store = reshard.connect(timeout={PATIENCE})\nstore.latest('m', timeout={PATIENCE})")
     assert {it.receive() for it in ranks} == {"None"}
 
+    launch = cluster.connect().launch()
+
     def open_as(remote, rank):
-        code = OPEN.format(rank=rank, value=1, timeout=5 * PATIENCE)
+        code = OPEN.format(rank=rank, value=1, launch=launch, timeout=5 * PATIENCE)
         remote.send(code.replace("reshard.connect()", "store"))
 
     def unacknowledged():

@@ -1,4 +1,4 @@
-"""Leftover ranks, and spill files that fail with no store in reach."""
+"""Spill files that fail with no store in reach."""
 
 import contextlib
 import os
@@ -12,17 +12,7 @@ from known import known_bug
 
 import reshard
 
-from .rig import PATIENCE, Remote, publish, until
-from .test_launches import OPEN, waiting
-
-
-@known_bug("leftover-rank-with-the-same-environment")
-def test_a_leftover_with_the_new_ranks_environment_stays_out(make_cluster):
-    cluster = make_cluster(["voter"] * 3).up()
-    leftover, new = Remote(cluster.hosts[0]), Remote(cluster.hosts[1])
-    leftover.send(OPEN.format(rank=1, value=1, timeout=PATIENCE))
-    until(lambda: waiting(cluster) == [[0]], "the leftover")
-    assert new(OPEN.format(rank=0, value=2, timeout=10)).startswith("Timeout")
+from .rig import PATIENCE, publish, until
 
 
 def spill(make_cluster, size):

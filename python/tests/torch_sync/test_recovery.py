@@ -93,3 +93,54 @@ def test_ranks_that_agree_to_reopen_lose_only_the_failed_step(ranks, store, mode
     store.configure(model, retain=100)
     ranks.run(train_in_lockstep, model)
     assert saved_steps(store, model) == [1, 2, 4, 5, 6, 7, 8, 9]
+
+
+def go_back(store, model):
+    rank = dist.get_rank()
+    state = {f"rank{rank}": torch.zeros(1)}
+
+    def save(publisher, step):
+        state[f"rank{rank}"].fill_(step)
+        publisher.publish(step=step).wait()
+
+    # With no failure, each Publisher is a new launch.
+    for step in 7, 5:
+        with Publisher(store, model, state) as publisher:
+            save(publisher, step)
+    publisher = Publisher(store, model, state)
+    with pytest.raises(reshard.Error, match="meta"):
+        publisher.publish(step=6, meta=float("nan") if rank == 0 else None).wait()
+
+    publisher = Publisher(store, model, state)
+    dist.barrier()
+    with pytest.raises(reshard.InvalidArgument, match=r"step 3 after step 6.*relaunch=True"):
+        save(publisher, 3)
+    with pytest.raises(reshard.InvalidArgument, match="the launch is over"):
+        Publisher(store, model, state)
+    with Publisher(store, model, state, relaunch=True) as publisher:
+        save(publisher, 3)
+
+
+def test_after_a_failure_going_back_takes_a_relaunch(ranks, store, model):
+    store.configure(model, retain=100)
+    ranks.run(go_back, model)
+    assert saved_steps(store, model) == [7, 5, 3]
+
+
+def restart_one_rank(store, model):
+    state = {f"rank{dist.get_rank()}": torch.ones(1)}
+    publisher = Publisher(store, model, state)
+    with pytest.raises(reshard.InvalidArgument, match="meta"):
+        publisher.publish(step=1, meta=float("nan"))
+    if dist.get_rank() == 1:
+        # A restarted process remembers no Publisher.
+        reshard.torch._publisher._agreed.clear()
+    with pytest.raises(reshard.InvalidArgument, match=r"not all of these ranks.*relaunch=True"):
+        Publisher(store, model, state)
+    with Publisher(store, model, state, relaunch=True) as publisher:
+        publisher.publish(step=1)
+
+
+def test_after_a_failure_a_restarted_rank_takes_a_relaunch(ranks, store, model):
+    ranks.run(restart_one_rank, model)
+    assert saved_steps(store, model) == [1]

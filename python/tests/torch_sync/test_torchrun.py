@@ -7,7 +7,7 @@ import sys
 # second, rank 0 comes only once rank 1 is either waiting for it or has opened with the leftover.
 WORKER = """
 import json, os, subprocess, sys, time
-import numpy as np, reshard
+import numpy as np, reshard, torch.distributed as dist
 
 model, pid_file = sys.argv[1:3]
 rank, attempt = int(os.environ["RANK"]), int(os.environ["TORCHELASTIC_RESTART_COUNT"])
@@ -20,9 +20,18 @@ def wait_for(condition):
         time.sleep(0.1)
 
 if "leftover" in sys.argv:
+    launch = sys.argv[-1]
+else:
+    dist.init_process_group("gloo", f"file://{pid_file}-meeting-{attempt}", rank=rank, world_size=2)
+    drawn = [reshard.connect().launch() if rank == 0 else None]
+    dist.broadcast_object_list(drawn)
+    launch = drawn[0]
+    dist.destroy_process_group()
+
+if "leftover" in sys.argv:
     pass
 elif attempt == 0 and rank == 0:
-    leftover = subprocess.Popen([sys.executable, *sys.argv, "leftover"], start_new_session=True)
+    leftover = subprocess.Popen([sys.executable, *sys.argv, "leftover", launch], start_new_session=True)
     with open(pid_file, "w") as file:
         file.write(str(leftover.pid))
     sys.exit()
@@ -33,7 +42,8 @@ elif rank == 0:
     wait_for(lambda groups: [group["waiting_for"] for group in groups] != [[1]])
 
 shards = [reshard.Shard("w", np.full(1, attempt), (rank,), (2,))]
-with reshard.connect().writer(model, shards, rank=rank, world_size=2, run="job", timeout=120) as writer:
+place = dict(rank=rank, world_size=2, launch=launch, run="job")
+with reshard.connect().writer(model, shards, **place, timeout=120) as writer:
     writer.publish(step=0).wait()
 """
 

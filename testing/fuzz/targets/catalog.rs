@@ -52,8 +52,9 @@ fn conversation(group: u64) -> Vec<u8> {
             token,
             host,
             declaration,
-            attempt: Default::default(),
-            past: None,
+            launch: reshard_proto::launch::LaunchId::draw(|| 1),
+            process: token,
+            has_opened: false,
             has_heard_of: None,
             is_standby: false,
         }));
@@ -66,7 +67,7 @@ fn conversation(group: u64) -> Vec<u8> {
         let extents = layout.extents_of(rank).map(|index| (index, placed)).collect();
         let publish = PublishId { group, sequence: 0 };
         requests.push(Request::Attend { group, rank, stores: Hash::of(&[]), own_store: None });
-        requests.push(Request::Align { publish, rank, trail: reshard_proto::rejoin::Trail::at(publish, 1) });
+        requests.push(Request::Align { publish, rank, first_step: 0, step: 1 });
         requests.push(Request::Receipt(Receipt { publish, rank, extents, closing: Some(closing) }));
     }
     let changes = [

@@ -2,7 +2,9 @@
 
 use std::rc::Rc;
 
-use reshard_client::{Commit, Error, FOREVER, PublishOptions, Result, Sources, Writer, WriterOptions};
+use reshard_client::{
+    Commit, Error, FOREVER, LaunchId, PublishOptions, Result, Sources, Writer, WriterOptions,
+};
 use reshard_proto::PublishId;
 
 use crate::{
@@ -28,8 +30,13 @@ struct Rank<'a> {
 pub async fn run(process: &Rc<Process>, launch: &Launch, rank: u32) -> Result<()> {
     sleep_ms(0..if mishap(0.2) { 4000 } else { 200 }).await;
     let store = process.connect(chance(0.8)).await;
-    let options =
-        WriterOptions { rank, world_size: launch.world_size, run: launch.run.clone(), aliases: Vec::new() };
+    let options = WriterOptions {
+        rank,
+        world_size: launch.world_size,
+        launch: Some(LaunchId::draw(|| launch.id)),
+        run: launch.run.clone(),
+        aliases: Vec::new(),
+    };
     let mut trainer = Rank { process, launch, rank, waits: chance(0.5), judged: None };
     let (mut next_step, mut recoveries) = (0, 0);
     loop {
@@ -75,17 +82,17 @@ impl Rank<'_> {
         let may_pin = self.rank == 0 && self.launch.model != drills::MODEL;
         let move_pin = may_pin && chance(0.1);
         let kept = || (may_pin && chance(0.03)).then(|| format!("kept{}-{}", content.launch, content.step));
+        let is_ordered_by_steps = self.launch.gives_steps || self.launch.recoveries > 0;
         let options = PublishOptions {
             meta: (self.rank == 0).then(|| content.meta()),
             pin: if move_pin { Some(SERVED.into()) } else { kept() },
             move_pin,
-            step: Some(if self.launch.gives_steps || self.launch.recoveries > 0 {
-                content.step as i64
-            } else {
-                0
-            }),
+            step: Some(if is_ordered_by_steps { (content.step % self.launch.epoch) as i64 } else { 0 }),
             ..Default::default()
         };
+        if !is_ordered_by_steps {
+            writer.vouch();
+        }
         writer.publish(&Sources::contiguous([&array[..]]), options, FOREVER).await
     }
 

@@ -23,6 +23,8 @@ pub struct Launch {
     /// Whether their `step` tells the steps apart even if they never open again. If not, only the order of their
     /// publishes does.
     pub gives_steps: bool,
+    /// After how many steps their `step` begins again, which ends the launch and must mix nothing.
+    pub epoch: u64,
     /// Whether they publish a failed step again.
     pub retries: bool,
     /// The commits that its ranks were told of.
@@ -41,6 +43,7 @@ impl Launch {
             by_rows: chance(0.7),
             recoveries: if chance(0.5) { 3 } else { 0 },
             gives_steps: chance(0.5),
+            epoch: u64::MAX,
             retries: chance(0.3),
             acknowledgements: Cell::new(0),
         })
@@ -85,11 +88,14 @@ impl Launch {
 pub async fn keep_launching(model: &'static str) {
     let mut run = None;
     while !world().calm.get() {
-        let launch = Launch::new(model, run);
+        let mut launch = Launch::new(model, run);
+        if chance(0.15) {
+            Rc::get_mut(&mut launch).expect("it isn't shared yet").epoch = 2 + below(3) as u64;
+        }
         let patience = some_ms(if chance(0.25) { 0..2000 } else { 5000..40_000 });
-        let ended = timeout(patience, launch.clone().run()).await.is_ok();
-        // A run's name is only used again by ranks that have all left their old writers.
-        run = (ended && chance(0.5)).then(|| launch.run.clone());
+        _ = timeout(patience, launch.clone().run()).await;
+        // A run's name is only a label, so ranks that are left over may share it with the next launch.
+        run = chance(0.5).then(|| launch.run.clone());
         sleep_ms(0..500).await;
     }
 }

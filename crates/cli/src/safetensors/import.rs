@@ -89,13 +89,17 @@ async fn publish(
     client: &Client,
 ) -> Result<u64> {
     let extras_of = |rank: u32| extras.tensors().filter(move |_| rank == 0);
-    let group = WriterOptions { world_size: shares.len() as u32, ..WriterOptions::default() };
+    let group = WriterOptions {
+        world_size: shares.len() as u32,
+        launch: Some(store.launch()),
+        ..WriterOptions::default()
+    };
     let open = |(rank, share): (u32, &Share)| {
         let shards = share.shards.iter().cloned().chain(extras_of(rank).map(|(shard, _)| shard)).collect();
         let options = WriterOptions { rank, ..group.clone() };
         async move {
             match fences_first {
-                true => store.writer_of_drawn_run(model, shards, options, client.timeout()).await,
+                true => store.writer(model, shards, options, client.timeout()).await,
                 false => store.standby_writer(model, shards, options, client.timeout()).await,
             }
         }
@@ -105,7 +109,7 @@ async fn publish(
     // The ranks take turns, since each share is freed once its writer has a copy.
     for ((rank, share), writer) in (0..).zip(shares).zip(&mut writers) {
         let arrays = share.arrays().chain(extras_of(rank).map(|(_, array)| array)).collect::<Vec<_>>();
-        // The group has a run name of its own, and publishes only this once.
+        // The group has a launch of its own, and publishes only this once.
         writer.vouch();
         commits.push(
             writer.publish(&Sources::contiguous(arrays), options.clone(), client.bulk_timeout()).await?,

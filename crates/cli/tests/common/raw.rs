@@ -36,7 +36,7 @@ pub async fn ask_data(url: &str, door: &Address, request: &DataRequest) -> Resul
 pub fn opening(model: String, world_size: u32) -> CatalogRequest {
     let declaration = Declaration::new(&[Shard::whole("w", DType::U8, &[1])], &[], 1).unwrap();
     let (run, host) = ("run".into(), "host".into());
-    let (attempt, past, has_heard_of, is_standby) = Default::default();
+    let (has_heard_of, is_standby) = Default::default();
     CatalogRequest::Open(Opening {
         model,
         run,
@@ -45,8 +45,9 @@ pub fn opening(model: String, world_size: u32) -> CatalogRequest {
         token: 1,
         host,
         declaration,
-        attempt,
-        past,
+        launch: reshard_client::LaunchId::draw(|| 1),
+        process: 1,
+        has_opened: false,
         has_heard_of,
         is_standby,
     })

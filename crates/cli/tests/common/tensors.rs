@@ -135,7 +135,11 @@ pub async fn publish_ranks(
     options: PublishOptions,
 ) -> Result<u64> {
     let options = PublishOptions { step: options.step.or((ranks.len() > 1).then_some(0)), ..options };
-    let group = WriterOptions { world_size: ranks.len() as u32, ..WriterOptions::default() };
+    let group = WriterOptions {
+        world_size: ranks.len() as u32,
+        launch: Some(stores[0].launch()),
+        ..WriterOptions::default()
+    };
     let publishes = (0..).zip(ranks).zip(stores.iter().cycle()).map(async |((rank, pieces), store)| {
         let mut writer =
             store.writer(name, shards(pieces), WriterOptions { rank, ..group.clone() }, WAIT).await?;

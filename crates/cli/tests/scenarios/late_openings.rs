@@ -16,7 +16,7 @@ async fn an_opening_that_was_sent_before_a_group_opened_does_not_fence_it() {
     old.call(&CatalogRequest::Ping).await.unwrap();
     let seen = old.sighting().borrow().stamp;
     let declaration = Declaration::new(&[Shard::part("w", DType::U8, &[8], &[0], &[8])], &[], 1).unwrap();
-    let (model, run, host, attempt) = (MODEL.into(), "old".into(), "host".into(), Default::default());
+    let (model, run, host) = (MODEL.into(), "old".into(), "host".into());
     let opening = CatalogRequest::Open(Opening {
         model,
         run,
@@ -25,8 +25,9 @@ async fn an_opening_that_was_sent_before_a_group_opened_does_not_fence_it() {
         token: 1,
         host,
         declaration,
-        attempt,
-        past: None,
+        launch: rig.store.launch(),
+        process: 1,
+        has_opened: false,
         has_heard_of: None,
         is_standby: false,
     });

@@ -170,8 +170,15 @@ impl Rank {
     }
 
     pub async fn open_in(run: &str, store: &Store, like: &Model, rank: u32, world_size: u32) -> Self {
-        let place = (rank.into(), world_size.into());
-        let options = WriterOptions { rank, world_size, run: run.into(), ..Default::default() };
+        // A rig has a cluster of its own, in which a run's name stands for one launch.
+        let launch = (world_size > 1)
+            .then(|| reshard_client::LaunchId::draw(|| reshard_base::checksum(run.as_bytes())));
+        let options = WriterOptions { rank, world_size, launch, run: run.into(), ..Default::default() };
+        Self::open_with(options, store, like).await
+    }
+
+    async fn open_with(options: WriterOptions, store: &Store, like: &Model) -> Self {
+        let place = (options.rank.into(), options.world_size.into());
         Self {
             writer: store.writer(MODEL, shards(&cut(like, &[place])), options, WAIT).await.unwrap(),
             place,
@@ -179,7 +186,20 @@ impl Rank {
         }
     }
 
+    /// Opens a new launch.
     pub async fn open_two(stores: [&Store; 2], like: &Model) -> [Self; 2] {
+        let launch = Some(stores[0].launch());
+        let options =
+            |rank| WriterOptions { rank, world_size: 2, launch, run: "launch".into(), aliases: vec![] };
+        tokio::join!(
+            Self::open_with(options(0), stores[0], like),
+            Self::open_with(options(1), stores[1], like)
+        )
+        .into()
+    }
+
+    /// Opens the same launch each time.
+    pub async fn reopen_two(stores: [&Store; 2], like: &Model) -> [Self; 2] {
         tokio::join!(Self::open(stores[0], like, 0, 2), Self::open(stores[1], like, 1, 2)).into()
     }
 

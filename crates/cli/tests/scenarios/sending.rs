@@ -208,11 +208,11 @@ async fn a_delta_from_a_skipped_step_is_not_put_on_the_last_version() {
         let options = PublishOptions { step: Some(step), ..Default::default() };
         rank.writer.publish(&sources(&cut(model, &[(place, 2)])), options, WAIT).await.unwrap()
     };
-    let mut ranks = Rank::open_two([&rig.store; 2], &model).await;
+    let mut ranks = Rank::reopen_two([&rig.store; 2], &model).await;
     commit(&mut ranks, &model).await;
     ranks[0].writer.abandon("out of memory");
 
-    let [mut behind, mut ahead] = Rank::open_two([&rig.store; 2], &model).await;
+    let [mut behind, mut ahead] = Rank::reopen_two([&rig.store; 2], &model).await;
     // The skipped step and the next differ only in one element, so the delta between them fits any base.
     train(&mut model, 2);
     let skipped = model.clone();

@@ -29,14 +29,15 @@ async fn publish_step(ranks: &mut [Rank; 2], rank: usize, step: u64) -> Commit {
 #[tokio::test(flavor = "multi_thread")]
 async fn ranks_that_reopen_one_step_apart_meet_again_across_a_change_of_leader() {
     let rig = Rig::launch(&[BOTH, STORE], &[]).await;
-    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let mut ranks = Rank::reopen_two([&rig.store; 2], &weights(0)).await;
     let orphan = publish_step(&mut ranks, 1, 1).await;
+    ranks[0].writer.note_failed_step(1).unwrap();
     ranks[0].writer.abandon("out of memory");
     assert_error(orphan.wait(WAIT).await, Conflict, &["out of memory"]);
     let nothing = Sources::contiguous([]);
     assert_error(ranks[1].writer.publish(&nothing, at(2), WAIT).await, Conflict, &[]);
 
-    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let mut ranks = Rank::reopen_two([&rig.store; 2], &weights(0)).await;
     let ahead = publish_step(&mut ranks, 1, 3).await;
     assert_error(publish_step(&mut ranks, 0, 2).await.wait(WAIT).await, Conflict, &["step 2 was skipped"]);
     rig.stop(0, WAIT).await.unwrap();
@@ -50,12 +51,13 @@ async fn ranks_that_reopen_one_step_apart_meet_again_across_a_change_of_leader()
 #[tokio::test]
 async fn a_publish_that_its_session_never_begins_gets_a_conflict() {
     let rig = Rig::launch(&[BOTH, STORE], &[]).await;
-    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let mut ranks = Rank::reopen_two([&rig.store; 2], &weights(0)).await;
     let orphan = publish_step(&mut ranks, 1, 1).await;
+    ranks[0].writer.note_failed_step(1).unwrap();
     ranks[0].writer.abandon("out of memory");
     assert_error(orphan.wait(WAIT).await, Conflict, &["out of memory"]);
     assert_error(ranks[1].writer.publish(&Sources::contiguous([]), at(2), WAIT).await, Conflict, &[]);
-    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let mut ranks = Rank::reopen_two([&rig.store; 2], &weights(0)).await;
     let ahead = publish_step(&mut ranks, 1, 3).await;
     assert_error(publish_step(&mut ranks, 0, 2).await.wait(WAIT).await, Conflict, &["step 2 was skipped"]);
 
@@ -71,7 +73,7 @@ async fn a_publish_that_its_session_never_begins_gets_a_conflict() {
 #[tokio::test(flavor = "multi_thread")]
 async fn one_ranks_publish_fails_and_the_trainer_carries_on() {
     let rig = Rig::launch(&[BOTH, STORE], &[]).await;
-    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let mut ranks = Rank::reopen_two([&rig.store; 2], &weights(0)).await;
     assert_eq!(commit(&mut ranks, &weights(1)).await, 1);
 
     let orphan = ranks[0].publish(&weights(2), None).await;
@@ -79,16 +81,16 @@ async fn one_ranks_publish_fails_and_the_trainer_carries_on() {
     assert_error(writer.publish(&short, at(2), WAIT).await, InvalidArgument, &["\"w\""]);
     // Its next step must not complete the other rank's last one.
     let next = vec![0; weights(3)["w"].bytes.len() / 2];
-    let next = writer.publish(&Sources::contiguous([&next[..]]), at(2), WAIT).await;
+    let next = writer.publish(&Sources::contiguous([&next[..]]), at(3), WAIT).await;
     assert_error(next, Conflict, &["open a new writer"]);
     assert_error(orphan.wait(WAIT).await, Conflict, &["rank 1 failed to publish"]);
     assert_eq!(rig.latest().await, Some(1));
 
     // Rank 1 has tried three steps and rank 0 two, so only `step` can show that they are level again.
-    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let mut ranks = Rank::reopen_two([&rig.store; 2], &weights(0)).await;
     let refused = ranks[0].writer.publish(&short, PublishOptions::default(), WAIT).await;
     assert_error(refused, InvalidArgument, &["several ranks", "`step=`"]);
-    let mut ranks = Rank::open_two([&rig.store; 2], &weights(0)).await;
+    let mut ranks = Rank::reopen_two([&rig.store; 2], &weights(0)).await;
     let commits = [publish_step(&mut ranks, 0, 3).await, publish_step(&mut ranks, 1, 3).await];
     for commit in commits {
         assert_eq!(commit.wait(WAIT).await, Ok(2));

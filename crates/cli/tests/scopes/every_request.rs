@@ -103,10 +103,10 @@ fn catalog_requests(known: &Known) -> Vec<CatalogRequest> {
     let mut requests = vec![
         opening(model(), 1),
         Attend { group, rank: 0, stores: Hash::default(), own_store: None },
-        Leave { group, rank: 0, reason: "left".into(), lacks_room: false },
-        Align { publish: next, rank: 0, trail: reshard_proto::rejoin::Trail::at(next, 0) },
+        Leave { group, rank: 0, reason: "left".into(), lacks_room: false, ends_launch: false },
+        Align { publish: next, rank: 0, first_step: 0, step: 0 },
         Receipt(self::Receipt { publish: next, rank: 0, extents: vec![], closing: None }),
-        Awaited { model: model(), run: "run".into() },
+        Awaited { model: model(), launch: reshard_client::LaunchId::draw(|| 1) },
         Resolve { model: model(), selector: selector(), hold: HoldId(1), by_node: false },
         Resolve { model: OWN.into(), selector: selector(), hold, by_node: false },
         Renew { holder: HolderId(1), name: "reader".into(), holds: vec![hold], lifeline: None },

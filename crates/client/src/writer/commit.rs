@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use reshard_base::{Error, Result};
 use reshard_proto::{
     list_ranks,
@@ -12,18 +13,18 @@ use reshard_proto::{
 };
 use tokio::{sync::watch, time::timeout as after};
 
-use super::history::Record;
+use super::{progress::Progress, seat::Seat, steps::Given};
 use crate::Store;
 
 /// How long a call that has timed out waits to learn which ranks are to blame.
 const BLAME_WITHIN: Duration = Duration::from_millis(500);
 
-/// A group, by the names that its users know.
+/// A rank's launch, and the way to ask about it.
 #[derive(Clone)]
 pub(super) struct Launch {
     pub store: Store,
     pub model: String,
-    pub run: String,
+    pub seat: Arc<Seat>,
 }
 
 impl Launch {
@@ -38,11 +39,11 @@ impl Launch {
         if let Ok(result) = after(timeout, &mut work).await {
             return result;
         }
-        let request = CatalogRequest::Awaited { model: self.model.clone(), run: self.run.clone() };
+        let request = CatalogRequest::Awaited { model: self.model.clone(), launch: self.seat.launch };
         let blame = match self.store.ask(request, BLAME_WITHIN).await {
             Ok(CatalogResponse::Numbers(ranks)) if !ranks.is_empty() => {
                 let ranks: Vec<_> = ranks.into_iter().map(|rank| rank as u32).collect();
-                format!("; run {:?} is waiting for {}", self.run, list_ranks(&ranks))
+                format!("; the launch is waiting for {}", list_ranks(&ranks))
             }
             _ => String::new(),
         };
@@ -63,7 +64,8 @@ pub(super) enum Outcome {
 #[derive(Clone)]
 pub struct Commit {
     launch: Launch,
-    record: Arc<Record>,
+    progress: Arc<Mutex<Progress>>,
+    given: Option<Given>,
     /// Which of the writer's publishes it is, from 1.
     number: u64,
     outcome: watch::Receiver<Option<Outcome>>,
@@ -74,11 +76,12 @@ pub struct Commit {
 impl Commit {
     pub(super) fn new(
         launch: Launch,
-        record: Arc<Record>,
+        progress: Arc<Mutex<Progress>>,
+        given: Option<Given>,
         number: u64,
         outcome: watch::Receiver<Option<Outcome>>,
     ) -> Self {
-        Self { launch, record, number, outcome, seen: Arc::default() }
+        Self { launch, progress, given, number, outcome, seen: Arc::default() }
     }
 
     pub(super) fn is_pending(&self) -> bool {
@@ -92,7 +95,7 @@ impl Commit {
 
     /// Whether its writer's caller has met any failure, such as a wait for this commit that timed out.
     pub fn has_troubled_caller(&self) -> bool {
-        self.record.progress.lock().has_failed()
+        self.progress.lock().has_failed()
     }
 
     /// Waits as [`Self::wait`] does, but returns no failure that a caller has seen already.
@@ -104,27 +107,33 @@ impl Commit {
     ///
     /// A publish that was skipped, to let this rank catch up, gives `Conflict` and leaves the writer open.
     pub async fn wait(&self, timeout: Duration) -> Result<u64> {
+        self.tell(true);
         match self.settle(timeout).await? {
-            Outcome::Saved(version) => Ok(version),
+            Outcome::Saved(version) => {
+                self.tell(false);
+                Ok(version)
+            }
             Outcome::Skipped(error) => {
                 _ = self.seen.set(());
-                let is_last = self.record.progress.lock().publishes() == self.number;
-                if let Some(vacancy) = self.record.vacancy.lock().as_mut() {
-                    vacancy.told |= is_last;
-                }
+                self.progress.lock().tell_of_skip(self.number);
                 Err(error)
             }
             Outcome::Failed(error) => Err(error),
         }
     }
 
+    /// Notes what the caller knows of this publish, and so whether it may give its step again.
+    pub(super) fn tell(&self, has_failed: bool) {
+        self.given.inspect(|given| self.launch.seat.steps.lock().tell(*given, has_failed));
+    }
+
     /// Waits for the outcome on the caller's behalf. Only a timeout is an error.
     pub(super) async fn settle(&self, timeout: Duration) -> Result<Outcome> {
         let what = "waiting for a commit, which may still happen: wait again";
-        self.record.progress.lock().begin_wait(self.number);
+        self.progress.lock().begin_wait(self.number);
         let outcome = self.launch.within(timeout, what, async { Ok(self.outcome().await) }).await?;
         match outcome {
-            Outcome::Saved(_) | Outcome::Skipped(_) => self.record.progress.lock().end_wait(self.number),
+            Outcome::Saved(_) | Outcome::Skipped(_) => self.progress.lock().end_wait(self.number),
             Outcome::Failed(_) => _ = self.seen.set(()),
         }
         Ok(outcome)

@@ -2,15 +2,20 @@
 //!
 //! [`Writer::publish`] brings the rank's `snapshot` up to date, and hands each extent to the `session` as soon as
 //! it is ready. There an `upload` gets each `extent` onto two `holders`, and the `rank`'s last receipt brings the
-//! outcome, which the caller's `commit` waits for. The `history` keeps ranks in step when they open again.
+//! outcome, which the caller's `commit` waits for. A `seat` outlives its writers, and holds the rank to the rule for
+//! `steps`, by which ranks that open again are brought level.
 
 mod commit;
 mod extent;
-mod history;
 mod holders;
+mod inbox;
+mod options;
+mod progress;
 mod rank;
+mod seat;
 mod session;
 mod snapshot;
+mod steps;
 mod upload;
 mod waiting;
 
@@ -18,16 +23,16 @@ use std::{sync::Arc, time::Duration};
 
 pub use commit::Commit;
 use commit::{Launch, Outcome};
-use history::Seat;
+use futures::future::OptionFuture;
+use inbox::{Job, Unbegun, Vacancy};
+pub use options::WriterOptions;
 use rank::Rank;
 use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{Declaration, Shard, SnapshotPlan, Sources};
-use reshard_proto::{
-    PublishOptions, Rendezvous,
-    limits::{check_name, check_rank},
-};
-use session::{Job, Unbegun};
+use reshard_proto::{PublishOptions, launch::LaunchId, limits::check_name};
+use seat::{Place, Seat};
 use snapshot::Snapshot;
+use steps::Given;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinHandle,
@@ -36,40 +41,15 @@ use tokio::{
 
 use crate::Store;
 
-/// A rank's place in its launch. The default is a launch of one rank.
-#[derive(Clone, Debug)]
-pub struct WriterOptions {
-    /// From 0.
-    pub rank: u32,
-    /// How many ranks open together.
-    pub world_size: u32,
-    /// Shared by one launch's ranks, and unique to that launch.
-    pub run: String,
-    /// More names for tensors, as (alias, tensor). Tied weights are stored once this way.
-    pub aliases: Vec<(String, String)>,
-}
-
-impl Default for WriterOptions {
-    #[expect(clippy::disallowed_methods, reason = "the simulation names its runs")]
-    fn default() -> Self {
-        Self {
-            rank: 0,
-            world_size: 1,
-            run: format!("{:016x}", reshard_base::random_u64()),
-            aliases: Vec::new(),
-        }
-    }
-}
-
-/// How a group opens.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Manner {
-    /// Its run's name is the user's, so another launch may have it too.
-    Named,
-    /// Its run's name was drawn at random.
-    Drawn,
-    /// The same, and it fences the model's older group only with its first commit.
-    Standby,
+/// Where a rank stands in a launch that it has been in.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LaunchState {
+    /// It has met a failure, and seen no commit since.
+    pub has_failed: bool,
+    /// Opening now would continue in its old group, after a publish that was skipped. The other ranks aren't opening
+    /// then, so the caller must not wait for them.
+    pub would_continue: bool,
 }
 
 /// One rank of a writer group. The k-th publish of every rank forms one version.
@@ -80,8 +60,11 @@ pub(crate) enum Manner {
 /// A publish that fails or is cancelled ends the group, since this rank would be a step behind the others
 /// from then on. Dropping the writer ends it too, once the last publish has its outcome.
 ///
-/// Every rank then opens a new writer. They may have heard of the failure one step apart. If they give
-/// [`PublishOptions::step`], those that are behind skip publishes until they have caught up.
+/// Every rank then opens a new writer in the same launch. They may have heard of the failure one step apart, so those
+/// that are behind skip publishes until they have caught up.
+///
+/// Within a [launch](WriterOptions::launch) all ranks begin at one step. A step never falls, and repeats only after its
+/// publish has failed. Breaking that ends the launch. Going back to a checkpoint, or restarting a rank, takes a new one.
 pub struct Writer {
     launch: Launch,
     rank: Arc<Rank>,
@@ -91,7 +74,9 @@ pub struct Writer {
     session: Option<JoinHandle<()>>,
     snapshot: Snapshot,
     last: Option<Commit>,
-    /// Whether the next publish needs no step: see [`Self::vouch`].
+    /// Whether the caller gave a launch, and so is held to its rule for steps.
+    has_launch: bool,
+    /// Whether the next publish's step is only a label: see [`Self::vouch`].
     vouched: bool,
 }
 
@@ -101,31 +86,27 @@ impl Writer {
         model: &str,
         shards: Vec<Shard>,
         options: WriterOptions,
-        manner: Manner,
+        is_standby: bool,
         timeout: Duration,
     ) -> Result<Self> {
         store.session().environment.check_running()?;
         check_name("model", model)?;
-        check_name("run", &options.run)?;
-        check_rank(options.rank, options.world_size)?;
+        options.check()?;
         let declaration = Declaration::new(&shards, &options.aliases, options.world_size)
             .map_err(|error| error.context(format!("rank {}", options.rank)))?;
-        let seat = Seat::new(store, model, options.rank, options.world_size);
+        let place = Place::new(store.session(), model, options.rank, options.world_size);
+        let seat = match options.launch {
+            Some(launch) => Seat::take(store.session(), place, launch),
+            None => Seat::new(store.session(), place, store.launch()),
+        };
+        seat.steps.lock().check()?;
+        let launch = Launch { store: store.clone(), model: model.to_owned(), seat: seat.clone() };
         let declared = Hash::of(&encode(&declaration));
-        let (rank, jobs, session) = match seat.take_over(declared) {
+        let (rank, jobs, session) = match Vacancy::take(store.session(), &seat, declared) {
             Some((rank, jobs)) => (rank, jobs, None),
             None => {
-                let variable = |name: &str| store.session().environment.variable(name);
-                let master = Rendezvous::wanted(variable, options.rank, options.world_size);
-                let master = master.filter(|_| manner == Manner::Named);
-                let among = master
-                    .as_ref()
-                    .map_or("", |_| ", with ranks whose MASTER_ADDR and MASTER_PORT name one place");
-                let what = format!("opening a writer of model {model:?}{among}");
-                let launch =
-                    Launch { store: store.clone(), model: model.to_owned(), run: options.run.clone() };
-                let join =
-                    Rank::join(store, model, (&options, manner), seat, master, (declaration, declared));
+                let what = format!("opening a writer of model {model:?}");
+                let join = Rank::join(store, model, &options, is_standby, seat, (declaration, declared));
                 let rank = Arc::new(launch.within(timeout, &what, join).await?);
                 // From here on the session tells the other ranks if this one fails.
                 let (jobs, receiver) = mpsc::channel(1);
@@ -133,21 +114,33 @@ impl Writer {
                 (rank, jobs, Some(session))
             }
         };
-        let launch = Launch { store: store.clone(), model: model.to_owned(), run: rank.record.run.clone() };
+        rank.seat.steps.lock().note_new_writer();
         let plan = SnapshotPlan::new(&rank.layout, options.rank, &shards)?;
         let (environment, deltas) = (&store.session().environment, store.session().delta);
         let snapshot = Snapshot::new(environment, rank.layout.clone(), options.rank, plan, deltas).await?;
-        Ok(Self { launch, rank, jobs: Some(jobs), session, snapshot, last: None, vouched: false })
+        let has_launch = options.launch.is_some();
+        Ok(Self { launch, rank, jobs: Some(jobs), session, snapshot, last: None, has_launch, vouched: false })
     }
 
-    /// Whether opening this rank now would continue in its old group, after a publish that was skipped. The
-    /// other ranks aren't opening then, so the caller must not wait for them.
-    pub fn would_continue(store: &Store, model: &str, rank: u32, world_size: u32) -> bool {
-        Seat::new(store, model, rank, world_size).vacant().is_some()
+    /// Where this process stands as one rank of a launch.
+    #[doc(hidden)]
+    pub fn launch_state(
+        store: &Store,
+        model: &str,
+        launch: LaunchId,
+        rank: u32,
+        world_size: u32,
+    ) -> LaunchState {
+        let place = Place::new(store.session(), model, rank, world_size);
+        Seat::find(store.session(), &place, launch).map_or_else(LaunchState::default, |seat| LaunchState {
+            has_failed: seat.has_failed(),
+            would_continue: Vacancy::exists(store.session(), &seat),
+        })
     }
 
-    /// Lets the next publish do without a step. It is for code whose ranks have just agreed among themselves on
-    /// this one publish, and have drawn the run's name for it, as a checkpoint's save does.
+    /// Makes the next publish's step a mere label, which may repeat, fall or be left out. The group's count of its
+    /// publishes pairs the ranks instead. It is for code whose ranks vote before each publish, and start a new launch
+    /// after any failure, as checkpoints and the adapters do.
     #[doc(hidden)]
     pub fn vouch(&mut self) {
         self.vouched = true;
@@ -163,18 +156,20 @@ impl Writer {
         options: PublishOptions,
         timeout: Duration,
     ) -> Result<Commit> {
-        let number = self.rank.record.progress.lock().begin_publish();
-        options.step.inspect(|step| self.rank.record.progress.lock().note_step(*step));
+        let number = self.rank.progress.lock().begin_publish();
+        let given = self.check_step(&options);
         // Taken out until the job is sent, so that any other way out of this call ends the group.
-        let jobs = self.jobs.take().ok_or_else(|| self.rank.ended())?;
+        let jobs = self.jobs.take();
+        let given = given.inspect_err(|error| self.rank.fail(error))?;
+        let jobs = jobs.ok_or_else(|| self.rank.ended())?;
         let commit = async {
-            self.check_step(&options)?;
             self.check_and_wait(sources, &options, timeout).await?;
-            self.send(&jobs, number, sources, options)
+            self.send(&jobs, (number, given), sources, options)
         };
         let commit = commit.await.inspect_err(|error| self.rank.fail(error))?;
         self.jobs = Some(jobs);
-        self.rank.record.progress.lock().note_sent();
+        self.rank.progress.lock().note_sent();
+        commit.tell(false);
         Ok(self.last.insert(commit).clone())
     }
 
@@ -196,15 +191,36 @@ impl Writer {
         self.last.as_ref().is_some_and(Commit::is_pending)
     }
 
-    fn check_step(&mut self, options: &PublishOptions) -> Result<()> {
-        let is_known = std::mem::take(&mut self.vouched) || self.rank.layout.world_size() == 1;
-        if is_known || options.step.is_some() || options.version.is_some() {
-            return Ok(());
+    /// Gives the step that places this publish in its launch, if one does.
+    fn check_step(&mut self, options: &PublishOptions) -> Result<Option<Given>> {
+        if std::mem::take(&mut self.vouched) {
+            let reopened =
+                || Error::invalid("ranks that count their publishes need a new launch after a failure");
+            return if self.rank.progress.lock().must_align() { Err(reopened()) } else { Ok(None) };
+        }
+        if let Some(step) = options.step.filter(|_| self.has_launch) {
+            return self.give(step).map(Some);
+        }
+        if self.rank.layout.world_size() == 1 || options.version.is_some() {
+            return Ok(None);
         }
         Err(Error::invalid(
             "a publish of several ranks must say which step it is, or a rank that left one out would mix two steps in \
              a version; add `step=` with the training step, or `version=`, to `publish` on every rank",
         ))
+    }
+
+    fn give(&self, step: i64) -> Result<Given> {
+        let mut steps = self.rank.seat.steps.lock();
+        steps.check()?;
+        steps.give(step).inspect_err(|_| {
+            // The session may have ended already, while the other ranks wait for this one to open again.
+            let (rank, last) = (self.rank.clone(), self.last.clone());
+            self.rank.session.spawn_goodbye(async move {
+                OptionFuture::from(last.as_ref().map(Commit::outcome)).await;
+                rank.try_to_leave().await;
+            });
+        })
     }
 
     async fn check_and_wait(
@@ -227,30 +243,38 @@ impl Writer {
     fn send(
         &mut self,
         jobs: &mpsc::Sender<Job>,
-        number: u64,
+        (number, given): (u64, Option<Given>),
         sources: &Sources<'_>,
         options: PublishOptions,
     ) -> Result<Commit> {
         let (ready, extents) = mpsc::unbounded_channel();
         let (finished, replicas) = oneshot::channel();
         let (outcome, receiver) = watch::channel(None);
-        let trail = options.step.and_then(|step| self.rank.record.progress.lock().send_step(step));
         let unbegun = Unbegun { rank: self.rank.clone(), outcome, is_begun: false };
-        jobs.try_send(Job { extents, options, trail, replicas, unbegun }).map_err(|_| self.rank.ended())?;
+        jobs.try_send(Job { extents, options, given, replicas, unbegun }).map_err(|_| self.rank.ended())?;
         // A job that is skipped, or fails, stops listening, and its outcome says why.
         let updated = self.snapshot.update(sources, |extent| _ = ready.send(extent));
         _ = finished.send(updated.inspect_err(|error| self.rank.fail(error))?);
-        Ok(Commit::new(self.launch.clone(), self.rank.record.clone(), number, receiver))
+        Ok(Commit::new(self.launch.clone(), self.rank.progress.clone(), given, number, receiver))
     }
 
-    /// Notes the step of a publish that failed before it came to [`Self::publish`]. It helps to level the ranks again.
-    pub fn note_failed_step(&self, step: i64) {
-        self.rank.record.progress.lock().note_failed_step(step);
+    /// Notes the step of a publish that failed before it came to [`Self::publish`]. The launch's rule counts that too.
+    pub fn note_failed_step(&self, step: i64) -> Result<()> {
+        match self.has_launch && !self.vouched {
+            true => self.give(step).map(drop),
+            false => Ok(()),
+        }
+    }
+
+    /// Notes that the caller has lost the last publish's commit to an error of its own, and so may give its step again.
+    #[doc(hidden)]
+    pub fn note_lost_commit(&self) {
+        self.last.iter().for_each(|commit| commit.tell(true));
     }
 
     /// Ends the group in place of this rank's next publish. `reason` is shown to the others.
     pub fn abandon(&mut self, reason: &str) {
-        self.rank.record.progress.lock().abandon();
+        self.rank.progress.lock().abandon();
         self.stop(reason);
     }
 
@@ -269,7 +293,7 @@ impl Writer {
             commit.finish(timeout).await?;
         }
         // If the catalog can't be told, it notices by itself.
-        if let Some(session) = session.filter(|_| !rank.record.is_vacant()) {
+        if let Some(session) = session.filter(|_| !Vacancy::exists(&rank.session, &rank.seat)) {
             _ = after(timeout.saturating_sub(began.elapsed()), session).await;
         }
         Ok(())

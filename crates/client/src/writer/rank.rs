@@ -10,22 +10,17 @@ use reshard_base::{Error, ErrorKind, Hash, NodeId, Result, checksum};
 use reshard_net::Address;
 use reshard_plan::{Declaration, Layout};
 use reshard_proto::{
-    Attempt, HoldStatus, Placed, PublishId, Rendezvous,
+    HoldStatus, Placed, PublishId,
     message::{CatalogRequest, CatalogResponse, Closing, Opened, Opening, Receipt},
-    rejoin::Progress,
 };
-use reshard_session::{Environment, Session, expect, unexpected_answer};
+use reshard_session::{Session, expect, unexpected_answer};
 use tokio::time::timeout;
 
-use super::{
-    Manner, WriterOptions,
-    history::{Record, Seat},
-    holders::Outlook,
-};
+use super::{holders::Outlook, options::WriterOptions, progress::Progress, seat::Seat};
 use crate::Store;
 
-/// How often a rank that is opening looks whether its launcher lives. A relaunch takes longer.
-const LOOK_FOR_LAUNCHER_EVERY: Duration = Duration::from_millis(200);
+/// How long a rank tries to tell the catalog that it has left.
+const LEAVE_WITHIN: Duration = Duration::from_secs(5);
 /// How long an error waits for the catalog's explanation.
 const EXPLAINED_WITHIN: Duration = Duration::from_secs(5);
 /// The most held versions that an error names.
@@ -44,7 +39,10 @@ pub(super) struct Rank {
     pub spread: u32,
     pub outlook: Mutex<Outlook>,
     pub group: u64,
-    pub record: Arc<Record>,
+    pub seat: Arc<Seat>,
+    /// The hash of the rank's declaration.
+    pub declared: Hash,
+    pub progress: Arc<Mutex<Progress>>,
     /// Why this rank gave up. The message completes "rank N ...".
     failure: OnceLock<Error>,
     /// Why the group ended, as the catalog tells it.
@@ -52,29 +50,25 @@ pub(super) struct Rank {
 }
 
 impl Rank {
-    /// Returns once all ranks have joined. `master` is from [`Rendezvous::wanted`].
+    /// Returns once all ranks have joined.
     pub async fn join(
         store: &Store,
         model: &str,
-        (options, manner): (&WriterOptions, Manner),
-        seat: Seat,
-        master: Option<(Option<String>, u32)>,
+        options: &WriterOptions,
+        is_standby: bool,
+        seat: Arc<Seat>,
         (declaration, declared): (Declaration, Hash),
     ) -> Result<Self> {
         let environment = &store.session().environment;
-        let variable = |name: &str| environment.variable(name);
         let node = match store.node() {
             Some(node) => node.identify().await.map(|stats| (stats, node.address.clone())),
             None => None,
         };
-        let host = node.as_ref().map(|(stats, _)| stats.host.clone()).or_else(|| variable("RESHARD_HOST_ID"));
+        let host = node
+            .as_ref()
+            .map(|(stats, _)| stats.host.clone())
+            .or_else(|| environment.variable("RESHARD_HOST_ID"));
         let host = host.map_or_else(|| environment.host_id(), Ok)?;
-        let mut attempt = Attempt::of(variable, &host, options.world_size);
-        if let Some((master, port)) = master {
-            let own = environment.names_of_host(None).await.concat();
-            attempt.rendezvous = Rendezvous::at(&environment.names_of_host(master).await, port, &own);
-        }
-        let is_launched = attempt.launched && options.world_size > 1;
         let opening = Opening {
             model: model.to_owned(),
             run: options.run.clone(),
@@ -83,16 +77,13 @@ impl Rank {
             token: environment.random_u64(),
             host: host.clone(),
             declaration,
-            attempt,
-            past: seat.past(&options.run),
+            launch: seat.launch,
+            process: seat.process,
+            has_opened: seat.latest.lock().is_some(),
             has_heard_of: None,
-            is_standby: manner == Manner::Standby,
+            is_standby,
         };
-        let response = tokio::select! {
-            biased;
-            error = orphaned(environment), if is_launched => return Err(error),
-            response = open(store.session(), opening) => response?,
-        };
+        let response = open(store.session(), opening).await?;
         let Opened { group, layout, turn, stores, durability, footing, lineage } =
             expect!(response, CatalogResponse::Opened(opened) => opened)?;
         let layout = store.layout(layout).await.map_err(|error| match error.kind {
@@ -102,6 +93,8 @@ impl Rank {
             ),
             _ => error,
         })?;
+        let progress = Arc::new(Mutex::new(Progress::new(footing)));
+        *seat.latest.lock() = Some(progress.clone());
         Ok(Self {
             session: store.session().clone(),
             rank: options.rank,
@@ -112,7 +105,9 @@ impl Rank {
             spread: u32::from(checksum(model.as_bytes()) as u16),
             outlook: Mutex::new(Outlook::new(stores, durability, lineage)),
             group,
-            record: seat.record(&options.run, declared, Progress::new(group, footing)),
+            seat,
+            declared,
+            progress,
             failure: OnceLock::new(),
             ended: OnceLock::new(),
         })
@@ -180,10 +175,16 @@ impl Rank {
         let failure = self.failure.get();
         let reason = failure.map_or("has closed its writer", |failure| &failure.message).to_owned();
         let lacks_room = failure.is_some_and(|failure| failure.kind == ErrorKind::Full);
-        self.session
-            .call(&CatalogRequest::Leave { group: self.group, rank: self.rank, reason, lacks_room })
-            .await
-            .map(drop)
+        let breach = self.seat.steps.lock().breach().map(str::to_owned);
+        let (ends_launch, reason) = (breach.is_some(), breach.unwrap_or(reason));
+        let request =
+            CatalogRequest::Leave { group: self.group, rank: self.rank, reason, lacks_room, ends_launch };
+        self.session.call(&request).await.map(drop)
+    }
+
+    /// If the catalog can't be told, it notices by itself.
+    pub async fn try_to_leave(&self) {
+        _ = timeout(LEAVE_WITHIN, self.leave()).await;
     }
 
     pub async fn send_receipt(
@@ -196,17 +197,6 @@ impl Rank {
             .call(&CatalogRequest::Receipt(Receipt { publish, rank: self.rank, extents, closing }))
             .await
     }
-}
-
-/// Returns once torchrun has ended. If it is started again with the same arguments, nothing in the environment tells its
-/// new ranks from this one.
-async fn orphaned(environment: &Environment) -> Error {
-    while !environment.is_orphaned() {
-        tokio::time::sleep(LOOK_FOR_LAUNCHER_EVERY).await;
-    }
-    Error::conflict(
-        "the torchrun that started this rank has ended, so the other ranks would be of another launch; end this process",
-    )
 }
 
 /// Asks until the leader has no more doubt that this process lives.

@@ -8,20 +8,21 @@ use reshard_plan::ReplicaSums;
 use reshard_proto::{
     Durability, Placed, PublishId, PublishOptions,
     message::{CatalogRequest, CatalogResponse, Closing},
-    rejoin::Trail,
 };
 use reshard_session::expect;
 use tokio::{
-    sync::{mpsc, oneshot, watch},
-    time::{sleep, timeout},
+    sync::{mpsc, oneshot},
+    time::sleep,
 };
 
-use super::{commit::Outcome, history::Vacancy, rank::Rank, snapshot::Packed, upload::Upload};
+use super::{
+    commit::Outcome,
+    inbox::{Inbox, Job},
+    rank::Rank,
+    steps::Given,
+    upload::Upload,
+};
 
-/// How long a rank tries to tell the catalog that it has left.
-const LEAVE_WITHIN: Duration = Duration::from_secs(5);
-/// How long a session whose writer has closed after a skip waits for the next one.
-const SUCCESSOR_WITHIN: Duration = Duration::from_secs(5);
 /// How often a publish may be sent back to store extents again.
 const MAX_REDOS: u32 = 100;
 /// The pause before storing again, times the redos so far.
@@ -29,74 +30,9 @@ const PAUSE_PER_REDO: Duration = Duration::from_millis(20);
 /// A trainer is warned after this many versions in a row that equal the one before. One alone may be meant.
 const UNCHANGED_VERSIONS_TO_WARN: u32 = 2;
 
-/// One publish, which the caller's thread is still packing.
-pub(super) struct Job {
-    /// It has room for the rank's extents, each of which comes once.
-    pub extents: mpsc::UnboundedReceiver<Packed>,
-    pub options: PublishOptions,
-    /// The rank's steps up to this one, if it may be behind the others.
-    pub trail: Option<Trail>,
-    /// They come last, once nothing can fail in the caller's thread any more.
-    pub replicas: oneshot::Receiver<ReplicaSums>,
-    pub unbegun: Unbegun,
-}
-
-/// Gives a job its outcome if it is dropped before the session has begun it. Such a job can't commit.
-pub(super) struct Unbegun {
-    pub rank: Arc<Rank>,
-    pub outcome: watch::Sender<Option<Outcome>>,
-    pub is_begun: bool,
-}
-
-impl Unbegun {
-    fn begin(mut self) -> watch::Sender<Option<Outcome>> {
-        self.is_begun = true;
-        self.outcome.clone()
-    }
-}
-
-impl Drop for Unbegun {
-    fn drop(&mut self) {
-        if !self.is_begun {
-            self.outcome.send_replace(Some(Outcome::Failed(self.rank.ended())));
-        }
-    }
-}
-
-/// The session's jobs. After a skip they may come from another writer: see [`Vacancy`].
-struct Inbox {
-    jobs: mpsc::Receiver<Job>,
-    successor: Option<oneshot::Receiver<mpsc::Receiver<Job>>>,
-}
-
-impl Inbox {
-    fn open_vacancy(&mut self, rank: &Arc<Rank>) {
-        let (successor, receiver) = oneshot::channel();
-        *rank.record.vacancy.lock() = Some(Vacancy { rank: Arc::downgrade(rank), told: false, successor });
-        self.successor = Some(receiver);
-    }
-
-    /// Gives `None` when the rank is done.
-    async fn next(&mut self, rank: &Rank) -> Option<Job> {
-        if let Some(mut successor) = self.successor.take() {
-            let jobs = tokio::select! {
-                biased;
-                jobs = &mut successor => jobs.ok(),
-                job = self.jobs.recv() => match job {
-                    Some(job) => return Some(job),
-                    None if rank.record.progress.lock().has_failed() => None,
-                    None => timeout(SUCCESSOR_WITHIN, successor).await.ok().and_then(Result::ok),
-                },
-            };
-            self.jobs = jobs?;
-        }
-        self.jobs.recv().await
-    }
-}
-
 pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
     let mut attending = std::pin::pin!(rank.attend());
-    let mut inbox = Inbox { jobs, successor: None };
+    let mut inbox = Inbox::new(jobs);
     let mut publish = PublishId { group: rank.group, sequence: 0 };
     loop {
         let job = tokio::select! {
@@ -109,11 +45,11 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
                 return;
             }
         };
-        let Some(Job { extents, options, trail, replicas, unbegun }) = job else { break };
+        let Some(Job { extents, options, given, replicas, unbegun }) = job else { break };
         let outcome = unbegun.begin();
         let behind = tokio::select! {
             biased;
-            behind = align(&rank, publish, trail) => behind.unwrap_or_else(|error| Some(Outcome::Failed(error))),
+            behind = align(&rank, publish, given) => behind.unwrap_or_else(|error| Some(Outcome::Failed(error))),
             ended = &mut attending => Some(Outcome::Failed(ended)),
         };
         if let Some(behind) = behind {
@@ -138,7 +74,8 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
         let failed = result.is_err();
         if !failed {
             upload.note_commit();
-            rank.record.progress.lock().note_commit();
+            rank.progress.lock().note_commit();
+            given.inspect(|given| rank.seat.steps.lock().note_saved(*given));
         }
         // The snapshot is let go first, since the next publish writes to it as soon as it hears.
         drop(upload);
@@ -155,21 +92,23 @@ pub(super) async fn run(rank: Arc<Rank>, jobs: mpsc::Receiver<Job>) {
         publish.sequence += 1;
     }
     drop(inbox);
-    _ = timeout(LEAVE_WITHIN, rank.leave()).await;
+    rank.try_to_leave().await;
 }
 
 /// Waits until all ranks of a group that has reopened are at this step, or gives the outcome of being behind.
-async fn align(rank: &Rank, publish: PublishId, trail: Option<Trail>) -> Result<Option<Outcome>> {
-    let Some((step, trail)) = trail.and_then(|trail| Some((trail.step()?, trail))) else { return Ok(None) };
-    let response = rank.session.call(&CatalogRequest::Align { publish, rank: rank.rank, trail }).await;
+async fn align(rank: &Rank, publish: PublishId, given: Option<Given>) -> Result<Option<Outcome>> {
+    let Some(given) = given.filter(|_| rank.progress.lock().must_align()) else { return Ok(None) };
+    let Given { step, first_step, .. } = given;
+    let response =
+        rank.session.call(&CatalogRequest::Align { publish, rank: rank.rank, first_step, step }).await;
     let response = response.inspect_err(|error| rank.fail(error))?;
     let CatalogResponse::Behind { ahead, saved_as } = response else {
         expect!(response, CatalogResponse::Done => ())?;
-        rank.record.progress.lock().note_level();
         return Ok(None);
     };
-    rank.record.progress.lock().skip(step, ahead).inspect_err(|error| rank.fail(error))?;
+    rank.progress.lock().skip(step, ahead).inspect_err(|error| rank.fail(error))?;
     if let Some(version) = saved_as {
+        rank.seat.steps.lock().note_saved(given);
         return Ok(Some(Outcome::Saved(version)));
     }
     let skipped = Error::conflict(format!(

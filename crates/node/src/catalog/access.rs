@@ -5,7 +5,6 @@ use reshard_net::{Access, Connection};
 use reshard_proto::{
     limits::MAX_NAME_BYTES,
     message::{CatalogRequest, Subject},
-    rejoin::Trail,
 };
 use reshard_session::Signed;
 
@@ -107,10 +106,6 @@ fn check_size(request: &CatalogRequest, bytes: u64) -> Result<()> {
     match request {
         Open(_) | Receipt(_) | Heartbeat(_) | Renew { .. } | Leave { .. } | Report(_) => Ok(()),
         WaitApplied { .. } | Revocations { .. } => Ok(()),
-        Align { .. } if bytes <= MAX_SMALL_REQUEST_BYTES + Trail::MAX_BYTES => Ok(()),
-        Align { .. } => {
-            Err(Error::invalid(format!("a rank has given too many steps at once: {bytes} bytes")))
-        }
         _ if bytes <= MAX_SMALL_REQUEST_BYTES => Ok(()),
         _ => Err(Error::invalid(format!(
             "a name has at most {MAX_NAME_BYTES} bytes, and this request has {bytes}"

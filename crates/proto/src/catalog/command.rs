@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::RequestId;
 use crate::{
     Durability, ExtentId, HoldId, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
-    rejoin::Footing,
+    launch::{Footing, LaunchId, Members},
 };
 
 /// A change to the catalog.
@@ -77,7 +77,7 @@ pub enum Change {
 pub struct NewGroup {
     /// The model.
     pub model: String,
-    /// The launch.
+    /// A label for people.
     pub run: String,
     /// The layout's hash.
     pub layout: Hash,
@@ -91,9 +91,16 @@ pub struct NewGroup {
     pub turns: Vec<u32>,
     /// Whether its ranks are in step.
     pub footing: Footing,
+    /// Its launch. Groups from before release 0.5 have none.
+    pub members: Option<Members>,
 }
 
 impl NewGroup {
+    /// Its launch.
+    pub fn launch(&self) -> Option<LaunchId> {
+        self.members.as_ref().map(|members| members.launch)
+    }
+
     /// How many extents a version has.
     pub fn extent_count(&self) -> u32 {
         self.extents.iter().map(|range| range.len() as u32).sum()

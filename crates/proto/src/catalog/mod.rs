@@ -32,6 +32,7 @@ pub use size::check_size;
 
 use crate::{
     ExtentId, HoldId, Manifest, ManifestEntry, Peer, Placed, PublishId, Selector,
+    launch::{LaunchId, Members},
     limits::{MAX_VERSION, check_name, check_pin},
     message::Resolved,
 };
@@ -316,6 +317,13 @@ impl Catalog {
         groups.find(|(_, group)| group.sealed.tokens.get(rank as usize) == Some(&token)).map(|(id, _)| *id)
     }
 
+    /// The groups of a launch that are still remembered, the newest first.
+    pub fn groups_of(&self, model: &str, launch: LaunchId) -> impl Iterator<Item = (u64, &Members)> {
+        let groups = self.groups.iter().rev().filter(move |(_, group)| group.sealed.model == model);
+        let members = groups.filter_map(|(id, group)| Some((*id, group.sealed.members.as_ref()?)));
+        members.filter(move |(_, members)| members.launch == launch)
+    }
+
     fn open_group(&mut self, sealed: NewGroup, layout: Bytes, is_standby: bool) -> Result<u64> {
         // A leader that starts afresh gathers the ranks' retries while its first entry is still on the way.
         if let Some(id) = (0..).zip(&sealed.tokens).find_map(|(rank, token)| self.group_with(rank, *token)) {
@@ -323,6 +331,12 @@ impl Catalog {
                 true => Ok(id),
                 false => Err(Error::unavailable("some of these ranks have joined another group")),
             };
+        }
+        if let Some(Members { launch, processes }) = &sealed.members
+            && let Some((_, members)) = self.groups_of(&sealed.model, *launch).next()
+        {
+            let world_size = processes.len() as u32;
+            (0..).zip(processes).try_for_each(|(rank, process)| members.check(rank, world_size, *process))?;
         }
         self.last_group += 1;
         let id = self.last_group;

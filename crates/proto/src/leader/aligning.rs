@@ -1,56 +1,48 @@
 //! Bringing a reopened group's ranks to one step before they store anything.
 //!
-//! Nothing here needs to outlive a leader, since each question brings the rank's whole [`Trail`].
+//! Steps only grow within a launch, so the rank with the lower one is behind. Nothing here needs to outlive a leader,
+//! since the ranks ask the next one again.
 
-use std::{
-    cmp::Ordering,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use reshard_base::{Error, Result};
+use reshard_base::Result;
 
 use super::{Call, Step};
 use crate::{
-    PublishId, VersionInfo,
+    VersionInfo,
     catalog::{Catalog, NewGroup},
+    launch::unequal_first_steps,
     message::{CatalogResponse, Closing},
-    rejoin::{Footing, Trail},
 };
 
 /// The steps at which the ranks of one publish are.
 #[derive(Debug, Default)]
 pub(super) struct Alignment {
-    /// The trail of the rank that is furthest on.
-    ahead: Option<Trail>,
+    /// A rank, and the step with which it began the launch.
+    first: Option<(u32, i64)>,
+    /// The step of the rank that is furthest on.
+    ahead: Option<i64>,
     /// The ranks that are level with it. A late copy of a request can't set one back.
     ready: BTreeSet<u32>,
-    pub calls: BTreeMap<Call, Question>,
-}
-
-/// A call that waits for its answer.
-#[derive(Debug)]
-pub(super) struct Question {
-    training_step: i64,
-    /// A version from before this may have that step, but in another round.
-    last_fall: Option<PublishId>,
-    is_behind: bool,
+    /// The calls that wait for their answers, with their steps.
+    pub calls: BTreeMap<Call, i64>,
 }
 
 impl Alignment {
-    /// Fails if it can't be known whether this rank is behind.
-    pub fn ask(&mut self, call: Call, rank: u32, trail: Trail) -> Result<()> {
-        let training_step = trail.step().ok_or_else(|| Error::invalid("a rank has given no step"))?;
-        let order = self.ahead.as_ref().map_or(Ok(Ordering::Greater), |ahead| trail.compare(ahead))?;
-        let last_fall = trail.last_fall();
-        if order.is_gt() {
-            self.ahead = Some(trail);
-            self.ready.clear();
-            self.calls.values_mut().for_each(|question| question.is_behind = true);
+    /// Fails if the ranks began at different steps. Skipping would then pair steps that only have one number.
+    pub fn ask(&mut self, call: Call, rank: u32, first_step: i64, training_step: i64) -> Result<()> {
+        self.calls.insert(call, training_step);
+        let first = *self.first.get_or_insert((rank, first_step));
+        if first.1 != first_step {
+            return Err(unequal_first_steps(first, (rank, first_step)));
         }
-        if order.is_ge() {
+        if Some(training_step) > self.ahead {
+            self.ahead = Some(training_step);
+            self.ready.clear();
+        }
+        if Some(training_step) == self.ahead {
             self.ready.insert(rank);
         }
-        self.calls.insert(call, Question { training_step, last_fall, is_behind: order.is_lt() });
         Ok(())
     }
 
@@ -62,19 +54,10 @@ impl Alignment {
     /// Sends back the ranks that are behind, and lets the rest go on once all are level. A rank that has
     /// closed gave no step, or was let go on by an earlier leader, so it won't ask.
     pub fn answer(&mut self, step: &mut Step, group: &NewGroup, closings: &BTreeMap<u32, Closing>) {
-        let ahead = self.ahead.as_ref().and_then(Trail::step);
-        let Some(ahead) = ahead.filter(|_| !self.calls.is_empty()) else { return };
-        // A revert has the step of its original, but is no publish of these ranks.
-        let model = step.catalog.models.get(&group.model);
-        let newest = model.and_then(|model| model.visible().rfind(|it| it.info.reverted_to.is_none()));
-        let newest =
-            newest.map(|version| &version.info).filter(|info| is_of_launch(step.catalog, info, group));
-        for (call, Question { training_step, last_fall, .. }) in
-            self.calls.extract_if(.., |_, it| it.is_behind)
-        {
-            let saved =
-                newest.filter(|info| info.step == Some(training_step) && Some(info.publish) >= last_fall);
-            let saved_as = saved.map(|info| info.number);
+        let Some(ahead) = self.ahead.filter(|_| !self.calls.is_empty()) else { return };
+        let newest = newest_of_launch(step.catalog, group);
+        for (call, training_step) in self.calls.extract_if(.., |_, training_step| *training_step < ahead) {
+            let saved_as = newest.filter(|info| info.step == Some(training_step)).map(|info| info.number);
             step.reply(call, Ok(CatalogResponse::Behind { ahead, saved_as }));
         }
         if (0..group.tokens.len() as u32).all(|rank| self.is_ready(rank) || closings.contains_key(&rank)) {
@@ -85,13 +68,10 @@ impl Alignment {
     }
 }
 
-/// Whether the ranks of `group` published this version. A later launch may have the same run name and the same steps,
-/// but its first group starts together, as no group does that reopens after a failure.
-fn is_of_launch(catalog: &Catalog, version: &VersionInfo, group: &NewGroup) -> bool {
-    let first = version.publish.group;
-    let mut since = catalog.groups.range(first + 1..).map(|(_, later)| &later.sealed);
-    let starts_afresh = |later: &NewGroup| {
-        (&later.model, &later.run, later.footing) == (&group.model, &group.run, Footing::Together)
-    };
-    version.run == group.run && catalog.groups.contains_key(&first) && !since.any(starts_afresh)
+/// The model's newest publish, if the launch of `group` made it.
+fn newest_of_launch<'a>(catalog: &'a Catalog, group: &NewGroup) -> Option<&'a VersionInfo> {
+    // A revert has the step of its original, but is no publish of these ranks.
+    let newest = catalog.models.get(&group.model)?.visible().rfind(|it| it.info.reverted_to.is_none())?;
+    let publisher = &catalog.groups.get(&newest.info.publish.group)?.sealed;
+    (publisher.launch() == group.launch()).then_some(&newest.info)
 }

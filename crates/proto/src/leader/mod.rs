@@ -259,13 +259,18 @@ impl State {
                 self.presence.attend(step, call, group, rank, stores)?;
                 self.repair.levelling.note_rank(&step.catalog.groups[&group].sealed, rank, own_store);
             }
-            Leave { group, rank, reason, lacks_room } => {
+            Leave { group, rank, reason, ends_launch: true, .. } => {
+                let reason = presence::end_of_launch(rank, &reason);
+                self.openings.end_launch(step, group, reason.clone());
+                step.propose(Pending::Reply(call), Command::EndGroup { group, reason })
+            }
+            Leave { group, rank, reason, lacks_room, ends_launch: false } => {
                 let kind = if lacks_room { ErrorKind::Full } else { ErrorKind::Conflict };
                 step.propose(Pending::Reply(call), presence::end(group, rank, kind, &reason))
             }
-            Align { publish, rank, trail } => {
+            Align { publish, rank, first_step, step: training_step } => {
                 presence::end_if_commit_lost(step, publish);
-                self.publishes.align(step, call, publish, rank, trail)?
+                self.publishes.align(step, call, publish, rank, (first_step, training_step))?
             }
             Receipt(receipt) => {
                 presence::end_if_commit_lost(step, receipt.publish);
@@ -392,9 +397,9 @@ impl State {
                 let gone = || catalog::no_layout(*hash);
                 CatalogResponse::Layout(catalog.layouts.get(hash).ok_or_else(gone)?.clone())
             }
-            Awaited { model, run } => {
-                let mut groups =
-                    self.groups(catalog).filter(|group| group.model == *model && group.run == *run);
+            Awaited { model, launch } => {
+                let groups = self.groups(catalog).filter(|(of, _)| *of == Some(*launch));
+                let mut groups = groups.map(|(_, group)| group).filter(|group| group.model == *model);
                 let ranks = groups.find(|group| !group.waiting_for.is_empty()).map(|group| group.waiting_for);
                 CatalogResponse::Numbers(ranks.into_iter().flatten().map(u64::from).collect())
             }

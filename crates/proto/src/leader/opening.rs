@@ -6,17 +6,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{Error, Result};
 use reshard_plan::{Declaration, Layout, MAX_EXTENT_BYTES};
 
 use super::{Action, Call, Pending, Step, durability, lineage, nodes::Nodes};
 use crate::{
-    GroupPhase, GroupStatus, Rendezvous, Time,
-    catalog::{Command, NewGroup, Outcome},
+    GroupPhase, GroupStatus, Time,
+    catalog::{Catalog, Command, NewGroup, Outcome},
+    launch::{Footing, LaunchId, Members, newcomer},
     limits::{check_name, check_rank},
     message::{CatalogResponse, Opened, Opening},
     placement::Stores,
-    rejoin::Footing,
 };
 
 /// How long a group that all ranks have left is kept, so that the last to time out learns who never came.
@@ -42,7 +42,8 @@ impl SealJob {
             let count = extents_by_host.entry(&opening.host).or_default();
             std::mem::replace(count, *count + own.len() as u32)
         });
-        let pasts: Vec<_> = self.0.iter().map(|opening| opening.past).collect();
+        let is_reopened = self.0.iter().any(|opening| opening.has_opened);
+        let processes = self.0.iter().map(|opening| opening.process).collect();
         let group = NewGroup {
             model: self.0[0].model.clone(),
             run: self.0[0].run.clone(),
@@ -51,7 +52,8 @@ impl SealJob {
             tokens: self.0.iter().map(|opening| opening.token).collect(),
             turns: turns.collect(),
             extents,
-            footing: Footing::of(&pasts),
+            footing: if is_reopened { Footing::Reopened } else { Footing::Together },
+            members: Some(Members { launch: self.0[0].launch, processes }),
         };
         Ok((group, layout.encode().into()))
     }
@@ -67,36 +69,24 @@ struct Arrival {
 /// A group that isn't in the catalog yet.
 #[derive(Debug, Default)]
 pub(super) struct Forming {
+    run: String,
     world_size: u32,
     arrivals: BTreeMap<u32, Arrival>,
     /// The ranks that have arrived, even if they gave up since.
     seen: BTreeSet<u32>,
     last_attended: Time,
-    /// The highest restart count of each of the ranks' launchers.
-    restarts: BTreeMap<Hash, u64>,
-    /// Each way in which a rank has named its launch's rendezvous.
-    rendezvous: BTreeSet<Rendezvous>,
 }
 
 impl Forming {
-    /// Refuses an opening from an earlier attempt than the ranks here, and sends away those of an earlier one.
-    fn keep_newest_attempt(&mut self, step: &mut Step, opening: &Opening) -> Result<()> {
-        if opening.attempt.is_older_than(&self.restarts) {
-            return Err(left_over(opening));
+    /// Once the catalog has forgotten a launch's groups, only the ranks' own word shows that one of them is new.
+    fn check_forgotten(&self, catalog: &Catalog, (model, launch): &Key) -> Result<()> {
+        let openings = || self.arrivals.values().map(|arrival| &arrival.opening);
+        let is_forgotten =
+            openings().any(|it| it.has_opened) && catalog.groups_of(model, *launch).next().is_none();
+        match openings().find(|it| !it.has_opened).filter(|_| is_forgotten) {
+            Some(new) => Err(newcomer(new.rank, new.world_size, *launch)),
+            None => Ok(()),
         }
-        let mut restarted = false;
-        for (launcher, count) in &opening.attempt.restarts {
-            restarted |= self.restarts.insert(*launcher, *count).is_some_and(|before| before < *count);
-        }
-        if restarted {
-            let is_old =
-                |_: &u32, arrival: &mut Arrival| arrival.opening.attempt.is_older_than(&self.restarts);
-            for (rank, Arrival { opening, calls }) in self.arrivals.extract_if(.., is_old) {
-                self.seen.remove(&rank);
-                calls.into_iter().for_each(|call| step.reply(call, Err(left_over(&opening))));
-            }
-        }
-        Ok(())
     }
 
     /// The token of a waiting rank that the opening's sender must first show to have heard of.
@@ -149,12 +139,14 @@ impl Forming {
     }
 }
 
-/// A model, a run, an [`Attempt::launch`](crate::Attempt::launch), and a number that parts those whose rendezvous differ.
-type Key = (String, String, Option<Hash>, u32);
+/// A model and a launch.
+type Key = (String, LaunchId);
 
 #[derive(Debug, Default)]
 pub(super) struct Openings {
     forming: BTreeMap<Key, Forming>,
+    /// By a group's id, why a rank has ended its launch. That rank never opens again, so this only spares the others a wait.
+    ended: BTreeMap<u64, Error>,
     /// The catalog's newest group at the last tick.
     newest_group: Option<u64>,
 }
@@ -179,32 +171,32 @@ impl Openings {
             arrival.calls.push(call);
             return Ok(());
         }
+        self.admit(step.catalog, &opening)?;
         self.arrive(step, call, opening)
     }
 
-    /// Names the waiting ranks that may be of this one's launch, or else a place where none wait.
-    fn key_for(&self, Opening { model, run, attempt, .. }: &Opening) -> Key {
-        let key = |number| (model.clone(), run.clone(), attempt.launch, number);
-        let waiting = self.forming.range(key(0)..=key(u32::MAX)).filter(|(_, it)| !it.arrivals.is_empty());
-        let mut free = 0;
-        for (&(.., number), forming) in waiting {
-            if forming.rendezvous.iter().all(|other| attempt.rendezvous.may_be(other)) {
-                return key(number);
-            }
-            free += u32::from(free == number);
+    /// Refuses an opening for a launch that is over, or that began without its process.
+    fn admit(&self, catalog: &Catalog, opening: &Opening) -> Result<()> {
+        for (id, members) in catalog.groups_of(&opening.model, opening.launch) {
+            members.check(opening.rank, opening.world_size, opening.process)?;
+            self.ended.get(&id).map_or(Ok(()), |reason| Err(reason.clone()))?;
         }
-        key(free)
+        Ok(())
+    }
+
+    /// Sends away the ranks of this group's launch, now and whenever they open again.
+    pub fn end_launch(&mut self, step: &mut Step, group: u64, reason: Error) {
+        let Some(sealed) = step.catalog.groups.get(&group).map(|group| &group.sealed) else { return };
+        let waiting = sealed.launch().and_then(|launch| self.forming.remove(&(sealed.model.clone(), launch)));
+        waiting.unwrap_or_default().reply(step, |_, _| Err(reason.clone()));
+        self.ended.insert(group, reason);
     }
 
     fn arrive(&mut self, step: &mut Step, call: Call, opening: Opening) -> Result<()> {
-        let key = self.key_for(&opening);
+        let key = (opening.model.clone(), opening.launch);
         let (rank, world_size) = (opening.rank, opening.world_size);
         let mut forming =
             self.forming.remove(&key).filter(|forming| !forming.arrivals.is_empty()).unwrap_or_default();
-        if let Err(error) = forming.keep_newest_attempt(step, &opening) {
-            self.forming.insert(key, forming);
-            return Err(error);
-        }
         if let Some(token) = forming.challenge(&opening) {
             self.forming.insert(key, forming);
             step.reply(call, Ok(CatalogResponse::Waiting(token)));
@@ -218,16 +210,19 @@ impl Openings {
             forming.reply(step, |_, _| Err(error.clone()));
             return Err(error);
         }
-        forming.world_size = world_size;
+        (forming.run, forming.world_size) = (opening.run.clone(), world_size);
         forming.seen.insert(rank);
-        forming.rendezvous.insert(opening.attempt.rendezvous.clone());
         let earlier = forming.arrivals.insert(rank, Arrival { opening, calls: vec![call] });
         for call in earlier.into_iter().flat_map(|arrival| arrival.calls) {
             let message =
-                format!("another writer has opened as rank {rank} of run {:?}; each rank opens once", key.1);
+                format!("another writer has opened as rank {rank} of {}; each rank opens once", key.1);
             step.reply(call, Err(Error::conflict(message)));
         }
         if forming.arrivals.len() == world_size as usize {
+            if let Err(error) = forming.check_forgotten(step.catalog, &key) {
+                forming.reply(step, |_, _| Err(error.clone()));
+                return Ok(());
+            }
             let job = SealJob(forming.arrivals.values().map(|arrival| arrival.opening.clone()).collect());
             step.start(Pending::Group(forming), |ticket| Action::Seal(ticket, job));
         } else {
@@ -264,6 +259,7 @@ impl Openings {
         let newest = step.catalog.groups.keys().next_back().copied();
         if std::mem::replace(&mut self.newest_group, newest) != newest {
             self.answer_joined(step, nodes);
+            self.ended.retain(|id, _| step.catalog.groups.contains_key(id));
         }
         self.forming.retain(|_, forming| {
             if !forming.arrivals.is_empty() {
@@ -273,25 +269,18 @@ impl Openings {
         });
     }
 
-    pub fn status(&self) -> impl Iterator<Item = GroupStatus> {
-        self.forming.iter().map(|((model, run, ..), forming)| {
+    pub fn status(&self) -> impl Iterator<Item = (Option<LaunchId>, GroupStatus)> {
+        self.forming.iter().map(|((model, launch), forming)| {
             let ranks = 0..forming.world_size;
             let mut waiting_for: Vec<u32> =
                 ranks.clone().filter(|rank| !forming.seen.contains(rank)).collect();
             if waiting_for.is_empty() {
                 waiting_for = ranks.filter(|rank| !forming.arrivals.contains_key(rank)).collect();
             }
-            let (model, run, world_size) = (model.clone(), run.clone(), forming.world_size);
-            GroupStatus { model, run, world_size, phase: GroupPhase::Opening, waiting_for }
+            let (model, run, world_size) = (model.clone(), forming.run.clone(), forming.world_size);
+            (Some(*launch), GroupStatus { model, run, world_size, phase: GroupPhase::Opening, waiting_for })
         })
     }
-}
-
-fn left_over(Opening { rank, run, .. }: &Opening) -> Error {
-    Error::conflict(format!(
-        "rank {rank} is left from an earlier attempt of its torchrun or Slurm job, whose restarted ranks are \
-         opening run {run:?}; end this process"
-    ))
 }
 
 fn opened(step: &Step, id: u64, rank: u32, stores: Stores) -> Result<CatalogResponse> {

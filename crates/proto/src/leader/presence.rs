@@ -19,6 +19,7 @@ use super::{
 use crate::{
     ExtentId, Inventory, PublishId, Time,
     catalog::Command,
+    launch::RELAUNCH,
     limits::check_rank,
     message::{CatalogResponse, Opening},
 };
@@ -78,6 +79,11 @@ pub(super) fn end(group: u64, rank: u32, kind: ErrorKind, reason: &str) -> Comma
     Command::EndGroup { group, reason: Error::new(kind, reason) }
 }
 
+/// Why a launch is over. `reason` completes "rank N ...".
+pub(super) fn end_of_launch(rank: u32, reason: &str) -> Error {
+    Error::invalid(format!("the launch is over: rank {rank} {reason:.MAX_REASON_CHARS$}; {RELAUNCH}"))
+}
+
 impl Presence {
     fn ranks(&mut self, step: &Step, group: u64, world_size: usize) -> &mut Vec<Rank> {
         let fresh = Rank { heard: step.now, call: None, hung_up: None, reopened: None };
@@ -112,9 +118,11 @@ impl Presence {
         let sealed = &step.catalog.groups[&id].sealed;
         // A late copy of an opening that has had its group says nothing of the rank's present one.
         let is_new = || step.catalog.group_with(opening.rank, opening.token).is_none();
-        // Nor does a process that may be left from an earlier attempt of the job.
-        let is_same = !opening.attempt.launched || opening.past.as_ref().is_some_and(|past| past.group == id);
-        if sealed.run == opening.run && (opening.rank as usize) < sealed.tokens.len() && is_same && is_new() {
+        let is_member = sealed.members.as_ref().is_some_and(|members| {
+            members.launch == opening.launch
+                && members.check(opening.rank, opening.world_size, opening.process).is_ok()
+        });
+        if is_member && is_new() {
             self.ranks(step, id, sealed.tokens.len())[opening.rank as usize].reopened.get_or_insert(step.now);
         }
     }

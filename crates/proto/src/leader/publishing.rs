@@ -9,9 +9,9 @@ use super::{Call, Pending, Step, Ticket, aligning::Alignment, confirming::Confir
 use crate::{
     Durability, Placed, PublishId, PublishOptions, Time,
     catalog::{Catalog, Command, Commit, NewGroup},
+    launch::{Footing, unequal_first_steps},
     limits::{MAX_VERSION, check_rank},
     message::{CatalogResponse, Closing, Occasion, Receipt},
-    rejoin::Trail,
 };
 
 #[derive(Debug, Default)]
@@ -80,7 +80,8 @@ impl OpenPublish {
         if !matches!(self.phase, Phase::Collecting) || self.closings.len() < group.tokens.len() {
             return;
         }
-        if let Err(reason) = self.options().and_then(|_| check_numbers_left(catalog, &group.model)) {
+        let checked = self.check_first_steps(id, group).and_then(|()| self.options());
+        if let Err(reason) = checked.and_then(|_| check_numbers_left(catalog, &group.model)) {
             return self.abort(step, id, reason);
         }
         if !ReplicaSums::agree(self.closings.values().map(|closing| closing.replica_balance)) {
@@ -123,6 +124,14 @@ impl OpenPublish {
             pin: self.agreed("pin", |options| &options.pin)?,
             move_pin: self.closings.values().any(|closing| closing.options.move_pin),
         })
+    }
+
+    /// Ranks that disagree in a launch's first publish can't mend that by opening again.
+    fn check_first_steps(&self, id: PublishId, group: &NewGroup) -> Result<()> {
+        let is_first = id.sequence == 0 && group.footing == Footing::Together;
+        let mut steps = self.closings.iter().filter_map(|(rank, it)| Some((*rank, it.options.step?)));
+        let Some(first) = steps.next().filter(|_| is_first) else { return Ok(()) };
+        steps.find(|other| other.1 != first.1).map_or(Ok(()), |other| Err(unequal_first_steps(first, other)))
     }
 
     /// Unlike the other options, a step can't be left out by some ranks: those could be at any step.
@@ -200,7 +209,7 @@ impl Publishes {
         call: Call,
         id: PublishId,
         rank: u32,
-        trail: Trail,
+        (first_step, training_step): (i64, i64),
     ) -> Result<()> {
         if let Some(response) = outcome(step.catalog, id) {
             step.reply(call, response);
@@ -209,8 +218,11 @@ impl Publishes {
         let group = &step.catalog.groups[&id.group].sealed;
         check_rank(rank, group.tokens.len() as u32)?;
         let publish = self.open.entry(id).or_default();
-        publish.alignment.ask(call, rank, trail)?;
-        publish.alignment.answer(step, group, &publish.closings);
+        match publish.alignment.ask(call, rank, first_step, training_step) {
+            _ if matches!(publish.phase, Phase::Deciding) => {}
+            Ok(()) => publish.alignment.answer(step, group, &publish.closings),
+            Err(reason) => publish.abort(step, id, reason),
+        }
         Ok(())
     }
 

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use reshard_base::{NodeId, Scope};
 
 use super::{State, Step};
-use crate::{ClusterStatus, GroupPhase, GroupStatus, NodeStatus, PublishId, catalog::Catalog};
+use crate::{
+    ClusterStatus, GroupPhase, GroupStatus, NodeStatus, PublishId, catalog::Catalog, launch::LaunchId,
+};
 
 /// The process of each node that has just answered a question.
 pub type Answers = BTreeMap<NodeId, u64>;
@@ -124,24 +126,25 @@ impl State {
             catalog_bytes: self.catalog_bytes.0,
             numbers_above: catalog.numbers_above(),
             holds: self.holds.status(step),
-            groups: self.groups(catalog).collect(),
+            groups: self.groups(catalog).map(|(_, group)| group).collect(),
             revoked: catalog.revoked.iter().copied().collect(),
         }
     }
 
-    /// The groups that are opening, then those that are open.
-    pub(super) fn groups(&self, catalog: &Catalog) -> impl Iterator<Item = GroupStatus> {
+    /// The groups that are opening, then those that are open, each with its launch.
+    pub(super) fn groups(&self, catalog: &Catalog) -> impl Iterator<Item = (Option<LaunchId>, GroupStatus)> {
         let open = catalog.groups.iter().filter(|(_, group)| group.ended.is_none()).map(|(id, group)| {
             let world_size = group.sealed.tokens.len() as u32;
             let publish = self.publishes.open_in(catalog, *id);
             let awaited = |rank: &u32| publish.is_some_and(|publish| publish.awaits(*rank));
-            GroupStatus {
+            let status = GroupStatus {
                 model: group.sealed.model.clone(),
                 run: group.sealed.run.clone(),
                 world_size,
                 phase: if publish.is_some() { GroupPhase::Publishing } else { GroupPhase::Idle },
                 waiting_for: (0..world_size).filter(awaited).collect(),
-            }
+            };
+            (group.sealed.launch(), status)
         });
         self.openings.status().chain(open)
     }

@@ -9,12 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{Reading, Report, Roll, Roster, RosterKey, Shortfall, Subject};
 use crate::{
-    Among, Attempt, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus,
-    HolderId, Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings,
-    Standing, SyncReport, Usage, VersionInfo,
+    Among, ClusterStatus, Condition, Discard, Durability, ExtentId, Fleet, HoldId, HoldStatus, HolderId,
+    Inventory, Manifest, ModelSummary, Peer, Placed, PublishId, PublishOptions, Selector, Settings, Standing,
+    SyncReport, Usage, VersionInfo,
     catalog::{Change, RequestId, Warrants},
+    launch::{Footing, LaunchId},
     placement::{Shift, Stores},
-    rejoin::{Footing, Past, Trail},
 };
 
 /// A request to the leader.
@@ -27,14 +27,15 @@ pub enum CatalogRequest {
     /// the group. `stores` is the epoch of the list that the rank has, and `own_store` the one on its host.
     Attend { group: u64, rank: u32, stores: Hash, own_store: Option<NodeId> },
     /// Ends a group. `reason` completes "rank N ...". The other ranks get `Full` if this one lacks room, or else `Conflict`.
-    Leave { group: u64, rank: u32, reason: String, lacks_room: bool },
-    /// Gives a rank's training steps, before the first publish of a group that has reopened. Answered with
-    /// `Done` once all ranks are at the last of them, or with `Behind`.
-    Align { publish: PublishId, rank: u32, trail: Trail },
+    /// With `ends_launch` this rank will never open again, so they are refused when they do.
+    Leave { group: u64, rank: u32, reason: String, lacks_room: bool, ends_launch: bool },
+    /// Gives a rank's step, and its first in the launch, before the first publish of a group that has reopened.
+    /// Answered with `Done` once all ranks are at that step, or with `Behind`.
+    Align { publish: PublishId, rank: u32, first_step: i64, step: i64 },
     /// Reports stored extents. The closing one is answered with `Committed`, `Redo` or `ReplicasDiffer`.
     Receipt(Receipt),
-    /// Which ranks of a run the others are waiting for. Answered with `Numbers`.
-    Awaited { model: String, run: String },
+    /// Which ranks of a launch the others are waiting for. Answered with `Numbers`.
+    Awaited { model: String, launch: LaunchId },
     /// Resolves a version and holds it, in one step. Answered with `Resolved`. Asking again with the
     /// same hold gives the same version, with its current manifest.
     Resolve { model: String, selector: Selector, hold: HoldId, by_node: bool },
@@ -195,7 +196,7 @@ pub enum CatalogResponse {
 pub struct Opening {
     /// The model.
     pub model: String,
-    /// The launch.
+    /// A label for people. Rank 0's counts.
     pub run: String,
     /// The rank.
     pub rank: u32,
@@ -207,10 +208,12 @@ pub struct Opening {
     pub host: String,
     /// The rank's boxes.
     pub declaration: Declaration,
-    /// Which attempt of its job the rank belongs to.
-    pub attempt: Attempt,
-    /// Where it stood in its last group.
-    pub past: Option<Past>,
+    /// Only ranks of one launch gather.
+    pub launch: LaunchId,
+    /// Random, and the same whenever one process opens as this rank of this launch.
+    pub process: u64,
+    /// Whether it has been in a group of this launch.
+    pub has_opened: bool,
     /// What [`CatalogResponse::Waiting`] last told it.
     pub has_heard_of: Option<u64>,
     /// Whether the group leaves the model's open one alone until its own first commit.

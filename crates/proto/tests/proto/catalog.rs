@@ -24,6 +24,7 @@ pub fn open(run: &str, tokens: &[u64]) -> Command {
         extents: (0..tokens.len() as u32).map(|rank| rank.min(1)..1).collect(),
         turns: vec![0; tokens.len()],
         footing: Default::default(),
+        members: None,
     };
     Command::OpenGroup { group, layout: Bytes::copy_from_slice(run.as_bytes()) }
 }

@@ -7,7 +7,7 @@ use reshard_base::{Error, ErrorKind::InvalidArgument, NodeId, decode};
 use reshard_proto::{
     Durability, ExtentId, Footprint, HoldId, PublishOptions, Selector,
     catalog::{Catalog, Change, Command, Commit, RequestId},
-    rejoin::Footing,
+    launch::Footing,
 };
 
 use crate::{

@@ -25,7 +25,7 @@ fn ranks_of_two_launches_never_combine() {
     let mut rig = Rig::new();
     let calls = [("a", 0, 1), ("b", 1, 2)].map(|(run, rank, token)| rig.send(opening(run, rank, 2, token)));
     assert_eq!(calls.map(|call| group(&mut rig, call)), [None, None]);
-    let awaited = CatalogRequest::Awaited { model: MODEL.into(), run: "b".into() };
+    let awaited = CatalogRequest::Awaited { model: MODEL.into(), launch: crate::rig::launch("b") };
     assert_eq!(rig.ask(awaited), Ok(CatalogResponse::Numbers(vec![0])));
     let last = rig.send(opening("b", 0, 2, 3));
     assert_eq!([calls[0], calls[1], last].map(|call| group(&mut rig, call)), [None, Some(1), Some(1)]);
@@ -109,6 +109,7 @@ fn a_lost_rank_is_named() {
         rank: 1,
         reason: "has closed its writer".into(),
         lacks_room: false,
+        ends_launch: false,
     };
     assert_eq!(blame(&mut Rig::with_group(2), &[leave]), ended(1, "has closed its writer"));
 }

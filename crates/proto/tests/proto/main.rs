@@ -17,5 +17,4 @@ mod reverts;
 mod rig;
 mod scopes;
 mod surplus;
-mod trails;
 mod upkeep;

@@ -1,13 +1,14 @@
-//! Ranks that open again after a failure, and ranks that are left from an earlier attempt.
+//! Ranks that open again within their launch, and processes that don't belong to it.
 
 use reshard_base::ErrorKind::*;
 use reshard_proto::{
-    Attempt, PublishId, PublishOptions, Rendezvous, Selector,
+    PublishId, PublishOptions, Selector,
+    catalog::{Command, NewGroup},
+    launch::{Footing, Members},
     message::{CatalogRequest, CatalogResponse, Opening},
-    rejoin::{Footing, Progress, Trail},
 };
 
-use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, opening, reopening};
+use crate::rig::{FIRST, MODEL, Rig, assert_refused, closing, launch, opening, reopening};
 
 const REOPENED: PublishId = PublishId { group: 2, sequence: 0 };
 
@@ -16,7 +17,7 @@ fn at(step: i64) -> PublishOptions {
 }
 
 fn align(rank: u32, step: i64) -> CatalogRequest {
-    CatalogRequest::Align { publish: REOPENED, rank, trail: Trail::at(REOPENED, step) }
+    CatalogRequest::Align { publish: REOPENED, rank, first_step: 10, step }
 }
 
 /// Step 10 is version 1. Both ranks then failed.
@@ -25,7 +26,7 @@ fn reopened() -> Rig {
     (0..2).for_each(|rank| _ = rig.send(closing(FIRST, rank, [1, 2], at(10))));
     rig.confirm_all();
     for rank in 0..2 {
-        rig.send(reopening(1, rank, u64::from(rank) + 10));
+        rig.send(reopening(rank, u64::from(rank) + 10));
     }
     assert_eq!(rig.catalog.groups[&2].sealed.footing, Footing::Reopened);
     rig
@@ -57,24 +58,6 @@ fn a_rank_that_is_behind_gets_the_number_of_its_publish_and_not_of_a_revert() {
 }
 
 #[test]
-fn a_rank_that_is_behind_gets_the_number_of_its_step_only_if_that_was_saved_in_this_epoch() {
-    // Group 1 has saved step 10. Epochs run from 10 to 19, and each pair is a group and the rank's step in it.
-    for (steps, saved_as) in [([(0, 19), (1, 10)], Some(1)), ([(1, 19), (2, 10)], None)] {
-        let mut progress = Progress::new(0, Footing::Together);
-        for (group, step) in steps.into_iter().chain([(2, 10)]) {
-            let last = std::mem::replace(&mut progress, Progress::new(group, Footing::Reopened));
-            progress.follow(&last);
-            progress.send_step(step);
-        }
-        let trail = progress.send_step(10).unwrap();
-        let mut rig = reopened();
-        rig.send(align(1, 12));
-        let answer = rig.ask(CatalogRequest::Align { publish: REOPENED, rank: 0, trail });
-        assert_eq!(answer, Ok(CatalogResponse::Behind { ahead: 12, saved_as }));
-    }
-}
-
-#[test]
 fn a_new_leader_takes_a_receipt_for_the_question_that_the_old_one_answered() {
     let mut rig = reopened();
     rig.change_leader();
@@ -92,36 +75,82 @@ fn a_rank_that_waits_to_be_level_hears_of_the_groups_end() {
         rank: 1,
         reason: "has closed its writer".into(),
         lacks_room: false,
+        ends_launch: false,
     });
     assert_refused(rig.reply(asking).unwrap(), Conflict, "rank 1 has closed");
 }
 
-fn requeued(count: u64, rank: u32) -> CatalogRequest {
-    let CatalogRequest::Open(opening) = opening("a", rank, 2, count * 2 + u64::from(rank)) else {
-        unreachable!()
-    };
-    let variable = |name: &str| match name {
-        "SLURM_JOB_ID" => Some("7".into()),
-        "SLURM_RESTART_COUNT" => Some(count.to_string()),
-        _ => None,
-    };
-    CatalogRequest::Open(Opening { attempt: Attempt::of(variable, "host1", 2), ..opening })
+fn changed(request: CatalogRequest, change: impl FnOnce(&mut Opening)) -> CatalogRequest {
+    let CatalogRequest::Open(mut opening) = request else { unreachable!() };
+    change(&mut opening);
+    CatalogRequest::Open(opening)
 }
 
 #[test]
-fn a_rank_from_an_earlier_attempt_neither_joins_nor_disturbs_the_restarted_ones() {
+fn two_launches_with_one_run_name_gather_apart() {
     let mut rig = Rig::new();
-    let before = rig.send(requeued(0, 0));
-    rig.send(requeued(1, 1));
-    assert_refused(rig.reply(before).unwrap(), Conflict, "rank 0 is left from an earlier attempt");
-    assert_refused(rig.ask(requeued(0, 1)), Conflict, "rank 1 is left from an earlier attempt");
-    rig.send(requeued(1, 0));
-    assert_eq!(rig.catalog.groups[&1].sealed.tokens, [2, 3]);
+    let open = |name, rank, token| changed(opening(name, rank, 2, token), |it| it.run = "job".into());
+    rig.send(open("a", 1, 11));
+    rig.send(open("b", 0, 20));
+    assert!(rig.catalog.groups.is_empty());
+    rig.send(open("b", 1, 21));
+    assert_eq!(rig.catalog.groups[&1].sealed.tokens, [20, 21]);
+}
 
-    rig.send(requeued(0, 1));
+#[test]
+fn a_new_process_neither_joins_a_launch_nor_disturbs_it() {
+    let mut rig = Rig::with_group(2);
+    let restarted = changed(opening("a", 1, 2, 7), |it| it.process = 99);
+    assert_refused(rig.ask(restarted), InvalidArgument, "admits no new process");
+    assert_refused(rig.ask(opening("a", 0, 1, 8)), InvalidArgument, "admits no new process");
     let waiting = rig.send(closing(FIRST, 0, [1, 2], at(1)));
     rig.pass(20, &[]);
     assert_eq!(rig.reply(waiting), None);
+}
+
+#[test]
+fn the_log_refuses_a_second_set_of_processes_that_gathered_before_the_first_was_applied() {
+    let mut rig = Rig::with_group(2);
+    let first = rig.catalog.groups[&1].sealed.clone();
+    let layout = rig.catalog.layouts[&first.layout].clone();
+    let members = Some(Members { launch: launch("a"), processes: vec![0, 99] });
+    let group = NewGroup { tokens: vec![7, 8], members, ..first };
+    let refused = rig.catalog.apply(Command::OpenGroup { group, layout }).unwrap_err();
+    assert!(refused.message.contains("opening as rank 1 of 2"), "{refused}");
+}
+
+#[test]
+fn a_launch_that_the_catalog_has_forgotten_takes_back_only_ranks_that_were_in_it() {
+    let mut rig = Rig::new();
+    let survivor = rig.send(reopening(0, 10));
+    assert_refused(rig.ask(opening("a", 1, 2, 11)), InvalidArgument, "opening as rank 1 of 2");
+    assert_refused(rig.reply(survivor).unwrap(), InvalidArgument, "admits no new process");
+    (0..2).for_each(|rank| _ = rig.send(reopening(rank, u64::from(rank) + 20)));
+    assert_eq!(rig.catalog.groups[&1].sealed.tokens, [20, 21]);
+}
+
+#[test]
+fn ranks_that_began_at_different_steps_are_never_levelled() {
+    let mut rig = Rig::with_group(2);
+    let calls = [(0, 9), (1, 0)].map(|(rank, step)| rig.send(closing(FIRST, rank, [1, 2], at(step))));
+    assert_refused(rig.reply(calls[0]).unwrap(), InvalidArgument, "First steps must be equal");
+    (0..2).for_each(|rank| _ = rig.send(reopening(rank, u64::from(rank) + 10)));
+    let calls = [(0, 9), (1, 0)].map(|(rank, first_step)| {
+        rig.send(CatalogRequest::Align { publish: REOPENED, rank, first_step, step: 9 })
+    });
+    for call in calls {
+        assert_refused(rig.reply(call).unwrap(), InvalidArgument, "at step 9 and step 0");
+    }
+}
+
+#[test]
+fn the_other_ranks_of_a_launch_that_is_over_do_not_wait_for_it() {
+    let mut rig = Rig::with_group(2);
+    let waiting = rig.send(reopening(0, 10));
+    let reason = "gave step 0 after step 9".into();
+    rig.send(CatalogRequest::Leave { group: 1, rank: 1, reason, lacks_room: false, ends_launch: true });
+    assert_refused(rig.reply(waiting).unwrap(), InvalidArgument, "the launch is over: rank 1 gave step 0");
+    assert_refused(rig.ask(reopening(0, 11)), InvalidArgument, "the launch is over");
 }
 
 #[test]
@@ -129,42 +158,9 @@ fn a_step_that_an_earlier_launch_saved_under_the_same_run_name_is_not_this_ones(
     let mut rig = Rig::with_group(2);
     (0..2).for_each(|rank| _ = rig.send(closing(FIRST, rank, [1, 2], at(10))));
     rig.confirm_all();
-    (0..2).for_each(|rank| _ = rig.send(opening("a", rank, 2, u64::from(rank) + 10)));
     for rank in 0..2 {
-        rig.send(reopening(2, rank, u64::from(rank) + 20));
+        rig.send(changed(reopening(rank, u64::from(rank) + 10), |it| it.launch = launch("b")));
     }
-    let publish = PublishId { group: 3, sequence: 0 };
-    rig.send(CatalogRequest::Align { publish, rank: 1, trail: Trail::at(publish, 12) });
-    let answer = rig.ask(CatalogRequest::Align { publish, rank: 0, trail: Trail::at(publish, 10) });
-    assert_eq!(answer, Ok(CatalogResponse::Behind { ahead: 12, saved_as: None }));
-}
-
-/// The opening of a rank on `host`, whose master has these names.
-fn opening_at(host: &str, names: &[&str], port: u32, rank: u32, token: u64) -> CatalogRequest {
-    let CatalogRequest::Open(opening) = opening("a", rank, 2, token) else { unreachable!() };
-    let rendezvous = Rendezvous::at(&Vec::from_iter(names.iter().map(|name| name.to_string())), port, host);
-    CatalogRequest::Open(Opening { attempt: Attempt { rendezvous, ..Attempt::default() }, ..opening })
-}
-
-#[test]
-fn two_launches_with_one_run_name_gather_apart_however_each_node_spells_their_masters() {
-    let mut rig = Rig::new();
-    rig.send(opening_at("a", &["a", "10.0.0.1"], 1, 0, 10));
-    rig.send(opening_at("c", &["10.0.0.1"], 2, 1, 21));
-    rig.send(opening_at("c", &["b", "10.0.0.2"], 1, 1, 31));
-    assert!(rig.catalog.groups.is_empty());
-    rig.send(opening_at("b", &["b", "10.0.0.2"], 1, 0, 30));
-    assert_eq!(rig.catalog.groups[&1].sealed.tokens, [30, 31]);
-    rig.send(opening_at("c", &["10.0.0.1"], 1, 1, 11));
-    assert_eq!(rig.catalog.groups[&2].sealed.tokens, [10, 11]);
-}
-
-#[test]
-fn two_launches_gather_apart_though_their_masters_have_one_bridge_address() {
-    let mut rig = Rig::new();
-    rig.send(opening_at("a", &["a", "172.17.0.1"], 1, 0, 10));
-    rig.send(opening_at("b", &["b", "172.17.0.1"], 1, 1, 21));
-    assert!(rig.catalog.groups.is_empty());
-    rig.send(opening_at("a", &["a", "172.17.0.1"], 1, 1, 11));
-    assert_eq!(rig.catalog.groups[&1].sealed.tokens, [10, 11]);
+    rig.send(align(1, 12));
+    assert_eq!(rig.ask(align(0, 10)), Ok(CatalogResponse::Behind { ahead: 12, saved_as: None }));
 }

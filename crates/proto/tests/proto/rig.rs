@@ -7,9 +7,9 @@ use reshard_plan::{DType, Declaration, Shard};
 use reshard_proto::{
     ClusterStatus, Durability, Inventory, Peer, Placed, PublishId, PublishOptions, Standing, Time,
     catalog::{Catalog, Command},
+    launch::LaunchId,
     leader::{Action, Call, Clock, Event, Leader, Ticket},
     message::{CatalogRequest, CatalogResponse, Closing, Heartbeat, Opening, Receipt},
-    rejoin::Past,
 };
 
 pub const MODEL: &str = "m";
@@ -35,12 +35,17 @@ pub fn placed(holders: [u64; 2]) -> Placed {
     Placed { digest: Hash([7; 16]), holders: holders.map(NodeId), is_delta: false }
 }
 
-/// Each rank has one row, and so one extent.
+/// In these tests a run's name stands for one launch.
+pub fn launch(run: &str) -> LaunchId {
+    LaunchId::draw(|| reshard_base::checksum(run.as_bytes()))
+}
+
+/// Each rank has one row, and so one extent. One process has it in all launches.
 pub fn opening(run: &str, rank: u32, world_size: u32, token: u64) -> CatalogRequest {
     let shard = Shard::part("w", DType::U8, &[world_size.into(), 8], &[rank.into(), 0], &[1, 8]);
     let declaration = Declaration::new(&[shard], &[], world_size).unwrap();
-    let (model, run, host) = (MODEL.into(), run.into(), "host1".into());
-    let (attempt, past, has_heard_of, is_standby) = Default::default();
+    let (model, launch, run, host) = (MODEL.into(), launch(run), run.into(), "host1".into());
+    let (has_opened, has_heard_of, is_standby) = Default::default();
     CatalogRequest::Open(Opening {
         model,
         run,
@@ -49,17 +54,18 @@ pub fn opening(run: &str, rank: u32, world_size: u32, token: u64) -> CatalogRequ
         token,
         host,
         declaration,
-        attempt,
-        past,
+        launch,
+        process: rank.into(),
+        has_opened,
         has_heard_of,
         is_standby,
     })
 }
 
-/// An opening of run "a" in a group of two, by a rank that has failed in `group`.
-pub fn reopening(group: u64, rank: u32, token: u64) -> CatalogRequest {
+/// An opening of run "a" in a group of two, by a rank that has been in one before.
+pub fn reopening(rank: u32, token: u64) -> CatalogRequest {
     let CatalogRequest::Open(opening) = opening("a", rank, 2, token) else { unreachable!() };
-    CatalogRequest::Open(Opening { past: Some(Past { group, failed: true }), ..opening })
+    CatalogRequest::Open(Opening { has_opened: true, ..opening })
 }
 
 pub fn closing(publish: PublishId, rank: u32, holders: [u64; 2], options: PublishOptions) -> CatalogRequest {

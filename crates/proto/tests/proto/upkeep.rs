@@ -35,7 +35,13 @@ fn only_a_committed_entry_frees_bytes() {
     let attend = CatalogRequest::Attend { group: 1, rank: 0, stores: Default::default(), own_store: None };
     rig.pass(200, &[report(1, true), attend]);
     rig.stalled = true;
-    rig.send(CatalogRequest::Leave { group: 1, rank: 0, reason: "has left".into(), lacks_room: false });
+    rig.send(CatalogRequest::Leave {
+        group: 1,
+        rank: 0,
+        reason: "has left".into(),
+        lacks_room: false,
+        ends_launch: false,
+    });
     assert_eq!(guidance(&mut rig, report(1, true)).free, []);
     rig.resume();
     assert_eq!(guidance(&mut rig, report(1, true)).free, [FIRST]);

@@ -7,7 +7,6 @@ made, and those that never came to an agreement are the ones that it missed.
 
 from __future__ import annotations
 
-import secrets
 import threading
 from collections import defaultdict
 from collections.abc import Hashable
@@ -18,6 +17,7 @@ from typing import NamedTuple
 import torch
 
 from reshard import InvalidArgument
+from reshard._native import draw_launch
 
 from .._team import Team
 from .calls import meet_before_each_step
@@ -83,14 +83,14 @@ class Entry:
 class _Save(NamedTuple):
     id: str | None
     missed: list[str | None]
-    run: str
+    launch: str
     has_timeout: bool
 
 
 def agree_on_save(driver: FrameType, team: Team, entry: Entry, name: str, timeout: float | None) -> str:
-    """Wait for all ranks, and raise on all unless they are at the same save. It returns the run's name."""
+    """Wait for all ranks, and raise on all unless they are at the same save. It returns the save's launch."""
     call = team.call(f"save of model {name!r}", timeout)
-    saves = call.agree(lambda: _Save(entry.id, entry.missed(), secrets.token_hex(8), timeout is not None))
+    saves = call.agree(lambda: _Save(entry.id, entry.missed(), draw_launch(), timeout is not None))
     ids = {save.id for save in saves}
     if len(ids - {None}) > 1:
         raise InvalidArgument(
@@ -107,7 +107,7 @@ def agree_on_save(driver: FrameType, team: Team, entry: Entry, name: str, timeou
     entry.settle()
     if any(save.has_timeout for save in saves):
         meet_before_each_step(driver, team, f"save of model {name!r}", timeout)
-    return saves[0].run
+    return saves[0].launch
 
 
 def agree_on_load(driver: FrameType, team: Team, entry: Entry, request: str, timeout: float | None) -> None:

@@ -17,7 +17,7 @@ from torch.distributed.checkpoint.storage import StorageWriter, WriteResult
 from torch.futures import Future
 
 from reshard import Error, InvalidArgument, Shard, Store, Writer
-from reshard._writer import DrawnRun, encode_meta
+from reshard._writer import encode_meta
 
 from .._team import Team, describe
 from . import pairing
@@ -33,7 +33,7 @@ class _Seat(NamedTuple):
 
     rank: int
     world_size: int
-    run: str
+    launch: str
     pin: str | None
     meta: Any
 
@@ -116,8 +116,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         # Saves on one process group would mix their collectives.
         save.wait(for_all_models=team.size > 1)
         save.wait_for_the_group()
-        run = pairing.agree_on_save(sys._getframe(1), team, save.entry, self._name, self._timeout)
-        here.agreed = _Seat(team.rank, team.size, run, save.pin, save.meta)
+        launch = pairing.agree_on_save(sys._getframe(1), team, save.entry, self._name, self._timeout)
+        here.agreed = _Seat(team.rank, team.size, launch, save.pin, save.meta)
         return save.pin
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
@@ -206,9 +206,9 @@ class CheckpointWriter(StorageWriter, AsyncStager):
             writer.abandon(describe(error))
 
     def _open(self, shards: list[Shard], seat: _Seat) -> Writer:
-        rank, world_size, run, *_ = seat
+        rank, world_size, launch, *_ = seat
         writer = self._link.store().writer(
-            self._name, shards, rank=rank, world_size=world_size, run=DrawnRun(run), timeout=self._timeout
+            self._name, shards, rank=rank, world_size=world_size, launch=launch, timeout=self._timeout
         )
         # The ranks have planned this save together, and a checkpoint knows no step.
         writer._native.vouch()

@@ -4,7 +4,7 @@ use reshard_base::{Error, ErrorKind};
 
 use super::{History, Judge};
 use crate::{
-    load::{Manner, fresh_run},
+    load::Manner,
     models::Model,
     record::{Call, Entry},
     report::Rule,
@@ -47,8 +47,6 @@ fn is_fair(history: &History, entry: &Entry, call: &Call, error: &Error) -> bool
         (ErrorKind::Conflict, Call::Latest(_) | Call::Versions(_) | Call::Resolve { .. }) => {
             history.awaits_commit_since_forced(entry)
         }
-        // Under a run name that is used again, a dead rank's opening may still be waiting, with another cut.
-        (ErrorKind::InvalidArgument, Call::Open { launch, run, .. }) => *run != fresh_run(*launch),
         (ErrorKind::InvalidArgument, Call::Published { stamp, .. }) => {
             // Ranks that give `step` and skip nothing must be put back in step, so they get no such error.
             let out_of_step = match (history.model, Manner::of(stamp.launch)) {

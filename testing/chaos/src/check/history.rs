@@ -105,7 +105,7 @@ impl<'a> History<'a> {
                 let new = Launch { run, world_size: *world_size, opening: entry.from, opened: None };
                 let launch = self.launches.entry(*launch).or_insert(new);
                 launch.opening = launch.opening.min(entry.from);
-                // Under a reused run name, some ranks may form a stillborn group with a dead launch's.
+                // Ranks that recover from a failure open several groups.
                 launch.opened = launch.opened.max(result.is_ok().then_some(entry.to));
             }
             Call::Publishing { stamp, rank, version, pin } => {

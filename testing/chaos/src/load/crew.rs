@@ -23,8 +23,8 @@ use crate::{
 /// How often [`Crew::tend`] should be called.
 pub const TEND_EVERY: Duration = Duration::from_millis(50);
 pub(super) const MAX_RANKS: u32 = 4;
-/// Of the launches whose restarts are counted, one in this many loses a rank at once.
-const STILLBORN_ONE_IN: u32 = 3;
+/// One launch in this many loses a rank at once.
+const STILLBORN_ONE_IN: u32 = 6;
 /// How long a client gets to release what it has at the end.
 const LEAVE_WITHIN: Time = 5 * SECOND;
 
@@ -54,8 +54,6 @@ struct Member {
 struct Trainer {
     model: Model,
     run: String,
-    /// How often it has been launched again under this run name, if its launcher tells the ranks as torchrun does.
-    restarts: Option<u32>,
     cut: Cut,
     ranks: Vec<Member>,
     /// The launch before, left running until it learns that it was fenced.
@@ -100,9 +98,6 @@ impl Launcher<'_> {
         let job = serde_json::to_string(&job).map_err(|error| Error::invalid(format!("--out: {error}")))?;
         let mut command = (self.command_on)(member.host)?;
         command.args(["chaos-worker", &job]).stdin(Stdio::null()).stdout(Stdio::null());
-        if let Part::Rank(Rank { run, restarts: Some(count), .. }) = &member.part {
-            command.env("TORCHELASTIC_RUN_ID", run).env("TORCHELASTIC_RESTART_COUNT", count.to_string());
-        }
         let log = self.out.join("logs").join(format!("{}.log", member.name));
         member.process = Some(Process::spawn(member.name.clone(), command, &log)?);
         Ok(())
@@ -138,17 +133,10 @@ impl Launcher<'_> {
         let old = std::mem::take(&mut trainer.ranks);
         // Ranks that open again would fence the new launch, so they are ended, as a scheduler would end them.
         let reopens = model == Model::Adapter;
-        let same_run = !trainer.run.is_empty() && self.random.bool() && !reopens;
-        // Unless its launcher counts restarts, a rank that is still opening under the same run name would rightly
-        // join the new launch's group.
-        let has_opened = old.iter().all(|rank| self.has_succeeded_since(rank, trainer.launched));
-        let may_stay = !reopens && (has_opened || !same_run || trainer.restarts.is_some());
-        trainer.zombies = old.into_iter().filter(|_| may_stay).collect();
-        if same_run {
-            trainer.restarts = trainer.restarts.map(|count| count + 1);
-        } else {
-            trainer.run = super::fresh_run(launch);
-            trainer.restarts = (self.troupe == Troupe::Whole && self.random.bool()).then_some(0);
+        trainer.zombies = old.into_iter().filter(|_| !reopens).collect();
+        // A run's name is only a label, so the ranks that are left over may have the new launch's.
+        if trainer.run.is_empty() || self.random.bool() {
+            trainer.run = format!("run-{launch:x}");
         }
         if trainer.cut.pieces == 0 || self.random.bool() {
             trainer.cut = Cut {
@@ -158,8 +146,7 @@ impl Launcher<'_> {
             };
         }
         for piece in 0..trainer.cut.pieces {
-            let (run, restarts) = (trainer.run.clone(), trainer.restarts);
-            let rank = Rank { model, launch, run, restarts, cut: Cut { piece, ..trainer.cut } };
+            let rank = Rank { model, launch, run: trainer.run.clone(), cut: Cut { piece, ..trainer.cut } };
             let host = Some(self.random.usize(..=STORES)).filter(|host| *host < STORES).unwrap_or(BARE_HOST);
             let name = format!("{}-rank-{piece}", model.name());
             let mut member =
@@ -168,7 +155,7 @@ impl Launcher<'_> {
             trainer.ranks.push(member);
         }
         // A rank dies before it opens, so the others are still waiting when the next attempt begins.
-        if trainer.restarts.is_some() && self.random.u32(..STILLBORN_ONE_IN) == 0 {
+        if self.troupe == Troupe::Whole && self.random.u32(..STILLBORN_ONE_IN) == 0 {
             trainer.ranks[0].process = None;
         }
         (trainer.launched, trainer.failed) = (now, None);
@@ -207,7 +194,6 @@ impl<'a> Crew<'a> {
         let trainer = |model| Trainer {
             model,
             run: String::new(),
-            restarts: None,
             cut: Cut { by_columns: 0, piece: 0, pieces: 0 },
             ranks: Vec::new(),
             zombies: Vec::new(),

@@ -280,8 +280,3 @@ pub fn planned_disk_bytes() -> u64 {
     };
     Model::ALL.into_iter().map(of_model).sum()
 }
-
-/// The run name of a launch that doesn't reuse the one before.
-pub fn fresh_run(launch: u64) -> String {
-    format!("run-{launch:x}")
-}

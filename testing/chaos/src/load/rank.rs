@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reshard_base::{ErrorKind, Result};
-use reshard_client::{Commit, Durability, PublishOptions, Sources, Writer, WriterOptions};
+use reshard_client::{Commit, Durability, LaunchId, PublishOptions, Sources, Writer, WriterOptions};
 use serde::{Deserialize, Serialize};
 
 use super::{Client, Mark, TIMEOUT};
@@ -23,8 +23,6 @@ pub struct Rank {
     pub model: Model,
     pub launch: u64,
     pub run: String,
-    /// Its launcher's count of restarts, if it has one.
-    pub restarts: Option<u32>,
     /// Its piece is its rank.
     pub cut: Cut,
 }
@@ -34,7 +32,13 @@ impl Client {
     pub(super) async fn open(&self, job: &Rank) -> Result<Option<Writer>> {
         let Rank { model, launch, run, cut, .. } = job.clone();
         let (regions, rank, world_size) = (model.regions(cut), cut.piece, cut.pieces);
-        let options = WriterOptions { rank, world_size, run: run.clone(), aliases: Vec::new() };
+        let options = WriterOptions {
+            rank,
+            world_size,
+            launch: Some(LaunchId::draw(|| launch)),
+            run: run.clone(),
+            aliases: Vec::new(),
+        };
         let from = self.now();
         let opened = self.store.writer(model.name(), model.shards(&regions), options, OPEN_WITHIN).await;
         let result = opened.as_ref().map(drop).map_err(Clone::clone);
@@ -53,6 +57,7 @@ impl Client {
             let (from, version, pin) = (self.now(), options.version, options.pin.clone());
             self.record(model, from, Call::Publishing { stamp, rank, version, pin })?;
             let sources = Sources::contiguous(buffers.iter().map(Vec::as_slice));
+            writer.vouch();
             let commit = writer.publish(&sources, options, TIMEOUT).await;
             self.mark(Mark::LastTransferBegan)?;
             // The arrays are the trainer's again as soon as `publish` returns.
@@ -67,7 +72,7 @@ impl Client {
         Ok(())
     }
 
-    /// Only rank 0 gives `meta`, and `step` never changes, so that no disagreement can stop a mix of steps or
+    /// Only rank 0 gives `meta`, and `step` is a label that never changes, so that no disagreement can stop a mix of steps or
     /// launches from committing.
     async fn options(&mut self, model: Model, stamp: Stamp, rank: u32) -> Result<PublishOptions> {
         let plain = PublishOptions { step: Some(0), ..Default::default() };
