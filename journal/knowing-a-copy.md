@@ -1,5 +1,7 @@
 # Knowing a copy
 
+The vouching and the inode numbers are superseded by [formatting](formatting.md).
+
 ## The problem
 
 [Voter recovery](voter-recovery.md) allows for one old disk at a time, since a voter can't see in its bytes that they are old. Restoring

@@ -1,5 +1,7 @@
 # Naming a machine, and locking a folder
 
+The fallback to the boot id is superseded, for stores, by [the bug under gVisor](bugs/gvisor-restart-is-a-copy.md).
+
 ## Containers that hide the boot id
 
 Two copies must be on two hosts, and a host was the kernel's boot id. LXC and systemd-nspawn mount a made-up one over it

@@ -7,10 +7,12 @@
 #   kubectl create secret generic reshard-urls --from-file=urls/{node,stager,reader}.url
 #   kubectl create secret tls reshard-http --cert=http.crt --key=http.key
 #
-# Then give the first voter the folder that founds the cluster, once:
+# The pods then wait. Give the first the log that founds the cluster, and format them all, once:
 #
-#   kubectl cp urls/catalog reshard-0:/data/catalog -c founder && kubectl exec reshard-0 -c founder -- touch /data/founded
-#   kubectl create configmap reshard-founded --from-literal=founded=yes
+#   kubectl cp urls/catalog reshard-0:/data/catalog
+#   kubectl exec -i reshard-0 -- reshard format --url-file /dev/stdin $(seq -f 'reshard-%g.reshard:7400' 0 4) <urls/admin.url
+#
+# A pod that gets a new volume waits in the same way. Never format in a pod's own command: its disk may only be late.
 apiVersion: v1
 kind: Service
 metadata: { name: reshard }
@@ -41,15 +43,6 @@ spec:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector: { matchLabels: { app: reshard-store } }
-      initContainers:
-        # Holds back only the first voter, and only until the cluster has been founded.
-        - name: founder
-          image: reshard
-          command: [sh, -c, 'until [ "$HOSTNAME" != reshard-0 ] || [ -e /data/founded ] || [ -n "$FOUNDED" ]; do sleep 1; done']
-          env:
-            - name: FOUNDED
-              valueFrom: { configMapKeyRef: { name: reshard-founded, key: founded, optional: true } }
-          volumeMounts: [{ name: data, mountPath: /data }]
       containers:
         - name: node
           image: reshard
@@ -65,8 +58,8 @@ spec:
             - { name: RESHARD_HOST_ID, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
           # With no request, a store would be the first pod to be evicted. Its cache takes a quarter of the limit.
           resources: { requests: { cpu: 8, memory: 128G }, limits: { memory: 128G } }
-          # A store answers only once it has read the header of each of its files. Killing it would begin that again,
-          # so it gets a day.
+          # A pod that waits for `reshard format` is live and unready. A store answers only once it has read the header of each
+          # of its files. Killing it would begin that again, so it gets a day.
           startupProbe:
             { httpGet: { scheme: HTTPS, path: /healthz, port: 7480 }, timeoutSeconds: 5, failureThreshold: 8640 }
           livenessProbe:

@@ -4,8 +4,8 @@
 #
 #   sbatch inference.sbatch python serve.py
 #
-# RUN under Slurm 22.05, on one host with stand-ins for its GPUs. That release refuses the `--gres=none` below in a
-# job that asks for GPUs with `--gpus-per-node`.
+# RUN under Slurm 22.05, on one host with stand-ins for its GPUs; its `scancel` only against a stand-in. That release
+# refuses the `--gres=none` below in a job that asks for GPUs with `--gpus-per-node`.
 #SBATCH --nodes=64
 #SBATCH --ntasks-per-node=8
 #SBATCH --gres=gpu:8
@@ -22,7 +22,8 @@ srun --overlap --ntasks="$SLURM_NNODES" --ntasks-per-node=1 --gres=none --cpu-bi
     'exec reshard node --dir "$0" --url-file "$1" --listen 0.0.0.0:7400 --host-id "$SLURMD_NODENAME"' \
     "$folder" "$urls/stager.url" &
 stagers=$!
-trap 'kill $stagers' EXIT
+# srun would answer SIGTERM by killing its tasks. scancel passes the signal on, to every step but this script.
+trap 'scancel --signal=TERM "$SLURM_JOB_ID"; wait $stagers || true' EXIT
 
 # A reader that starts before its stager would pull its first version straight from the stores.
 # shellcheck disable=SC2016

@@ -1,6 +1,6 @@
 # Voters run on their old folders below disks that `/etc/fstab` doesn't list
 
-**Open.** It is what remains of [the same bug with planned disks](old-folders-below-planned-disks.md).
+It is what remains of [the same bug with planned disks](old-folders-below-planned-disks.md).
 
 **Found by** an independent tester of the operator's tools (a model).
 
@@ -25,3 +25,7 @@ The first and the third would help a node that root starts by hand, and leave th
 **What to do.** Delete the originals after a move, or list the disks in `/etc/fstab`.
 
 **Test.** `test_no_number_is_given_again_on_old_folders_below_disks_that_are_not_planned` in `python/tests/faults/test_absent_disks.py`, which is expected to fail.
+
+## How it ended
+
+By a rule: [only an operator makes a folder a member](../formatting.md). `test_no_number_is_given_again_on_the_originals_below_absent_disks`, in `python/tests/faults/test_late_disks.py`, replaces the tests above.

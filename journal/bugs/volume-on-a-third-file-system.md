@@ -47,3 +47,7 @@ and a runtime makes a volume's missing folder afresh on the mount point.
 ## Cost
 
 If two disks are replaced at once, and both by deeper folders, the second store needs another `--dir`. Its error says so.
+
+## How it ended
+
+By a rule: [only an operator makes a folder a member](../formatting.md). `test_stores_wait_on_the_mount_points_of_absent_disks`, in `python/tests/faults/test_late_disks.py`, replaces the tests above.

@@ -31,7 +31,7 @@ def is_stopped(pid: int) -> bool:
 def extent_sizes(folder: Path) -> dict[Path, int]:
     """The files of extents and deltas below a folder. A store makes and deletes spares at any time."""
     sizes = {}
-    for path in folder.glob("**/extents/*"):
+    for path in folder.glob("**/extents/*.extent"):
         with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
             if file.read(15)[8:] in (b"RSHDEXT", b"RSHDDLT"):
                 sizes[path] = os.fstat(file.fileno()).st_size

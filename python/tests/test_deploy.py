@@ -4,6 +4,7 @@ import configparser
 import contextlib
 import os
 import re
+import shutil
 import socket
 import ssl
 import subprocess
@@ -103,12 +104,16 @@ def test_the_pods_pass_their_probes_with_the_certificate_that_prometheus_needs()
             for end in ("crt", "key"):
                 (top / kind / f"http/tls.{end}").symlink_to(top / f"http.{end}")
             if kind == "StatefulSet":
-                (top / "urls/catalog").rename(top / kind / "data/catalog")
+                shutil.copytree(top / "urls/catalog", top / kind / "data/catalog")
             (node,) = pod["containers"]
             listen, http = port if kind == "StatefulSet" else free_port(stack), free_port(stack)
             stack.enter_context(started(node, top / kind, listen, http))
             probes = [value["httpGet"] for key, value in node.items() if key.endswith("Probe")]
             assert probes and "--http-cert" in flags(node)
+            if kind == "StatefulSet":
+                wait_for_success(f"https://127.0.0.1:{http}/healthz")
+                command = [*COMMAND, "format", "--url-file", "/dev/stdin", f"127.0.0.1:{port}"]
+                subprocess.run(command, input=(top / "urls/admin.url").read_bytes(), check=True)
             for probe in probes:
                 wait_for_success(f"{probe.get('scheme', 'HTTP').lower()}://127.0.0.1:{http}{probe['path']}")
 
@@ -144,6 +149,26 @@ def test_slurm_is_asked_for_gpus_in_the_way_that_a_step_can_decline():
     assert re.findall(r"^#SBATCH (--(?:gres|gpus).*)$", script, re.MULTILINE) == ["--gres=gpu:8"]
 
 
+def test_a_slurm_job_stops_its_stagers_cleanly_and_keeps_its_exit_status(tmp_path):
+    # Like the real one, this srun answers SIGTERM by killing its task. scancel signals the tasks themselves.
+    stand_ins = {
+        "srun": 'while [[ $1 == --* ]]; do shift; done; "$@" & trap "kill -KILL $!" TERM; wait $!',
+        "scancel": 'kill -"${1#--signal=}" "$(<pid)"',
+        "reshard": "trap 'sleep 0.2; touch stopped; exit' TERM; echo $$ >pid; "
+        "for _ in {1..600}; do sleep 0.1; done",
+        "timeout": "until [[ -s pid ]]; do sleep 0.1; done",
+    }
+    for name, script in stand_ins.items():
+        (tmp_path / name).write_text(f"#!/bin/bash\n{script}")
+        (tmp_path / name).chmod(0o755)
+    (tmp_path / "reader.url").touch()
+    job = {"SLURM_JOB_ID": "1", "SLURM_NNODES": "1", "RESHARD_URLS": str(tmp_path)}
+    environment = os.environ | job | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    command = ["bash", ROOT / "deploy/slurm/inference.sbatch", "sh", "-c", "exit 3"]
+    assert subprocess.run(command, cwd=tmp_path, env=environment).returncode == 3
+    assert (tmp_path / "stopped").exists()
+
+
 def test_a_stopping_store_has_time_to_save_all_its_memory_on_a_slow_disk():
     unit = configparser.ConfigParser(interpolation=None)
     unit.read(ROOT / "deploy/systemd/reshard.service")
@@ -162,7 +187,9 @@ def test_enrolling_again_changes_the_roles_and_keeps_the_operators_settings(tmp_
             install*) install -D /dev/stdin "{tmp_path}${{command##* }}" ;;
             cat*) bash -c "${{command//\\/etc/{tmp_path}/etc}}" ;;
         esac""")
-    (tmp_path / "ssh").chmod(0o755)
+    (tmp_path / "reshard").write_text(f'#!/bin/sh\necho "$1 $2" >>{tmp_path}/calls')
+    for name in "ssh", "reshard":
+        (tmp_path / name).chmod(0o755)
     (tmp_path / "node.url").touch()
     path = tmp_path / "etc/reshard/node.toml"
 
@@ -179,3 +206,4 @@ def test_enrolling_again_changes_the_roles_and_keeps_the_operators_settings(tmp_
     assert enroll("voter") == settings | {"voter": True}
     assert enroll("store") == settings
     assert "# Ours" in path.read_text()
+    assert (tmp_path / "calls").read_text() == "format vm-1:7400\n"

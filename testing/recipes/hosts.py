@@ -124,6 +124,9 @@ class Site:
     def start(self, host):
         run(f"ssh {host} systemctl start reshard")
 
+    def format(self, host, *flags):
+        self.shell(f"reshard format {' '.join(flags)} {host}:7400 --timeout 120")
+
     def reboot(self, host):
         run(f"ssh {host} 'systemctl stop reshard; ! systemctl is-enabled reshard || systemctl start reshard'")
 
@@ -146,3 +149,4 @@ class Site:
     def restore(self, host):
         run(f"ssh {host} 'systemctl stop reshard; cd /var/lib; rm -r reshard; mv backup reshard'")
         self.start(host)
+        self.format(host, "--restored")

@@ -39,6 +39,7 @@ def replace_disk(site, host):
     """The extra fault that most trials end with."""
     site.lose_disk(host)
     site.start(host)
+    site.format(host)
     site.wait_for_check()
 
 
@@ -124,6 +125,20 @@ def move_to_a_new_ip_address_then_a_disk(site, load):
     replace_disk(site, "trainer-4" if host != "trainer-4" else "trainer-3")
 
 
+@trial(voters=3)
+def move_a_folder_then_a_disk(site, load):
+    old = site.node_id("trainer-1")
+    run("ssh trainer-1 'mount -t tmpfs none /mnt; mkdir /mnt/new-disk'")
+    site.shell(guide("Moving a folder")[0])
+    run("ssh trainer-1 'systemctl stop reshard; umount /var/lib/reshard; systemctl start reshard'")
+    until("the original waits", lambda: "was retired" in site.log("trainer-1").rpartition("has stopped")[2])
+    load.advance()
+    run("ssh trainer-1 mount --bind /mnt/new-disk /var/lib/reshard")
+    site.wait_for_check()
+    assert f"{old:016x}" in site.shell("reshard status").stdout
+    replace_disk(site, "trainer-2")
+
+
 @trial()
 def restart_in_turn_then_a_disk(site, load):
     site.shell(guide("Changing the cluster")[0])
@@ -188,6 +203,8 @@ def a_folder_is_deleted_under_its_node_then_a_disk(site, load):
     old = site.node_id("trainer-1")
     run(f"until find {site.folder('trainer-1')} -mindepth 1 -delete; do :; done")
     until("the node starts again", lambda: "starts again" in site.log("trainer-1"))
+    until("the node waits", lambda: "has no label" in site.log("trainer-1").rpartition("starts again")[2])
+    site.format("trainer-1")
     site.wait_for_check()
     assert site.node_id("trainer-1") != old
     replace_disk(site, "trainer-2")
@@ -239,6 +256,7 @@ def damaged_extents_then_the_leader(site, load):
 def a_voters_disk_fills_then_the_leader(site, load):
     run("""ssh trainer-1 'systemctl stop reshard; cd /var/lib; mv reshard before; mkdir reshard
            mount -t tmpfs -o size=64m none reshard; cp -a before/. reshard; systemctl start reshard'""")
+    site.format("trainer-1", "--restored")
     site.wait_for_check()
     run("""ssh trainer-1 'cat /dev/zero >/var/lib/reshard/filler 2>/dev/null; systemctl restart reshard'""")
     until("the voter meets the full disk", lambda: "No space left" in site.log("trainer-1"))
@@ -256,7 +274,8 @@ def bad_inodes_then_a_disk(site, load):
                   mkfs.ext4 -q -d reshard image 256M
                   mount -o loop image reshard
                        systemctl start reshard'""")
-    for file in ["catalog/log.redb", "catalog/log.mark", "node.json", "lock"]:
+    site.format("trainer-1", "--restored")
+    for file in ["catalog/log.redb", "catalog/log.mark", "node.json", "lock", "folder.1.label"]:
         site.wait_for_check()
         site.shell(f"""ssh root@trainer-1 'set -e; systemctl stop reshard; cd /var/lib; umount reshard
                        debugfs -w -R "clri {file}" image; mount -o loop image reshard
@@ -299,6 +318,7 @@ def a_removed_voters_backup_then_a_disk(site, load):
     assert "trainer-2" not in site.voters()
     site.lose_disk("trainer-1")
     site.start("trainer-1")
+    site.format("trainer-1")
 
 
 @trial(voters=3)
@@ -317,6 +337,7 @@ def all_lose_power_and_one_its_disk(site, load):
     run(f"rm -r {site.folder('trainer-0')}")
     for host in HOSTS:
         site.start(host)
+    site.format("trainer-0")
     site.wait_for_check()
 
 

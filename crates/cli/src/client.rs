@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use reshard_base::{Error, Result};
-use reshard_client::{ConnectOptions, Selector, Store};
+use reshard_client::{ConnectOptions, Selector, Store, Url};
 
 use crate::{files, output::Format};
 
@@ -45,6 +45,12 @@ impl Client {
     /// Lets the stores keep what is published as deltas from the last version.
     pub async fn connect_to_publish(&self) -> Result<Store> {
         self.connect_with(ConnectOptions::default()).await
+    }
+
+    /// The URL that a flag or the environment gives.
+    pub fn url(&self) -> Option<Result<Url>> {
+        let from_file = || self.url_file.as_deref().map(files::read_url);
+        self.url.as_deref().map(str::parse).or_else(from_file).or_else(Url::from_environment)
     }
 
     async fn connect_with(&self, options: ConnectOptions) -> Result<Store> {

@@ -49,7 +49,8 @@ pub fn init(args: InitArgs) -> Result<()> {
         let rows = ROLES.map(|(role, use_)| [url_file(&args.dir, role).display().to_string(), use_.into()]);
         format!(
             "Created cluster {cluster}.\n\n{}\nStart this folder's voter with `reshard node --dir {:?} --voter \
-             --listen ADDRESS`,\nand the others with a copy of node.url. The cluster opens once all {} are up.",
+             --listen ADDRESS`,\nand the others with a copy of node.url, after `reshard format` on each folder.\n\
+             The cluster opens once all {} are up.",
             output::headed(["URL FILE", "FOR"], rows),
             args.dir,
             admin.addresses().len()
@@ -78,7 +79,7 @@ pub fn create_cluster(dir: &Path, founder: &Path, voters: Vec<String>, plain: bo
         )));
     }
     files::create_private_dir(founder)?;
-    reshard_node::init(founder)?;
+    reshard_node::init(founder, admin.cluster_id())?;
     for (role, _) in ROLES {
         let url = if role == Role::Admin { admin.clone() } else { admin.issue(role)? };
         files::write_url(&url_file(dir, role), &url)?;

@@ -3,6 +3,7 @@
 mod client;
 mod credential;
 mod files;
+mod format;
 mod init;
 mod inspect;
 mod logs;
@@ -33,6 +34,10 @@ enum Command {
     Up(up::UpArgs),
     /// Create a cluster and its credentials
     Init(init::InitArgs),
+    /// Make a folder a store's or a voter's
+    Format(format::FormatArgs),
+    /// Disable a stopped node's folder, so that a copy can take its place
+    Retire(format::RetireArgs),
     /// Run one node
     Node(Box<node::NodeArgs>),
     /// List the models, or one model's versions
@@ -116,6 +121,8 @@ fn run(command: Command, program: Vec<OsString>, words: Vec<OsString>) -> Result
     match command {
         Command::Up(args) => up::up(args, &program).map(|()| 0),
         Command::Init(args) => init::init(args).map(|()| 0),
+        Command::Format(args) => runtime::run(format::format(args)),
+        Command::Retire(args) => format::retire(args).map(|()| 0),
         Command::Node(args) => node::node(*args, &[program, words].concat()).map(|()| 0),
         Command::ForceMajority(args) => members::force_majority(args).map(|()| 0),
         Command::Plan(args) => reshard_bench::plan(args).map(|()| 0),

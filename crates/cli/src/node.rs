@@ -73,12 +73,15 @@ struct Settings {
     /// Vote in the catalog
     #[arg(long, env = "RESHARD_VOTER", switch())]
     voter: Option<bool>,
-    /// The id that a voter takes if its folder has no log; that of the lost voter at this address
-    #[arg(long, env = "RESHARD_VOTER_ID", value_name = "ID")]
+    /// Only refused, with what to do instead
+    #[arg(long, env = "RESHARD_VOTER_ID", hide = true)]
     voter_id: Option<String>,
     /// Keep copies of versions
     #[arg(long, env = "RESHARD_STORE", switch())]
     store: Option<bool>,
+    /// The store's disk is scratch space: an empty one formats itself, as a new store
+    #[arg(long, env = "RESHARD_SCRATCH", switch())]
+    scratch: Option<bool>,
     /// Confirm deltas without reading back what they rest on; for disks that mend their own damage
     // It saves reading a store's share of the model before each sparse commit. It is off since silent damage then
     // passes into new versions. See journal/bugs/damage-beyond-parity-is-inherited.md.
@@ -178,6 +181,11 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
     let Some(dir) = given.dir.clone().or(file.dir.clone()) else {
         return Err(Error::invalid("a node needs a folder: give --dir, $RESHARD_DIR or `dir` in --config"));
     };
+    if given.voter_id.is_some() || file.voter_id.is_some() {
+        return Err(Error::invalid(
+            "a node takes no voter_id; give a lost voter's id to `reshard format --voter-id`",
+        ));
+    }
     let dir = anchored(dir);
     let url = given.url().or_else(Url::from_environment).or_else(|| file.url()).unwrap_or_else(|| {
         files::read_url(&url_file(&dir, Role::Node))
@@ -199,7 +207,7 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         socket: given.socket.or(file.socket),
         socket_mode: given.socket_mode.or(file.socket_mode).as_deref().map(parse_mode).transpose()?,
         voter: given.voter.or(file.voter).unwrap_or(false),
-        voter_id: given.voter_id.or(file.voter_id).as_deref().map(str::parse).transpose()?,
+        scratch: given.scratch.or(file.scratch).unwrap_or(false),
         store: given.store.or(file.store).unwrap_or(false),
         trust_disk: given.trust_disk.or(file.trust_disk).unwrap_or(false),
         relay: !given.no_relay.or(file.no_relay).unwrap_or(false),

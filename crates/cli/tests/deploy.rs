@@ -30,6 +30,7 @@ fn nodes_take_flags_then_the_environment_then_a_file() {
         ["node", "--dir", "a", "--voter", "--store", "--listen", &a, "--host-id", "flags", "--log-json"];
     let first = Process::start(home.command(&flags).stderr(fs::File::create(home.path("a.log")).unwrap()));
     let url = fs::read_to_string(home.path("a/node.url")).unwrap();
+    common::format(&home.path("b"), &url);
     let environment =
         [("DIR", "b"), ("URL", url.trim()), ("LISTEN", &b), ("STORE", "1"), ("HOST_ID", "environment")];
     let environment = environment.map(|(name, value)| (format!("RESHARD_{name}"), value));

@@ -168,7 +168,7 @@ async fn a_folder_that_is_lost_under_a_running_node_comes_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_store_lists_its_files_again_when_their_folder_is_replaced() {
+async fn a_store_whose_folder_is_replaced_by_an_earlier_one_waits_until_that_is_restored() {
     let mut trial = Trial::start("2").await;
     trial.cluster.stop(Signal::TERM);
     let dirs = [0, 1].map(|index| trial.cluster.nodes[index].dir.clone());
@@ -177,6 +177,10 @@ async fn a_store_lists_its_files_again_when_their_folder_is_replaced() {
     // A mount, too, leaves no moment without a folder.
     for dir in dirs {
         renameat_with(CWD, dir.join("late"), CWD, dir.join("extents"), RenameFlags::EXCHANGE).unwrap();
+    }
+    for node in &trial.cluster.nodes {
+        eventually("the node waits", || fs::read_to_string(&node.log).unwrap().contains("format --restored"));
+        trial.cluster.run(&["format", "--restored", &node.address]).ok();
     }
     trial.check_and_publish().await;
 }
@@ -191,18 +195,33 @@ async fn one_of_two_nodes_is_wiped_and_started_by_its_command() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn up_refuses_a_copy_of_its_folder_until_the_operator_vouches_for_it() {
+async fn up_runs_on_a_copy_of_its_folder_only_if_the_original_was_retired() {
     let mut trial = Trial::start("3").await;
     trial.cluster.stop(Signal::TERM);
-    let dirs = Vec::from_iter(trial.cluster.nodes.iter().map(|node| node.dir.clone()));
-    for dir in &dirs {
-        let original = dir.with_extension("original");
-        fs::rename(dir, &original).unwrap();
-        assert!(Command::new("cp").arg("-a").args([&original, dir]).status().unwrap().success());
-    }
-    let folder = dirs[0].parent().unwrap().to_str().unwrap();
-    trial.cluster.home.run(&["up", "--dir", folder]).fails(Conflict, &["are copies", "log.origin"]);
-    dirs.iter().for_each(|dir| fs::remove_file(dir.join("catalog/log.origin")).unwrap());
+    let Cluster { home, dir: folder, nodes, .. } = &trial.cluster;
+    let (original, up) = (home.path("original"), ["up", "--dir", folder.to_str().unwrap()]);
+    let copy = || {
+        fs::rename(folder, &original).unwrap();
+        assert!(Command::new("cp").arg("-a").args([&original, folder]).status().unwrap().success());
+    };
+    let on_each = |command: &[&str]| {
+        Vec::from_iter(
+            nodes
+                .iter()
+                .map(|it| trial.cluster.run(&[command, &["--dir", it.dir.to_str().unwrap()]].concat())),
+        )
+    };
+    copy();
+    nodes.iter().for_each(|node| fs::remove_file(node.dir.join("catalog/log.origin")).unwrap());
+    home.run(&up).fails(Conflict, &["are copies", "reshard retire"]);
+    on_each(&["format", "--moved"]).into_iter().for_each(|ran| _ = ran.fails(Conflict, &["wasn't retired"]));
+    on_each(&["retire"]).into_iter().for_each(|ran| _ = ran.fails(Conflict, &["is a copy"]));
+
+    fs::remove_dir_all(folder).and_then(|()| fs::rename(&original, folder)).unwrap();
+    on_each(&["retire"]).into_iter().for_each(|ran| _ = ran.ok());
+    copy();
+    on_each(&["format", "--moved"]).into_iter().for_each(|ran| _ = ran.ok());
+    home.run(&["up", "--dir", "original"]).fails(Conflict, &["was retired"]);
     trial.start_again();
     trial.check_and_publish().await;
 }
@@ -272,11 +291,16 @@ fn the_last_log_stays_where_it_is() {
 
 #[test]
 fn a_log_that_was_copied_from_another_voter_is_refused() {
-    let ((home, _), [other]) = (sole_voter(), free_addresses());
+    let (home, _) = sole_voter();
     fs::create_dir(home.path("copy")).unwrap();
     fs::rename(home.path("n/catalog"), home.path("copy/catalog")).unwrap();
-    let args = ["node", "--dir", "copy", "--voter", "--url-file", "n/node.url", "--listen", &other];
-    for _ in 0..2 {
-        home.run(&args).fails(InvalidArgument, &["belongs to voter"]);
-    }
+    let format = ["format", "--dir", "copy", "--url-file", "n/node.url", "--lose-data"];
+    home.run(&[&format[..], &["--voter-id", "0123456789abcdef"]].concat())
+        .fails(Conflict, &["belongs to voter"]);
+    // In a formatted folder, it is not the part that the label lists.
+    home.run(&["format", "--dir", "new", "--url-file", "n/node.url", "--lose-data"]).ok();
+    fs::remove_dir_all(home.path("new/catalog")).unwrap();
+    fs::rename(home.path("copy/catalog"), home.path("new/catalog")).unwrap();
+    let restored = ["format", "--dir", "new", "--url-file", "n/node.url", "--restored"];
+    home.run(&restored).fails(Conflict, &["belongs to voter"]);
 }

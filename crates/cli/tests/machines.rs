@@ -21,10 +21,23 @@ fn a_folder_in_use_is_refused_on_another_nfs_client() {
     let cluster = Cluster::start();
     let (home, url_file) = (&cluster.home, cluster.dir.join("node.url"));
     second_view(&cluster.nodes[1].dir, &home.path("node"));
-    // The address is taken, so that a node which gets the lock ends too.
-    let (address, url_file) = (&cluster.nodes[1].address, url_file.to_str().unwrap());
-    home.run(&["node", "--dir", "node", "--store", "--listen", address, "--url-file", url_file])
-        .fails(Conflict, &["another node is using"]);
+    second_view(&cluster.nodes[1].dir.join("extents"), &home.path("node/extents"));
+    // The socket is taken, so that a node which gets the lock ends too.
+    let ([address], url_file) = (free_addresses(), url_file.to_str().unwrap());
+    let socket = cluster.nodes[1].socket.to_str().unwrap();
+    home.run(&[
+        "node",
+        "--dir",
+        "node",
+        "--store",
+        "--listen",
+        &address,
+        "--socket",
+        socket,
+        "--url-file",
+        url_file,
+    ])
+    .fails(Conflict, &["another node is using"]);
     home.run(&["force-majority", "--dir", "node"]).fails(Conflict, &["another node is using"]);
 
     second_view(&cluster.dir, &home.path("up"));
@@ -92,6 +105,7 @@ fn containers_with_their_own_boot_ids_are_one_host() {
             &script,
             "sh",
         ];
+        common::format(&cluster.home.path(&format!("n{index}")), &cluster.url);
         let mut command = Command::new("env");
         command.args(container.iter().filter(|_| index > 0)).arg(env!("CARGO_BIN_EXE_reshard"));
         command.args(["node", "--store", "--dir", &format!("n{index}"), "--listen", address]);
@@ -113,4 +127,16 @@ fn containers_with_their_own_boot_ids_are_one_host() {
         hosts.len() == addresses.len()
     });
     assert!(hosts.iter().all(|host| *host == hosts[0]), "{hosts:?}");
+}
+
+#[test]
+fn a_store_whose_kernel_does_not_name_its_machine_needs_a_host_id() {
+    let (home, [address]) = (Home::new(), free_addresses());
+    home.run(&["init", "--dir", "n", "--voters", &address]).ok();
+    // It then has an old release's number, as gVisor has, and a boot id that nothing is mounted over.
+    let mut command = Command::new("timeout");
+    command.args(["20", "setarch", "--uname-2.6", env!("CARGO_BIN_EXE_reshard")]);
+    command.args(["node", "--store", "--dir", "n", "--listen", &address]).env_remove("RESHARD_URL");
+    Ran::of(command.current_dir(home.path("")).env("RESHARD_RUNTIME_DIR", home.path("")))
+        .fails(reshard_client::ErrorKind::InvalidArgument, &["gVisor", "--host-id"]);
 }

@@ -32,6 +32,7 @@ fn wait_for_check(cluster: &Cluster) {
 }
 
 fn add_store(cluster: &Cluster, name: &str, address: &str) -> Process {
+    common::format(&cluster.home.path(name), &cluster.url);
     let mut node =
         cluster.home.command(&["node", "--store", "--dir", name, "--host-id", name, "--listen", address]);
     node.args(["--socket", &format!("{name}.sock")]).env("RESHARD_URL", cluster.url_of("node"));

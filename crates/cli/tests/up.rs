@@ -186,10 +186,18 @@ fn a_copy_of_the_folder_is_never_called_ready_while_the_original_runs() {
     let home = Home::new();
     let mut cluster = Cluster::start_in(&home, &[]);
     cluster.stop(Signal::TERM);
+    let on_each = |command: &[&str], folder: &std::path::Path| {
+        for node in 0..3 {
+            let dir = folder.join(format!("node-{node}"));
+            common::Ran::of(home.command(command).arg("--dir").arg(dir).env("RESHARD_URL", &cluster.url))
+                .ok();
+        }
+    };
+    on_each(&["retire"], &cluster.dir);
     let copy = home.path("copy");
     assert!(Command::new("cp").arg("-a").args([&cluster.dir, &copy]).status().unwrap().success());
-    // A copy from release 0.3 doesn't show as one.
-    (0..3).for_each(|node| fs::remove_file(copy.join(format!("node-{node}/catalog/log.origin"))).unwrap());
+    // The operator vouches for both.
+    [&cluster.dir, &copy].into_iter().for_each(|folder| on_each(&["format", "--moved"], folder));
     let original = Cluster::start_in(&home, &[]);
     home.run(&["up", "--dir", "copy"]).fails(Unavailable, &["another program", &original.nodes[0].address]);
 }

@@ -32,13 +32,15 @@ pub enum Lane {
     Catalog,
     /// To a store or a stager.
     Data,
+    /// From `reshard format` to a node, which may be waiting for it.
+    Operator,
 }
 
 impl Lane {
     /// The role that a server must cover before a client believes it on this lane.
     pub(crate) fn server_role(self) -> Role {
         match self {
-            Lane::Raft | Lane::Catalog => Role::Node,
+            Lane::Raft | Lane::Catalog | Lane::Operator => Role::Node,
             Lane::Data => Role::Stager,
         }
     }

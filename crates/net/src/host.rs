@@ -4,9 +4,10 @@ use std::{
     env, fs, io,
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::LazyLock,
 };
 
-use reshard_base::{Context, Error, Result};
+use reshard_base::{Context, Error, Result, random_u64};
 use rustix::{
     fs::{MemfdFlags, fstatvfs, memfd_create},
     io::Errno,
@@ -57,8 +58,15 @@ pub fn default_host_id() -> Result<String> {
     if let Some(id) = kernel_id()? {
         return Ok(format!("{id:016x}"));
     }
-    let id = fs::read_to_string(BOOT_ID);
-    Ok(id.map_err(|error| unidentified(error, "cannot read the kernel's boot id"))?.trim().into())
+    match fs::read_to_string(BOOT_ID) {
+        Ok(id) => Ok(id.trim().into()),
+        // Some releases of gVisor have none. Nothing then shows that another process has the same kernel.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            static DRAWN: LazyLock<u64> = LazyLock::new(random_u64);
+            Ok(format!("{}-{:016x}", host_name(), *DRAWN))
+        }
+        Err(error) => Err(unidentified(error, "cannot read the kernel's boot id")),
+    }
 }
 
 /// Clients ask too, and have no `--host-id`. It would not help a process that has run out of descriptors either.
@@ -71,12 +79,9 @@ fn unidentified(error: io::Error, what: &str) -> Error {
     Error { message: format!("{what}: {}; {advice}", error.message), ..error }
 }
 
-/// Whether [`default_host_id`] is the machine's. It isn't where it has to be the boot id, and a container has
-/// mounted its own over that.
+/// Whether [`default_host_id`] is the machine's. A boot id isn't, since a container or a sandbox may have its own.
 pub fn knows_its_machine() -> Result<bool> {
-    let device =
-        |path: &str| fs::metadata(path).map(|file| file.dev()).context(|| format!("cannot read {path}"));
-    Ok(kernel_id()?.is_some() || device(BOOT_ID)? == device("/proc/sys/kernel")?)
+    Ok(kernel_id()?.is_some())
 }
 
 /// The random id that Linux gives at boot to the one file system that holds every memfd. No namespace has its own, and

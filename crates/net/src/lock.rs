@@ -29,7 +29,7 @@ const NETWORK_TYPES: [&str; 13] = [
 /// is open for writing. So the lock is on a file in the folder. The directory is locked as well, which still holds
 /// on this machine after the folder has been emptied.
 pub struct FolderLock {
-    folder: File,
+    _folder: File,
     _file: File,
 }
 
@@ -42,7 +42,7 @@ impl FolderLock {
         check_locks_are_shared(dir)?;
         let (folder, file) = open(dir)?;
         match folder.try_lock().and_then(|()| file.try_lock()) {
-            Ok(()) => Ok(Some(Self { folder, _file: file })),
+            Ok(()) => Ok(Some(Self { _folder: folder, _file: file })),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         }
@@ -57,18 +57,12 @@ impl FolderLock {
             .is_some_and(|kind| NETWORK_TYPES.contains(&kind))
     }
 
-    /// Whether `dir` still names the folder that was locked.
-    pub fn is_on(&self, dir: &Path) -> io::Result<bool> {
-        let (locked, named) = (self.folder.metadata()?, dir.metadata()?);
-        Ok((locked.dev(), locked.ino()) == (named.dev(), named.ino()))
-    }
-
     /// Waits until `dir` is free, and locks it.
     pub fn take(dir: &Path) -> io::Result<Self> {
         let (folder, file) = open(dir)?;
         folder.lock()?;
         file.lock()?;
-        Ok(Self { folder, _file: file })
+        Ok(Self { _folder: folder, _file: file })
     }
 }
 

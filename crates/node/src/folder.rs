@@ -1,126 +1,136 @@
 //! A node's folder: its identity, and a lock so that only one process uses it.
 
-mod btrfs;
+mod check;
 mod extents;
-mod hidden;
-mod links;
-mod mounts;
+mod format;
+mod label;
 mod record;
 mod watch;
 
 use std::{
     collections::BTreeSet,
-    fs::DirEntry,
     io,
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+pub(crate) use check::Roles;
+use check::{Checked, Place, check};
+pub use format::{Formatted, Order, Source, format, relabel, retire};
+use label::{Label, Part};
 use parking_lot::Mutex;
 use record::{FORMAT, Found, Record, is_garbled};
 use reshard_base::{Context, Error, NodeId, Result, random_u64};
-use reshard_net::FolderLock;
-use reshard_net::create_dir;
-use reshard_proto::{Site, catalog::Warrants};
+use reshard_net::{FolderLock, OpenDir, create_dir, shown};
+use reshard_proto::catalog::Warrants;
 use reshard_raft::{LogState, LogSummary};
 pub(crate) use watch::LogFiles;
 
-const CATALOG: &str = "catalog";
-const EXTENTS: &str = "extents";
 /// A node that has just been killed keeps its lock until its last thread has exited.
 const LOCK_WAIT: Duration = Duration::from_secs(2);
 const LOCK_POLL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Folder {
     pub id: NodeId,
-    dir: PathBuf,
+    own: Place,
+    /// The extents and the catalog, as far as the node uses them.
+    inner: Vec<Place>,
+    /// Its own label as it is now, if it runs as a store or a voter.
+    label: Mutex<Option<Label>>,
     record: Mutex<Record>,
-    /// Whether the record was missing or damaged, so that the id is new or comes from the log.
-    is_record_new: bool,
     /// The log as it was found. Only a voter minds an error.
     log: Result<LogState>,
-    lock: FolderLock,
-    /// Present once it is a store's.
+    _lock: FolderLock,
+    /// Present if it is a store's.
     _extents_lock: Option<extents::Lock>,
-    /// Where its store's files are.
-    pub site: Option<Site>,
-    /// The folder, its extents and its catalog, once it is a store's or a voter's.
-    opened: [Option<hidden::Opened>; 3],
-}
-
-/// Where a voter stands in its group, as far as its settings tell.
-pub(crate) struct Seat<'a> {
-    pub address: &'a str,
-    /// Whether it knows of no other voter.
-    pub is_alone: bool,
-    /// The id to take if the folder has no log.
-    pub id: Option<NodeId>,
 }
 
 impl Folder {
-    /// Locks and reads the folder, and leaves its record as it is until [`Self::save`]. One that is new or was
-    /// wiped gets a new id. A voter's log names its owner, so a voter keeps its id when only its record is lost.
+    /// Locks and reads a folder, whatever its labels say, and leaves its record as it is until [`Self::save`].
     pub fn open(dir: &Path) -> Result<Self> {
         create_dir(dir).context(|| format!("cannot create the folder {dir:?}"))?;
-        let lock = lock(dir, FolderLock::try_take)?;
-        let found = Record::read(dir)?;
-        let log = reshard_raft::inspect(&dir.join(CATALOG));
-        let owner = match &log {
-            Ok(LogState::Sound(log)) => log.owner,
-            _ => None,
-        };
-        let is_record_new = !matches!(found, Found::Sound(_));
-        // Files on a mount point prove nothing: they may be the originals of those on the disk.
-        let parts = [dir.to_owned(), dir.join(EXTENTS), dir.join(CATALOG)];
-        parts.iter().filter(|part| part.is_dir()).try_for_each(|part| mounts::check_mounted(part))?;
-        let mut record = match (found, &log) {
-            (Found::Sound(record), _) => *record,
-            (_, Err(error)) => return Err(error.clone()),
-            (_, Ok(_)) => Record::new(owner.unwrap_or_else(|| NodeId(random_u64()))),
-        };
-        if let Some(owner) = owner.filter(|owner| is_garbled(record.id.0, owner.0)) {
-            tracing::warn!("the id in {dir:?} is damaged; the Raft log gives it as {owner}");
-            record.id = owner;
+        let own =
+            Place::open(dir, Part::Folder)?.ok_or_else(|| Error::not_found(format!("{dir:?} is gone")))?;
+        let lock = lock(&own.dir, FolderLock::try_take)?;
+        Self::read(own, Vec::from_iter(Place::open(dir, Part::Catalog)?), lock)
+    }
+
+    /// Opens the folder for a node with these roles. The inner error says what the node must wait for.
+    pub fn open_as(dir: &Path, cluster: u64, roles: Roles) -> Result<Result<Self>> {
+        format::adopt(dir, cluster)?;
+        if !roles.voter && !roles.store {
+            return Self::open(dir)?.join(cluster).map(Ok);
         }
+        // `reshard format` needs the lock while this waits, and may change the labels until it is taken.
+        let lock = match check(dir, cluster, roles)? {
+            Ok(first) => (lock(&first.folder.dir, FolderLock::try_take)?, first.folder),
+            Err(obstacle) => return Ok(Err(obstacle)),
+        };
+        let (Checked { folder: own, inner }, lock) = match check(dir, cluster, roles)? {
+            Ok(second) if second.folder.dir.is_at(&lock.1.dir.path())? => (second, lock.0),
+            Ok(_) => return Ok(Err(Error::conflict(format!("{dir:?} has just been replaced")))),
+            Err(obstacle) => return Ok(Err(obstacle)),
+        };
+        let mut folder = Self::read(own, inner, lock)?;
+        folder.record.get_mut().cluster = Some(cluster);
+        *folder.label.get_mut() = folder.own.label().cloned();
+        folder.lock_extents(cluster)?;
+        if folder.place(Part::Catalog).is_some_and(|log| reshard_raft::is_original(&log.dir.path())) {
+            folder.change_label(|label| label.has_restored_log = false)?;
+        }
+        // A crash may have come before the label was written, and those files may be last copies by now.
+        if folder.is_on_trial()
+            && folder.place(Part::Extents).map(Place::has_files).transpose()? == Some(true)
+        {
+            folder.end_trial()?;
+        }
+        Ok(Ok(folder))
+    }
+
+    /// A folder without a label is a stager's, and gets a new id if it has no record.
+    fn read(own: Place, inner: Vec<Place>, lock: FolderLock) -> Result<Self> {
+        let mut record = match Record::read(&own.dir.path())? {
+            Found::Sound(record) => *record,
+            _ => Record::new(NodeId(random_u64())),
+        };
+        record.id = own.label().map_or(record.id, |label| label.node);
+        let catalog = inner.iter().find(|place| place.part == Part::Catalog);
+        let log = catalog.map_or(Ok(LogState::Absent), |catalog| inspect(catalog, own.label()));
         // Raised before anything is written in this format, so that an earlier release refuses the folder. Its
         // older contents stay as they are, since this release reads them.
         record.format = FORMAT;
-        let (site, opened) = Default::default();
-        Ok(Self {
-            site,
-            opened,
-            id: record.id,
-            dir: dir.to_owned(),
-            record: record.into(),
-            is_record_new,
-            log,
-            lock,
-            _extents_lock: None,
-        })
+        let (id, label, record) = (record.id, Mutex::default(), record.into());
+        Ok(Self { id, own, inner, label, record, log, _lock: lock, _extents_lock: None })
     }
 
+    fn place(&self, part: Part) -> Option<&Place> {
+        self.inner.iter().find(|place| place.part == part)
+    }
+
+    /// Leads to the folder that was opened, whatever has its name by now.
+    pub fn path(&self) -> PathBuf {
+        self.own.dir.path()
+    }
+
+    /// The same for a voter's log.
     pub fn catalog(&self) -> PathBuf {
-        self.dir.join(CATALOG)
+        self.place(Part::Catalog).map_or_else(|| Part::Catalog.place(&self.path()), |it| it.dir.path())
     }
 
     pub fn spill(&self) -> PathBuf {
-        self.dir.join("spill")
+        self.own.dir.name().join("spill")
     }
 
-    pub fn extents(&self) -> PathBuf {
-        self.dir.join(EXTENTS)
+    /// The folder of the extents, if the node is a store.
+    pub fn extents(&self) -> io::Result<Option<OpenDir>> {
+        self.place(Part::Extents).map(|place| place.dir.try_clone()).transpose()
     }
 
     /// What the names of its extent files start with, once it has joined a cluster.
     pub fn extent_prefix(&self) -> Option<String> {
         self.record.lock().cluster.map(extents::prefix_of)
-    }
-
-    /// Gives the test for whether `extents/` is another cluster's now. One file of this store's would make it pass for its own.
-    pub fn test_for_foreign_extents(&self) -> impl Fn() -> bool + use<> {
-        let (extents, cluster) = (self.extents(), self.record.lock().cluster);
-        move || cluster.is_some_and(|own| extents::check_cluster(&extents, own).is_err())
     }
 
     /// Whether a voter has begun a log here.
@@ -136,91 +146,109 @@ impl Folder {
         }
     }
 
-    /// Ties the folder to a cluster. Another cluster would tell it to free extents that this one needs.
-    pub fn join(&mut self, cluster: u64) -> Result<()> {
+    /// Frees a folder in which no node has ever run, as an interrupted `init` leaves one, for another cluster.
+    pub fn clear_unused_labels(self) -> Result<()> {
+        let name = self.own.dir.name();
+        if self.record.lock().cluster.is_some() || !lacks_extents(name)? {
+            return Ok(());
+        }
+        for part in [Part::Folder, Part::Extents, Part::Catalog] {
+            Place::open(name, part)?.map_or(Ok(()), |place| Label::remove(&place.dir, part))?;
+        }
+        Ok(())
+    }
+
+    /// Ties a stager's folder to a cluster. It may be a store's again later.
+    fn join(mut self, cluster: u64) -> Result<Self> {
+        self.own.check_cluster(cluster)?;
         let record = self.record.get_mut();
         if record.cluster.is_some_and(|own| own != cluster && !is_garbled(own, cluster)) {
-            return Err(Error::invalid(format!(
-                "the folder {:?} belongs to another cluster than this URL",
-                self.dir
-            )));
+            return Err(foreign(self.own.dir.name()));
         }
         record.cluster = Some(cluster);
+        self.inner.clear();
+        Ok(self)
+    }
+
+    fn lock_extents(&mut self, cluster: u64) -> Result<()> {
+        let Some(Place { dir, .. }) = self.place(Part::Extents) else { return Ok(()) };
+        extents::check_cluster(dir, cluster)?;
+        self._extents_lock = extents::Lock::take(dir, &self.own.dir)?;
         Ok(())
     }
 
-    /// Makes the folder for a store's extents, unless they had a disk of their own that is absent, or are another's.
-    pub fn prepare_extents(&mut self) -> Result<()> {
-        let extents = self.extents();
-        create_dir(&extents).context(|| format!("the store's folder {extents:?}"))?;
-        self.site = mounts::site_of(&extents);
-        // A link on a disk is absent with that disk, so only the link's own path is the same in both boots.
-        let own_disk = mounts::site_of(&self.dir).filter(|it| !it.is_on_the_systems_disk());
-        if let Some((site, dir)) = self.site.as_mut().zip(own_disk) {
-            site.folder =
-                Path::new(&dir.folder).join(extents.file_name().unwrap_or_default()).display().to_string();
+    /// Whether its store may replace one with last copies, for all that is known.
+    pub fn is_on_trial(&self) -> bool {
+        self.place(Part::Extents).is_some() && self.label.lock().as_ref().is_some_and(|it| it.is_on_trial)
+    }
+
+    /// Notes that a leader has accepted its store, without waiting for the disk.
+    pub fn end_trial_soon(self: Arc<Self>) {
+        tokio::task::spawn_blocking(move || self.end_trial().inspect_err(|error| tracing::warn!("{error}")));
+    }
+
+    fn end_trial(&self) -> Result<()> {
+        self.change_label(|label| label.is_on_trial = false)
+    }
+
+    /// Carries out an order for a node that runs, and so is a member already.
+    pub fn obey(&self, order: &Order) -> Result<Formatted> {
+        let name = self.own.dir.name();
+        if self.label.lock().is_none() {
+            return Err(Error::invalid(format!("the node in {name:?} only stages, and needs no formatting")));
         }
-        note_own_disk(&self.dir, &extents, &mut self.record.get_mut().extents_disk)?;
-        self.record.get_mut().cluster.map_or(Ok(()), |cluster| extents::check_cluster(&extents, cluster))?;
-        if !self.lock.is_on(&extents)? {
-            self._extents_lock = Some(lock(&extents, extents::Lock::try_take)?);
+        if order.voter_id.is_some_and(|id| id != self.id) {
+            let id = self.id;
+            return Err(Error::conflict(format!(
+                "the node in {name:?} runs as {id}; stop it, and use --dir"
+            )));
         }
-        self.hold_open();
-        Ok(())
+        let has_changed = order.lose_data && self.is_on_trial();
+        has_changed.then(|| self.end_trial()).transpose()?;
+        Ok(Formatted { id: self.id, has_changed })
     }
 
-    /// Makes the folder for a voter's log, unless that had a disk of its own that is absent.
-    pub fn prepare_catalog(&mut self) -> Result<()> {
-        let catalog = self.catalog();
-        create_dir(&catalog).context(|| format!("the voter's folder {catalog:?}"))?;
-        note_own_disk(&self.dir, &catalog, &mut self.record.get_mut().catalog_disk)?;
-        self.hold_open();
-        Ok(())
+    /// A disk that hangs doesn't keep the label locked, since heartbeats read it.
+    fn change_label(&self, change: impl FnOnce(&mut Label)) -> Result<()> {
+        let _one_writer = self.record.lock();
+        let Some(old) = self.label.lock().clone() else { return Ok(()) };
+        let mut new = old.clone();
+        change(&mut new);
+        *self.label.lock() = Some(new.clone());
+        if new == old { Ok(()) } else { new.write(&self.own.dir, Part::Folder) }
     }
 
-    fn hold_open(&mut self) {
-        self.opened = [&self.dir, &self.extents(), &self.catalog()].map(|dir| hidden::Opened::new(dir).ok());
-    }
-
-    /// Leaves a log that the voter can start from, or none. The extents stay as they are.
-    pub fn prepare_log(&mut self, seat: &Seat) -> Result<()> {
-        match self.log.as_ref().map_err(Error::clone)? {
-            LogState::Sound(log) if log.end.is_some() => return self.check_not_copied(log, seat),
-            LogState::Sound(log) if log.owner.zip(seat.id).is_some_and(|(owner, id)| owner != id) => {
-                self.set_log_aside("the Raft log is empty, and another voter's")?;
+    /// Leaves a log that the voter can start from, or none. `is_alone` says that it knows of no other voter.
+    pub fn prepare_log(&mut self, is_alone: bool) -> Result<()> {
+        let name = shown(&self.catalog());
+        match (self.log.as_ref().map_err(Error::clone)?, self.id) {
+            (LogState::Sound(LogSummary { owner: Some(owner), end: None, .. }), id) if *owner != id => {
+                self.set_log_aside("the Raft log is empty, and another voter's".into())
             }
-            LogState::Damaged(error) if seat.is_alone => {
-                return Err(Error::invalid(format!(
-                    "{error}, and this voter knows of no other to get it from. If there are others, move {:?} \
-                     aside and add their addresses to its URL. If not, restore that from a backup and keep the rest of \
-                     the folder",
-                    self.catalog()
-                )));
+            (LogState::Sound(LogSummary { owner: Some(owner), .. }), id) if *owner != id => {
+                Err(Error::invalid(format!("the Raft log in {name:?} belongs to voter {owner}, not to {id}")))
             }
-            LogState::Damaged(error) => self.set_log_aside(&error.message)?,
-            LogState::Sound(_) | LogState::Absent => {}
-        }
-        self.id = seat.id.unwrap_or(self.id);
-        self.record.get_mut().id = self.id;
-        Ok(())
-    }
-
-    /// A log that was copied here from another voter would make two voters with one id.
-    fn check_not_copied(&self, log: &LogSummary, seat: &Seat) -> Result<()> {
-        let listed = log.seats.iter().find(|(_, id)| **id == self.id);
-        match listed.filter(|(address, _)| self.is_record_new && *address != seat.address) {
-            None => Ok(()),
-            Some((address, id)) => Err(Error::invalid(format!(
-                "{:?} has no sound node.json, and its Raft log belongs to voter {id} at {address:?}. Start it at \
-                 that address if it is that voter, or else move {:?} aside",
-                self.dir,
-                self.catalog()
+            (LogState::Damaged(error), _) if is_alone => Err(Error::invalid(format!(
+                "{error}, and this voter knows of no other to get it from. If there are others, add their addresses to \
+                 its URL. If not, restore {name:?} from a backup and keep the rest of the folder"
             ))),
+            (LogState::Damaged(error), _) => self.set_log_aside(error.message.clone()),
+            (LogState::Sound(_) | LogState::Absent, _) => Ok(()),
         }
     }
 
-    fn set_log_aside(&self, reason: &str) -> Result<()> {
-        let place = reshard_raft::set_aside(&self.catalog())?;
+    /// A file with a bad inode moves only with its folder, whose label then goes on a new one.
+    fn set_log_aside(&mut self, reason: String) -> Result<()> {
+        let catalog = self.inner.iter_mut().find(|it| it.part == Part::Catalog).expect("a voter has one");
+        let (name, label) = (catalog.dir.name().to_owned(), catalog.label().expect("it was checked").clone());
+        if !catalog.dir.is_at(&name)? {
+            return Err(Error::unavailable(format!("{name:?} has just been replaced")));
+        }
+        let place = reshard_raft::set_aside(&name)?;
+        if !place.starts_with(&name) {
+            catalog.dir = create_dir(&name).and_then(|()| OpenDir::open(&name))?;
+            catalog.write(label)?;
+        }
         tracing::warn!("{reason}. It is set aside in {place:?}, and the other voters will send theirs");
         Ok(())
     }
@@ -246,37 +274,40 @@ impl Folder {
             .extend(warrants.iter().map(|(id, it)| (format!("{id:016x}"), BASE64_STANDARD.encode(it))));
     }
 
-    /// Writes only to the folder that was opened. A disk that has since been mounted over it has a record of its own.
     pub fn save(&self) -> Result<()> {
-        let check = || match self.lock.is_on(&self.dir)? {
-            true => Ok(()),
-            false => Err(io::Error::other("the folder has been replaced")),
-        };
-        self.record.lock().save(&self.dir, check)
+        self.record.lock().save(&self.path())
     }
 }
 
-/// Keeps in `disk` where a part of the folder is, if it has a disk of its own. Fails if it is empty, and has lost that.
-fn note_own_disk(dir: &Path, part: &Path, disk: &mut Option<Site>) -> Result<()> {
-    let site = mounts::site_of(part);
-    let is_absent =
-        site.as_ref().zip(disk.as_ref()).is_some_and(|(now, then)| now.lacks_the_disk_of(then, true));
-    let is_lock = |file: io::Result<DirEntry>| file.is_ok_and(|file| file.file_name() == FolderLock::FILE);
-    if is_absent && part.read_dir().is_ok_and(|mut files| files.all(is_lock)) {
-        return Err(Error::unavailable(format!(
-            "{part:?} had a disk of its own, which isn't mounted. Mount that disk or a new one, or if there will be none, \
-             rename this node's folder and change its --dir"
-        )));
+/// The labels tell a copy too, so a log that lacks its own mark never passes for an original by that.
+fn inspect(catalog: &Place, folder: Option<&Label>) -> Result<LogState> {
+    let path = catalog.dir.path();
+    let is_copy = catalog.found.as_ref().is_some_and(|found| found.is_copy)
+        || folder.is_some_and(|label| label.has_restored_log && !reshard_raft::is_original(&path));
+    if is_copy && catalog.has_files()? && !reshard_raft::was_copied(&path) {
+        reshard_raft::disown(&path).context(|| format!("cannot write in {:?}", catalog.dir.name()))?;
     }
-    let own_mount = mounts::site_of(dir).map(|site| site.mount);
-    *disk = site.filter(|site| Some(&site.mount) != own_mount.as_ref());
-    Ok(())
+    reshard_raft::inspect(&path)
 }
 
-fn lock<Lock>(dir: &Path, try_take: impl Fn(&Path) -> io::Result<Option<Lock>>) -> Result<Lock> {
-    let began = Instant::now();
+fn foreign(dir: &Path) -> Error {
+    Error::invalid(format!("the folder {dir:?} belongs to another cluster than this URL"))
+}
+
+/// Why a store or a voter with this folder would wait.
+pub(crate) fn obstacle(dir: &Path, cluster: u64, roles: Roles) -> Result<Option<Error>> {
+    Ok(check(dir, cluster, roles)?.err())
+}
+
+/// Whether `dir` has no extent files.
+pub(crate) fn lacks_extents(dir: &Path) -> Result<bool> {
+    Place::open(dir, Part::Extents)?.map_or(Ok(true), |place| Ok(!place.has_files()?))
+}
+
+fn lock<Lock>(dir: &OpenDir, try_take: impl Fn(&Path) -> io::Result<Option<Lock>>) -> Result<Lock> {
+    let (began, path, dir) = (Instant::now(), dir.path(), dir.name());
     loop {
-        if let Some(lock) = try_take(dir).context(|| format!("cannot lock the folder {dir:?}"))? {
+        if let Some(lock) = try_take(&path).context(|| format!("cannot lock the folder {dir:?}"))? {
             return Ok(lock);
         }
         if began.elapsed() > LOCK_WAIT {
@@ -296,10 +327,11 @@ mod tests {
         let [dir, disk, hidden] = ["dir", "disk", "hidden"].map(|name| home.path().join(name));
         let [stand_in, real] = [&dir, &disk].map(|path| Folder::open(path).unwrap());
         real.save().unwrap();
-        let id = real.id;
+        let ids = [stand_in.id, real.id];
         drop(real);
-        std::fs::rename(&dir, hidden).and_then(|()| std::fs::rename(disk, &dir)).unwrap();
-        assert!(stand_in.save().is_err());
-        assert_eq!(Folder::open(&dir).unwrap().id, id);
+        std::fs::rename(&dir, &hidden).and_then(|()| std::fs::rename(disk, &dir)).unwrap();
+        stand_in.save().unwrap();
+        drop(stand_in);
+        assert_eq!([hidden, dir].map(|path| Folder::open(&path).unwrap().id), ids);
     }
 }

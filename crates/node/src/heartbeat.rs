@@ -75,7 +75,7 @@ struct Sent {
     silences: BTreeMap<NodeId, Duration>,
 }
 
-/// Returns when the leader says that another process has this node's id, or that its disk is absent.
+/// Returns when the leader says that another process has this node's id.
 pub(crate) async fn run(node: Arc<Node>) -> Error {
     node.session.keep_renewing();
     let mut sent = Sent::default();
@@ -120,6 +120,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     let scrub_overdue = node.store.as_ref().is_some_and(|store| store.verifier.is_scrub_overdue());
     let standing = node.store.as_ref().map(|store| store.standing()).unwrap_or_default();
     let (unready, stagings) = (node.is_in_transit(), node.stager.waits.news());
+    let on_trial = node.folder.clone().filter(|folder| folder.is_on_trial());
     let heartbeat = Heartbeat {
         peer: node.peer.clone(),
         host: node.host.clone(),
@@ -127,7 +128,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         inventory,
         standing: Standing {
             reported: sent.inventory.unwrap_or_default(),
-            site: node.site.clone(),
+            is_on_trial: on_trial.is_some(),
             silences: sent.silences.clone(),
             ..standing
         }
@@ -146,6 +147,9 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     let response = node.session.call(&CatalogRequest::Heartbeat(heartbeat)).await?;
     let guidance = expect!(response, CatalogResponse::Guidance(guidance) => guidance)?;
 
+    if let Some(folder) = on_trial {
+        folder.end_trial_soon();
+    }
     if unready {
         // So that the leader hears soon when the voter has recovered.
         sent.changed = Some(Instant::now());

@@ -18,6 +18,7 @@ mod seen;
 mod server;
 mod summed;
 mod voter_failure;
+mod waiting;
 
 use std::{
     ffi::OsString,
@@ -28,7 +29,8 @@ use std::{
 };
 
 use catalog::{CatalogServer, CurrentVoter, Replicated};
-use folder::{Folder, Seat};
+use folder::{Folder, Roles};
+pub use folder::{Formatted, Order, Source, format, relabel, retire};
 use futures::{FutureExt, future::OptionFuture};
 use heartbeat::Pulse;
 pub use http::HttpConfig;
@@ -37,8 +39,8 @@ use reshard_base::{Context, Error, NodeId, Result};
 use reshard_memory::Budget;
 use reshard_net::{Address, Endpoint, Listener, Role, Url};
 use reshard_proto::{NodeStats, Peer, Usage, limits::check_name};
-pub use reshard_raft::MAX_MEMBERS as MAX_VOTERS;
-use reshard_raft::{LogSummary, Voter, VoterConfig};
+pub use reshard_raft::{LogSummary, MAX_MEMBERS as MAX_VOTERS};
+use reshard_raft::{Voter, VoterConfig};
 use reshard_session::Session;
 use reshard_stager::{SpillFolder, Stager};
 use reshard_store::Store;
@@ -49,6 +51,7 @@ use tokio::{
     sync::oneshot,
     task::JoinSet,
 };
+pub use waiting::format_at;
 
 /// The most threads that move bytes by default. More than this don't fit through one link.
 const MAX_DEFAULT_THREADS: usize = 32;
@@ -76,10 +79,10 @@ pub struct NodeConfig {
     pub socket_mode: Option<u32>,
     /// Whether it votes in the catalog.
     pub voter: bool,
-    /// The id that a voter takes if its folder has no log. No other running node may have it.
-    pub voter_id: Option<NodeId>,
     /// Whether it stores extents.
     pub store: bool,
+    /// Whether its store formats an empty folder by itself, since no other disk will appear there.
+    pub scratch: bool,
     /// Whether its store confirms deltas without reading back what they rest on.
     pub trust_disk: bool,
     /// Whether it shares parcels with other hosts.
@@ -101,10 +104,16 @@ pub struct NodeConfig {
 }
 
 /// Makes `dir` the folder of the voter that founds a cluster.
-pub fn init(dir: &Path) -> Result<()> {
+pub fn init(dir: &Path, cluster: u64) -> Result<()> {
     let folder = Folder::open(dir)?;
-    folder.save()?;
-    reshard_raft::found(&folder.catalog())
+    reshard_raft::found(&folder.catalog())?;
+    folder.clear_unused_labels()?;
+    format(dir, cluster, &Order::default()).map(drop)
+}
+
+/// Why a store with this folder would wait for an operator. `is_voter` says whether it votes too.
+pub fn obstacle(dir: &Path, cluster: u64, is_voter: bool) -> Result<Option<Error>> {
+    folder::obstacle(dir, cluster, Roles { voter: is_voter, store: true })
 }
 
 /// What a stopped node's folder holds.
@@ -147,6 +156,9 @@ pub fn run(config: NodeConfig) -> Result<Ending> {
             config.url.access()
         )));
     }
+    if config.scratch && (config.voter || !config.store) {
+        return Err(Error::invalid("--scratch is only for a store that doesn't vote"));
+    }
     reshard_net::raise_file_limit();
     reshard_memory::limit_heap_slack();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -168,19 +180,29 @@ fn runtime(name: &str, threads: usize) -> Result<Runtime> {
 async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let web = OptionFuture::from(config.http.as_ref().map(http::Server::bind)).await.transpose()?;
-    let dir = config.dir.clone();
-    let Started { node, folder, voter, listeners } = Node::start(config, &lanes).await?;
+    let (host, endpoint) = (host_id(&config)?, Endpoint::new(&config.url)?);
+    check_name("host", &host)?;
+    let tcp = endpoint.listen(&Address::Tcp(config.listen.clone())).await?;
+    let folder = tokio::select! {
+        folder = waiting::for_folder(&config, &tcp, web.as_ref()) => folder?,
+        _ = terminate.recv() => return Ok(Ending::Stopped),
+        _ = interrupt.recv() => return Ok(Ending::Stopped),
+    };
+    let dir = folder.path();
+    let Started { node, folder, voter, listeners } =
+        Node::start(config, host, folder, endpoint, tcp, &lanes).await?;
     let (stop_saving, saving_stopped) = oneshot::channel::<()>();
     let saving = tokio::spawn(seen::keep(dir.clone(), node.session.sighting(), saving_stopped));
     tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, "the node has started");
-    let folder_lost = folder.lost(node.catalog.is_some(), node.store.is_some());
+    let folder_lost = folder.lost(node.catalog.is_some());
     let mut accepting = JoinSet::new();
     for listener in listeners {
         accepting
             .spawn_on(server::accept(node.clone(), voter.clone(), listener, lanes.clone()), &lanes.catalog);
     }
     if let Some(web) = web {
-        accepting.spawn(web.run(node.clone()));
+        let subject = http::Subject::Node(node.clone());
+        accepting.spawn(async move { web.run(subject).await });
     }
     accepting.spawn(heap::keep_trimming(node.clone()));
     accepting.spawn(revoked::keep(folder.clone(), dir, node.session.clone()));
@@ -217,13 +239,6 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
     // Waited for, since that is what removes the socket's file.
     accepting.shutdown().await;
     let mut told_to_stop = matches!(result, Ok(Ending::Stopped));
-    let give_up = async {
-        if !told_to_stop {
-            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
-            told_to_stop = true;
-        }
-    };
-    folder.bring_hidden_files(node.store.as_ref(), give_up).await;
     tracing::info!("the node has stopped");
     let result = result.or_else(|error| voter_failure::restart_if_damaged(&folder, error));
     told_to_stop |= terminate.recv().now_or_never().or_else(|| interrupt.recv().now_or_never()).is_some();
@@ -257,8 +272,8 @@ fn host_id(config: &NodeConfig) -> Result<String> {
     match &config.host_id {
         Some(host) => Ok(host.clone()),
         None if config.store && !reshard_net::knows_its_machine()? => Err(Error::invalid(
-            "this container has its own boot id, and its kernel gives no other name for the machine; give \
-             --host-id the machine's name, on every store",
+            "a kernel before Linux 6.1, or a sandbox such as gVisor, doesn't say which machine this is; give --host-id \
+             the machine's name, on every store",
         )),
         None => reshard_net::default_host_id(),
     }
@@ -271,7 +286,8 @@ struct Node {
     session: Arc<Session>,
     stager: Stager,
     store: Option<Arc<Store>>,
-    site: Option<reshard_proto::Site>,
+    /// Absent in the simulation.
+    folder: Option<Arc<Folder>>,
     catalog: Option<CatalogServer>,
     pulse: Arc<Pulse>,
     vetted: data::Vetted,
@@ -286,11 +302,14 @@ struct Started {
 }
 
 impl Node {
-    async fn start(config: NodeConfig, lanes: &Lanes) -> Result<Started> {
-        let mut folder = Folder::open(&config.dir)?;
-        folder.join(config.url.cluster_id())?;
-        let endpoint = Endpoint::new(&config.url)?;
-        let tcp = endpoint.listen(&Address::Tcp(config.listen.clone())).await?;
+    async fn start(
+        config: NodeConfig,
+        host: String,
+        mut folder: Folder,
+        endpoint: Endpoint,
+        tcp: Listener,
+        lanes: &Lanes,
+    ) -> Result<Started> {
         let (socket, unix) = listen_locally(&endpoint, &config, &folder).await?;
         if let Some(mode) = config.socket_mode {
             fs::set_permissions(&socket, Permissions::from_mode(mode))
@@ -300,26 +319,22 @@ impl Node {
         Url::check_address(&address).context(|| format!("cannot advertise {address:?}"))?;
         let mut has_voter = false;
         if config.voter {
-            let seen = seen::load(&config.dir).voters;
+            let seen = seen::load(&folder.path()).voters;
             // The URL may still list voters that have left, so it counts only for a node that has seen no catalog.
             let voters = if seen.is_empty() { config.url.addresses() } else { &seen };
             let is_alone = voters.iter().all(|voter| *voter == address);
-            let prepared = folder.prepare_log(&Seat { address: &address, is_alone, id: config.voter_id });
+            let prepared = folder.prepare_log(is_alone);
             has_voter = voter_failure::unless_the_disk_refuses(&folder, prepared)?.is_some();
-            folder.prepare_catalog()?;
         }
-        config.store.then(|| folder.prepare_extents()).transpose()?;
-        revoked::recall(&folder, &config.dir, config.url.cluster_id());
+        revoked::recall(&folder, &folder.path(), config.url.cluster_id());
         folder.save()?;
         let (peer, folder) = (Peer { id: config.url.scope().brand(folder.id), address }, Arc::new(folder));
-        let host = host_id(&config)?;
-        check_name("host", &host)?;
 
         let place = (&host, place_of(&socket)?);
         let session = Session::new(endpoint, config.delta, Some((peer.address.clone(), socket)));
         session.take_revocations(&folder.revoked(), &folder.warrants());
         session.hold_from(&place);
-        session.recall(seen::load(&config.dir));
+        session.recall(seen::load(&folder.path()));
         if config.voter {
             // After a move, neither the URL nor what the node has seen may name it.
             session.try_voter(peer.address.clone());
@@ -328,10 +343,10 @@ impl Node {
         let stage_budget = stage_budget(config.stage_memory);
         let spill_budget = Budget::new("the node's --spill-disk", config.spill_disk.unwrap_or(u64::MAX));
         let spill = Some(SpillFolder::open(folder.spill(), spill_budget));
-        let store = config.store.then(|| {
+        let store = folder.extents()?.map(|extents| {
             let memory = Budget::new("the store's --store-memory", config.store_memory.unwrap_or(memory / 4));
             let disk = Budget::new("the store's --disk", config.disk.unwrap_or(u64::MAX));
-            Store::open(folder.id, &folder.extents(), folder.test_for_foreign_extents(), memory, disk)
+            Store::open(folder.id, extents, memory, disk)
         });
         let store = store.transpose()?;
         store.iter().filter(|_| config.trust_disk).for_each(|store| store.verifier.trust_disk());

@@ -49,17 +49,8 @@ impl Parts {
         }
         let server = |consensus| CatalogServer::new(consensus, peer.address.clone(), session.clone());
         let (catalog, lead) = consensus.map(server).unzip();
-        let node = Node {
-            peer,
-            host,
-            session,
-            stager,
-            store,
-            site: folder.and_then(|folder| folder.site.clone()),
-            catalog,
-            pulse,
-            vetted: Default::default(),
-        };
+        let node =
+            Node { peer, host, session, stager, store, folder, catalog, pulse, vetted: Default::default() };
         (Arc::new(node), async { _ = OptionFuture::from(lead).await })
     }
 

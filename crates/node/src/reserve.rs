@@ -25,7 +25,7 @@ pub(crate) fn admits(connection: &Connection, share_in_use: f64) -> bool {
         _ if connection.peer_access().role == Role::Node => true,
         Lane::Data if connection.is_local() => share_in_use < FOR_LOCAL_CLIENTS,
         Lane::Data => share_in_use < FOR_DATA,
-        Lane::Catalog => share_in_use < FOR_THE_CATALOG,
+        Lane::Catalog | Lane::Operator => share_in_use < FOR_THE_CATALOG,
         Lane::Raft => true,
     }
 }

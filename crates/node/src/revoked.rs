@@ -51,7 +51,9 @@ pub(crate) async fn keep(folder: Arc<Folder>, dir: PathBuf, session: Arc<Session
         let save = move || {
             folder.revoke(&now.0, &now.1);
             folder.save()?;
-            summed::save(&path, &(cluster, &now)).context(|| format!("cannot write {path:?}")).map(|()| now)
+            summed::save(&path, &(cluster, &now))
+                .context(|| format!("cannot write {:?}", reshard_net::shown(&path)))
+                .map(|()| now)
         };
         match spawn_blocking(save).await.expect("saving doesn't panic") {
             Ok(now) => (saved, has_failed) = (now, false),

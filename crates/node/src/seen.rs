@@ -70,7 +70,10 @@ pub(crate) async fn keep(dir: PathBuf, mut seen: watch::Receiver<Sighting>, stop
         match spawn_blocking(move || save(&to, &now).map(|()| now)).await.expect("saving doesn't panic") {
             Ok(now) => (saved, has_failed) = (now, false),
             Err(error) if !has_failed => {
-                tracing::warn!("cannot save in {dir:?} which catalog this node has seen: {error}");
+                tracing::warn!(
+                    "cannot save in {:?} which catalog this node has seen: {error}",
+                    reshard_net::shown(&dir)
+                );
                 has_failed = true;
             }
             Err(_) => {}

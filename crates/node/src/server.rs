@@ -8,7 +8,7 @@ use reshard_proto::message::CatalogResponse;
 use reshard_session::{CatalogCall, CatalogReply};
 use tokio::runtime::Handle;
 
-use crate::{Node, catalog::CurrentVoter, crowd::Crowd, data, reserve};
+use crate::{Node, catalog::CurrentVoter, crowd::Crowd, data, reserve, waiting};
 
 /// The pause after accepting has failed.
 pub(crate) const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -44,7 +44,7 @@ pub(crate) async fn accept(
             let runtime = match greeted.lane() {
                 Lane::Raft => lanes.raft,
                 Lane::Catalog => lanes.catalog,
-                Lane::Data => lanes.data,
+                Lane::Data | Lane::Operator => lanes.data,
             };
             Some(runtime.spawn(async move {
                 let _member = member;
@@ -92,6 +92,10 @@ pub(crate) async fn serve_lane(node: &Node, mut connection: Connection) -> Resul
     };
     match (connection.lane(), &node.catalog) {
         (Lane::Data, _) => data::serve(node, connection).await?,
+        (Lane::Operator, _) => {
+            let folder = node.folder.clone().ok_or_else(|| Error::invalid("this node has no folder"));
+            waiting::obey(connection, move |order| folder?.obey(&order)).await?;
+        }
         (Lane::Catalog, Some(catalog)) => catalog.serve(connection).await?,
         (Lane::Raft, _) => reshard_raft::serve_as_witness(connection, node.peer.id, seen, called_by).await?,
         (Lane::Catalog, None) => {

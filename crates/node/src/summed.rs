@@ -17,7 +17,7 @@ const SUM_BYTES: usize = size_of::<u64>();
 pub(crate) fn load<T: DeserializeOwned + Default>(path: &Path, what: &str) -> T {
     read(path).unwrap_or_else(|error| {
         if error.kind() != ErrorKind::NotFound {
-            tracing::warn!("cannot use {path:?}, so this node forgets {what}: {error}");
+            tracing::warn!("cannot use {:?}, so this node forgets {what}: {error}", reshard_net::shown(path));
         }
         T::default()
     })

@@ -8,7 +8,7 @@ use std::{
 use reshard_base::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{ExtentId, PublishId, Site};
+use crate::{ExtentId, PublishId};
 
 /// How many repairs a [`Ledger`] remembers one by one.
 const REPAIRS_REMEMBERED: usize = 4096;
@@ -102,8 +102,9 @@ impl Inventory {
 pub struct Standing {
     /// Names the start of its process, as its [`Generation`] does.
     pub process: u64,
-    /// Where its files are, if it can tell.
-    pub site: Option<Site>,
+    /// Whether it began empty, and nobody has ruled out yet that it replaces a store with last copies.
+    #[serde(default)]
+    pub is_on_trial: bool,
     /// The last inventory that it has given to any leader, which may have been a deposed one.
     pub reported: Generation,
     /// How many of the files that it found at that start it has yet to read back.

@@ -22,14 +22,12 @@ pub mod placement;
 mod public;
 pub mod pull;
 pub mod salvage;
-mod site;
 pub mod sizing;
 
 pub use ids::*;
 pub use inventory::*;
 pub use message::manifest::*;
 pub use public::*;
-pub use site::Site;
 
 /// Time since some fixed moment on a monotonic clock.
 pub type Time = std::time::Duration;

@@ -20,8 +20,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, backends::FileBackend};
 use reshard_base::{Checksum, Context, Error, Result};
-use reshard_net::is_damaged_metadata;
-use reshard_net::replace_file;
+use reshard_net::{is_damaged_metadata, replace_file, shown};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -128,7 +127,7 @@ impl Files {
             let seconds = began.elapsed().as_secs_f64();
             tracing::warn!(
                 "the disk of {:?} took {seconds:.1} s to sync {bytes} bytes of the Raft log",
-                self.dir
+                shown(&self.dir)
             );
         }
         Ok(())
@@ -143,7 +142,7 @@ impl Files {
             self.watermark.write_all_at(mark.as_flattened(), 0)?;
             Ok(self.count.as_mut().map_or(Ok(()), |count| count.advance(self.commits))?)
         })
-        .context(|| format!("cannot write the Raft log in {:?}", self.dir))
+        .context(|| format!("cannot write the Raft log in {:?}", shown(&self.dir)))
     }
 
     /// Commits the tail's changes and these to the database. `has_tail` says whether the tail is used afterwards.
@@ -182,7 +181,9 @@ impl Files {
                 match Count::start(&self.dir, self.commits) {
                     Ok(count) => self.count = Some(count),
                     Err(_) if std::mem::replace(&mut has_warned, true) => {}
-                    Err(error) => tracing::warn!("cannot mark {:?} as this voter's own: {error}", self.dir),
+                    Err(error) => {
+                        tracing::warn!("cannot mark {:?} as this voter's own: {error}", shown(&self.dir))
+                    }
                 }
             }
             waiting.into_iter().for_each(|done| done(outcome.clone()));
@@ -304,7 +305,7 @@ impl Failure {
 
     /// The error for a caller that tried to open `dir`.
     pub fn in_opening(self, dir: &Path) -> Error {
-        Error::from(self).context(format_args!("cannot open the Raft log in {dir:?}"))
+        Error::from(self).context(format_args!("cannot open the Raft log in {:?}", shown(dir)))
     }
 }
 

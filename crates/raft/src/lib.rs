@@ -57,7 +57,7 @@ mod voter;
 pub use inquiry::OwnSighting;
 pub use machine::{Frozen, Machine, Saved};
 pub use membership::MAX_MEMBERS;
-pub use origin::finish_move;
+pub use origin::{Birth, disown, is_original, renew, was_copied};
 pub use salvage::{LogState, LogSummary, inspect, log_files, set_aside};
 pub use tcp::serve_as_witness;
 pub use voter::{Leadership, Voter, VoterConfig, VoterInfo, force_majority, found};

@@ -8,7 +8,8 @@
 //! renamed to the number of each commit before that is acknowledged. Restoring an earlier state then leaves two such
 //! files, or one with another birth, or one that is ahead of the log.
 //!
-//! A snapshot of a whole disk keeps those times, and passes for the original. So does a folder without the file.
+//! A snapshot of a whole disk keeps those times, and passes for the original. A missing file says nothing: the node's
+//! labels then tell a copy.
 
 use std::{
     fs::{self, File},
@@ -34,8 +35,8 @@ const COUNT_FOLDER: &str = "count";
 
 /// What an operator can do about copies that are too many to elect a leader. It follows a sentence that names them.
 pub(crate) const ADVICE_ON_COPIES: &str = "A copy may lack commits, and its original may still run. After restoring backups, run \
-    `reshard force-majority`. If the folders were only moved, and the originals have not run since and never will, stop \
-    each of these voters, delete its `catalog/log.origin`, and start it";
+    `reshard force-majority`. To move voters, run `reshard retire` on each original, copy it again, and run \
+    `reshard format --moved` on the copy";
 
 /// What a folder's files say of themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,32 +44,34 @@ pub(crate) enum Origin {
     /// The voter made these very files, and they had this many commits, if it has counted them.
     Own(Option<u64>),
     Copy,
-    /// An earlier release wrote the folder, an operator has vouched for it, or the file is damaged.
+    /// No voter of this release has run there yet, or the file is missing or damaged.
     Unknown,
 }
 
 /// What tells a file from its copies. This is a stored type.
 #[derive(Clone, Serialize, Deserialize)]
-struct Birth {
+pub struct Birth {
     /// Since 1970, if the file system says.
     time: Option<Duration>,
     handle: Option<Vec<u8>>,
+    /// Proves nothing. A file system gives the numbers again, and gVisor and FUSE change them at each mount.
     inode: u64,
 }
 
 impl Birth {
-    fn of(file: &File) -> io::Result<Self> {
+    /// That of an open file.
+    pub fn of(file: &File) -> io::Result<Self> {
         let status = file.metadata()?;
         let time = status.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
         Ok(Self { time: time.filter(|time| !time.is_zero()), handle: file_handle(file), inode: status.ino() })
     }
 
-    /// A copy has neither the time nor the handle, so one is enough. Inode numbers are the last resort, since a file
-    /// system gives them again, and a few change them at each mount.
-    fn is(&self, other: &Self) -> bool {
+    /// Whether both may be of one file. A copy has neither the time nor the handle, so one is enough. Where the file
+    /// system gives neither, nothing tells a copy.
+    pub fn may_be(&self, other: &Self) -> bool {
         let times = self.time.zip(other.time).map(|(own, other)| own == other);
         let handles = self.handle.as_ref().zip(other.handle.as_ref()).map(|(own, other)| own == other);
-        times.max(handles).unwrap_or(self.inode == other.inode)
+        times.max(handles).unwrap_or(true)
     }
 }
 
@@ -91,11 +94,15 @@ fn counts(dir: &Path) -> io::Result<Vec<u64>> {
     Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
 }
 
-/// The births in the file, unless it is damaged. The third is missing until a voter has run there and counted.
+/// The births in the file, unless it is damaged. The third is missing until a voter has run there and counted, and a
+/// folder that was disowned has none.
 fn noted_births(dir: &Path) -> io::Result<Option<Vec<Birth>>> {
     let bytes = fs::read(dir.join(FILE))?;
     let record = decode(&bytes, FILE).ok().filter(|(sum, record): &(u64, &[u8])| checksum(record) == *sum);
     Ok(record.and_then(|(_, record)| {
+        if record.is_empty() {
+            return Some(Vec::new());
+        }
         let three = decode::<[Birth; 3]>(record, FILE).map(Vec::from);
         three.or_else(|_| decode::<[Birth; 2]>(record, FILE).map(Vec::from)).ok()
     }))
@@ -116,19 +123,20 @@ impl Origin {
         };
         let Some(noted) = noted else { return Ok(Self::Unknown) };
         let count = match noted.len() {
+            0 => return Ok(Self::Copy),
             2 => None,
             _ => match counts(dir)?[..] {
                 [count] => Some(count),
                 _ => return Ok(Self::Copy),
             },
         };
-        let is_own = births(dir, FILE, count)?.iter().zip(&noted).all(|(found, noted)| found.is(noted));
+        let is_own = births(dir, FILE, count)?.iter().zip(&noted).all(|(found, noted)| found.may_be(noted));
         Ok(if is_own { Self::Own(count) } else { Self::Copy })
     }
 }
 
 /// Makes the files in `dir` a stopped voter's own. A loss of power may leave them what they were.
-pub(crate) fn renew(dir: &Path) -> io::Result<()> {
+pub fn renew(dir: &Path) -> io::Result<()> {
     note_births(dir, None)
 }
 
@@ -144,11 +152,26 @@ fn note_births(dir: &Path, count: Option<u64>) -> io::Result<()> {
     }
 }
 
-/// Runs `delete`, which removes a stopped voter's files in `from`. Their copies in `to` are then what those were.
-pub fn finish_move(from: &Path, to: &Path, delete: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-    let was_own = Origin::of(from).is_ok_and(|origin| matches!(origin, Origin::Own(_)));
-    delete()?;
-    if was_own { renew(to) } else { Ok(()) }
+/// Makes the files in `dir` count as a copy until their voter has caught up.
+pub fn disown(dir: &Path) -> io::Result<()> {
+    let mut file = File::create(dir.join(FILE))?;
+    file.write_all(&encode(&(checksum(&[]), &[0u8; 0][..])))?;
+    file.sync_all()
+}
+
+/// Whether the files in `dir` show that their voter made them.
+pub fn is_original(dir: &Path) -> bool {
+    matches!(Origin::of(dir), Ok(Origin::Own(_)))
+}
+
+/// Whether somebody has copied files into `dir`. Damage can take the count away too, and needs no operator.
+pub fn was_copied(dir: &Path) -> bool {
+    let has_only_lost_its_count = || {
+        let (Some(noted), []) = (noted_births(dir).ok()?, &counts(dir).ok()?[..]) else { return None };
+        let found = births(dir, FILE, None).ok()?;
+        Some(noted.len() == 3 && found.iter().zip(&noted).all(|(found, noted)| found.may_be(noted)))
+    };
+    matches!(Origin::of(dir), Ok(Origin::Copy)) && has_only_lost_its_count() != Some(true)
 }
 
 /// The file whose name is the number of a voter's last commit. It may lag the log by a commit that was never acknowledged.
@@ -307,16 +330,16 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn a_time_or_a_handle_settles_it_before_an_inode_does() {
+    fn only_a_time_or_a_handle_tells_a_copy() {
         let birth = |time: Option<u64>, handle: Option<u8>, inode| Birth {
             time: time.map(Duration::from_secs),
             handle: handle.map(|byte| vec![byte]),
             inode,
         };
         let own = birth(Some(1), Some(1), 1);
-        let same = [birth(Some(1), Some(2), 2), birth(Some(2), Some(1), 2), birth(None, None, 1)];
-        let others = [birth(None, Some(2), 1), birth(Some(2), None, 1), birth(None, None, 2)];
-        assert_eq!([same, others].map(|all| all.map(|it| own.is(&it))), [[true; 3], [false; 3]]);
+        let same = [birth(Some(1), Some(2), 2), birth(Some(2), Some(1), 2), birth(None, None, 2)];
+        let others = [birth(None, Some(2), 1), birth(Some(2), None, 1), birth(Some(2), Some(2), 1)];
+        assert_eq!([same, others].map(|all| all.map(|it| own.may_be(&it))), [[true; 3], [false; 3]]);
     }
 
     #[test]

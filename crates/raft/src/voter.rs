@@ -165,7 +165,7 @@ impl<M: Machine> Voter<M> {
                 .and_then(|storage| {
                     Self::assemble(peers, storage, Compaction::DEFAULT, leadership, random_u64())
                 })
-                .context(|| format!("cannot use the Raft log in {dir:?}"))
+                .context(|| format!("cannot use the Raft log in {:?}", reshard_net::shown(&dir)))
         })
     }
 

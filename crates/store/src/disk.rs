@@ -1,17 +1,19 @@
 //! All of the store's access to the file system. It knows nothing of what the files hold.
 
 use std::{
+    ffi::OsStr,
     fs::{self, File},
     io,
     num::NonZeroU64,
-    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
 
 use parking_lot::Mutex;
 use reshard_base::Result;
-use rustix::fs::{Advice, Mode, OFlags, fadvise, fstatvfs, openat};
+use reshard_net::OpenDir;
+use rustix::fs::{Advice, AtFlags, Mode, OFlags, fadvise, fstatvfs, openat, unlinkat};
 
 use super::direct::{self, write_from_start};
 
@@ -84,12 +86,9 @@ pub struct Space {
     pub free_files: Option<NonZeroU64>,
 }
 
-/// A folder of the operating system's.
+/// A folder of the operating system's. Every call goes through its descriptor, whatever has taken its name since.
 pub struct Folder {
-    dir: PathBuf,
-    handle: File,
-    /// Whether a folder that has taken this one's name must get no file.
-    is_replacement_foreign: Box<dyn Fn() -> bool + Send + Sync>,
+    dir: OpenDir,
     /// How many syncs of the names have begun.
     name_syncs: AtomicU64,
     /// The number of the last that succeeded. It is locked during a sync.
@@ -100,43 +99,34 @@ impl Folder {
     /// Opens the folder, and creates it if need be.
     pub fn open(dir: &Path) -> Result<Self> {
         reshard_net::create_dir(dir)?;
-        Ok(Self {
-            dir: dir.to_owned(),
-            handle: File::open(dir)?,
-            is_replacement_foreign: Box::new(|| false),
-            name_syncs: 0.into(),
-            names_synced: 0.into(),
-        })
+        Ok(Self::new(OpenDir::open(dir)?))
     }
 
-    /// While another folder has this one's name and `is_foreign` says so of it, new files go on coming here.
-    pub fn avoiding(self, is_foreign: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self { is_replacement_foreign: Box::new(is_foreign), ..self }
+    /// A folder that is open already.
+    pub fn new(dir: OpenDir) -> Self {
+        Self { dir, name_syncs: 0.into(), names_synced: 0.into() }
     }
 
-    /// The folder is opened first, so that the file goes into the very one that was looked at.
-    fn create(&self, path: &Path) -> io::Result<File> {
-        let named = File::options().read(true).custom_flags(OFlags::PATH.bits() as i32).open(&self.dir)?;
-        let inode = |folder: &File| folder.metadata().map(|it| (it.dev(), it.ino()));
-        let is_foreign = inode(&named)? != inode(&self.handle)? && (self.is_replacement_foreign)();
-        let (folder, name) =
-            (if is_foreign { &self.handle } else { &named }, path.file_name().unwrap_or_default());
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        Ok(openat(folder, name, flags, Mode::RUSR | Mode::WUSR)?.into())
+    fn open_file(&self, path: &Path, flags: OFlags) -> io::Result<File> {
+        Ok(openat(&self.dir, name_of(path), flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
     }
+}
+
+fn name_of(path: &Path) -> &OsStr {
+    path.file_name().unwrap_or_default()
 }
 
 impl Disk for Folder {
     fn dir(&self) -> &Path {
-        &self.dir
+        self.dir.name()
     }
 
     fn list(&self) -> io::Result<Vec<io::Result<PathBuf>>> {
-        Ok(fs::read_dir(&self.dir)?.map(|entry| Ok(entry?.path())).collect())
+        Ok(fs::read_dir(self.dir.path())?.map(|entry| Ok(self.dir().join(entry?.file_name()))).collect())
     }
 
     fn space(&self) -> io::Result<Space> {
-        let disk = fstatvfs(&self.handle)?;
+        let disk = fstatvfs(&self.dir)?;
         Ok(Space {
             total_bytes: disk.f_blocks * disk.f_frsize,
             free_bytes: disk.f_bavail * disk.f_frsize,
@@ -145,7 +135,10 @@ impl Disk for Folder {
     }
 
     fn write(&self, path: &Path, new: bool, parts: [&[u8]; 3]) -> io::Result<Attributes> {
-        let file = if new { self.create(path) } else { File::options().write(true).open(path) }?;
+        let file = self.open_file(
+            path,
+            if new { OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL } else { OFlags::WRONLY },
+        )?;
         write_from_start(&file, parts)?;
         let attributes = file.metadata()?.into();
         file.sync_data()?;
@@ -158,23 +151,26 @@ impl Disk for Folder {
         let mut synced = self.names_synced.lock();
         if *synced <= too_early {
             let number = self.name_syncs.fetch_add(1, SeqCst) + 1;
-            self.handle.sync_all()?;
+            self.dir.sync()?;
             *synced = number;
         }
         Ok(())
     }
 
     fn attributes(&self, path: &Path) -> io::Result<Attributes> {
-        fs::metadata(path).map(Attributes::from)
+        match path == self.dir() {
+            true => fs::metadata(path).map(Attributes::from),
+            false => self.open_file(path, OFlags::PATH)?.metadata().map(Attributes::from),
+        }
     }
 
     fn read(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
         // A wrong bit in an inode can turn a file into a pipe, and opening a pipe would wait for ever.
-        Ok(Box::new(File::options().read(true).custom_flags(OFlags::NONBLOCK.bits() as i32).open(path)?))
+        Ok(Box::new(self.open_file(path, OFlags::RDONLY | OFlags::NONBLOCK)?))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
+        Ok(unlinkat(&self.dir, name_of(path), AtFlags::empty())?)
     }
 }
 

@@ -35,7 +35,7 @@ mod share;
 mod tests;
 mod verifier;
 
-use std::{collections::BTreeSet, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 pub use arrival::Offer;
 pub use audit::Audit;
@@ -49,6 +49,7 @@ pub use parity::file_bytes;
 pub use repairer::Repairer;
 use reshard_base::{Context, NodeId, Result};
 use reshard_memory::Budget;
+use reshard_net::OpenDir;
 use reshard_proto::{Discard, DiskTrouble, ExtentId, Generation, Inventory, NodeStats, PublishId, Standing};
 use reshard_session::{Environment, serve::Failure};
 pub use server::Server;
@@ -79,18 +80,11 @@ pub struct Store {
 }
 
 impl Store {
-    /// Lists the extents on the disk, and starts the background work. `is_foreign` is for [`Folder::avoiding`].
-    pub fn open(
-        id: NodeId,
-        dir: &Path,
-        is_foreign: impl Fn() -> bool + Send + Sync + 'static,
-        memory: Arc<Budget>,
-        disk: Arc<Budget>,
-    ) -> Result<Arc<Self>> {
-        let open = |folder: Folder| {
-            Chains::open(Environment::real(), Box::new(folder.avoiding(is_foreign)), id, disk)
-        };
-        let chains = Folder::open(dir).and_then(open).context(|| format!("the store's folder {dir:?}"))?;
+    /// Lists the extents on the disk, and starts the background work.
+    pub fn open(id: NodeId, dir: OpenDir, memory: Arc<Budget>, disk: Arc<Budget>) -> Result<Arc<Self>> {
+        let what = format!("the store's folder {:?}", dir.name());
+        let chains =
+            Chains::open(Environment::real(), Box::new(Folder::new(dir)), id, disk).context(|| what)?;
         Ok(Self::idle(chains, memory, true).start())
     }
 

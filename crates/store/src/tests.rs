@@ -1,6 +1,6 @@
 //! A store on a disk that is slow or has bad sectors.
 
-use std::{os::unix::fs::symlink, time::Duration};
+use std::{os::unix::fs::symlink, path::Path, time::Duration};
 
 use reshard_base::ErrorKind;
 use reshard_proto::{Durability, Seal};
@@ -14,8 +14,7 @@ const LEN: usize = 4096;
 fn open(dir: &Path) -> Result<Arc<Store>> {
     Store::open(
         NodeId(1),
-        dir,
-        || false,
+        reshard_net::OpenDir::open(dir)?,
         Budget::new("its memory", LEN as u64),
         Budget::new("its disk", u64::MAX),
     )

@@ -10,10 +10,18 @@ from .rig import PATIENCE, Remote, publish, until
 
 
 def copy(host, to):
-    """Copy a node's folder while it is stopped."""
+    """Copy a node's folder while it is stopped, and call that a backup."""
     host.stop(signal.SIGTERM)
-    shutil.copytree(host.folder, to.folder)
     to.role = host.role
+    to.restore(host.folder)
+
+
+def move(host, to):
+    host.stop(signal.SIGTERM)
+    to.role = host.role
+    assert host.cluster.offline("retire", "--dir", host.folder).returncode == 0
+    shutil.copytree(host.folder, to.folder)
+    to.format("--moved")
 
 
 def assert_refused(host, original):
@@ -72,6 +80,7 @@ def test_a_force_on_a_backup_is_void_while_the_cluster_has_a_majority(make_clust
     # This is what the refusal advises.
     host.stop(signal.SIGTERM)
     shutil.rmtree(host.folder / "catalog")
+    host.format()
     cluster.up([host])
     assert store.get("m", "w", "keep", timeout=PATIENCE)[0] == 7
     assert publish(store, "m", 8) == 2
@@ -106,8 +115,7 @@ def test_a_cluster_moves_by_copying_once_the_operator_vouches_for_the_copies(mak
     old, new = cluster.hosts[:3], cluster.hosts[3:]
     assert publish(cluster.connect(), "m", 7) == 1
     for host, to in zip(old, new, strict=True):
-        copy(host, to)
-        (to.folder / "catalog/log.origin").unlink()
+        move(host, to)
     give_own_url(cluster, new)
     cluster.url = f"{cluster.url.split('@')[0]}@{','.join(it.address for it in new)}"
     store = cluster.up(new).connect()
@@ -122,8 +130,7 @@ def test_running_stores_and_their_clients_follow_when_every_voter_moves(make_clu
     assert publish(cluster.connect(), "m", 7) == 1
     assert client("store = reshard.connect(timeout=120)\nstore.latest('m', timeout=120)") == "1"
     for host, to in zip(old, new, strict=True):
-        copy(host, to)
-        (to.folder / "catalog/log.origin").unlink()
+        move(host, to)
     # Several voters need a URL to find each other.
     if count > 1:
         give_own_url(cluster, new)
@@ -137,8 +144,7 @@ def test_a_client_without_a_node_follows_a_voter_that_has_moved(make_cluster):
     cluster = make_cluster(["catalog", "store", "store", "bare"]).up()
     old, new, client = cluster.hosts[0], cluster.hosts[3], cluster.connect()
     assert publish(client, "m", 7) == 1
-    copy(old, new)
-    (new.folder / "catalog/log.origin").unlink()
+    move(old, new)
     cluster.url = cluster.url.replace(old.address, new.address)
     cluster.up([new])
     assert client.latest("m", timeout=5) == 1

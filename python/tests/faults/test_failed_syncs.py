@@ -21,11 +21,12 @@ def fail_a_sync(cluster, data="ordered"):
     voter, pool = cluster.hosts[0], cluster.folder / "pool"
     image = pool / "disk.img"
     # A thin disk: only its free blocks lack room in the pool, so the file system's journal goes on working.
-    shell(f"mkdir {pool}; mount -t tmpfs -o size=80m none {pool}; rm -f {voter.folder}/catalog/log.origin")
+    shell(f"mkdir {pool}; mount -t tmpfs -o size=80m none {pool}")
     shell(
         f"truncate -s 64M {image}; mkfs.ext4 -q -b 4096 -d {voter.folder} {image}; fallocate -l 64M {image}"
     )
     shell(f"mount -o loop,noinit_itable,data={data} {image} {voter.folder}; chmod 700 {voter.folder}")
+    voter.pass_for_snapshot()
     client = cluster.up().connect()
     publish(client, "m", 1)
     shell(f"sync -f {voter.folder}; fstrim {voter.folder}; ! cat /dev/zero >{pool}/filler")
@@ -112,7 +113,7 @@ def test_a_node_that_restarts_for_its_voter_has_nothing_only_in_memory(make_clus
     voter, twin, disk = cluster.hosts[0], cluster.hosts[3], cluster.folder / "disk"
     # With a disk of its own, the store takes the version however it keeps it.
     shell(f"mkdir {disk}; mount -t tmpfs -o size=64m,mode=700 none {disk}")
-    shell(f"ln -s {disk} {voter.folder}/extents")
+    shell(f"rm -r {voter.folder}/extents; ln -s {disk} {voter.folder}/extents")
     client, _ = fail_a_sync(cluster)
     restart(voter)
     until(lambda: "whose log says why" in str(cluster.status().get("problems")), "status to name it")

@@ -21,12 +21,14 @@ def test_a_second_store_is_refused_a_folder_of_extents(make_cluster, how):
     for host in cluster.hosts[:2]:
         host.start()
     until(lambda: "has started" in first.log.read_text(), "the first store")
-    second.start()
-    until(lambda: second.node.poll() or "has started" in second.log.read_text(), "the second store's start")
-    assert f'another node is using the folder "{second.folder}/extents"' in second.log.read_text()
+    refused = cluster.offline("format", "--dir", second.folder, "--url-file", second.url_file, "--lose-data")
+    assert f'another node is using the folder "{second.folder}/extents"' in refused.stderr
+    second.start(formats=False)
+    second.await_waiting()
 
     shell(f"cd {cluster.folder}; {'umount' if how == 'mount' else 'rm'} h2/extents")
     first.stop()
+    second.stop()
     assert publish(cluster.up([first, second]).connect(), "m", 1) == 1
 
 
@@ -38,6 +40,7 @@ def test_a_store_is_refused_a_network_folder_that_another_machine_has(make_clust
     # Its table of mounts says NFS, where another machine's lock on a file shows and one on a folder doesn't.
     shell(f"sed '/extents /s/ - tmpfs / - nfs4 /' /proc/self/mountinfo >{table}")
     store.enter += ["sh", "-c", f'mount --bind {table} /proc/$$/mountinfo && exec "$@"', "sh"]
+    store.format()
     with (extents / "lock").open("w") as others:
         fcntl.flock(others, fcntl.LOCK_EX)
         store.start()
@@ -55,7 +58,7 @@ def test_a_store_is_refused_the_extents_of_another_cluster(make_cluster):
     old_files = cluster.hosts[1].folder / "extents"
     for host in cluster.hosts:
         host.stop()
-    count = len(list(old_files.iterdir()))
+    count = len(list(old_files.glob("*.extent")))
     shell(f"cd {cluster.folder}; mv {old_files} data; rm -r h0 h1 h2 *.url")
     shell(f"cd {cluster.folder}; mkdir -m 700 h1; ln -s ../data {old_files}")
     voter, store, other = cluster.hosts
@@ -63,9 +66,12 @@ def test_a_store_is_refused_the_extents_of_another_cluster(make_cluster):
     shell(f"mv {voter.folder}/*.url {cluster.folder}")
     cluster.url = (cluster.folder / "admin.url").read_text().strip()
 
-    store.start()
-    until(lambda: store.node.poll() or store.log.read_text().count("has started") == 2, "the store's start")
-    assert "has the files of another cluster" in store.log.read_text()
+    for gone in "nothing", "*.label":
+        shell(f"rm -f {old_files}/{gone}")
+        refused = cluster.offline(
+            "format", "--dir", store.folder, "--url-file", store.url_file, "--lose-data"
+        )
+        assert refused.returncode == 2 and "another cluster" in refused.stderr
     assert len(list(old_files.glob("*.extent"))) == count
 
     shell(f"rm {old_files}/*.extent")

@@ -58,6 +58,9 @@ def test_a_backup_that_is_written_over_the_folders_waits_for_a_force(make_cluste
     for host in cluster.hosts:
         shutil.copytree(host.folder.with_suffix(".backup"), host.folder, dirs_exist_ok=True)
         host.start()
+    for host in voters:
+        host.await_waiting("is a copy")
+        host.format("--restored")
     until(lambda: all("A copy may lack commits" in it.log.read_text() for it in voters), "the refusals")
     assert not cluster.status()
 
@@ -65,6 +68,7 @@ def test_a_backup_that_is_written_over_the_folders_waits_for_a_force(make_cluste
         host.stop(signal.SIGTERM)
     for host in voters[1:]:
         shutil.rmtree(host.folder / "catalog")
+        host.format()
     assert cluster.offline("force-majority", "--dir", voters[0].folder).returncode == 0
     assert publish(cluster.up(voters).connect(), "m", 9) == first_of_era(cluster, 1)
 
@@ -87,6 +91,7 @@ def restore_and_force(cluster, *, keeps_seen: bool, witness=None) -> None:
     *others, newest = sorted(voters, key=end)
     for host in others:
         shutil.rmtree(host.folder / "catalog")
+        host.format()
     if witness:
         shutil.copy(witness.folder / "seen", newest.folder)
     assert cluster.offline("force-majority", "--dir", newest.folder).returncode == 0
@@ -212,7 +217,7 @@ def restore_in_place(cluster, hosts, before_start=lambda: None) -> None:
         host.start()
 
     def has_refused():
-        return all("A copy may lack commits" in it.log.read_text() for it in hosts)
+        return all("is a copy" in it.log.read_text() for it in hosts)
 
     until(lambda: has_refused() or cluster.status(), "a refusal or an answer")
     assert not cluster.status()
@@ -243,7 +248,8 @@ def test_a_backup_of_a_running_voter_shows_on_a_disk_without_free_inodes(make_cl
     (host,) = cluster.hosts
     founded = host.folder.rename(cluster.folder / "founded")
     shell(f"mkdir {host.folder}; mount -t tmpfs -o nr_inodes=64,mode=700 none {host.folder}")
-    shell(f"cp -a {founded}/. {host.folder}; rm {host.folder}/catalog/log.origin -f")
+    shell(f"cp -a {founded}/. {host.folder}")
+    host.pass_for_snapshot()
     host.start()
     until(cluster.status, "a leader")
 
@@ -291,6 +297,7 @@ def test_a_backup_shows_on_a_file_system_without_times_of_birth(make_cluster):
     image, backup = cluster.folder / "disk.img", host.folder.with_suffix(".backup")
     shell(f"truncate -s 64M {image}; mkfs.ext4 -q -I 128 -d {host.folder} {image}")
     shell(f"mount -o loop {image} {host.folder}; chmod 700 {host.folder}")
+    host.pass_for_snapshot()
     host.start()
     until(cluster.status, "a leader")
     host.stop(signal.SIGTERM)

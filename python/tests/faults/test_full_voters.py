@@ -71,7 +71,8 @@ def test_the_only_voter_leads_again_each_time_that_there_is_room(make_cluster):
     victim = cluster.hosts[0]
     founded = victim.folder.rename(cluster.folder / "founded")
     shell(f"mkdir {victim.folder}; mount -t tmpfs -o size=64m,mode=700 none {victim.folder}")
-    shell(f"cp -a {founded}/. {victim.folder}; rm -f {victim.folder}/catalog/log.origin")
+    shell(f"cp -a {founded}/. {victim.folder}")
+    victim.pass_for_snapshot()
     client, pins, confirmed = cluster.up().connect(), itertools.count(), []
     publish(client, "m", 7)
 

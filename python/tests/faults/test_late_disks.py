@@ -1,197 +1,180 @@
-"""Disks that are mounted over running nodes whose folders are laid out in other ways."""
+"""Disks that are absent, or that are mounted over a node's folder: it waits, and writes nothing there."""
 
-import itertools
 import os
 import shutil
 import signal
 
 import pytest
 
+import reshard
+
 from .rig import PATIENCE, publish, shell, until
-from .test_absent_disks import await_second_start
 
 
-def below_mount_points(make_cluster, roles):
-    """Moves each node's folder into one that stands for /data, and has a new disk ready for that."""
-    cluster = make_cluster(roles)
-    for host in cluster.hosts:
-        point = host.folder.with_suffix(".data")
-        shell(f"mkdir -p -m 700 {host.folder} {point} {point}.disk; mount -t tmpfs none {point}.disk")
-        host.folder = host.folder.rename(point / "reshard")
-    return cluster
+def new_disk(path):
+    shell(f"mkdir -p {path}; mount -t tmpfs -o mode=700 none {path}")
+    return path
 
 
-def mount_over(cluster):
-    for host in cluster.hosts:
-        point = cluster.folder / f"{host.name}.data"
-        shell(f"mount --bind {point}.disk {point}")
-
-
-def assert_readable_after_a_restart(cluster):
-    for host in cluster.hosts:
+def stop(hosts):
+    for host in hosts:
         host.stop(signal.SIGTERM)
-    assert cluster.up().connect().get("m", "w", timeout=PATIENCE)[0] == 1
 
 
-@pytest.mark.parametrize("layout", ["prepared", "link", "relative"])
-def test_a_node_moves_whole_onto_its_disk(make_cluster, layout):
-    cluster = below_mount_points(make_cluster, ["catalog", "store", "store"])
-    for host in cluster.hosts:
-        if layout == "prepared":
-            shell(f"cd {host.folder.parent}.disk; mkdir -p reshard/catalog reshard/extents")
-        elif layout == "link":
-            (cluster.folder / host.name).symlink_to(host.folder)
-            host.folder = cluster.folder / host.name
-        else:
-            host.enter += ["env", "-C", str(host.folder.parent)]
-            host.folder = "reshard"
+def start_waiting(hosts, *words):
+    for host in hosts:
+        host.start(formats=False)
+    for host in hosts:
+        host.await_waiting(*words)
+
+
+def assert_unavailable(cluster):
+    with pytest.raises((reshard.Timeout, reshard.Unavailable)):
+        cluster.connect().get("m", "w", timeout=2)
+
+
+@pytest.mark.parametrize("layout", ["folder", "extents", "linked-folder", "linked-extents", "volume"])
+def test_stores_wait_on_the_mount_points_of_absent_disks(make_cluster, layout):
+    cluster = make_cluster(["catalog", "store", "store"])
+    stores, third = cluster.of("store"), new_disk(cluster.folder / "third")
+    points = {}
+    for store in stores:
+        point = third / store.name
+        store.folder = point / "node"
+        points[store] = store.folder / "extents" if layout == "extents" else point
+        if layout == "volume":
+            points[store] = store.folder
+        shell(
+            f"mkdir -p {points[store]}; mount --bind {new_disk(third / f'{store.name}.disk')} {points[store]}"
+        )
+        if layout.startswith("linked"):
+            link = store.folder / "extents" if layout == "linked-extents" else store.folder
+            shell(f"mkdir -p {link.parent}; ln -s {new_disk(third / f'{store.name}.large')} {link}")
     publish(cluster.up().connect(), "m", 1)
-    mount_over(cluster)
-    await_second_start(cluster.hosts)
-    assert all((cluster.folder / f"{it.name}.data.disk/reshard/node.json").exists() for it in cluster.hosts)
-    assert layout != "link" or all(it.folder.is_symlink() for it in cluster.hosts)
-    assert_readable_after_a_restart(cluster)
+    stop(stores)
+    for store in stores:
+        shell(f"umount {points[store]}")
+    start_waiting(stores, "has no label", "mount it")
+    assert_unavailable(cluster)
+    assert not cluster.is_healthy()
+    assert not any(os.listdir(it) for it in points.values())
+
+    for store in stores:
+        shell(f"mount --bind {third}/{store.name}.disk {points[store]}")
+    assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 1
+    assert publish(cluster.connect(), "m", 2) == 2
 
 
-@pytest.mark.parametrize("is_prepared", [False, True], ids=["empty", "prepared"])
-@pytest.mark.parametrize("parts", [[""], ["extents", "catalog"]], ids=["folder", "parts"])
-def test_a_node_keeps_its_files_when_a_disk_hides_the_link_to_them(make_cluster, parts, is_prepared):
-    cluster = below_mount_points(make_cluster, ["voter", "store"])
-    for host, part in itertools.product(cluster.hosts, parts):
-        place, real = host.folder / part, cluster.folder / f"{host.name}.real{part}"
-        shell(f"mkdir -p -m 700 {place}; mv {place} {real}; ln -s {real} {place}")
-        if is_prepared:
-            shell(f"mkdir -p -m 700 {host.folder.parent}.disk/reshard/{part}")
+def test_a_voter_whose_disk_is_absent_takes_no_seat(make_cluster):
+    cluster = make_cluster(["voter"] * 3)
+    voter, disk = cluster.hosts[1], new_disk(cluster.folder / "disk")
+    shell(f"mkdir {voter.folder}; mount --bind {disk} {voter.folder}")
+    publish(cluster.up().connect(), "m", 1)
+    seats = {it["id"] for it in until(cluster.status, "the seats")["voters"]}
+    voter.stop()
+    shell(f"umount {voter.folder}")
+    start_waiting([voter], "has no label")
+    assert publish(cluster.connect(), "m", 2) == 2
+    shell(f"mount --bind {disk} {voter.folder}")
+    until(cluster.is_healthy, "a healthy cluster")
+    assert {it["id"] for it in until(cluster.status, "the seats")["voters"]} == seats
+
+
+@pytest.mark.parametrize("is_running", [False, True], ids=["stopped", "running"])
+@pytest.mark.parametrize("place", ["", "extents", "catalog", "link"])
+def test_versions_outlast_disks_that_are_mounted_over_nodes(make_cluster, place, is_running):
+    cluster = make_cluster(["voter", "voter"])
+    if place == "link":
+        for host in cluster.hosts:
+            real = new_disk(host.folder.with_suffix(".real"))
+            shell(f"mkdir -p -m 700 {host.folder}; ln -sfn {real} {host.folder}/large")
+            shell(f"cd {host.folder}; rm -rf extents; ln -s large extents")
+            host.format()
     client = cluster.up().connect()
     client.configure("memory", durability="memory")
     publish(client, "m", 1)
     publish(client, "memory", 2)
-    mount_over(cluster)
-    await_second_start(cluster.hosts)
-    for host, part in itertools.product(cluster.hosts, parts):
-        assert (host.folder / part).is_symlink() != is_prepared
-        assert list(host.folder.glob("extents/*.extent"))
-    assert_readable_after_a_restart(cluster)
-    assert cluster.connect().get("memory", "w", timeout=PATIENCE)[0] == 2
-
-
-def test_files_stay_where_they_are_when_an_operator_turns_the_link_to_them(make_cluster):
-    cluster = make_cluster(["voter", "store"])
-    store, old, new = cluster.hosts[1], cluster.folder / "old", cluster.folder / "new"
-    shell(f"mkdir -m 700 {old} {new}; ln -s {old} {store.folder}")
-    publish(cluster.up().connect(), "m", 1)
-    shell(f"ln -sfn {new} {store.folder}")
-    await_second_start([store])
-    assert (old / "node.json").exists() and list(old.glob("extents/*.extent"))
-
-
-@pytest.mark.parametrize("part", ["", "extents"])
-def test_files_stay_where_they_are_when_the_disk_with_the_link_to_them_is_unmounted(make_cluster, part):
-    cluster = below_mount_points(make_cluster, ["voter", "store"])
-    store, real = cluster.hosts[1], cluster.folder / "real"
-    point, link = store.folder.parent, store.folder / part
-    shell(f"mount --bind {point}.disk {point}; mkdir -p -m 700 {real} {link.parent}; ln -s {real} {link}")
-    publish(cluster.up().connect(), "m", 1)
-    files = sorted(real.rglob("*.extent"))
-    shell(f"umount -l {point}")
-    until(lambda: store.node.poll() is not None or store.log.read_text().count("has started") > 1, "its end")
-    assert files and sorted(real.rglob("*.extent")) == files
-
-
-def test_linked_extents_stay_while_the_disk_with_their_link_is_covered(make_cluster):
-    cluster = below_mount_points(make_cluster, ["voter", "store"])
-    store, own, real = cluster.hosts[1], cluster.folder / "own", cluster.folder / "real"
-    shell(f"mkdir {own} {real}; mount -t tmpfs -o mode=700 none {own}; ln -s {real} {own}/extents")
-    shell(f"mount --bind {own} {store.folder}")
-    publish(cluster.up().connect(), "m", 1)
-    mount_over(cluster)
-    until(lambda: "mounted there again" in store.log.read_text(), "the store to wait")
-    assert list(real.glob("*.extent"))
-    shell(f"mkdir -p {store.folder}; mount --bind {own} {store.folder}")
-    await_second_start(cluster.hosts)
-    assert_readable_after_a_restart(cluster)
-
-
-@pytest.mark.parametrize("layout", ["bound", "hidden-link", "dots", "inner-link"])
-def test_a_version_in_memory_moves_with_a_folder_that_has_two_names(make_cluster, layout):
-    cluster = below_mount_points(make_cluster, ["voter", "store"])
+    points = [it.folder / place.replace("link", "") for it in cluster.hosts]
+    if not is_running:
+        stop(cluster.hosts)
+    for point in points:
+        new_disk(point)
+    if not is_running:
+        start_waiting(cluster.hosts)
     for host in cluster.hosts:
-        point = host.folder.parent
-        if layout == "bound":
-            shell(f"mount --bind {host.folder} {host.folder}")
-        elif layout == "hidden-link":
-            host.folder = point / "current"
-            host.folder.symlink_to("reshard")
-        elif layout == "dots":
-            (point / "w").mkdir()
-            host.folder = point / "w/../reshard"
-        else:
-            shell(f"mkdir {host.folder}/ext; ln -s ext {host.folder}/extents")
-    client = cluster.up().connect()
-    client.configure("memory", durability="memory")
-    publish(client, "m", 1)
-    publish(client, "memory", 2)
-    mount_over(cluster)
+        host.await_waiting("has no label")
+    assert not any(map(os.listdir, points))
 
-    def has_settled(host):
-        log = host.log.read_text()
-        assert "mounted there again" not in log and "cannot finish the move" not in log
-        return log.count("the node has started") > 1
-
-    until(lambda: all(has_settled(it) for it in cluster.hosts), "new starts")
-    assert_readable_after_a_restart(cluster)
-    assert cluster.connect().get("memory", "w", timeout=PATIENCE)[0] == 2
+    for point in points:
+        shell(f"umount --lazy {point}")
+    until(cluster.status, "a leader")
+    client = cluster.connect()
+    assert [client.get(it, "w", timeout=PATIENCE)[0] for it in ("m", "memory")] == [1, 2]
+    assert publish(client, "m", 3) == 2
 
 
-@pytest.mark.parametrize("part", ["extents", "catalog", ""], ids=["extents", "catalog", "folder"])
-def test_a_disk_that_a_new_one_covers_keeps_its_files(make_cluster, part):
-    cluster = below_mount_points(make_cluster, ["voter", "voter"])
-
-    def mount_own(host):
-        place = host.folder / part
-        shell(f"mkdir -p {place}; mount --bind {cluster.folder}/{host.name}.own {place}")
-
-    for host in cluster.hosts:
-        own, place = cluster.folder / f"{host.name}.own", host.folder / part
-        shell(f"mkdir -p {own} {place}; mount -t tmpfs -o mode=700 none {own}; cp -a {place}/. {own}")
-        shell(f"rm -rf {place}/* {own}/log.origin {own}/catalog/log.origin")
-        mount_own(host)
+def test_a_disk_that_was_replaced_is_not_taken_back_in_silence(make_cluster):
+    cluster = make_cluster(["catalog", "store", "store"])
+    store, old = cluster.hosts[1], new_disk(cluster.folder / "old")
+    extents = store.folder / "extents"
+    shell(f"mkdir -p {extents}; mount --bind {old} {extents}")
     publish(cluster.up().connect(), "m", 1)
-    mount_over(cluster)
-    until(
-        lambda: all("mounted there again" in it.log.read_text() for it in cluster.hosts), "the nodes to wait"
-    )
-    waiting, stopped = cluster.hosts
-    stopped.stop(signal.SIGTERM)
-    if part:
-        stopped.start()
-        assert stopped.node.wait(PATIENCE) != 0
-        assert "isn't mounted" in stopped.log.read_text()
+    stop([store])
+    shell(f"umount {extents}")
+    start_waiting([store])
+    assert cluster.cli("format", store.address).returncode == 0
+    until(cluster.is_healthy, "a healthy cluster")
+    shell(f"mount --bind {old} {extents}")
+    store.await_waiting("not the one", "--restored")
+    assert "--restored" in cluster.cli("format", store.address).stderr
+
+
+@pytest.mark.parametrize("place", ["", "extents", "catalog"])
+def test_no_number_is_given_again_on_the_originals_below_absent_disks(make_cluster, place):
+    cluster = make_cluster(["voter", "voter"]).up()
+    publish(cluster.connect(), "m", 1)
+    stop(cluster.hosts)
+
+    def copy_to_disk(host):
+        disk = new_disk(host.folder.with_suffix(".disk"))
+        shell(f"cp -a {host.folder / place}/. {disk}; mount --bind {disk} {host.folder / place}")
+
+    # Without `retire` the originals could still run, so the copies don't, whatever is deleted in them.
     for host in cluster.hosts:
-        assert os.listdir(cluster.folder / f"{host.name}.own")
-        mount_own(host)
-    await_second_start([waiting])
-    assert_readable_after_a_restart(cluster)
+        copy_to_disk(host)
+    if place != "extents":
+        shell(f"rm {cluster.folder}/h?/catalog/log.origin")
+    start_waiting(cluster.hosts, "is a copy", "reshard retire")
+    for flags in [], ["--moved"]:
+        assert cluster.cli("format", *flags, cluster.hosts[0].address).returncode == 4
+    stop(cluster.hosts)
+    for host in cluster.hosts:
+        shell(f"umount {host.folder / place} {host.folder}.disk")
+        host.move_with(lambda host=host: copy_to_disk(host))
+    assert publish(cluster.up().connect(), "m", 2) == 2
+
+    stop(cluster.hosts)
+    for host in cluster.hosts:
+        shell(f"umount {host.folder / place}")
+    start_waiting(cluster.hosts, "was retired")
+    for host in cluster.hosts:
+        shell(f"mount --bind {host.folder}.disk {host.folder / place}")
+    until(cluster.status, "a leader")
+    assert publish(cluster.connect(), "m", 3) == 3
 
 
 @pytest.mark.parametrize("durability", ["disk", "memory"])
 def test_a_store_keeps_off_a_late_disk_with_another_clusters_files(make_cluster, durability):
     cluster = make_cluster(["catalog", "store", "store"]).up()
-    client, store, disk = cluster.connect(), cluster.hosts[1], cluster.folder / "disk"
+    client, store, disk = cluster.connect(), cluster.hosts[1], new_disk(cluster.folder / "disk")
     client.configure("m", durability=durability)
     publish(client, "m", 1)
-    shell(f"mkdir {disk}; mount -t tmpfs -o mode=700 none {disk}; echo old >{disk}/1234567890-1.extent")
-    shell(f"mount --bind {disk} {store.folder}/extents")
-
-    def is_refused():
-        return "has the files of another cluster" in store.log.read_text()
-
-    until(lambda: is_refused() or store.log.read_text().count("the node has started") > 1, "its choice")
-    assert is_refused()
+    shell(f"echo old >{disk}/1234567890-1.extent; mount --bind {disk} {store.folder}/extents")
+    store.await_waiting()
+    assert "has the files of another cluster" in cluster.cli("format", "--lose-data", store.address).stderr
     assert os.listdir(disk) == ["1234567890-1.extent"]
 
     shell(f"umount --lazy {store.folder}/extents")
-    await_second_start([store])
     cluster.hosts[2].stop()
     assert cluster.connect().get("m", "w", timeout=PATIENCE)[0] == 1
 

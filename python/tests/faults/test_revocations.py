@@ -283,6 +283,7 @@ def test_a_store_repeats_only_what_an_administrator_has_signed(make_cluster):
     (store.folder / "node.json").write_text(json.dumps(record))
     shutil.rmtree(voter.folder)
     backup.rename(voter.folder)
+    voter.format("--restored")
     subprocess.run([*COMMAND, "force-majority", "--dir", voter.folder], check=True)
     cluster.up()
     until(lambda: f"lists credential {7:016x}" in voter.log.read_text(), "the leader to refuse it")

@@ -7,6 +7,7 @@
 
 mod brake;
 mod fabric;
+mod folders;
 mod network;
 mod probe;
 mod process;
@@ -37,6 +38,7 @@ pub use process::{Process, Usage, command};
 use reshard_base::{Context, Error, Result};
 use reshard_client::{ClusterStatus, NodeStats, Store, Url};
 use reshard_net::{Address, Role};
+pub use reshard_node::Source;
 use rustix::process::Signal;
 pub use scratch::Scratch;
 pub use scratch::{default_parent, is_in_memory};
@@ -312,7 +314,7 @@ impl Cluster {
         self.nodes.lock()[host].as_ref().map(Process::id)
     }
 
-    /// Starts a node, on whatever its folder holds.
+    /// Starts a node, on whatever its folder holds. As its operator would, it first formats a new disk.
     pub fn start(&self, host: usize) -> Result<()> {
         let (name, mut nodes) = (&self.spec.hosts[host].name, self.nodes.lock());
         let roles =
@@ -321,6 +323,9 @@ impl Cluster {
             return Ok(());
         }
         let role = if roles == Roles::default() { Role::Stager } else { Role::Node };
+        if role == Role::Node && self.has_a_new_disk(host) {
+            self.format(host, Source::New)?;
+        }
         let (mut command, log) = (self.command_on(host, &self.spec.program, role)?, self.log(name));
         let Addresses { listen, advertise } = &self.addresses[host];
         command.args(["node", "--host-id", name, "--listen", listen, "--advertise", advertise]);

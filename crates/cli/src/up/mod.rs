@@ -20,7 +20,7 @@ use reshard_proto::ClusterStatus;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use self::{announcement::Announcement, folder::Folder, process::Node};
+use self::{announcement::Announcement, folder::Folder, process::Node, seats::Seats};
 use crate::{
     init::url_file,
     output::{self, Format},
@@ -62,11 +62,11 @@ pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
     let folder = Folder::open(args.dir, args.nodes, args.port)?;
     runtime::block_on(async {
         let stop = runtime::stop_signal()?;
-        let ids = seats::voter_ids(&folder)?;
+        let seats = Seats::prepare(&folder)?;
         let _reserved = ports::reserve(&folder.ports).await?;
         let start = |index| {
             let http = args.http.as_deref().filter(|_| index == 0);
-            Node::start(&folder, index, ids.get(index).copied().flatten(), program, http)
+            Node::start(&folder, index, program, http)
         };
         let mut nodes = (0..folder.ports.len()).map(start).collect::<Result<Vec<_>>>()?;
         let outcome = tokio::select! {
@@ -74,6 +74,7 @@ pub fn up(args: UpArgs, program: &[OsString]) -> Result<()> {
             biased;
             () = stop => Ok(()),
             failure = serve(&folder, &mut nodes, args.format) => failure,
+            failure = seats.format_lost_folders(&folder) => failure,
         };
         stop_all(&mut nodes).await?;
         outcome

@@ -9,7 +9,7 @@ use std::{
     process::Stdio,
 };
 
-use reshard_base::{Context, Error, NodeId, Result};
+use reshard_base::{Context, Error, Result};
 use reshard_net::{Role, default_socket};
 use rustix::process::{Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal};
 use serde::Serialize;
@@ -44,13 +44,7 @@ pub struct Node {
 
 impl Node {
     /// The node dies with the calling thread, which must therefore last as long as the command.
-    pub fn start(
-        folder: &Folder,
-        index: usize,
-        voter_id: Option<NodeId>,
-        program: &[OsString],
-        http: Option<&str>,
-    ) -> Result<Self> {
+    pub fn start(folder: &Folder, index: usize, program: &[OsString], http: Option<&str>) -> Result<Self> {
         let text = |path: PathBuf| path.to_string_lossy().into_owned();
         let (dir, address) = (text(node_dir(&folder.path, index)), address(folder.ports[index]));
         let default = default_socket(&folder.admin)?;
@@ -66,17 +60,11 @@ impl Node {
         command.extend(voter.then(|| "--voter".into()));
         let http = http.map(http_address);
         command.extend(http.iter().flat_map(|address| ["--http".into(), address.clone()]));
-        let seat = voter_id.map_or_else(Vec::new, |id| vec!["--voter-id".into(), id.to_string()]);
-        let started_with = [command.clone(), seat].concat();
-        // While three voters run, two of them can replace the third with a new one. One of two can't.
-        if folder.ports.len() < MAX_VOTERS {
-            command.clone_from(&started_with);
-        }
 
         let log = folder.path.join(format!("node-{index}.log"));
         let log_file = OpenOptions::new().create(true).append(true).mode(PRIVATE).open(&log);
         let log_file = log_file.map_err(|error| path_error("write", &log, error))?;
-        let child = spawn(&started_with, log_file).context(|| format!("cannot start {:?}", command[0]))?;
+        let child = spawn(&command, log_file).context(|| format!("cannot start {:?}", command[0]))?;
         let pid = child.id().expect("nobody has waited for it yet");
         Ok(Self { pid, dir, command, address, socket, voter, http, log, child })
     }
@@ -118,7 +106,7 @@ fn spawn(words: &[String], log: File) -> io::Result<Child> {
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
     // Budgets and log settings are inherited, but these would give every node the same identity.
-    for name in ["RESHARD_ADVERTISE", "RESHARD_CONFIG", "RESHARD_HTTP", "RESHARD_VOTER", "RESHARD_VOTER_ID"] {
+    for name in ["RESHARD_ADVERTISE", "RESHARD_CONFIG", "RESHARD_HTTP", "RESHARD_VOTER", "RESHARD_SCRATCH"] {
         command.env_remove(name);
     }
     let parent = getpid();

@@ -10,7 +10,7 @@ use std::{
     fs,
     io::{BufRead, BufReader},
     os::unix::fs::PermissionsExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command, ExitStatus, Stdio},
     sync::Arc,
     thread,
@@ -52,6 +52,18 @@ impl Home {
     pub fn run(&self, args: &[&str]) -> Ran {
         Ran::of(&mut self.command(args))
     }
+}
+
+/// Makes `dir` a store's or a voter's in the cluster of `url`.
+pub fn format(dir: &Path, url: &str) {
+    let cluster = url.trim().parse::<reshard_client::Url>().unwrap().cluster_id();
+    reshard_node::format(dir, cluster, &Default::default()).unwrap();
+}
+
+/// The extent files in a node's folder.
+pub fn extent_files(dir: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    let files = fs::read_dir(dir.join("extents")).into_iter().flatten().flatten();
+    files.filter(|file| file.path().extension().is_some_and(|suffix| suffix == "extent"))
 }
 
 /// What a finished command left.

@@ -222,7 +222,7 @@ async fn footprint(cluster: &Cluster, store: &reshard_client::Store) -> Footprin
     let mut most = Footprint::default();
     for node in &cluster.nodes {
         let stats = store.node_stats(&Address::Unix(node.socket.clone()), WAIT).await.unwrap();
-        let files = fs::read_dir(node.dir.join("extents")).unwrap().flatten();
+        let files = crate::common::extent_files(&node.dir);
         let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
         let resident = status.split_once("VmRSS:").and_then(|(_, rest)| rest.split_whitespace().next());
         most = Footprint {

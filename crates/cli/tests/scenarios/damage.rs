@@ -111,7 +111,7 @@ fn model(version: u64) -> Model {
 }
 
 pub fn extent_files(rig: &Rig, host: usize) -> Vec<PathBuf> {
-    fs::read_dir(rig.data_dir(host).join("extents")).unwrap().map(|file| file.unwrap().path()).collect()
+    crate::common::extent_files(&rig.data_dir(host)).map(|file| file.path()).collect()
 }
 
 /// The files on a host whose bytes are those of a whole model.

@@ -7,7 +7,7 @@ use reshard_client::{
     ErrorKind::{Conflict, NotFound, Timeout},
     Selector, Store,
 };
-use reshard_kit::Process;
+use reshard_kit::{Process, Source};
 use reshard_net::{Address, Endpoint, Role};
 use reshard_proto::{
     catalog::BAND,
@@ -34,16 +34,19 @@ pub async fn back_up(rig: &Rig, host: usize) -> PathBuf {
 }
 
 pub fn restore(rig: &Rig, host: usize, backup: &PathBuf) {
+    copy_back(rig, host, backup);
+    rig.format(host, Source::Restored).unwrap();
+}
+
+fn copy_back(rig: &Rig, host: usize, backup: &PathBuf) {
     rig.wipe(host).unwrap();
     assert!(Command::new("cp").arg("-a").args([backup, &rig.data_dir(host)]).status().unwrap().success());
 }
 
 /// Leaves no sign that the folder is a copy, as a snapshot of a whole disk does.
 fn restore_unseen(rig: &Rig, host: usize, backup: &PathBuf) {
-    restore(rig, host, backup);
-    if rig.data_dir(host).join("catalog").exists() {
-        fs::remove_file(rig.data_dir(host).join("catalog/log.origin")).unwrap();
-    }
+    copy_back(rig, host, backup);
+    rig.pass_for_snapshot(host).unwrap();
 }
 
 pub fn force(rig: &Rig, host: usize) {
@@ -350,6 +353,7 @@ async fn a_second_force_passes_the_numbers_of_one_that_it_never_heard_of() {
     // Without its log it votes again.
     rig.kill(0);
     fs::remove_dir_all(rig.data_dir(0).join("catalog")).unwrap();
+    rig.format(0, Source::New).unwrap();
     rig.start(0).unwrap();
     until_voting(&rig, 2).await;
 }

@@ -67,9 +67,9 @@ async fn a_revert_waits_while_no_copy_is_in_reach_and_is_refused_once_none_is_le
 #[tokio::test(flavor = "multi_thread")]
 async fn a_revert_finds_files_that_went_unnoticed_and_waits_for_their_repair() {
     let rig = with_two_versions(Durability::Disk).await;
-    for file in std::fs::read_dir(rig.data_dir(1).join("extents")).unwrap() {
+    for file in crate::common::extent_files(&rig.data_dir(1)) {
         // A spare file may go meanwhile.
-        _ = std::fs::remove_file(file.unwrap().path());
+        _ = std::fs::remove_file(file.path());
     }
     assert_eq!(revert(&rig, WAIT).await, Ok(3));
     assert!(rig.is_on_two_disks(&weights(1)));

@@ -140,7 +140,7 @@ impl Rig {
     pub fn disks_with(&self, model: &Model, rank: u64) -> Vec<usize> {
         let (_, bytes) = cut(model, &[(rank, 2)]).remove(0);
         let has_it = |host: &usize| {
-            let files = fs::read_dir(self.data_dir(*host).join("extents")).into_iter().flatten().flatten();
+            let files = crate::common::extent_files(&self.data_dir(*host));
             let mut contents = files.filter_map(|file| fs::read(file.path()).ok());
             contents.any(|file| file.get(HEADER_BYTES..).is_some_and(|rest| rest.starts_with(&bytes)))
         };

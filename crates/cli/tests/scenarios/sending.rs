@@ -61,7 +61,7 @@ async fn deltas(rig: &Rig) -> Vec<bool> {
 }
 
 fn files(rig: &Rig, host: usize) -> impl Iterator<Item = Vec<u8>> {
-    let entries = fs::read_dir(rig.data_dir(host).join("extents")).unwrap().flatten();
+    let entries = crate::common::extent_files(&rig.data_dir(host));
     entries.filter_map(|entry| fs::read(entry.path()).ok())
 }
 

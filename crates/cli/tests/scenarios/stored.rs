@@ -76,7 +76,7 @@ async fn running(cluster: Cluster) -> Rig {
 }
 
 fn extent_files(cluster: &Cluster, host: usize) -> impl Iterator<Item = PathBuf> {
-    fs::read_dir(cluster.data_dir(host).join("extents")).unwrap().map(|file| file.unwrap().path())
+    crate::common::extent_files(&cluster.data_dir(host)).map(|file| file.path())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -160,7 +160,7 @@ async fn a_log_of_two_formats_opens_and_its_folder_has_the_newer_number() {
         rig.stop(host, WAIT).await.unwrap();
         assert_mentions(
             &fs::read_to_string(rig.data_dir(host).join("node.json")).unwrap(),
-            &["\"format\":3"],
+            &["\"format\":4"],
         );
     }
     (0..HOSTS).for_each(|host| rig.start(host).unwrap());
@@ -206,7 +206,11 @@ async fn a_folder_from_a_later_release_is_refused() {
 async fn write_fixture() {
     assert!(!fixture(FORMAT).exists(), "a format's fixture is never rewritten");
     let cluster = empty();
-    reshard_node::init(&cluster.data_dir(0)).unwrap();
+    reshard_node::init(
+        &cluster.data_dir(0),
+        Url::from_secret(vec![cluster.address(0).into()], false, b"only for this fixture").cluster_id(),
+    )
+    .unwrap();
     let rig = running(cluster).await;
     rig.configure(1, Durability::Disk).await;
     let options = PublishOptions {

@@ -179,6 +179,7 @@ async fn a_rank_whose_cluster_is_upgraded_in_mid_publish_admits_that_it_may_comm
 async fn a_full_third_store_doesnt_shorten_the_wait_for_one_that_restarts() {
     let rig = Rig::launch(&[BOTH, STORE], &[]).await;
     let [address] = free_addresses();
+    crate::common::format(&rig.folder().join("full"), &rig.url().unwrap().reveal());
     let _full = tokio::process::Command::new(env!("CARGO_BIN_EXE_reshard"))
         .args([
             "node",

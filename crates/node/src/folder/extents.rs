@@ -5,13 +5,13 @@
 
 use std::{
     collections::BTreeSet,
-    fs::{File, TryLockError},
+    fs::{self, File, TryLockError},
     io,
     path::Path,
 };
 
 use reshard_base::{Error, Result};
-use reshard_net::FolderLock;
+use reshard_net::{FolderLock, OpenDir, shown};
 
 use super::record::is_garbled;
 
@@ -20,20 +20,43 @@ pub(super) fn prefix_of(cluster: u64) -> String {
     format!("{cluster}-")
 }
 
+const SUFFIX: &str = ".extent";
+
+/// The cluster that an extent file's name gives, and the rest of that name.
+fn split(name: &str) -> Option<(u64, &str)> {
+    let (cluster, rest) = name.split_once('-').filter(|_| name.ends_with(SUFFIX))?;
+    Some((cluster.parse().ok()?, rest))
+}
+
+pub(super) fn has_files(dir: &Path) -> io::Result<bool> {
+    let is_extent = |file: &fs::DirEntry| file.file_name().to_string_lossy().ends_with(SUFFIX);
+    Ok(dir.read_dir()?.find(|file| file.as_ref().map_or(true, is_extent)).transpose()?.is_some())
+}
+
+/// Makes the files that name a cluster name this one.
+pub(super) fn rename_for(dir: &OpenDir, cluster: u64) -> io::Result<()> {
+    for file in dir.path().read_dir()?.collect::<io::Result<Vec<_>>>()? {
+        if let Some((_, rest)) = file.file_name().to_str().and_then(split) {
+            fs::rename(file.path(), dir.path().join(prefix_of(cluster) + rest))?;
+        }
+    }
+    dir.sync()
+}
+
 /// Refuses a folder whose files name other clusters alone. All clusters number their extents alike, so this one
 /// would free some of those files, and find others in the way of its own.
 ///
 /// Files of an earlier release name no cluster. Errors in listing the folder are left to the store.
-pub(super) fn check_cluster(dir: &Path, own: u64) -> Result<()> {
-    let names = dir.read_dir().into_iter().flatten().map_while(|file| Some(file.ok()?.file_name()));
-    let cluster_in = |name: &str| name.strip_suffix(".extent")?.split_once('-')?.0.parse::<u64>().ok();
-    let clusters = BTreeSet::from_iter(names.filter_map(|name| cluster_in(name.to_str()?)));
+pub(super) fn check_cluster(dir: &OpenDir, own: u64) -> Result<()> {
+    let names = dir.path().read_dir().into_iter().flatten().map_while(|file| Some(file.ok()?.file_name()));
+    let clusters = BTreeSet::from_iter(names.filter_map(|name| Some(split(name.to_str()?)?.0)));
     if clusters.is_empty() || clusters.iter().any(|&named| named == own || is_garbled(named, own)) {
         return Ok(());
     }
     Err(Error::invalid(format!(
-        "{dir:?} has the files of another cluster than this URL's. Give this store an empty folder, or delete them \
-         if that cluster is gone for good"
+        "{:?} has the files of another cluster than this URL's. Give this store an empty folder, or delete them \
+         if that cluster is gone for good",
+        dir.name()
     )))
 }
 
@@ -44,15 +67,23 @@ pub(super) enum Lock {
 }
 
 impl Lock {
+    /// Locks the extents of a node's `folder`, unless they lie in that itself, and so have its lock.
+    pub fn take(extents: &OpenDir, folder: &OpenDir) -> Result<Option<Self>> {
+        let take = || super::lock(extents, |path| Self::try_take(path, extents.name().is_symlink()));
+        (!extents.is_at(&folder.path())?).then(take).transpose()
+    }
+
     /// Gives `None` if another store has the folder. A link or a network file system gets a lock that other machines
     /// see. A local disk doesn't, since that lock would keep it from being made read-only.
     ///
     /// A disk that can't take that lock, as when it is read-only or damaged, may have last copies, so the store starts.
-    pub fn try_take(dir: &Path) -> io::Result<Option<Self>> {
-        let may_be_shared = dir.is_symlink() || FolderLock::is_needed_across_machines(dir);
+    fn try_take(dir: &Path, is_link: bool) -> io::Result<Option<Self>> {
+        let may_be_shared = is_link || FolderLock::is_needed_across_machines(dir);
         match may_be_shared.then(|| FolderLock::try_take(dir)) {
             Some(Ok(lock)) => return Ok(lock.map(Self::Everywhere)),
-            Some(Err(error)) => tracing::warn!(%error, "cannot keep other machines' stores out of {dir:?}"),
+            Some(Err(error)) => {
+                tracing::warn!(%error, "cannot keep other machines' stores out of {:?}", shown(dir))
+            }
             None => {}
         }
         let folder = File::open(dir)?;

@@ -3,16 +3,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
-    io::{self, ErrorKind, Write},
+    io::{ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
 use reshard_base::{Context, Error, NodeId, Result};
-use reshard_net::{is_damaged_metadata, replace_file};
+use reshard_net::{is_damaged_metadata, replace_file, shown};
 use serde::{Deserialize, Serialize};
 
 /// The version of the folder's format, which covers the catalog's commands and state, and the extent files.
-pub(super) const FORMAT: u32 = 3;
+pub(super) const FORMAT: u32 = 4;
+pub(super) const LAST_FORMAT_WITHOUT_LABELS: u32 = 3;
 pub(super) const FILE: &str = "node.json";
 /// Holds the record while [`FILE`] has a bad inode, and so can be neither read nor replaced.
 const SPARE: &str = "node.spare.json";
@@ -30,12 +31,6 @@ pub(super) struct Record {
     /// Their warrants in Base64, by id in hexadecimal.
     #[serde(default)]
     pub warrants: BTreeMap<String, String>,
-    /// Where the extents were, if they have a disk of their own.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub extents_disk: Option<reshard_proto::Site>,
-    /// The same for a voter's log.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub catalog_disk: Option<reshard_proto::Site>,
 }
 
 /// The fields that every later format keeps.
@@ -70,21 +65,13 @@ pub(super) enum Found {
 
 impl Record {
     pub fn new(id: NodeId) -> Self {
-        Self {
-            format: FORMAT,
-            id,
-            cluster: None,
-            revoked: BTreeSet::new(),
-            warrants: BTreeMap::new(),
-            extents_disk: None,
-            catalog_disk: None,
-        }
+        Self { format: FORMAT, id, cluster: None, revoked: BTreeSet::new(), warrants: BTreeMap::new() }
     }
 
     /// An error says nothing about the record itself: the system kept it from being read, or a later release wrote it.
     pub fn read(dir: &Path) -> Result<Found> {
-        let path = path_in(dir);
-        let bytes = match fs::read(&path) {
+        let path = shown(&path_in(dir));
+        let bytes = match fs::read(path_in(dir)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Found::Missing),
             read => read.context(|| format!("cannot read {path:?}"))?,
         };
@@ -104,32 +91,32 @@ impl Record {
     }
 
     /// Makes the file in `dir` hold this record, and writes nothing if it does already.
-    ///
-    /// `check` fails if `dir` has become another folder. If that happens after its last call, the old one is written.
-    pub fn save(&self, dir: &Path, check: impl Fn() -> io::Result<()>) -> Result<()> {
-        let path = path_in(dir);
-        check().context(|| format!("cannot write {path:?}"))?;
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        let (path, name) = (path_in(dir), shown(&path_in(dir)));
         match Self::read(dir)? {
             Found::Sound(saved) if *saved == *self => return Ok(()),
             Found::Damaged(error) => {
-                tracing::warn!("{path:?} is damaged ({error}); it is kept as {DAMAGED} and written again");
-                fs::rename(&path, dir.join(DAMAGED)).context(|| format!("cannot move {path:?}"))?;
+                tracing::warn!("{name:?} is damaged ({error}); it is kept as {DAMAGED} and written again");
+                fs::rename(&path, dir.join(DAMAGED)).context(|| format!("cannot move {name:?}"))?;
             }
             Found::Sound(_) | Found::Missing => {}
         }
         let write = || {
-            replace_file(&File::open(dir)?, FILE, |file| {
-                file.write_all(&serde_json::to_vec(&Saved { record: self, format_again: self.format })?)?;
-                check()
+            replace_file(&File::open(dir)?, name_in(dir), |file| {
+                file.write_all(&serde_json::to_vec(&Saved { record: self, format_again: self.format })?)
             })
         };
-        write().context(|| format!("cannot write {path:?}"))
+        write().context(|| format!("cannot write {name:?}"))
     }
 }
 
 fn path_in(dir: &Path) -> PathBuf {
+    dir.join(name_in(dir))
+}
+
+fn name_in(dir: &Path) -> &'static str {
     let is_unusable = fs::metadata(dir.join(FILE)).is_err_and(|error| is_damaged_metadata(&error));
-    dir.join(if is_unusable { SPARE } else { FILE })
+    if is_unusable { SPARE } else { FILE }
 }
 
 /// Whether `saved` is what damage to one digit makes of the random id `true_id`. The record has no checksum, and

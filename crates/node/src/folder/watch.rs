@@ -12,10 +12,16 @@ use std::{
     time::Duration,
 };
 
-use reshard_net::FolderLock;
+use reshard_base::Result;
+use reshard_net::{FolderLock, shown};
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::{Folder, record::Found, record::Record};
+use super::{
+    Folder,
+    check::Place,
+    label::Label,
+    record::{Found, Record},
+};
 
 /// How often the folder is looked at. A change counts at the second look, so that whoever is deleting the folder
 /// can finish before the node writes to it again.
@@ -31,6 +37,11 @@ struct Watched {
 impl Watched {
     fn open_file(path: PathBuf) -> Self {
         Self { inode: fs::metadata(&path).ok().map(|file| (file.dev(), file.ino())), path }
+    }
+
+    /// The name of a folder, which must go on leading to it.
+    fn name_of(place: &Place) -> Self {
+        Self { path: place.dir.name().into(), ..Self::open_file(place.dir.path()) }
     }
 
     /// A disk that fails to answer has lost nothing yet.
@@ -57,28 +68,42 @@ impl LogFiles {
 
 enum Look {
     Whole,
-    /// Only the record is gone or damaged, and the node has it in memory.
-    NeedsRecord,
+    /// Only the record or a label is gone or damaged, and the node has those in memory.
+    NeedsMending,
     Lost(PathBuf),
 }
 
-fn look(dir: &Path, watched: &[Watched]) -> Look {
-    if let Some(lost) = watched.iter().find(|watched| watched.is_lost()) {
-        return Look::Lost(lost.path.clone());
-    }
-    match Record::read(dir) {
-        Ok(Found::Missing | Found::Damaged(_)) => Look::NeedsRecord,
-        Ok(Found::Sound(_)) | Err(_) => Look::Whole,
-    }
-}
-
 impl Folder {
-    /// Resolves, with its path, once something is gone that a node with these roles can't run without.
-    pub fn lost(self: &Arc<Self>, voter: bool, store: bool) -> impl Future<Output = PathBuf> + use<> {
-        let mut watched = vec![Watched::open_file(self.dir.join(FolderLock::FILE))];
-        watched.extend(voter.then(|| LogFiles::in_folder(&self.catalog()).0).into_iter().flatten());
-        watched.extend(store.then(|| Watched::open_file(self.extents())));
+    /// Resolves, with its path, once something is gone that the node can't run without.
+    pub fn lost(self: &Arc<Self>, has_voter: bool) -> impl Future<Output = PathBuf> + use<> {
+        let mut watched = Vec::from_iter([&self.own].into_iter().chain(&self.inner).map(Watched::name_of));
+        watched.push(Watched::open_file(self.path().join(FolderLock::FILE)));
+        watched.extend(has_voter.then(|| LogFiles::in_folder(&self.catalog()).0).into_iter().flatten());
         self.clone().watch(watched.into())
+    }
+
+    fn look(&self, watched: &[Watched]) -> Look {
+        if let Some(lost) = watched.iter().find(|watched| watched.is_lost()) {
+            return Look::Lost(shown(&lost.path));
+        }
+        let lacks_record = matches!(Record::read(&self.path()), Ok(Found::Missing | Found::Damaged(_)));
+        if lacks_record || self.harmed_labels().next().is_some() { Look::NeedsMending } else { Look::Whole }
+    }
+
+    /// The parts that have lost a file of their label, with what that should say.
+    fn harmed_labels(&self) -> impl Iterator<Item = (&Place, Label)> {
+        let own = self.label.lock().clone().map(|label| (&self.own, label));
+        let inner = self.inner.iter().filter_map(|place| Some((place, place.label()?.clone())));
+        let is_harmed = |place: &Place| {
+            Label::read(&place.dir, place.part).is_ok_and(|found| found.is_none_or(|found| !found.is_whole))
+        };
+        own.into_iter().chain(inner).filter(move |(place, _)| is_harmed(place))
+    }
+
+    fn mend(&self) -> Result<()> {
+        self.save()?;
+        let _one_writer = self.record.lock();
+        self.harmed_labels().try_for_each(|(place, label)| label.write(&place.dir, place.part))
     }
 
     async fn watch(self: Arc<Self>, watched: Arc<[Watched]>) -> PathBuf {
@@ -87,10 +112,10 @@ impl Folder {
             sleep(LOOK_EVERY).await;
             let (folder, watched) = (self.clone(), watched.clone());
             let check = move || {
-                let seen = look(&folder.dir, &watched);
+                let seen = folder.look(&watched);
                 if !was_whole
-                    && matches!(seen, Look::NeedsRecord)
-                    && let Err(error) = folder.save()
+                    && matches!(seen, Look::NeedsMending)
+                    && let Err(error) = folder.mend()
                 {
                     tracing::warn!("{error}");
                 }

@@ -20,8 +20,8 @@ use tokio_rustls::{
     },
 };
 
-use super::{HttpConfig, route};
-use crate::{Node, server::ACCEPT_PAUSE};
+use super::{HttpConfig, Subject, route};
+use crate::server::ACCEPT_PAUSE;
 
 /// With more connections than this, the address that has the most loses its oldest.
 const MAX_CONNECTIONS: usize = 256;
@@ -47,7 +47,7 @@ impl Server {
         Ok(Self { listener, tls })
     }
 
-    pub async fn run(self, node: Arc<Node>) {
+    pub async fn run(&self, subject: Subject) {
         let lobby = Lobby::new();
         loop {
             let door = lobby.door().await;
@@ -56,7 +56,7 @@ impl Server {
                 continue;
             };
             let mut seat = door.enter(Some(peer.ip()), MAX_CONNECTIONS);
-            let served = admit(node.clone(), stream, peer, self.tls.clone());
+            let served = admit(subject.clone(), stream, peer, self.tls.clone());
             tokio::spawn(async move {
                 let served = seat.unless_evicted(async { Ok(served.await?) });
                 if let Ok(Err(error)) = timeout(CONNECTION_TIME, served).await {
@@ -68,21 +68,26 @@ impl Server {
 }
 
 async fn admit(
-    node: Arc<Node>,
+    subject: Subject,
     stream: TcpStream,
     peer: SocketAddr,
     tls: Option<TlsAcceptor>,
 ) -> io::Result<()> {
-    let trusted = peer.ip().to_canonical().is_loopback() || node.session.endpoint.url().is_plain();
+    let trusted = peer.ip().to_canonical().is_loopback()
+        || matches!(&subject, Subject::Node(node) if node.session.endpoint.url().is_plain());
     match tls {
-        Some(tls) => serve(&node, tls.accept(stream).await?, true).await,
-        None => serve(&node, stream, trusted).await,
+        Some(tls) => serve(&subject, tls.accept(stream).await?, true).await,
+        None => serve(&subject, stream, trusted).await,
     }
 }
 
-async fn serve(node: &Node, stream: impl AsyncRead + AsyncWrite + Unpin, private: bool) -> io::Result<()> {
+async fn serve(
+    subject: &Subject,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    private: bool,
+) -> io::Result<()> {
     let service =
-        service_fn(|request| async move { Ok::<_, Infallible>(route(node, request, private).await) });
+        service_fn(|request| async move { Ok::<_, Infallible>(route(subject, request, private).await) });
     let mut builder = http1::Builder::new();
     builder.keep_alive(false).max_buf_size(MAX_HEAD_BYTES);
     builder.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)

@@ -8,7 +8,7 @@ mod metrics;
 mod page;
 mod readiness;
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use http_body_util::Full;
 use hyper::{Method, Request, StatusCode, body::Bytes, header};
@@ -38,6 +38,14 @@ pub struct HttpConfig {
     pub tls: Option<(PathBuf, PathBuf)>,
 }
 
+/// What the server tells of.
+#[derive(Clone)]
+pub(crate) enum Subject {
+    /// A node that waits for its disk or for an operator.
+    Waiting,
+    Node(Arc<Node>),
+}
+
 type Response = hyper::Response<Full<Bytes>>;
 
 fn response(status: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Response {
@@ -58,13 +66,20 @@ fn text(status: StatusCode, line: &str) -> Response {
 }
 
 /// `private` tells whether the connection may carry a token.
-async fn route<B>(node: &Node, request: Request<B>, private: bool) -> Response {
+async fn route<B>(subject: &Subject, request: Request<B>, private: bool) -> Response {
     // hyper applies the limit only between reads, so a head that arrives at once can be somewhat longer.
     let head: usize = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
     if head > listener::MAX_HEAD_BYTES {
         return text(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, "the headers are too long");
     }
     let path = request.uri().path();
+    let node = match (subject, path) {
+        (Subject::Node(node), _) => node,
+        (Subject::Waiting, "/healthz") => return text(StatusCode::OK, "ok"),
+        (Subject::Waiting, _) => {
+            return text(StatusCode::SERVICE_UNAVAILABLE, "waiting for its disk or for `reshard format`");
+        }
+    };
     match (request.method(), path) {
         (&Method::GET | &Method::HEAD, "/healthz") => return text(StatusCode::OK, "ok"),
         (&Method::GET | &Method::HEAD, "/readyz") if readiness::is_ready(node).await => {

@@ -42,8 +42,8 @@ pub enum Command {
     Revoke { credential: u64, warrant: Bytes },
     /// Like `OpenGroup`, but the model's older groups are fenced only by this one's first commit.
     OpenStandby { group: NewGroup, layout: Bytes },
-    /// Records where a registered store keeps its files.
-    NoteSite { store: NodeId, site: crate::Site },
+    /// An earlier release's command that now means nothing.
+    Obsolete {},
     /// Notes that a known store is moving to these stores' address, and so is no successor of theirs.
     Displace(Vec<NodeId>),
 }

@@ -93,8 +93,6 @@ pub struct Catalog {
     pub holds: BTreeMap<HoldId, Hold>,
     /// Stores.
     pub stores: BTreeMap<NodeId, Store>,
-    /// Where they keep their files, as far as they have said.
-    pub sites: BTreeMap<NodeId, crate::Site>,
     /// The stores to whose address another, known store has moved. They may well be about to come back at another.
     pub displaced: BTreeSet<NodeId>,
     /// The ids of revoked credentials.
@@ -122,9 +120,7 @@ impl Catalog {
             Command::Displace(ids) => {
                 self.displaced.extend(ids.into_iter().filter(|id| self.stores.contains_key(id)))
             }
-            Command::NoteSite { store, site } => {
-                self.stores.contains_key(&store).then(|| self.sites.insert(store, site));
-            }
+            Command::Obsolete {} => {}
             Command::OpenGroup { group, layout } => {
                 return self.open_group(group, layout, false).map(Outcome::Group);
             }
@@ -528,7 +524,6 @@ impl Catalog {
                         "store {node} still holds {held} extents; drain it first"
                     )));
                 }
-                self.sites.remove(&node);
                 self.displaced.remove(&node);
                 self.stores.remove(&node).ok_or_else(|| no_store(node))?;
             }

@@ -1,6 +1,6 @@
 //! Who is alive, what each store has, and who reads what.
 
-mod disks;
+mod replacements;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -115,6 +115,8 @@ pub(super) struct Nodes {
     started: Time,
     /// How long earlier leaders hadn't heard from each silent store, by the word of the others.
     earlier_silences: BTreeMap<NodeId, Duration>,
+    /// The process of each store on trial, and when this leader first heard from it.
+    on_trial: BTreeMap<NodeId, (u64, Time)>,
     /// The last few commits, and the last few copies that repair has made. Inventories may not have them yet.
     committed: BTreeMap<PublishId, Vouched>,
     copied: BTreeMap<(ExtentId, NodeId), Vouched>,
@@ -124,12 +126,12 @@ pub(super) struct Nodes {
 impl Nodes {
     pub fn new(now: Time) -> Self {
         let (heard, earlier_silences, committed, copied, rosters) = Default::default();
-        Self { heard, started: now, earlier_silences, committed, copied, rosters }
+        Self { on_trial: BTreeMap::new(), heard, started: now, earlier_silences, committed, copied, rosters }
     }
 
     pub fn heartbeat(&mut self, step: &mut Step, mut beat: Heartbeat) -> Result<Guidance> {
         let catalog = step.catalog;
-        self.check_disk_is_there(step, &beat)?;
+        self.check_replacement(step, &beat)?;
         self.note_earlier_silences(step, &beat);
         let silences = if beat.store { self.silences(step) } else { BTreeMap::new() };
         let known =
@@ -163,13 +165,10 @@ impl Nodes {
             .is_some_and(|store| store.address == node.address && store.host == node.host)
             && !catalog.displaced.contains(&beat.peer.id);
         let store = beat.peer.id;
-        let new_site = node.standing.site.as_ref().filter(|site| catalog.sites.get(&store) != Some(site));
-        if beat.store && (!current || new_site.is_some()) && !std::mem::replace(&mut node.registering, true) {
+        if beat.store && !current && !std::mem::replace(&mut node.registering, true) {
             note_move(step, &beat.peer);
-            let register =
-                (!current).then(|| Command::RegisterStore { peer: beat.peer.clone(), host: beat.host });
-            let note_site = new_site.map(|site| Command::NoteSite { store, site: site.clone() });
-            register.into_iter().chain(note_site).for_each(|it| step.propose(Pending::Register(store), it));
+            let register = Command::RegisterStore { peer: beat.peer.clone(), host: beat.host };
+            step.propose(Pending::Register(store), register);
         }
         let publishes = node.inventory.as_ref().map(Inventory::publishes).unwrap_or_default();
         let is_open = |group: &u64| catalog.groups.get(group).is_some_and(|group| group.ended.is_none());
@@ -229,6 +228,7 @@ impl Nodes {
 
     pub fn forget(&mut self, id: NodeId) {
         self.heard.remove(&id);
+        self.on_trial.remove(&id);
         self.rosters.forget(id);
     }
 

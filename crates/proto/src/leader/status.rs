@@ -82,6 +82,7 @@ impl State {
     pub(super) fn status(&self, step: &Step, scope: &Scope, answers: Option<&Answers>) -> ClusterStatus {
         let catalog = step.catalog;
         let (copies, by_store) = (self.copies(step, scope, answers), self.expected_extents(catalog, scope));
+        let last_copies = self.nodes.last_copies(step, scope);
         let ids: BTreeSet<_> = catalog.stores.keys().chain(self.nodes.heard.keys()).collect();
         let nodes = ids.into_iter().filter_map(|id| {
             let (store, heard) = (catalog.stores.get(id), self.nodes.heard.get(id));
@@ -107,6 +108,7 @@ impl State {
                 scrub_overdue: heard.is_some_and(|node| node.scrub_overdue),
                 disk_trouble: heard.and_then(|node| node.disk_trouble.clone()),
                 extents: by_store.get(id).copied().unwrap_or(0),
+                last_copies: last_copies.get(id).copied().unwrap_or(0),
                 usage: heard.map(|node| node.usage).unwrap_or_default(),
             })
         });

@@ -64,6 +64,7 @@ impl NodeStatus {
             disk_trouble: _,
             whole_reads,
             extents: _,
+            last_copies: _,
             usage,
         } = self;
         whole_reads.retain(|read| scope.has(&read.model));

@@ -124,6 +124,9 @@ pub struct NodeStatus {
     pub whole_reads: Vec<WholeRead>,
     /// The extents that versions and open publishes expect it to hold.
     pub extents: u64,
+    /// How many of those no other store is known to have now.
+    #[serde(default)]
+    pub last_copies: u64,
     /// What it last reported.
     pub usage: Usage,
 }

@@ -2,7 +2,7 @@
 
 use reshard_base::{ErrorKind, NodeId, Scope};
 use reshard_proto::{
-    ExtentId, Inventory, Ledger, PublishId, Site, Standing,
+    ExtentId, Inventory, Ledger, PublishId, Standing,
     catalog::Change,
     leader::{Call, Event},
     message::{CatalogRequest, CatalogResponse},
@@ -210,10 +210,9 @@ fn a_version_is_not_named_while_a_disk_that_seems_to_hang_still_lists_it() {
     assert_eq!((status.health(), status.unreadable), ("unknown", vec![]));
 }
 
-/// The heartbeat of store `id` in a container, at the address that store `seat` had first.
-fn in_volume(id: u64, seat: u64, within: &str) -> CatalogRequest {
-    let site = Site { folder: "/data/e".into(), mount: "/data".into(), within: within.into() };
-    let standing = Standing { site: Some(site), ..Default::default() };
+/// The heartbeat of the empty store `id`, at the address that store `seat` had first.
+fn replacing(id: u64, seat: u64, is_on_trial: bool) -> CatalogRequest {
+    let standing = Standing { process: 77, is_on_trial, ..Default::default() };
     let CatalogRequest::Heartbeat(mut beat) = heartbeat_with(seat, Some(Inventory::default()), standing)
     else {
         unreachable!()
@@ -223,18 +222,24 @@ fn in_volume(id: u64, seat: u64, within: &str) -> CatalogRequest {
 }
 
 #[test]
-fn a_second_store_in_doubt_is_refused_until_the_first_has_stood_in_a_whole_cluster() {
-    let mut rig = Rig::new();
-    let [first, second, third] = [1, 2, 3].map(|store| in_volume(store, store, "e"));
-    rig.pass(1, &[first, second.clone(), third.clone()]);
-    let [one, other] = [in_volume(11, 1, "disk/e"), in_volume(12, 2, "disk/e")];
-    rig.stalled = true;
-    rig.ask(one.clone()).unwrap();
-    assert_refused(rig.ask(other.clone()), ErrorKind::Conflict, "probably isn't mounted");
-    rig.resume();
-    rig.pass(60, &[one.clone(), third.clone()]);
-    rig.change_leader();
-    assert_refused(rig.ask(other.clone()), ErrorKind::Conflict, "probably isn't mounted");
-    rig.pass(60, &[one, second, third]);
-    rig.ask(other).unwrap();
+fn an_empty_store_replaces_one_with_last_copies_only_on_an_operators_word() {
+    // One that takes a voter's old seat has its predecessor's id.
+    for id in [11, 1] {
+        let mut rig = healthy();
+        // The other holder was heard a moment ago, but has just died too.
+        assert_refused(rig.ask(replacing(id, 1, true)), ErrorKind::Unavailable, "confirm");
+        rig.pass(60, &[report(3, 1, &[])]);
+        assert_eq!(Vec::from_iter(rig.status().nodes.iter().map(|node| node.last_copies)), [1, 1, 0]);
+        assert_refused(rig.ask(replacing(id, 1, true)), ErrorKind::Denied, "--lose-data");
+        rig.ask(replacing(14, 4, true)).expect("a store at a new address replaces nobody");
+        rig.ask(replacing(id, 1, false)).unwrap();
+    }
+}
+
+#[test]
+fn an_empty_store_is_accepted_once_the_other_holder_has_spoken() {
+    let mut rig = healthy();
+    assert_refused(rig.ask(replacing(11, 1, true)), ErrorKind::Unavailable, "confirm");
+    rig.pass(3, &[report(2, 1, &[FIRST])]);
+    rig.ask(replacing(11, 1, true)).unwrap();
 }

@@ -42,7 +42,10 @@ impl Extent {
 /// The extent files in a node's folder.
 pub fn files(node: &Path) -> Result<Vec<PathBuf>> {
     let folder = node.join("extents");
-    let paths = fs::read_dir(&folder).and_then(|items| items.map(|item| Ok(item?.path())).collect());
+    let is_label = |path: &PathBuf| path.extension().is_some_and(|suffix| suffix == "label");
+    let paths = fs::read_dir(&folder).and_then(|items| {
+        items.map(|item| Ok(item?.path())).filter(|path| !path.as_ref().is_ok_and(is_label)).collect()
+    });
     match paths {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         paths => paths.context(|| format!("cannot list {folder:?}")),

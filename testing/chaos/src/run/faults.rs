@@ -182,7 +182,9 @@ impl Run<'_> {
             cluster.kill(host);
             match kind {
                 Wipe => disk.wipe(),
-                RollBack => disk.restore(&disk.backup),
+                RollBack => disk
+                    .restore(&disk.backup)
+                    .and_then(|()| cluster.format(host, reshard_kit::Source::Restored)),
                 _ => {
                     let file = random.choice([LOG, LOG_TAIL]).expect("not empty");
                     flip_bits(&disk.dir.join(file), LOG_BITS_FLIPPED, random);

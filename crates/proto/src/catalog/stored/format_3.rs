@@ -37,20 +37,59 @@ impl From<ExtentId> for crate::ExtentId {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Command {
-    RegisterStore { peer: Peer, host: String },
-    OpenGroup { group: NewGroup, layout: Bytes },
-    EndGroup { group: u64, reason: Error },
+    RegisterStore {
+        peer: Peer,
+        host: String,
+    },
+    OpenGroup {
+        group: NewGroup,
+        layout: Bytes,
+    },
+    EndGroup {
+        group: u64,
+        reason: Error,
+    },
     Commit(Commit),
-    Hold { id: HoldId, model: String, selector: Selector, by_node: bool },
+    Hold {
+        id: HoldId,
+        model: String,
+        selector: Selector,
+        by_node: bool,
+    },
     Release(Vec<HoldId>),
-    Move { extent: ExtentId, from: NodeId, to: NodeId },
-    Change { request: RequestId, change: Change },
+    Move {
+        extent: ExtentId,
+        from: NodeId,
+        to: NodeId,
+    },
+    Change {
+        request: RequestId,
+        change: Change,
+    },
     NoteLoss,
-    Revert { request: RequestId, model: String, version: u64, time_ms: u64 },
-    Refuse { request: RequestId, reason: Error },
-    Revoke { credential: u64, warrant: Bytes },
-    OpenStandby { group: NewGroup, layout: Bytes },
-    NoteSite { store: NodeId, site: Site },
+    Revert {
+        request: RequestId,
+        model: String,
+        version: u64,
+        time_ms: u64,
+    },
+    Refuse {
+        request: RequestId,
+        reason: Error,
+    },
+    Revoke {
+        credential: u64,
+        warrant: Bytes,
+    },
+    OpenStandby {
+        group: NewGroup,
+        layout: Bytes,
+    },
+    #[serde(rename(serialize = "Obsolete"))]
+    NoteSite {
+        store: NodeId,
+        site: Site,
+    },
     Displace(Vec<NodeId>),
 }
 

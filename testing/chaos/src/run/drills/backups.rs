@@ -97,8 +97,7 @@ impl Run<'_> {
         let (cluster, disk) = (&self.bed.cluster, &self.bed.disks[host]);
         cluster.kill(host);
         // As after a snapshot of the whole disk, nothing shows that it is old. The fault `roll-back` restores files.
-        disk::remove(&path.join("catalog/log.origin"))?;
-        self.harm(|_| disk.restore(&path))?;
+        self.harm(|_| disk.restore(&path).and_then(|()| cluster.pass_for_snapshot(host)))?;
         if cut {
             self.bed.cut_off(&[
                 host,

@@ -137,6 +137,7 @@ impl Run<'_> {
         cluster.start(survivor)?;
         for host in &left_out {
             disk::remove(&self.bed.disks[*host].dir.join("catalog"))?;
+            cluster.format(*host, reshard_kit::Source::New)?;
             self.restart_as(*host, STORE)?;
         }
         ids.iter().try_for_each(|id| self.operate(&["remove-node", id]))?;

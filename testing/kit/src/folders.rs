@@ -1,0 +1,49 @@
+//! What an operator does to the nodes' folders.
+
+use std::{fs, io::ErrorKind};
+
+use reshard_base::{Context, Error, Result};
+use reshard_node::{Order, Source};
+
+use crate::Cluster;
+
+/// The format in this release's `node.json`.
+const FORMAT: u32 = 4;
+
+impl Cluster {
+    /// Formats a stopped node's folder, as an operator who knows that any earlier disk is gone.
+    pub fn format(&self, host: usize, source: Source) -> Result<()> {
+        let order = Order { source, lose_data: true, ..Order::default() };
+        reshard_node::format(&self.data_dir(host), self.url()?.cluster_id(), &order).map(drop)
+    }
+
+    /// Whether the folder has no label, and is no other release's, which is left to its node.
+    pub(crate) fn has_a_new_disk(&self, host: usize) -> bool {
+        let is_foreign = self.record(host).is_ok_and(|record| record["format"] != FORMAT);
+        !is_foreign
+            && ![1, 2].iter().any(|copy| self.data_dir(host).join(format!("folder.{copy}.label")).exists())
+    }
+
+    fn record(&self, host: usize) -> Result<serde_json::Value> {
+        let record = serde_json::from_slice(&fs::read(self.data_dir(host).join("node.json"))?);
+        record.map_err(|error| Error::invalid(error.to_string()))
+    }
+
+    /// Makes a copied folder pass for its original, as a snapshot of a whole disk does. It is forged into one of
+    /// release 0.3, which kept no sign of being a copy.
+    pub fn pass_for_snapshot(&self, host: usize) -> Result<()> {
+        let dir = self.data_dir(host);
+        let parts = [("", "folder"), ("extents/", "extents"), ("catalog/", "catalog")];
+        let labels = parts.map(|(place, part)| [1, 2].map(|copy| format!("{place}{part}.{copy}.label")));
+        for sign in labels.into_iter().flatten().chain(["catalog/log.origin".into()]) {
+            match fs::remove_file(dir.join(sign)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                removed => removed.context(|| "cannot forge a snapshot")?,
+            }
+        }
+        let mut record = self.record(host)?;
+        (record["format"], record["format_again"]) = (3.into(), 3.into());
+        fs::write(dir.join("node.json"), record.to_string())?;
+        self.format(host, Source::New)
+    }
+}
