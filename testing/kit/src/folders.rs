@@ -3,18 +3,36 @@
 use std::{fs, io::ErrorKind};
 
 use reshard_base::{Context, Error, Result};
-use reshard_node::{Order, Source};
 
-use crate::Cluster;
+use crate::{Cluster, command};
 
 /// The format in this release's `node.json`.
 const FORMAT: u32 = 4;
 
+/// Where an operator says that a folder comes from.
+#[derive(Clone, Copy, Debug)]
+pub enum Source {
+    /// Whatever it lacks is on a new disk.
+    New,
+    /// It is a backup.
+    Restored,
+    /// It is a copy of a retired folder.
+    Moved,
+}
+
 impl Cluster {
     /// Formats a stopped node's folder, as an operator who knows that any earlier disk is gone.
     pub fn format(&self, host: usize, source: Source) -> Result<()> {
-        let order = Order { source, lose_data: true, ..Order::default() };
-        reshard_node::format(&self.data_dir(host), self.url()?.cluster_id(), &order).map(drop)
+        let mut format = command(&self.spec.program)?;
+        format.args(["format", "--lose-data", "--dir"]).arg(self.data_dir(host));
+        format.args(match source {
+            Source::New => None,
+            Source::Restored => Some("--restored"),
+            Source::Moved => Some("--moved"),
+        });
+        let ran = format.env("RESHARD_URL", self.url()?.reveal()).output()?;
+        let failure = || Error::unavailable(String::from_utf8_lossy(&ran.stderr).trim_end());
+        ran.status.success().then_some(()).ok_or_else(failure).context(|| "`reshard format` failed")
     }
 
     /// Whether the folder has no label, and is no other release's, which is left to its node.

@@ -29,6 +29,7 @@ use std::{
 
 pub use brake::{Brake, DiskPace};
 pub use fabric::{Fabric, Namespace};
+pub use folders::Source;
 use network::Addresses;
 pub use network::{Machine, Network};
 use parking_lot::Mutex;
@@ -38,7 +39,6 @@ pub use process::{Process, Usage, command};
 use reshard_base::{Context, Error, Result};
 use reshard_client::{ClusterStatus, NodeStats, Store, Url};
 use reshard_net::{Address, Role};
-pub use reshard_node::Source;
 use rustix::process::Signal;
 pub use scratch::Scratch;
 pub use scratch::{default_parent, is_in_memory};
