@@ -1,5 +1,7 @@
 # The catalog's second format
 
+Superseded by [tagged-wire](tagged-wire.md).
+
 A version's step is a new field of stored types, and postcard is positional. Folders of format 1 had to open whole.
 
 | Option | Why not, or why |

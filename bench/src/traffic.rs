@@ -105,7 +105,7 @@ fn ask(
         let extent = Located {
             index: plan.parcel(parcel).extent,
             digest: Hash::default(),
-            holders: Default::default(),
+            sources: vec![Default::default(); 2],
             is_delta: false,
         };
         let (tier, address) = routes.of(parcel, &extent).next().expect("a route ends at the stores");

@@ -6,27 +6,43 @@ from . import _native
 
 
 class Error(Exception):
-    """The base of everything that reshard raises."""
+    """The base of everything that reshard raises.
 
-    def __init__(self, *args: object) -> None:
+    Attributes:
+        code: A stable name for the cause, or else for the class. Match this, and never the text.
+    """
+
+    code: str = "error"
+
+    def __init__(self, message: str = "", code: str | None = None) -> None:
         # A message may quote any argument, and a URL is easily given in the wrong place.
-        super().__init__(*(_native.hide_credentials(it) if isinstance(it, str) else it for it in args))
+        super().__init__(_native.hide_credentials(message))
+        if code is not None:
+            self.code = code
 
 
 class InvalidArgument(Error, ValueError):
     """The call is wrong, or its handle is closed. No array has changed: fix the call."""
 
+    code = "invalid_argument"
+
 
 class NotFound(Error, LookupError):
     """There is no such model, version, pin or tensor."""
+
+    code = "not_found"
 
 
 class Conflict(Error):
     """The writer group has ended or was fenced, or the number or name is taken."""
 
+    code = "conflict"
+
 
 class Unavailable(Error):
     """A node or a quorum can't be reached. Try again."""
+
+    code = "unavailable"
 
 
 class Timeout(Error, TimeoutError):
@@ -36,15 +52,20 @@ class Timeout(Error, TimeoutError):
         confirmed: From `Store.wait_applied`, the names of the readers that did confirm the version.
     """
 
+    code = "timeout"
     confirmed: Sequence[str] = ()
 
 
 class Denied(Error):
     """The credential is missing, wrong, revoked, too weak for this call or for other models."""
 
+    code = "denied"
+
 
 class Full(Error):
     """A memory or disk budget is used up. Free something, or raise the budget."""
+
+    code = "full"
 
 
 # Tracebacks show the public names.

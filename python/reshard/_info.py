@@ -71,6 +71,7 @@ class Info:
             weren't compared, as in a writer's first version.
         stored_bytes: What one copy of it added to the disks. It is None for a version from before 0.4.
         reverted_to: If `revert` made it, the version that was first published with its contents.
+        saved: Whether it has two confirmed copies. Today every version has them from its commit on.
     """
 
     version: int
@@ -86,6 +87,7 @@ class Info:
     changed_fraction: float | None = None
     stored_bytes: int | None = None
     reverted_to: int | None = None
+    saved: bool = True
 
 
 def describe(version: _native.Version) -> Info:
@@ -103,4 +105,5 @@ def describe(version: _native.Version) -> Info:
         changed_fraction=version.changed_fraction,
         stored_bytes=version.stored_bytes,
         reverted_to=version.reverted_to,
+        saved=version.saved,
     )

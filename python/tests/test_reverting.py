@@ -37,6 +37,7 @@ def test_a_waiting_worker_takes_a_revert_and_the_trainer_goes_on(store, model, w
     info = store.info(model)
     assert (info.version, info.reverted_to, info.step, info.meta) == (4, 2, 2, {"loss": 0.5})
     assert store.info(model, 3).reverted_to is None
+    assert info.saved is store.info(model, 3).saved is True
     assert writer.publish().wait() == 5
     assert (reader.fetch(after=4), set(array)) == (5, {3})
 

@@ -15,9 +15,6 @@ macro_rules! codes {
         }
 
         impl ErrorCode {
-            /// The name of each code but [`Self::General`].
-            pub const NAMES: &[&str] = &[$($name),*];
-
             pub(crate) fn name(self) -> Option<&'static str> {
                 match self {
                     $(Self::$variant => Some($name),)*
@@ -30,6 +27,12 @@ macro_rules! codes {
 
 // In the order of the alphabet. A released name never changes.
 codes! {
+    /// A change was answered so late that the catalog can't tell whether it has made it.
+    ForgottenRequest = "forgotten_request",
+    /// A rank's own tensors were refused, before it joined its writer group.
+    InvalidShards = "invalid_shards",
+    /// The system reported an I/O error, as it does for a failing disk.
+    IoError = "io_error",
     /// A message or a record is damaged.
     MalformedMessage = "malformed_message",
     /// The peer's release and this one have no version of the protocol in common.
@@ -38,4 +41,6 @@ codes! {
     OlderCatalog = "older_catalog",
     /// A message or a record is sound, but needs a later release.
     UnknownMessage = "unknown_message",
+    /// The node's release can't run at the cluster's feature level.
+    UnsupportedFeatureLevel = "unsupported_feature_level",
 }

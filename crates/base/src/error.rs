@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ErrorCode, hide_credentials};
 
+/// The same number on every Unix.
+const EIO: i32 = 5;
+
 /// The result of any call in reshard.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -100,7 +103,8 @@ impl From<io::Error> for Error {
             StorageFull | QuotaExceeded | OutOfMemory | FileTooLarge => ErrorKind::Full,
             _ => ErrorKind::Unavailable,
         };
-        Self::new(kind, error.to_string())
+        let code = if error.raw_os_error() == Some(EIO) { ErrorCode::IoError } else { ErrorCode::General };
+        Self::new(kind, error.to_string()).with_code(code)
     }
 }
 

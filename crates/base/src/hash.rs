@@ -1,7 +1,7 @@
 use std::fmt;
 
 use crc_fast::CrcAlgorithm::Crc64Nvme;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 /// The first 128 bits of a BLAKE3 hash. It names layouts, demands and extents.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -11,16 +11,6 @@ impl Hash {
     /// Hashes bytes.
     pub fn of(bytes: &[u8]) -> Self {
         Self(*blake3::hash(bytes).as_bytes().first_chunk().expect("BLAKE3 gives 32 bytes"))
-    }
-
-    /// For `#[serde(serialize_with)]`, in the released formats that store a hash without its length.
-    pub fn serialize_bare<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.serialize(serializer)
-    }
-
-    /// Reads what [`Self::serialize_bare`] wrote.
-    pub fn deserialize_bare<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Deserialize::deserialize(deserializer).map(Self)
     }
 }
 

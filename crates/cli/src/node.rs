@@ -64,6 +64,12 @@ struct Settings {
     /// The failure domain; one never holds both copies [default: this machine, whatever container the node is in]
     #[arg(long, env = "RESHARD_HOST_ID")]
     host_id: Option<String>,
+    /// The site that this node is at, such as a region or a data centre
+    #[arg(long, env = "RESHARD_SITE", value_name = "NAME")]
+    site: Option<String>,
+    /// Its rack at that site
+    #[arg(long, env = "RESHARD_RACK", value_name = "NAME")]
+    rack: Option<String>,
     /// The Unix socket for this host's clients [default: where clients look by themselves]
     #[arg(long, env = "RESHARD_SOCKET", value_name = "PATH")]
     socket: Option<PathBuf>,
@@ -204,6 +210,10 @@ fn merge(given: Settings, file: Settings) -> Result<NodeConfig> {
         listen: given.listen.or(file.listen).unwrap_or_else(|| DEFAULT_LISTEN.into()),
         advertise: given.advertise.or(file.advertise),
         host_id: given.host_id.or(file.host_id),
+        place: reshard_proto::Place::new(
+            given.site.or(file.site).as_deref(),
+            given.rack.or(file.rack).as_deref(),
+        )?,
         socket: given.socket.or(file.socket),
         socket_mode: given.socket_mode.or(file.socket_mode).as_deref().map(parse_mode).transpose()?,
         voter: given.voter.or(file.voter).unwrap_or(false),

@@ -122,7 +122,7 @@ async fn readers_and_stagers_can_not_write_store_or_vote() {
                 id,
                 digest: extent.digest,
                 durability,
-                sources: extent.holders.into(),
+                sources: extent.addresses().map(Into::into).collect(),
                 wanted_for: Default::default(),
             },
         },
@@ -231,8 +231,12 @@ async fn past_a_limit_a_node_refuses_and_allocates_little() {
     let name =
         ParcelName { digest: extent.digest, demand: Hash::default(), order: Hash::default(), index: 0 };
     let put = |len| {
-        let seal =
-            Seal { id: ExtentId { publish, index: 0 }, len, sums: vec![0; len.div_ceil(1 << 20) as usize] };
+        let seal = Seal {
+            id: ExtentId { publish, index: 0 },
+            len,
+            sums: vec![0; len.div_ceil(1 << 20) as usize],
+            linear_sum: None,
+        };
         DataRequest::Put {
             store: holder.id,
             seal,

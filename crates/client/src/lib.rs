@@ -39,14 +39,14 @@ mod writer;
 pub use fleet::{BeingWritten, Listing, ListingOptions, NotApplied};
 pub use hold::{Held, Tensor};
 pub use reader::{Checked, LastRead, Reader, Staged, Writing};
-pub use reshard_base::{Error, ErrorKind, NodeId, Result};
+pub use reshard_base::{Error, ErrorCode, ErrorKind, NodeId, Result};
 pub use reshard_net::{Address, Traffic, Url};
 pub use reshard_plan::{DType, Destinations, Layout, RawArray, Shard, Sources, TensorInfo};
 pub use reshard_proto::launch::LaunchId;
 pub use reshard_proto::{
     Among, ClusterStatus, Durability, Fleet, Footprint, GroupPhase, GroupStatus, HoldStatus, Manifest,
     ModelSummary, NodeStats, NodeStatus, PublishOptions, ReaderState, ReaderStatus, Selector, Settings,
-    SyncReport, Usage, VersionInfo, VoterStatus,
+    SyncReport, Usage, VersionInfo, VersionState, VoterStatus,
 };
 pub use store::{ConnectOptions, Info, Store};
 pub use writer::{Commit, LaunchState, Writer, WriterOptions};

@@ -124,6 +124,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
     let heartbeat = Heartbeat {
         peer: node.peer.clone(),
         host: node.host.clone(),
+        place: node.place.clone(),
         store: node.store.is_some(),
         inventory,
         standing: Standing {
@@ -137,6 +138,7 @@ async fn beat(node: &Node, sent: &mut Sent) -> Result<()> {
         usage: node.usage(),
         condition: Condition {
             version: env!("CARGO_PKG_VERSION").into(),
+            feature_levels: reshard_proto::FeatureLevels::SUPPORTED,
             unready,
             scrub_overdue,
             disk_trouble: disk_trouble(node).map(Box::new),

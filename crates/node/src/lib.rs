@@ -73,6 +73,8 @@ pub struct NodeConfig {
     pub advertise: Option<String>,
     /// Its failure domain. The default names the running kernel.
     pub host_id: Option<String>,
+    /// Its site and rack.
+    pub place: reshard_proto::Place,
     /// The Unix socket for this host's clients. The default is where they look.
     pub socket: Option<PathBuf>,
     /// The socket's permissions, for clients that run as other users. The default is `0o600`.
@@ -193,7 +195,7 @@ async fn serve(config: NodeConfig, lanes: Lanes) -> Result<Ending> {
         Node::start(config, host, folder, endpoint, tcp, &lanes).await?;
     let (stop_saving, saving_stopped) = oneshot::channel::<()>();
     let saving = tokio::spawn(seen::keep(dir.clone(), node.session.sighting(), saving_stopped));
-    tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, "the node has started");
+    tracing::info!(id = %node.peer.id, address = node.peer.address, host = node.host, site = node.place.site.as_deref(), rack = node.place.rack.as_deref(), "the node has started");
     let folder_lost = folder.lost(node.catalog.is_some());
     let mut accepting = JoinSet::new();
     for listener in listeners {
@@ -283,6 +285,7 @@ fn host_id(config: &NodeConfig) -> Result<String> {
 struct Node {
     peer: Peer,
     host: String,
+    place: reshard_proto::Place,
     session: Arc<Session>,
     stager: Stager,
     store: Option<Arc<Store>>,
@@ -363,7 +366,17 @@ impl Node {
             store.iter().for_each(|store| store.save_everything());
         }
         let consensus = voter.clone().map(|voter| voter as _);
-        let parts = Parts { peer, host, session, stage_budget, spill, relay: config.relay, store, consensus };
+        let parts = Parts {
+            peer,
+            host,
+            place: config.place.clone(),
+            session,
+            stage_budget,
+            spill,
+            relay: config.relay,
+            store,
+            consensus,
+        };
         let (node, lead) = parts.assemble(Some(folder.clone()), pulse);
         lanes.catalog.spawn(lead);
         Ok(Started { node, folder, voter, listeners: [tcp, unix] })

@@ -87,10 +87,27 @@ impl Needs {
 
     /// Every field is named, so that a report can't be added without deciding its scope either.
     fn of_heartbeat(beat: &Heartbeat, from_store: bool) -> Self {
-        let Heartbeat { peer, host: _, store, inventory, standing: _, readings, usage: _, condition } = beat;
+        let Heartbeat {
+            peer,
+            host: _,
+            place: _,
+            store,
+            inventory,
+            standing: _,
+            readings,
+            usage: _,
+            condition,
+        } = beat;
         // The leader drops the stagings of other scopes. An honest one may be of a group that it has forgotten.
-        let Condition { version: _, unready: _, scrub_overdue: _, disk_trouble: _, whole_reads, stagings: _ } =
-            condition;
+        let Condition {
+            version: _,
+            feature_levels: _,
+            unready: _,
+            scrub_overdue: _,
+            disk_trouble: _,
+            whole_reads,
+            stagings: _,
+        } = condition;
         if *store || inventory.is_some() || from_store {
             return needs(Role::Node, [Subject::Cluster]);
         }

@@ -21,6 +21,8 @@ pub struct Parts {
     pub peer: Peer,
     /// Its failure domain.
     pub host: String,
+    /// Its site and rack.
+    pub place: reshard_proto::Place,
     /// Its way to the cluster.
     pub session: Arc<Session>,
     /// The memory of its stager.
@@ -42,15 +44,25 @@ impl Parts {
         folder: Option<Arc<Folder>>,
         pulse: Arc<heartbeat::Pulse>,
     ) -> (Arc<Node>, impl Future<Output = ()> + Send) {
-        let Self { peer, host, session, stage_budget, spill, relay, store, consensus } = self;
+        let Self { peer, host, place, session, stage_budget, spill, relay, store, consensus } = self;
         let stager = Stager::new(session.clone(), stage_budget, spill, relay.then(|| peer.address.clone()));
         if let Some((store, prefix)) = store.as_ref().zip(folder.as_ref().and_then(|it| it.extent_prefix())) {
             store.name_files(prefix);
         }
         let server = |consensus| CatalogServer::new(consensus, peer.address.clone(), session.clone());
         let (catalog, lead) = consensus.map(server).unzip();
-        let node =
-            Node { peer, host, session, stager, store, folder, catalog, pulse, vetted: Default::default() };
+        let node = Node {
+            peer,
+            host,
+            place,
+            session,
+            stager,
+            store,
+            folder,
+            catalog,
+            pulse,
+            vetted: Default::default(),
+        };
         (Arc::new(node), async { _ = OptionFuture::from(lead).await })
     }
 

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use reshard_base::{Error, ErrorKind, Result};
+use reshard_base::{Error, ErrorCode, ErrorKind, Result};
 use reshard_raft::{LogState, VoterConfig};
 use tokio::{
     runtime::Handle,
@@ -91,7 +91,7 @@ pub(crate) async fn await_the_disk(dir: PathBuf) {
 
 /// A thin disk whose pool is full gives either error.
 fn is_the_disks(error: &Error) -> bool {
-    error.kind == ErrorKind::Full || error.message.ends_with(&rustix::io::Errno::IO.to_string())
+    error.kind == ErrorKind::Full || error.code == ErrorCode::IoError
 }
 
 /// Free space says nothing of inodes or a quota.

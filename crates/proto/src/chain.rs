@@ -1,12 +1,12 @@
 //! How stores name the parts of a chain: a whole extent, its base, and the deltas after it.
 //!
-//! [`State`] and [`Link`] are stored in the files of deltas: see `docs/formats.md`.
+//! A [`LinkRecord`] is stored in the files of deltas: see `docs/formats.md`.
 
-use reshard_base::{Error, Hash, Result};
+use reshard_base::{Error, Hash, Result, encode};
 use reshard_plan::{CHUNK_BYTES, MAX_EXTENT_BYTES};
 use serde::{Deserialize, Serialize};
 
-use crate::{ExtentId, Seal};
+use crate::{ExtentId, Seal, SealRecord};
 
 /// A delta may be as long as its extent, or this long.
 const MIN_DELTA_LIMIT_BYTES: u32 = 4096;
@@ -17,7 +17,6 @@ pub struct State {
     /// The extent.
     pub id: ExtentId,
     /// See [`Seal::digest`].
-    #[serde(serialize_with = "Hash::serialize_bare", deserialize_with = "Hash::deserialize_bare")]
     pub digest: Hash,
 }
 
@@ -44,7 +43,22 @@ pub struct Link {
     pub sum: u64,
 }
 
+/// The frozen form of a [`Link`]: its seal, its parent's extent and digest, its count, its length and its checksum.
+pub type LinkRecord = (SealRecord, (ExtentId, [u8; 16]), u32, u32, u64);
+
+impl From<LinkRecord> for Link {
+    fn from((seal, (id, digest), count, len, sum): LinkRecord) -> Self {
+        Self { seal: seal.into(), parent: State { id, digest: Hash(digest) }, count, len, sum }
+    }
+}
+
 impl Link {
+    /// The bytes of its [`LinkRecord`].
+    pub fn record(&self) -> Vec<u8> {
+        let Self { seal, parent, count, len, sum } = self;
+        [seal.record(), encode(&((parent.id, parent.digest.0), count, len, sum))].concat()
+    }
+
     /// Checks a link from a peer or a file. A parent is always of an earlier publish, so no chain is a loop.
     pub fn check(&self) -> Result<()> {
         let Self { seal, parent, len, .. } = self;

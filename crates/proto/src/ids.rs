@@ -1,12 +1,12 @@
 //! The names of publishes, extents and holds, and the seal from which an extent's digest is made.
 //!
-//! These are frozen. Messages and files share them on purpose, since a name must be the same wherever it stands,
-//! and every committed digest is the hash of a [`Seal`]'s encoding.
+//! The names are frozen. Messages and files share them on purpose, since a name must be the same wherever it stands.
+//! A [`Seal`] may grow: what is hashed and stored of it is its [`record`](Seal::record).
 
 use std::fmt;
 
 use reshard_base::{Hash, checksum, encode};
-use reshard_plan::CHUNK_BYTES;
+use reshard_plan::{CHUNK_BYTES, Sum};
 use serde::{Deserialize, Serialize};
 
 /// The k-th publish of one writer group. Never reused, and known before the version's number is.
@@ -76,17 +76,35 @@ pub struct Seal {
     pub len: u32,
     /// One checksum for each chunk.
     pub sums: Vec<u64>,
+    /// The linear sum of all the bytes, if it is known. The digest leaves it out, since it follows from them.
+    /// No writer gives it yet: see `journal/sum-in-the-seal.md`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub linear_sum: Option<Sum>,
+}
+
+/// The frozen part of a [`Seal`]: its extent, its length and its checksums.
+pub type SealRecord = (ExtentId, u32, Vec<u64>);
+
+impl From<SealRecord> for Seal {
+    fn from((id, len, sums): SealRecord) -> Self {
+        Self { id, len, sums, linear_sum: None }
+    }
 }
 
 impl Seal {
     /// Checksums an extent.
     pub fn of(id: ExtentId, bytes: &[u8]) -> Self {
-        Self { id, len: bytes.len() as u32, sums: bytes.chunks(CHUNK_BYTES).map(checksum).collect() }
+        Self::from((id, bytes.len() as u32, bytes.chunks(CHUNK_BYTES).map(checksum).collect()))
+    }
+
+    /// The bytes of its [`SealRecord`], which every committed digest hashes and every extent's file holds.
+    pub fn record(&self) -> Vec<u8> {
+        encode(&(self.id, self.len, &self.sums))
     }
 
     /// The name under which the catalog commits these bytes.
     pub fn digest(&self) -> Hash {
-        Hash::of(&encode(self))
+        Hash::of(&self.record())
     }
 
     /// Whether `bytes` are the extent's chunks from `first_chunk` on.

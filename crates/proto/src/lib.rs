@@ -12,21 +12,25 @@
 
 pub mod catalog;
 pub mod chain;
+mod features;
 mod ids;
 mod inventory;
 pub mod launch;
 pub mod leader;
 pub mod limits;
 pub mod message;
+mod place;
 pub mod placement;
 mod public;
 pub mod pull;
 pub mod salvage;
 pub mod sizing;
 
+pub use features::{FeatureLevel, FeatureLevels};
 pub use ids::*;
 pub use inventory::*;
 pub use message::manifest::*;
+pub use place::Place;
 pub use public::*;
 
 /// Time since some fixed moment on a monotonic clock.

@@ -3,7 +3,7 @@
 use reshard_base::{Hash, NodeId, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::Peer;
+use crate::{Peer, Place};
 
 /// 2^32 divided by the golden ratio. Its multiples lie evenly, whatever the stride of the indices that are taken.
 const GOLDEN_STEP: u32 = 0x9e37_79b9;
@@ -15,6 +15,9 @@ pub struct StoreEntry {
     pub peer: Peer,
     /// Its failure domain.
     pub host: String,
+    /// Where it is.
+    #[serde(default, skip_serializing_if = "Place::is_unnamed")]
+    pub place: Place,
     /// Whether the leader has heard from it lately.
     pub alive: bool,
     /// Changes whenever it starts.
@@ -36,9 +39,12 @@ pub struct Shift {
 pub struct Stores(pub Vec<StoreEntry>);
 
 impl Stores {
-    /// Changes with the list.
+    /// Changes with the list. A rank and the leader each compute it, so every release must hash these same fields.
     pub fn epoch(&self) -> Hash {
-        Hash::of(&encode(self))
+        let fields = self.0.iter().map(|StoreEntry { peer, host, place, alive, process, .. }| {
+            (peer.id, &peer.address, host, &place.site, &place.rack, alive, process)
+        });
+        Hash::of(&encode(&Vec::from_iter(fields)))
     }
 
     /// All stores, best first, for an extent written on `host`. `turn` counts that host's extents.
@@ -64,13 +70,14 @@ impl Stores {
     ///
     /// The holders lead while they live. A store that replaces one must copy the chain, so the others take turns by
     /// the extent's index. The ring would give all second copies of a dead store to its neighbour.
-    pub fn ranked_for_chain(&self, holders: [NodeId; 2], extent: u32) -> Vec<&StoreEntry> {
+    pub fn ranked_for_chain(&self, holders: &[NodeId], extent: u32) -> Vec<&StoreEntry> {
         let holder = |id| self.0.iter().find(|store| store.peer.id == id);
         let others = self.0.iter().filter(|store| !holders.contains(&store.peer.id));
         let (mut living, dead): (Vec<_>, Vec<_>) = others.partition(|store| store.alive);
         let first = ((u64::from(extent.wrapping_mul(GOLDEN_STEP)) * living.len() as u64) >> 32) as usize;
         living.rotate_left(first);
-        let mut ranked: Vec<_> = holders.into_iter().filter_map(holder).chain(living).chain(dead).collect();
+        let mut ranked: Vec<_> =
+            holders.iter().copied().filter_map(holder).chain(living).chain(dead).collect();
         ranked.sort_by_key(|store| !store.alive);
         ranked
     }
@@ -84,6 +91,7 @@ mod tests {
         let entry = |id| StoreEntry {
             peer: Peer { id: NodeId(id), address: format!("a{id}") },
             host: format!("h{id}"),
+            place: Place::default(),
             alive: true,
             process: 0,
         };
@@ -123,7 +131,7 @@ mod tests {
         for extent in 0..32 * 136 {
             let placed = before.ranked(&host(extent), extent, extent % 136);
             let holders = [placed[0].peer.id, placed[1].peer.id];
-            for store in &after.ranked_for_chain(holders, extent)[..2] {
+            for store in &after.ranked_for_chain(&holders, extent)[..2] {
                 taken[store.peer.id.0 as usize] += usize::from(!holders.contains(&store.peer.id));
             }
         }

@@ -61,7 +61,7 @@ impl Outline {
     /// The extent's seal, if the file has all the extent's bytes.
     pub fn seal(&self, id: ExtentId, digest: Hash) -> Option<Seal> {
         let sums = self.sums.iter().copied().collect::<Option<_>>()?;
-        Some(Seal { id, len: self.len, sums }).filter(|seal| seal.digest() == digest)
+        Some(Seal { id, len: self.len, sums, linear_sum: None }).filter(|seal| seal.digest() == digest)
     }
 }
 
@@ -94,7 +94,7 @@ impl Pairing<'_> {
                 picks >>= 1;
             }
         }
-        Seal { id, len: self.len, sums }
+        Seal { id, len: self.len, sums, linear_sum: None }
     }
 }
 
@@ -238,7 +238,7 @@ mod tests {
 
     #[test]
     fn a_seal_is_recovered_exactly_when_every_chunk_survives_somewhere() {
-        let seal = Seal { id: ID, len: LEN, sums: vec![1, 2, 3, 4] };
+        let seal = Seal { id: ID, len: LEN, sums: vec![1, 2, 3, 4], linear_sum: None };
         for (first, second, survives) in [
             (outline(LEN, &[9, 2, 9, 4]), outline(LEN, &[1, 8, 3, 8]), true),
             (outline(LEN, &[0, 2, 3, 4]), outline(LEN, &[1, 2, 0, 8]), true),

@@ -16,15 +16,16 @@ mod python {
     pyo3::import_exception!(reshard._errors, Full);
 }
 
-pub fn raise(Error { kind, message, .. }: Error) -> PyErr {
-    match kind {
-        ErrorKind::InvalidArgument => python::InvalidArgument::new_err(message),
-        ErrorKind::NotFound => python::NotFound::new_err(message),
-        ErrorKind::Conflict => python::Conflict::new_err(message),
-        ErrorKind::Unavailable => python::Unavailable::new_err(message),
-        ErrorKind::Timeout => python::Timeout::new_err(message),
-        ErrorKind::Denied => python::Denied::new_err(message),
-        ErrorKind::Full => python::Full::new_err(message),
+pub fn raise(error: Error) -> PyErr {
+    let arguments = (error.message.clone(), error.code_name());
+    match error.kind {
+        ErrorKind::InvalidArgument => python::InvalidArgument::new_err(arguments),
+        ErrorKind::NotFound => python::NotFound::new_err(arguments),
+        ErrorKind::Conflict => python::Conflict::new_err(arguments),
+        ErrorKind::Unavailable => python::Unavailable::new_err(arguments),
+        ErrorKind::Timeout => python::Timeout::new_err(arguments),
+        ErrorKind::Denied => python::Denied::new_err(arguments),
+        ErrorKind::Full => python::Full::new_err(arguments),
     }
 }
 

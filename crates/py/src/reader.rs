@@ -303,6 +303,8 @@ pub struct Version {
     stored_bytes: Option<u64>,
     #[pyo3(get)]
     reverted_to: Option<u64>,
+    #[pyo3(get)]
+    saved: bool,
     layout: Arc<Layout>,
 }
 
@@ -323,6 +325,7 @@ impl Version {
             changed_fraction,
             stored_bytes,
             reverted_to: version.reverted_to,
+            saved: version.state == reshard_client::VersionState::Saved,
             layout,
         }
     }

@@ -160,6 +160,24 @@ mod tests {
 
     use super::*;
 
+    /// The log's records are positional, and most are openraft's types. If this fails, convert from a copy of the old type.
+    #[test]
+    fn golden_records_of_the_log_keep_their_bytes() {
+        reshard_golden::Positional::default()
+            .frozen::<crate::types::Entry>("Entry")
+            .frozen::<Vote>("Vote")
+            .record::<SnapshotMeta>("SnapshotMeta", |bytes| {
+                reshard_base::decode::<SnapshotMeta>(bytes, "it").map(drop)
+            })
+            .frozen::<Lineage>("Lineage")
+            .frozen::<crate::progress::Progress>("Progress")
+            .frozen::<crate::reigns::Reigns>("Reigns")
+            .frozen::<crate::disk::Change>("Change")
+            .frozen::<reshard_base::BareSighting>("BareSighting")
+            .frozen::<Stamp>("Stamp")
+            .check("frozen.txt");
+    }
+
     /// Most of these types are openraft's, so a new release of it can change the wire too.
     #[test]
     fn golden_messages_are_still_read() {

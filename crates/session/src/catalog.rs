@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use reshard_base::{
-    Error, ErrorCode, Result, Sighting, Stamp,
+    Error, ErrorCode, ErrorKind, Result, Sighting, Stamp,
     timing::{ATTEND_PATIENCE, PATIENCE},
 };
 use reshard_net::{Address, Connection, Endpoint, Lane};
@@ -163,11 +163,11 @@ impl Session {
                 // A former voter's address may now be another cluster's, so one refusal isn't final.
                 Err(error) if refusals + 1 < search.lock().candidate_count() => {
                     refusals += 1;
-                    Err(Error::unavailable(error.message))
+                    Err(Error { kind: ErrorKind::Unavailable, ..error })
                 }
                 // Also for another protocol version: `InvalidArgument` would say that nothing has changed, but
                 // an earlier try may have been carried out.
-                Err(error) => return Err(Error::denied(error.message)),
+                Err(error) => return Err(Error { kind: ErrorKind::Denied, ..error }),
             };
             if answer.is_err() {
                 search.lock().note_silence(&address);

@@ -3,9 +3,9 @@
 //! The catalog refuses a request that is older than all that it remembers. A request that has only had to wait is
 //! made younger here, whenever that is known to be safe. It keeps its number, so its attempts still exclude each other.
 
-use reshard_base::{Error, Result, timing::HEARTBEAT};
+use reshard_base::{Error, ErrorCode, ErrorKind, Result, timing::HEARTBEAT};
 use reshard_proto::{
-    catalog::{RequestId, forgotten_request},
+    catalog::RequestId,
     message::{CatalogRequest, CatalogResponse},
 };
 use tokio::time::sleep;
@@ -30,9 +30,13 @@ impl Session {
                     undecided_after
                 }
                 // Every attempt has been answered, and none was carried out.
-                Err(error) if error == forgotten_request() && lost == 0 => self.changes_made().await?,
+                Err(error) if error.code == ErrorCode::ForgottenRequest && lost == 0 => {
+                    self.changes_made().await?
+                }
                 // Only a timeout leaves a call's outcome open. The leader can't send one, since that is retried.
-                Err(error) if error == forgotten_request() => return Err(Error::timeout(error.message)),
+                Err(error) if error.code == ErrorCode::ForgottenRequest => {
+                    return Err(Error { kind: ErrorKind::Timeout, ..error });
+                }
                 answer => return answer,
             };
         }

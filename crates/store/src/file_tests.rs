@@ -319,8 +319,12 @@ async fn a_new_file_is_scrubbed_on_time_in_the_middle_of_a_long_pass() {
     let store = rig.open().unwrap();
     // The pace follows the length in the seal, so each of these stands in for an old file that takes half a second.
     for index in 1..=120 {
-        let seal =
-            Seal { id: ExtentId { publish: PublishId::default(), index }, len: 32 << 20, sums: vec![0; 32] };
+        let seal = Seal {
+            id: ExtentId { publish: PublishId::default(), index },
+            len: 32 << 20,
+            sums: vec![0; 32],
+            linear_sum: None,
+        };
         let file = store.chains.files.write(&Header::of_extent(&seal), &[0], 0).unwrap();
         let old = ExtentCopy::of_file(seal, None, file, false);
         old.checked.store(true, Relaxed);

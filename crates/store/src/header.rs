@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 0..8 | The checksum of bytes 8..4096 |
 //! | 8..16 | `RSHDEXT`, `RSHDDLT` for a delta or `RSHDSPR` in a spare, and the format's version, one byte |
-//! | 16..4096 | The extent's [`Seal`] or the delta's [`Link`], then zeros |
+//! | 16..4096 | The extent's [`SealRecord`] or the delta's [`LinkRecord`], the optional linear sum, then zeros |
 //! | 4096.. | The extent, or the delta in its [`DeltaFrame`] |
 //!
 //! In format 2 a tail follows: see [`super::parity`].
@@ -12,17 +12,22 @@
 use std::ops::Range;
 
 use reshard_base::{Error, Result, checksum, decode, encode};
-use reshard_proto::{Seal, chain::Link};
+use reshard_plan::Sum;
+use reshard_proto::{
+    Seal, SealRecord,
+    chain::{Link, LinkRecord},
+};
 
 pub(super) const HEADER_BYTES: usize = 4096;
 const EXTENT_MAGIC: &[u8; 7] = b"RSHDEXT";
 const DELTA_MAGIC: &[u8; 7] = b"RSHDDLT";
 /// A spare says that it is one, because a header of zeros may be an extent's that the disk has lost.
 const SPARE_MAGIC: &[u8; 7] = b"RSHDSPR";
+const WHAT: &str = "an extent's header";
 const FORMAT: u8 = 2;
 /// Its files have no tail, and are otherwise the same.
 const FORMAT_WITHOUT_TAIL: u8 = 1;
-/// All of a header after this many bytes is zeros. The longest link has 410.
+/// All of a header after this many bytes is zeros. The longest link has 410, and a sum takes 10 more.
 pub(super) const HEADER_START_BYTES: usize = 512;
 
 /// A new link's count is taken modulo this, so that it always has one byte. Two holders may count differently. If one's
@@ -45,11 +50,11 @@ pub(super) enum Label {
 
 impl Header {
     pub fn of_extent(seal: &Seal) -> Self {
-        Self::new(EXTENT_MAGIC, &encode(seal))
+        Self::new(EXTENT_MAGIC, &[seal.record(), encode(&seal.linear_sum)].concat())
     }
 
     pub fn of_delta(link: &Link) -> Self {
-        Self::new(DELTA_MAGIC, &encode(link))
+        Self::new(DELTA_MAGIC, &[link.record(), encode(&link.seal.linear_sum)].concat())
     }
 
     pub fn of_spare() -> Self {
@@ -77,17 +82,24 @@ impl Header {
     /// Fails only for an undamaged header that a later release has written.
     pub fn label(&self) -> Result<Label> {
         let header = &self.0;
-        let seal = decode(&header[16..], "an extent's header");
+        let fields = &header[16..];
         let is_intact = header[..8] == checksum(&header[8..]).to_le_bytes();
         match (&header[8..15], header[15]) {
             (magic, _) if is_intact && magic == SPARE_MAGIC => Ok(Label::Spare),
             (magic, _) if !is_intact || magic != EXTENT_MAGIC && magic != DELTA_MAGIC => {
-                Ok(Label::Damaged(seal.ok()))
+                // No digest vouches for the sum.
+                Ok(Label::Damaged(decode::<SealRecord>(fields, WHAT).ok().map(Seal::from)))
             }
             (magic, FORMAT | FORMAT_WITHOUT_TAIL) if magic == DELTA_MAGIC => {
-                Ok(read_link(&header[16..]).map_or(Label::Damaged(None), Label::Delta))
+                let link = read_link(fields).zip(decode::<(LinkRecord, Option<Sum>)>(fields, WHAT).ok());
+                Ok(link.map_or(Label::Damaged(None), |(link, (_, linear_sum))| {
+                    Label::Delta(Link { seal: Seal { linear_sum, ..link.seal }, ..link })
+                }))
             }
-            (_, FORMAT | FORMAT_WITHOUT_TAIL) => seal.map(Label::Extent),
+            (_, FORMAT | FORMAT_WITHOUT_TAIL) => {
+                let (record, linear_sum): (SealRecord, _) = decode(fields, WHAT)?;
+                Ok(Label::Extent(Seal { linear_sum, ..record.into() }))
+            }
             (_, format) => {
                 Err(Error::invalid(format!("it has format {format}, and this release reads up to {FORMAT}")))
             }
@@ -97,12 +109,13 @@ impl Header {
 
 /// The link at the start of these bytes, if it makes sense.
 pub(super) fn read_link(bytes: &[u8]) -> Option<Link> {
-    decode::<Link>(bytes, "a delta's header").ok().filter(|link| link.check().is_ok())
+    decode::<LinkRecord>(bytes, WHAT).ok().map(Link::from).filter(|link| link.check().is_ok())
 }
 
 /// The body of a delta's file: the link again, the delta, and zeros that fill the last block.
 ///
 /// A whole extent's seal follows from its bytes if the header is lost. A link doesn't, so the body repeats it.
+/// It leaves out the linear sum, so that the delta lies at the same offset whether or not a holder knows that.
 pub(super) struct DeltaFrame {
     link: Vec<u8>,
     delta_len: usize,
@@ -110,7 +123,7 @@ pub(super) struct DeltaFrame {
 
 impl DeltaFrame {
     pub fn of(link: &Link) -> Self {
-        Self { link: encode(link), delta_len: link.len as usize }
+        Self { link: link.record(), delta_len: link.len as usize }
     }
 
     /// The body's length.
@@ -159,9 +172,31 @@ mod tests {
     }
 
     #[test]
+    fn a_linear_sum_is_kept_and_changes_neither_the_digest_nor_the_body() {
+        let seal =
+            |sequence| Seal::of(ExtentId { publish: PublishId { group: 1, sequence }, index: 0 }, b"bytes");
+        let bare = Link { seal: seal(1), parent: State::of(&seal(0)), count: 1, len: 3, sum: 9 };
+        let summed = Link { seal: Seal { linear_sum: Some(Sum::from(77)), ..seal(1) }, ..bare.clone() };
+        for link in [&bare, &summed] {
+            assert_eq!(Header::of_delta(link).label(), Ok(Label::Delta(link.clone())));
+            assert_eq!(Header::of_extent(&link.seal).label(), Ok(Label::Extent(link.seal.clone())));
+        }
+        assert_eq!(summed.seal.digest(), bare.seal.digest());
+        assert_eq!(DeltaFrame::of(&summed).link, DeltaFrame::of(&bare).link);
+        let mut damaged = Header::of_extent(&summed.seal);
+        damaged.0[0] ^= 1;
+        assert_eq!(damaged.label(), Ok(Label::Damaged(Some(bare.seal))));
+    }
+
+    #[test]
     fn the_longest_header_fits_its_copy() {
         let id = ExtentId { publish: PublishId { group: u64::MAX, sequence: u64::MAX }, index: u32::MAX };
-        let seal = Seal { id, len: u32::MAX, sums: vec![u64::MAX; MAX_EXTENT_BYTES / CHUNK_BYTES] };
+        let seal = Seal {
+            id,
+            len: u32::MAX,
+            sums: vec![u64::MAX; MAX_EXTENT_BYTES / CHUNK_BYTES],
+            linear_sum: Some(Sum::from(1 << 62)),
+        };
         let link = Link { parent: State::of(&seal), seal, count: u32::MAX, len: u32::MAX, sum: u64::MAX };
         assert!(Header::of_delta(&link).0[HEADER_START_BYTES..].iter().all(|byte| *byte == 0));
     }

@@ -247,7 +247,8 @@ class Publisher(ClosingAfterCommits):
         if scan.adapters != old.adapters:
             raise InvalidArgument(
                 f"the active adapters were {list(old.adapters)} when the Publisher read their config, and "
-                f"are now {list(scan.adapters)}; activate those again, or make a new one on every rank"
+                f"are now {list(scan.adapters)}; activate those again, or make a new one on every rank",
+                code="tensors_changed",
             )
         refuse_offloaded(named(scan), self._had_elements)
         binding = self._bind(scan, self._entries(scan))

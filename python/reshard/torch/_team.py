@@ -49,6 +49,7 @@ _STOP = "stop"
 class _Failure(NamedTuple):
     kind: type[reshard.Error]
     message: str
+    code: str | None
 
 
 @dataclass
@@ -276,7 +277,9 @@ class Call:
             results = self._vote(standing, result, deadline)
             for rank, other in enumerate(results):
                 if isinstance(other, _Failure):
-                    raise other.kind(f"rank {rank} of the group failed, so {outcome}: {other.message}")
+                    raise other.kind(
+                        f"rank {rank} of the group failed, so {outcome}: {other.message}", other.code
+                    )
             return results
 
     def all_or_none(self, votes: Callable[[], bool]) -> bool:
@@ -367,4 +370,6 @@ def _failure(error: BaseException) -> _Failure:
     """Its class tells the other ranks what to do next. After an interruption, that is to call again."""
     kinds = (kind for kind in type(error).__mro__ if kind is getattr(reshard, kind.__name__, None))
     otherwise = reshard.Error if isinstance(error, Exception) else reshard.Timeout
-    return _Failure(next(kinds, otherwise), describe(error))
+    return _Failure(
+        next(kinds, otherwise), describe(error), error.code if isinstance(error, reshard.Error) else None
+    )

@@ -34,8 +34,6 @@ T = TypeVar("T")
 POLL_SHARE, POLL_MIN_S, POLL_MAX_S = 0.05, 0.001, 0.1
 #: The workers' timeout in place of `math.inf`, which JSON lacks. It is over 30 years.
 ENDLESS_S = 1e9
-#: How a `Publisher` refuses other tensors than it was made for. The other ranks get only these words of it.
-CHANGED = "since the Publisher was made"
 
 
 @dataclass
@@ -182,7 +180,7 @@ class TrainerEngine(TrainerWeightTransferEngine[ReshardTrainerInitInfo]):
         try:
             return self._publish(publisher, step)
         except reshard.Error as error:
-            if CHANGED not in str(error):
+            if error.code != "tensors_changed":
                 raise
             return None
 

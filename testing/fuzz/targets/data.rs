@@ -30,8 +30,13 @@ fn requests() -> [DataRequest; 5] {
             is_optional: false,
             goal: Goal { model: "m".into(), layout: hash, publish: id.publish, base: None },
             orders: vec![Order {
-                extent: Located { index: 0, digest: hash, holders: Default::default(), is_delta: false }
-                    .into(),
+                extent: Located {
+                    index: 0,
+                    digest: hash,
+                    sources: vec![Default::default(); 2],
+                    is_delta: false,
+                }
+                .into(),
                 form: Form::Packed(name, Plan::new(&LAYOUT, &demand()).gather(0)),
             }],
         }),

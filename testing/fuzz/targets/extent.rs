@@ -4,7 +4,7 @@
 
 use std::{fs, sync::LazyLock};
 
-use reshard_base::{checksum, encode};
+use reshard_base::checksum;
 use reshard_fuzz::seed;
 use reshard_plan::{Lanes, changes};
 use reshard_proto::{
@@ -36,13 +36,13 @@ fn file(fields: &[u8], body: &[u8]) -> Vec<u8> {
 }
 
 fn whole_fields(sequence: u64, bytes: &[u8]) -> Vec<u8> {
-    [&b"RSHDEXT\x01"[..], &encode(&seal(sequence, bytes))].concat()
+    [&b"RSHDEXT\x01"[..], &seal(sequence, bytes).record()].concat()
 }
 
 /// The header's fields and the body of a file that has any bytes as its delta.
 fn delta_file(delta: &[u8]) -> (Vec<u8>, Vec<u8>) {
     let (len, sum) = (delta.len() as u32, checksum(delta));
-    let link = encode(&Link { seal: seal(1, NEW), parent: State::of(&seal(0, OLD)), count: 1, len, sum });
+    let link = Link { seal: seal(1, NEW), parent: State::of(&seal(0, OLD)), count: 1, len, sum }.record();
     let mut body = [&link, delta].concat();
     body.resize(body.len().next_multiple_of(HEADER_BYTES), 0);
     ([&b"RSHDDLT\x01"[..], &link].concat(), body)

@@ -11,6 +11,9 @@ mod tagged;
 pub use positional::Positional;
 pub use tagged::Golden;
 
+/// If this is set, the files that no release depends on are written.
+const WRITE_VARIABLE: &str = "RESHARD_WRITE_GOLDEN";
+
 fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }

@@ -1,9 +1,9 @@
 //! The released formats that store no names, and so may not change at all.
 
-use std::{collections::BTreeSet, fs, path::Path};
+use std::{collections::BTreeSet, env, fs, path::Path};
 
-use reshard_base::Result;
-use serde::de::DeserializeOwned;
+use reshard_base::{Result, decode, encode};
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{hex, sampler::Sampling};
 
@@ -25,12 +25,22 @@ impl Positional {
         self
     }
 
+    /// Adds the samples of a type that is written as it is read.
+    pub fn frozen<T: Serialize + DeserializeOwned>(self, name: &str) -> Self {
+        self.record::<T>(name, |bytes| {
+            decode(bytes, name).map(|it: T| assert_eq!(encode(&it), bytes, "{name}"))
+        })
+    }
+
     /// Compares the samples with a file in the tested crate's `tests/golden`. It has the names of the fields too, since two
     /// of one type could change places with no change in the bytes.
     pub fn check(self, file: &str) {
         let path = Path::new("tests/golden").join(file);
         let text: String =
             self.lines.iter().chain(&self.sampling.fields).map(|line| format!("{line}\n")).collect();
+        if env::var_os(crate::WRITE_VARIABLE).is_some() && !path.exists() {
+            fs::write(&path, &text).unwrap();
+        }
         let golden = fs::read_to_string(&path).unwrap_or_default();
         assert!(
             text == golden,
@@ -48,8 +58,7 @@ fn only_in(text: &str, other: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use reshard_base::{decode, encode};
-    use serde::{Deserialize, Serialize};
+    use serde::Deserialize;
 
     use super::*;
 
@@ -67,8 +76,7 @@ mod tests {
 
     #[test]
     fn every_variant_has_a_sample_however_deep_it_is() {
-        let read = |bytes: &[u8]| decode(bytes, "it").map(|it: Outer| assert_eq!(encode(&it), bytes));
-        let golden = Positional::default().record::<Outer>("M", read);
+        let golden = Positional::default().frozen::<Outer>("M");
         let expected = ["M - 00", "M Outer::Nested 010101010008", "M Inner::Pair 0101010101c00c0174"];
         assert_eq!(golden.lines, expected);
         let fields =

@@ -13,9 +13,7 @@ use minicbor::{Decoder, data::Type};
 use reshard_base::{Result, wire};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{hex, sampler::Sampling};
-
-const WRITE_VARIABLE: &str = "RESHARD_WRITE_GOLDEN";
+use crate::{WRITE_VARIABLE, hex, sampler::Sampling};
 
 /// Decodes a message, and encodes it again.
 type Echo = fn(&[u8]) -> Result<Vec<u8>>;

@@ -129,7 +129,8 @@ async fn split_a_chain(session: &Session) {
     sleep_ms(2000..3000).await;
     let newest =
         world.log.borrow().catalog.models[MODEL].visible().next_back().map(|it| it.extents[0].holders);
-    if let Some([Some(first), Some(second)]) = newest.map(|holders| holders.map(saving::machine_of))
+    if let Some(&[Some(first), Some(second)]) =
+        newest.map(|holders| holders.map(saving::machine_of)).as_deref()
         && saving::allow_loss(false)
     {
         faults::split_chains(first, second);
@@ -189,7 +190,7 @@ fn unevenness(catalog: &Catalog, writers: &[String]) -> Option<String> {
     };
     let mut copies = extents.iter().zip(writers).flat_map(|(placed, writer)| {
         let own_store = catalog.stores.iter().find(|(_, store)| store.host == *writer).map(|(id, _)| *id);
-        let [first, second] = placed.holders;
+        let [first, second] = placed.holders[..] else { panic!("the simulation keeps two copies") };
         [[first, second], [second, first]].into_iter().filter(move |[from, _]| Some(*from) != own_store)
     });
     copies.any(can_move).then(|| format!("the stores' chains stay uneven: {chains:?}"))

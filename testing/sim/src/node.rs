@@ -51,6 +51,7 @@ pub fn start(index: usize) {
     let parts = Parts {
         peer: Peer { id, address: address(index) },
         host: machine.host.clone(),
+        place: Default::default(),
         session: session.clone(),
         stage_budget: Budget::new("its staging memory", MEMORY_BYTES),
         spill: None,

@@ -1,5 +1,7 @@
 //! `reshard status`.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use reshard_base::{Error, ErrorKind, NodeId, Result};
 use reshard_proto::{ClusterStatus, limits::MAX_CATALOG_BYTES, list_ranks};
 use serde::Serialize;
@@ -33,6 +35,7 @@ pub async fn status(args: StatusArgs) -> Result<()> {
     json["revoked"] = status.revoked.iter().copied().map(output::id).collect();
     args.client.format.print(json, || {
         let mut parts = vec![summary(&status, health, &problems), nodes_table(&status)];
+        parts.extend(status.nodes.iter().any(|node| !node.place.is_unnamed()).then(|| places_table(&status)));
         parts.extend((!status.groups.is_empty()).then(|| groups_table(&status)));
         parts.extend((!status.holds.is_empty()).then(|| holds_table(&status)));
         parts.extend((!status.direct_reads.is_empty()).then(|| direct_table(&status)));
@@ -66,6 +69,7 @@ fn summary(status: &ClusterStatus, health: &str, problems: &[String]) -> String 
             format!("{} of {}", output::size(status.catalog_bytes), output::size(MAX_CATALOG_BYTES)),
         ));
     }
+    fields.push(("features", format!("level {}", status.feature_level.0)));
     if status.numbers_above > 0 {
         fields
             .push(("numbers", format!("go on above {}, since a majority was forced", status.numbers_above)));
@@ -106,6 +110,17 @@ fn nodes_table(status: &ClusterStatus) -> String {
         ["NODE", "ADDRESS", "HOST", "ROLES", "STATE", "EXTENTS", "DISK", "MEMORY", "READERS", "VERSION"],
         rows,
     )
+}
+
+fn places_table(status: &ClusterStatus) -> String {
+    let mut hosts = BTreeMap::<_, BTreeSet<_>>::new();
+    for node in &status.nodes {
+        hosts.entry(&node.place).or_default().insert(&node.host);
+    }
+    let rows = hosts
+        .into_iter()
+        .map(|(place, hosts)| [output::list(&place.site), output::list(&place.rack), output::list(hosts)]);
+    output::headed(["SITE", "RACK", "HOSTS"], rows)
 }
 
 fn groups_table(status: &ClusterStatus) -> String {

@@ -57,6 +57,7 @@ pub fn heartbeat(id: NodeId, store: bool) -> CatalogRequest {
     let (peer, host) = (Peer { id, address: "127.0.0.1:1".into() }, "host".into());
     let (readings, usage, condition) = Default::default();
     CatalogRequest::Heartbeat(Heartbeat {
+        place: Default::default(),
         peer,
         host,
         store,

@@ -2,7 +2,7 @@
 
 use std::{fs, ops::Range, os::unix::fs::FileExt, path::PathBuf};
 
-use reshard_base::{checksum, decode, encode};
+use reshard_base::{checksum, decode};
 use reshard_proto::{Seal, chain::Link};
 
 use crate::{
@@ -77,10 +77,11 @@ impl File {
     fn read(path: PathBuf) -> Option<Self> {
         let bytes = fs::read(&path).ok()?;
         let (magic, fields) = (bytes.get(8..15)?, bytes.get(16..HEADER_BYTES)?);
-        let link = (magic == b"RSHDDLT").then(|| decode(fields, "a link").unwrap());
+        let link = (magic == b"RSHDDLT")
+            .then(|| decode::<reshard_proto::chain::LinkRecord>(fields, "a link").unwrap().into());
         (link.is_some() || magic == b"RSHDEXT").then(|| Self {
             path,
-            seal: decode(fields, "a seal").unwrap(),
+            seal: decode::<reshard_proto::SealRecord>(fields, "a seal").unwrap().into(),
             link,
         })
     }
@@ -131,7 +132,7 @@ impl File {
     /// Where the extent or the delta is in the file.
     pub fn contents(&self) -> Range<usize> {
         let (skipped, len) =
-            self.link.as_ref().map_or((0, self.seal.len), |link| (encode(link).len(), link.len));
+            self.link.as_ref().map_or((0, self.seal.len), |link| (link.record().len(), link.len));
         HEADER_BYTES + skipped..HEADER_BYTES + skipped + len as usize
     }
 
@@ -151,7 +152,7 @@ impl File {
 
     /// Writes the whole file that compacting at this delta would make.
     pub fn compacted(&self) -> Self {
-        let mut bytes = [&[0; 8], b"RSHDEXT\x01", &encode(&self.seal)[..]].concat();
+        let mut bytes = [&[0; 8], b"RSHDEXT\x01", &self.seal.record()[..]].concat();
         bytes.resize(HEADER_BYTES, 0);
         let sum = checksum(&bytes[8..]);
         bytes[..8].copy_from_slice(&sum.to_le_bytes());

@@ -24,6 +24,7 @@ mod owners;
 mod patching;
 mod readers;
 mod relayed_patches;
+mod releases;
 mod reverts;
 mod rig;
 mod rollout;

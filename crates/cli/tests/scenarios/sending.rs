@@ -47,7 +47,11 @@ async fn manifest(rig: &Rig) -> Manifest {
 /// The hosts that hold each extent of the newest version.
 async fn holders(rig: &Rig) -> Vec<BTreeSet<usize>> {
     let host = |address: &String| (0..).find(|host| rig.address(*host) == address).unwrap();
-    manifest(rig).await.located().map(|extent| extent.holders.iter().map(host).collect()).collect()
+    manifest(rig)
+        .await
+        .located()
+        .map(|extent| extent.sources.iter().map(|it| host(&it.address)).collect())
+        .collect()
 }
 
 /// The bytes that each store has kept of what writers sent it. Levelling may change the holders at any time, but not this.

@@ -7,13 +7,15 @@ use std::{
     process::Command,
 };
 
-use reshard_client::{Durability, PublishOptions, Selector, Url};
+use reshard_client::{
+    ConnectOptions, Durability, ErrorKind, PublishOptions, Selector, Store, Url, VersionState,
+};
 use reshard_kit::Cluster;
 
 use crate::{
     chain_files::{File, files, versions_on},
     common::{
-        WAIT, assert_mentions,
+        WAIT, assert_error, assert_mentions,
         tensors::{Model, cut, publish_ranks},
     },
     rig::*,
@@ -94,6 +96,49 @@ async fn open_and_carry_on(format: u32, step: Option<i64>) {
     assert_eq!(rig.publish(&model(4)).await, Ok(4));
     until("version 3 goes", async || rig.versions().await == [1, 4]).await;
     rig.check(1, &model(1)).await;
+}
+
+/// `write_format_3.py` made it with release 0.4.0. Its log has a snapshot and later entries.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_format_3_opens_whole_with_its_credentials_and_takes_a_delta() {
+    let cluster = unpacked(3);
+    // This is how that release is told that a folder was moved, and not copied.
+    fs::remove_file(cluster.data_dir(0).join("catalog/log.origin")).unwrap();
+    let url = |file: &str| {
+        let url = fs::read_to_string(cluster.folder().join("data").join(file)).unwrap();
+        format!("{}@{}", url.split_once('@').unwrap().0, cluster.address(0)).parse::<Url>().unwrap()
+    };
+    let [admin, reader, revoked] = ["host0/admin.url", "reader.url", "revoked.url"].map(url);
+    cluster.start_all(admin).unwrap();
+    cluster.wait_ready(WAIT).await.unwrap();
+    let rig = Rig::on(cluster, HOSTS).await;
+    assert_eq!(rig.versions().await, [1, 2, 3, 4, 5, 6]);
+    let contents = [model(1), model(2), model(1), model(3), stepped(1), stepped(2)];
+    for ((version, contents), step) in (1..).zip(contents).zip([7, 8, 7, 9, 10, 11]) {
+        rig.check(version, &contents).await;
+        let info = rig.store.info(MODEL, Selector::Number(version), WAIT).await.unwrap().version;
+        assert_eq!((info.step, info.state), (Some(step), VersionState::Saved));
+        assert_eq!(
+            (info.reverted_to, info.pins.len()),
+            ((version == 3).then_some(1), usize::from(version == 1))
+        );
+    }
+
+    let latest_for = async |url: Url| {
+        let store = Store::connect(
+            ConnectOptions { url: Some(url.reveal()), no_node: true, ..Default::default() },
+            WAIT,
+        )
+        .await?;
+        store.info(MODEL, Selector::Latest, WAIT).await
+    };
+    assert_error(latest_for(revoked).await.map(drop), ErrorKind::Denied, &["revoked"]);
+    assert_eq!(rig.publish(&stepped(3)).await, Ok(7));
+    (0..HOSTS).for_each(|host| rig.restart(host).unwrap());
+    rig.check(7, &stepped(3)).await;
+    let latest = latest_for(reader).await.unwrap();
+    assert_eq!(Vec::from_iter(latest.manifest.extents.iter().map(|extent| extent.is_delta)), [true; 2]);
+    until("version 2 goes", async || rig.versions().await == [1, 3, 4, 5, 6, 7]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -62,6 +62,7 @@ async fn with_late_heartbeats<T>(rig: &Rig, work: impl Future<Output = T>) -> T 
         for host in WITNESSES {
             let stats = rig.counters(host).await;
             let heartbeat = Heartbeat {
+                place: Default::default(),
                 peer: Peer { id: stats.id, address: stats.address },
                 host: stats.host,
                 store: true,

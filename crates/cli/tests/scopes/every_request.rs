@@ -199,7 +199,7 @@ fn data_requests(known: &Known) -> Vec<DataRequest> {
     let (state, seal) = (State { id, digest }, || Seal::of(id, b"x"));
     let link = || Link { seal: seal(), parent: state, count: 1, len: 1, sum: 0 };
     let put = |seal, base| Put { store, turn: 0, insists: false, seal, durability, base };
-    let (base, holders) = (Base { publish, digest }, known.extent.holders.to_vec());
+    let (base, holders) = (Base { publish, digest }, known.extent.addresses().map(Into::into).collect());
     let descent = Descent { base, holders, change: message::Change::of_delta(b"x") };
     let order = RepairOrder {
         id,

@@ -75,7 +75,7 @@ pub(super) struct Extent {
 impl Extent {
     pub fn new(rank: Arc<Rank>, publish: PublishId, packed: Packed) -> Self {
         let Packed { index, pages, sums, difference, mut footprint } = packed;
-        let seal = Seal { id: ExtentId { publish, index }, len: pages.len() as u32, sums };
+        let seal = Seal { id: ExtentId { publish, index }, len: pages.len() as u32, sums, linear_sum: None };
         let parent = rank.outlook.lock().parent(index).cloned();
         let has_delta = matches!(difference, Difference::Delta { .. });
         let link = parent.and_then(|parent| Link::new(parent, &seal, difference));
@@ -107,7 +107,7 @@ impl Extent {
 
     pub fn placed(&self, holders: [&Holder; 2]) -> Placed {
         let is_delta = holders.iter().any(|holder| holder.kept.is_delta);
-        Placed { digest: self.digest, holders: holders.map(|holder| holder.store.peer.id), is_delta }
+        Placed { digest: self.digest, holders: holders.map(|holder| holder.store.peer.id).into(), is_delta }
     }
 
     /// Adds stores to `holders` until there are two.
@@ -280,7 +280,7 @@ impl Link {
             Difference::Unknown => None,
             Difference::Delta { from, delta } => {
                 let id = ExtentId { publish: parent.base.publish, ..seal.id };
-                let compared = Seal { id, len: seal.len, sums: from };
+                let compared = Seal { id, len: seal.len, sums: from, linear_sum: None };
                 (compared.digest() == parent.base.digest).then_some(delta)
             }
         };

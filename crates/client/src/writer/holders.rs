@@ -17,7 +17,7 @@ const SHUN_FOR: Duration = Duration::from_secs(10);
 #[derive(Clone, Debug)]
 pub(super) struct Parent {
     pub base: Base,
-    pub holders: [Peer; 2],
+    pub holders: Vec<Peer>,
 }
 
 pub(super) struct Outlook {
@@ -58,9 +58,14 @@ impl Outlook {
         if self.committed.is_some_and(|committed| committed != publish) {
             return;
         }
-        let peer = |at: u32| manifest.stores.get(at as usize).cloned();
+        let peer = |at: u32| {
+            manifest
+                .stores
+                .get(at as usize)
+                .map(|store| Peer { id: store.id, address: store.address.clone() })
+        };
         let parents = manifest.extents.iter().filter_map(|entry| {
-            let holders = [peer(entry.holders[0])?, peer(entry.holders[1])?];
+            let holders = entry.holders.into_iter().map(peer).collect::<Option<_>>()?;
             Some((entry.index, Parent { base: Base { publish, digest: entry.digest }, holders }))
         });
         self.parents = parents.collect();
@@ -86,8 +91,8 @@ impl Outlook {
 
     /// All stores, best first, for the next delta on a chain. `spread_index` picks those that replace a holder.
     pub fn ranked_for_chain(&self, index: u32, parent: &Parent, spread_index: u32) -> Vec<&StoreEntry> {
-        let holders = parent.holders.each_ref().map(|holder| holder.id);
-        let mut ranked = self.stores.ranked_for_chain(holders, spread_index);
+        let holders = Vec::from_iter(parent.holders.iter().map(|holder| holder.id));
+        let mut ranked = self.stores.ranked_for_chain(&holders, spread_index);
         // The old holder stays next in line, in case the new one fails.
         if let Some(Shift { from, to }) = self.shifts.get(&index).filter(|it| holders.contains(&it.from)) {
             ranked.sort_by_key(|store| match store.peer.id {

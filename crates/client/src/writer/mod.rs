@@ -92,8 +92,12 @@ impl Writer {
         store.session().environment.check_running()?;
         check_name("model", model)?;
         options.check()?;
-        let declaration = Declaration::new(&shards, &options.aliases, options.world_size)
-            .map_err(|error| error.context(format!("rank {}", options.rank)))?;
+        let declaration =
+            Declaration::new(&shards, &options.aliases, options.world_size).map_err(|error| {
+                error
+                    .context(format!("rank {}", options.rank))
+                    .with_code(reshard_base::ErrorCode::InvalidShards)
+            })?;
         let place = Place::new(store.session(), model, options.rank, options.world_size);
         let seat = match options.launch {
             Some(launch) => Seat::take(store.session(), place, launch),

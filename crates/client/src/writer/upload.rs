@@ -50,7 +50,7 @@ impl Upload {
     pub fn note_commit(&self) {
         let parent = |(index, (extent, holders)): (&u32, &(Extent, Vec<Holder>))| {
             let [first, second] = &holders[..] else { return None };
-            let holders = [first, second].map(|holder| holder.store.peer.clone());
+            let holders = [first, second].map(|holder| holder.store.peer.clone()).into();
             Some((*index, Parent { base: extent.as_base(), holders }))
         };
         let mut outlook = self.rank.outlook.lock();

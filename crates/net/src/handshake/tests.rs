@@ -177,6 +177,12 @@ async fn a_later_release_is_admitted_at_the_common_version_unless_its_range_was_
     assert_eq!(later_client(ours, ours + 3).await, Err(Error::denied("its credential is not genuine")));
 }
 
+/// Credentials in users' hands, and warrants in their catalogs, are signatures on these bytes.
+#[test]
+fn golden_grants_keep_their_bytes() {
+    reshard_golden::Positional::default().frozen::<Grant>("Grant").check("frozen.txt");
+}
+
 #[test]
 fn golden_messages_are_still_read() {
     reshard_golden::Golden::default()

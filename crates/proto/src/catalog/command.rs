@@ -16,8 +16,15 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variant")]
 pub enum Command {
-    /// Adds a store, or updates its address and host.
-    RegisterStore { peer: Peer, host: String },
+    /// Adds a store, or updates its address, host and place.
+    RegisterStore {
+        peer: Peer,
+        host: String,
+        #[serde(default)]
+        place: crate::Place,
+    },
+    /// Raises the cluster's feature level. A voter whose release doesn't support the new one reads no further.
+    RaiseLevel { to: crate::FeatureLevel },
     /// Opens a group with its encoded layout, and fences the model's older group.
     OpenGroup { group: NewGroup, layout: Bytes },
     /// Ends a group, and so aborts its open publish.

@@ -31,7 +31,8 @@ use serde::{Deserialize, Serialize};
 pub use size::check_size;
 
 use crate::{
-    ExtentId, HoldId, Manifest, ManifestEntry, Peer, Placed, PublishId, Selector,
+    ExtentId, FeatureLevel, HoldId, Holders, Manifest, ManifestEntry, ManifestStore, Place, Placed,
+    PublishId, Selector,
     launch::{LaunchId, Members},
     limits::{MAX_VERSION, check_name, check_pin},
     message::Resolved,
@@ -52,6 +53,9 @@ pub struct Store {
     pub address: String,
     /// Its failure domain.
     pub host: String,
+    /// Where it is.
+    #[serde(default)]
+    pub place: Place,
     /// Whether its extents are being moved away.
     pub draining: bool,
 }
@@ -83,6 +87,9 @@ pub struct Hold {
 /// The replicated state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
+    /// What every node is known to understand.
+    #[serde(default)]
+    pub feature_level: FeatureLevel,
     /// Models by name. A removed model stays, empty, so that its numbers aren't reused.
     pub models: BTreeMap<String, Model>,
     /// Open groups, and the last few that ended.
@@ -112,9 +119,9 @@ impl Catalog {
     /// Applies a committed command. An error means that it was refused.
     pub fn apply(&mut self, command: Command) -> Result<Outcome> {
         match command {
-            Command::RegisterStore { peer, host } => {
+            Command::RegisterStore { peer, host, place } => {
                 let draining = self.stores.get(&peer.id).is_some_and(|store| store.draining);
-                self.stores.insert(peer.id, Store { address: peer.address, host, draining });
+                self.stores.insert(peer.id, Store { address: peer.address, host, place, draining });
                 self.displaced.remove(&peer.id);
             }
             Command::Displace(ids) => {
@@ -127,6 +134,7 @@ impl Catalog {
             Command::OpenStandby { group, layout } => {
                 return self.open_group(group, layout, true).map(Outcome::Group);
             }
+            Command::RaiseLevel { to } => self.feature_level = self.feature_level.max(to),
             Command::EndGroup { group, reason } => self.end_group(group, reason),
             Command::Commit(commit) => return self.commit(commit).map(Outcome::Version),
             Command::Hold { id, model, selector, by_node } => {
@@ -269,7 +277,8 @@ impl Catalog {
         let mut positions = BTreeMap::new();
         let mut position = |id: NodeId| {
             *positions.entry(id).or_insert_with(|| {
-                stores.push(Peer { id, address: self.address(id) });
+                let place = self.stores.get(&id).map(|store| store.place.clone()).unwrap_or_default();
+                stores.push(ManifestStore { id, address: self.address(id), place });
                 stores.len() as u32 - 1
             })
         };
@@ -302,9 +311,27 @@ impl Catalog {
         })
     }
 
-    /// Whether both are registered stores, on different hosts.
-    pub fn are_apart(&self, holders: [NodeId; 2]) -> bool {
-        matches!(holders.map(|id| self.stores.get(&id)), [Some(a), Some(b)] if a.host != b.host)
+    /// Whether these are two or more registered stores, each on a host of its own.
+    pub fn are_apart(&self, holders: impl Into<Holders>) -> bool {
+        let holders = holders.into();
+        holders.len() >= 2 && self.too_close(holders).is_none()
+    }
+
+    /// The first two holders that aren't known to be on different hosts.
+    pub fn too_close(&self, holders: Holders) -> Option<[NodeId; 2]> {
+        let mut pairs =
+            holders.iter().enumerate().flat_map(|(at, id)| holders[..at].iter().map(|first| [*first, *id]));
+        pairs.find(|[first, second]| !self.are_on_two_hosts(*first, *second))
+    }
+
+    /// Whether `from` is a holder, and `to` is on another host than each of the rest.
+    pub fn can_move(&self, holders: Holders, from: NodeId, to: NodeId) -> bool {
+        holders.contains(&from)
+            && holders.iter().all(|kept| *kept == from || self.are_on_two_hosts(*kept, to))
+    }
+
+    fn are_on_two_hosts(&self, first: NodeId, second: NodeId) -> bool {
+        matches!([first, second].map(|id| self.stores.get(&id)), [Some(a), Some(b)] if a.host != b.host)
     }
 
     /// The group that an opening has joined.
@@ -469,15 +496,16 @@ impl Catalog {
         let stale = || Error::conflict(format!("{extent} has changed since its repair began"));
         let placed =
             self.version_of(extent.publish).and_then(|version| version.extents.get(extent.index as usize));
-        let holders = placed.ok_or_else(stale)?.holders.map(|id| if id == from { to } else { id });
-        if !self.are_apart(holders) {
+        let holders = placed.ok_or_else(stale)?.holders;
+        // A move that is repeated changes nothing.
+        if !self.can_move(holders, from, to) && !self.are_apart(holders.replaced(from, to)) {
             return Err(stale());
         }
         let (name, oldest) = &self.published[&extent.publish];
         for version in
             self.models.get_mut(name).expect("looked up above").versions_of(extent.publish, *oldest)
         {
-            Arc::make_mut(&mut version.extents)[extent.index as usize].holders = holders;
+            Arc::make_mut(&mut version.extents)[extent.index as usize].holders = holders.replaced(from, to);
         }
         Ok(())
     }

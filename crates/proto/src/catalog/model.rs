@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Commit, NewGroup, pins::Pins};
 use crate::{
-    Durability, Footprint, ModelSummary, Placed, PublishId, Selector, Settings, VersionInfo,
+    Durability, Footprint, ModelSummary, Placed, PublishId, Selector, Settings, VersionInfo, VersionState,
     limits::MAX_VERSION,
 };
 
@@ -160,6 +160,7 @@ impl Model {
             step: commit.options.step,
             footprint: commit.footprint,
             reverted_to: None,
+            state: VersionState::Saved,
         };
         self.versions.insert(
             number,

@@ -1,6 +1,6 @@
 //! Carrying each change out once, however often and however late it is sent.
 
-use reshard_base::{Error, Result};
+use reshard_base::{Error, ErrorCode, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, Outcome};
@@ -32,6 +32,7 @@ pub fn forgotten_request() -> Error {
         "the catalog made over {CHANGES_KEPT} other changes before this one was answered, so it can't tell whether it \
          made this one, and will not make it now; look before you repeat it"
     ))
+    .with_code(ErrorCode::ForgottenRequest)
 }
 
 impl Catalog {

@@ -1,4 +1,4 @@
-//! Asking both holders of every extent whether they have it. No commit is proposed before they all have said so.
+//! Asking the holders of every extent whether they have it. No commit is proposed before they all have said so.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -15,7 +15,7 @@ use reshard_base::{Hash, NodeId};
 
 use super::{Step, lineage::VERSIONS_SEARCHED, nodes::Nodes};
 use crate::{
-    ExtentId, PublishId, Time,
+    ExtentId, Holders, PublishId, Time,
     catalog::{Catalog, Model, NewGroup, Version},
     placement::Shift,
 };
@@ -305,16 +305,17 @@ struct Candidate<'a> {
 }
 
 impl Candidate<'_> {
-    /// From its fuller holder to the emptiest store that can take it, if that makes the two more level.
+    /// From its fullest holder to the emptiest store that can take it, if that makes the two more level.
     fn best_shift(&self, scales: &BTreeMap<NodeId, Scale>, pass: Pass) -> Option<Shift> {
         let (holders, weight) = (self.version.extents[self.index as usize].holders, weight(self.version));
         // A chain with a holder that is down is left to its writer and to repair.
-        let [first, second] = holders.map(|id| Some((scales.get(&id)?.load_bytes, id)));
-        let (fuller, emptier) = (first?.max(second?), first?.min(second?));
+        let loads = holders.iter().map(|id| Some((scales.get(id)?.load_bytes, *id)));
+        let mut loads: Vec<_> = loads.collect::<Option<_>>()?;
+        loads.sort_unstable();
         // A chain leaves its writer's host only if that store is in trouble, since it would double the host's sending.
         let may_give =
             |(_, from): &(u64, NodeId)| self.home != Some(*from) || scales[from].room_bytes.is_none();
-        [fuller, emptier].into_iter().filter(may_give).find_map(|(load_bytes, from)| {
+        loads.into_iter().rev().filter(may_give).find_map(|(load_bytes, from)| {
             let is_wanted = |to: NodeId| match pass {
                 Pass::Back => self.was_on(to),
                 Pass::Home => self.home == Some(to),
@@ -370,8 +371,8 @@ fn weight(version: &Version) -> u64 {
 }
 
 /// Whether the shift applies to these holders, and leaves them on two hosts.
-fn can_shift(catalog: &Catalog, holders: [NodeId; 2], Shift { from, to }: Shift) -> bool {
-    holders.contains(&from) && catalog.are_apart(holders.map(|id| if id == from { to } else { id }))
+fn can_shift(catalog: &Catalog, holders: Holders, Shift { from, to }: Shift) -> bool {
+    catalog.can_move(holders, from, to)
 }
 
 /// The chain's versions that repair has yet to move. Those after the first that it moved are the writer's to place.

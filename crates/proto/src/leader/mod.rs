@@ -55,6 +55,7 @@ pub struct Ticket(u64);
 
 /// Something that happened.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the usual one, and none is kept")]
 pub enum Event {
     /// A request arrived, from a credential with this scope. The caller has checked all that the request names against
     /// that, and the leader leaves the rest of the cluster out of its answer.

@@ -11,7 +11,8 @@ use reshard_base::{
 
 use super::{Pending, Step, rosters::Rosters};
 use crate::{
-    DiskTrouble, Durability, ExtentId, Inventory, Peer, PublishId, Standing, Time, Usage, WholeRead,
+    DiskTrouble, Durability, ExtentId, FeatureLevels, Holders, Inventory, Peer, Place, PublishId, Standing,
+    Time, Usage, WholeRead,
     catalog::{Change, Command},
     message::{Guidance, Heartbeat, Reading, Roster, RosterKey},
     placement::{StoreEntry, Stores},
@@ -44,7 +45,9 @@ pub(super) struct Source {
 pub(super) struct Node {
     pub address: String,
     pub host: String,
+    pub place: Place,
     pub version: String,
+    pub feature_levels: FeatureLevels,
     pub usage: Usage,
     pub unready: bool,
     pub scrub_overdue: bool,
@@ -132,6 +135,7 @@ impl Nodes {
     pub fn heartbeat(&mut self, step: &mut Step, mut beat: Heartbeat) -> Result<Guidance> {
         let catalog = step.catalog;
         self.check_replacement(step, &beat)?;
+        beat.condition.feature_levels.check(catalog.feature_level)?;
         self.note_earlier_silences(step, &beat);
         let silences = if beat.store { self.silences(step) } else { BTreeMap::new() };
         let known =
@@ -142,6 +146,7 @@ impl Nodes {
         (node.address, node.host) = (beat.peer.address.clone(), beat.host.clone());
         (node.heard_before, node.heard, node.usage) = (heard_before, step.now, beat.usage);
         (node.unready, node.store) = (beat.condition.unready, beat.store);
+        (node.place, node.feature_levels) = (beat.place.clone(), beat.condition.feature_levels);
         node.version = beat.condition.version;
         node.scrub_overdue = beat.condition.scrub_overdue;
         node.whole_reads.clone_from(&beat.condition.whole_reads);
@@ -161,13 +166,14 @@ impl Nodes {
         let outdated = node.inventory.is_none() || step.now > node.inventory_heard + INVENTORY_LASTS;
 
         let registered = catalog.stores.get(&beat.peer.id);
-        let current = registered
-            .is_some_and(|store| store.address == node.address && store.host == node.host)
-            && !catalog.displaced.contains(&beat.peer.id);
+        let current = registered.is_some_and(|store| {
+            store.address == node.address && store.host == node.host && store.place == node.place
+        }) && !catalog.displaced.contains(&beat.peer.id);
         let store = beat.peer.id;
         if beat.store && !current && !std::mem::replace(&mut node.registering, true) {
             note_move(step, &beat.peer);
-            let register = Command::RegisterStore { peer: beat.peer.clone(), host: beat.host };
+            let register =
+                Command::RegisterStore { peer: beat.peer.clone(), host: beat.host, place: beat.place };
             step.propose(Pending::Register(store), register);
         }
         let publishes = node.inventory.as_ref().map(Inventory::publishes).unwrap_or_default();
@@ -386,7 +392,7 @@ impl Nodes {
 
     /// Whether this leader knows all that is left of an extent with these holders. A holder that is silent here may
     /// still be running with a damaged copy, so only its successor's word settles that.
-    pub fn have_all_reported(&self, step: &Step, holders: [NodeId; 2]) -> bool {
+    pub fn have_all_reported(&self, step: &Step, holders: Holders) -> bool {
         let is_gone =
             |id| if holders.contains(&id) { self.is_replaced(step, id) } else { self.is_lost(step, id) };
         let has_told_all = |id| self.inventory(step, id).is_some_and(|inventory| !inventory.is_partial);
@@ -399,7 +405,7 @@ impl Nodes {
     }
 
     /// The running stores that may have some of an extent, best first. A copy that has moved away counts too.
-    pub fn sources(&self, step: &Step, extent: ExtentId, holders: [NodeId; 2]) -> Vec<Source> {
+    pub fn sources(&self, step: &Step, extent: ExtentId, holders: Holders) -> Vec<Source> {
         let others = step.catalog.stores.keys().copied().filter(|id| !holders.contains(id));
         let source = |store| {
             let has_a_holders_disk =
@@ -430,6 +436,7 @@ impl Nodes {
         let entries = open.map(|(id, store)| StoreEntry {
             peer: Peer { id: *id, address: store.address.clone() },
             host: store.host.clone(),
+            place: store.place.clone(),
             alive: self.silence(step, *id) <= NODE_DEAD_AFTER,
             process: self.heard.get(id).map_or(0, |node| node.standing.process),
         });

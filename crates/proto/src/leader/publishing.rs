@@ -337,7 +337,7 @@ fn check_numbers_left(catalog: &Catalog, model: &str) -> Result<()> {
 /// logs have such commits.
 fn misplaced_holder(catalog: &Catalog, placed: &Placed) -> Option<NodeId> {
     let is_closed = |id: &NodeId| catalog.stores.get(id).is_none_or(|store| store.draining);
-    let shares_a_host = || (!catalog.are_apart(placed.holders)).then_some(placed.holders[1]);
+    let shares_a_host = || catalog.too_close(placed.holders).map(|[_, second]| second);
     placed.holders.into_iter().find(is_closed).or_else(shares_a_host)
 }
 
@@ -361,6 +361,7 @@ fn check_receipt(group: &NewGroup, receipt: &Receipt) -> Result<()> {
         Some(closing) => closing.options.check().map(|()| listed.eq(own))?,
         None => listed.all(|index| own.contains(&index)),
     };
-    fits.then_some(())
+    (fits && receipt.extents.iter().all(|(_, placed)| placed.holders.len() >= 2))
+        .then_some(())
         .ok_or_else(|| Error::invalid(format!("rank {}'s receipt doesn't fit its extents", receipt.rank)))
 }

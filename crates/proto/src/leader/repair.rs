@@ -1,4 +1,4 @@
-//! Bringing every extent back to two copies, emptying stores that are drained, and levelling the rest.
+//! Bringing every extent back to a copy on each of its holders, emptying stores that are drained, and levelling the rest.
 //!
 //! A manifest changes only after the new copy is safe, so repair never lowers the number of copies.
 //!
@@ -19,7 +19,7 @@ use super::{
     nodes::{Has, Nodes, Source},
 };
 use crate::{
-    ExtentId, Peer, Placed, Time,
+    ExtentId, Holders, Peer, Placed, Time,
     catalog::{Change, Command, RequestId},
     salvage::RepairOrder,
 };
@@ -86,7 +86,7 @@ enum Need {
     Missing,
     /// The holder has been silent for too long.
     Lost,
-    /// The holder is on the host of the other copy.
+    /// The holder is on the host of another copy.
     SameHost,
     /// The holder is being drained.
     Draining,
@@ -159,7 +159,7 @@ impl Repair {
     }
 
     /// Whether a holder has damaged files of the extent that repair has yet to try. They may well give every byte.
-    pub fn may_mend(&self, step: &Step, nodes: &Nodes, extent: ExtentId, holders: [NodeId; 2]) -> bool {
+    pub fn may_mend(&self, step: &Step, nodes: &Nodes, extent: ExtentId, holders: Holders) -> bool {
         let sources = nodes.sources(step, extent, holders);
         sources.iter().any(|source| holders.contains(&source.store)) && !self.has_failed(extent, &sources)
     }
@@ -185,9 +185,9 @@ impl Repair {
         let missed_before = std::mem::take(&mut self.missed);
         (self.wanted, self.load) = Default::default();
         for (extent, placed) in catalog.extents() {
-            // A store can come back on the host of the other copy.
-            if !catalog.are_apart(placed.holders) {
-                self.wanted.insert((Need::SameHost, Reverse(extent), placed.holders[1]));
+            // A store can come back on the host of another copy.
+            if let Some([_, second]) = catalog.too_close(placed.holders) {
+                self.wanted.insert((Need::SameHost, Reverse(extent), second));
             }
             for holder in placed.holders {
                 *self.load.entry(holder).or_default() += 1;
@@ -275,8 +275,7 @@ impl Repair {
     ) -> Option<Job> {
         let catalog = step.catalog;
         let placed = placement(step, extent)?;
-        let kept = placed.holders[1 - placed.holders.iter().position(|holder| *holder == from)?];
-        let fits = |id: &NodeId| room.contains_key(id) && catalog.are_apart([kept, *id]);
+        let fits = |id: &NodeId| room.contains_key(id) && catalog.can_move(placed.holders, from, *id);
         let sources = nodes.sources(step, extent, placed.holders);
         let rank = |id: &NodeId| self.strikes.rank(*id, &sources);
         let best_rank = room.keys().filter(|id| fits(id)).map(rank).min()?;

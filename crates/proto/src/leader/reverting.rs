@@ -151,8 +151,8 @@ fn silent(step: &Step, nodes: &Nodes, mut stores: impl Iterator<Item = NodeId>) 
 
 /// Names two holders of one extent that have come to be on one host.
 fn sharing_a_host(step: &Step, extents: &[Placed]) -> Option<String> {
-    let placed = extents.iter().find(|placed| !step.catalog.are_apart(placed.holders))?;
-    let [first, second] = placed.holders.map(|holder| name(step, holder));
+    let pair = extents.iter().find_map(|placed| step.catalog.too_close(placed.holders))?;
+    let [first, second] = pair.map(|holder| name(step, holder));
     Some(format!("{first} and {second} are on one host"))
 }
 

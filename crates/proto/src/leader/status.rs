@@ -15,7 +15,7 @@ pub type Answers = BTreeMap<NodeId, u64>;
 /// The extents, by what is known of their copies.
 #[derive(Default)]
 struct Copies {
-    /// Those with no, one and two copies within reach.
+    /// Those with no, one, and two or more copies within reach.
     counts: [u64; 3],
     /// Those with no known copy, and a holder that has yet to report or whose damaged files may be mended.
     unreported: u64,
@@ -44,7 +44,7 @@ impl State {
             let serves = |id: &&NodeId| nodes.serves(step, **id, extent);
             let copies = placed.holders.iter().filter(serves).filter(has_answered).count();
             // Two copies on one host survive no more than one does.
-            let copies = if catalog.are_apart(placed.holders) { copies } else { copies.min(1) };
+            let copies = if catalog.are_apart(placed.holders) { copies.min(2) } else { copies.min(1) };
             let is_in_doubt =
                 |id| serves(&id) || nodes.is_awaited(step, *id) || nodes.may_serve(step, *id, extent);
             let may_be_mended = || self.repair.may_mend(step, nodes, extent, placed.holders);
@@ -86,13 +86,16 @@ impl State {
         let ids: BTreeSet<_> = catalog.stores.keys().chain(self.nodes.heard.keys()).collect();
         let nodes = ids.into_iter().filter_map(|id| {
             let (store, heard) = (catalog.stores.get(id), self.nodes.heard.get(id));
-            let place = heard.map(|node| (&node.address, &node.host));
-            let (address, host) = place.or(store.map(|store| (&store.address, &store.host)))?;
+            let told = heard.map(|node| (&node.address, &node.host, &node.place));
+            let (address, host, place) =
+                told.or(store.map(|store| (&store.address, &store.host, &store.place)))?;
             let has_reported = self.nodes.is_alive(step, *id) && self.nodes.has_reported(*id);
             Some(NodeStatus {
                 id: *id,
                 address: address.clone(),
                 host: host.clone(),
+                place: place.clone(),
+                feature_levels: heard.map(|node| node.feature_levels),
                 version: heard.map(|node| node.version.clone()),
                 store: store.is_some() && heard.is_none_or(|node| node.store),
                 alive: self.nodes.is_alive(step, *id),
@@ -126,6 +129,7 @@ impl State {
             copies_moving: (self.repair.to_level() + self.surplus.pending()) as u64,
             has_room_for_a_loss: self.has_room_for_a_loss(step),
             catalog_bytes: self.catalog_bytes.0,
+            feature_level: catalog.feature_level,
             numbers_above: catalog.numbers_above(),
             holds: self.holds.status(step),
             groups: self.groups(catalog).map(|(_, group)| group).collect(),

@@ -3,7 +3,7 @@
 //!
 //! | Step | What it rules out |
 //! |---|---|
-//! | Both holders read their copies back. | The surplus copy is the only good one. A damaged holder is mended from it. |
+//! | All holders read their copies back. | The surplus copy is the only good one. A damaged holder is mended from it. |
 //! | An entry passes through the log. | This leader is deposed, or an earlier leader's move is still on its way. |
 //! | The order is checked again as it is handed out. | The copy has moved back, or a repair is moving it back. |
 //! | The store checks the order against its [`Ledger`](crate::Ledger). | The order was overtaken by a later repair. |
@@ -21,7 +21,7 @@ use super::{
     publishing::Publishes,
     repair::{Repair, order_copy, placement},
 };
-use crate::{Discard, ExtentId, Generation, Inventory, PublishId, Time, catalog::Command};
+use crate::{Discard, ExtentId, Generation, Holders, Inventory, PublishId, Time, catalog::Command};
 
 /// How often the stores' inventories are searched for surplus.
 const SCAN_EVERY: Duration = Duration::from_secs(1);
@@ -35,7 +35,7 @@ const CHECKS_AT_ONCE: usize = 8;
 /// The reading back of one extent by its holders.
 #[derive(Debug)]
 struct Check {
-    holders: [NodeId; 2],
+    holders: Holders,
     unanswered: usize,
     failed: bool,
 }
@@ -57,7 +57,7 @@ pub(super) struct Surplus {
     queue: Vec<ExtentId>,
     checking: BTreeMap<ExtentId, Check>,
     /// The holders that have passed a check, and when.
-    checked: BTreeMap<ExtentId, ([NodeId; 2], Time)>,
+    checked: BTreeMap<ExtentId, (Holders, Time)>,
     /// For each store with nameless files, when it first reported them, and the extents that it lacked then.
     suspects: BTreeMap<NodeId, (Time, Vec<ExtentId>)>,
     /// The plans that wait for their entry to pass through the log.
@@ -108,7 +108,7 @@ impl Surplus {
         {
             let Some(holders) = serving_holders(step, nodes, extent) else { continue };
             let Entry::Vacant(entry) = self.checking.entry(extent) else { continue };
-            entry.insert(Check { holders, unanswered: 2, failed: false });
+            entry.insert(Check { holders, unanswered: holders.len(), failed: false });
             let sources = nodes.sources(step, extent, holders);
             // A check falls due one grace after its copy was seen to be surplus, and later if it is repeated.
             let since = self.due.get(&extent).map_or(step.now, |due| due.saturating_sub(GRACE));
@@ -134,7 +134,7 @@ impl Surplus {
 
     /// Takes a holder's answer to a check.
     pub fn answered(&mut self, step: &mut Step, nodes: &Nodes, extent: ExtentId, result: Result<()>) {
-        let check = self.checking.get_mut(&extent).expect("a check stays until both holders have answered");
+        let check = self.checking.get_mut(&extent).expect("a check stays until all holders have answered");
         check.failed |= result.is_err();
         check.unanswered -= 1;
         if check.unanswered > 0 {
@@ -215,8 +215,8 @@ fn missing(step: &Step, publishes: &Publishes, store: NodeId, inventory: &Invent
     expected.map(|(extent, _)| extent).filter(|extent| !inventory.sound.contains(*extent)).collect()
 }
 
-/// The extent's holders, if both can be read now and are on different hosts.
-fn serving_holders(step: &Step, nodes: &Nodes, extent: ExtentId) -> Option<[NodeId; 2]> {
+/// The extent's holders, if all can be read now and are on different hosts.
+fn serving_holders(step: &Step, nodes: &Nodes, extent: ExtentId) -> Option<Holders> {
     let holders = placement(step, extent)?.holders;
     let serve = holders.iter().all(|holder| nodes.serves(step, *holder, extent));
     (serve && step.catalog.are_apart(holders)).then_some(holders)

@@ -316,6 +316,9 @@ pub struct Heartbeat {
     pub peer: Peer,
     /// Its failure domain.
     pub host: String,
+    /// Where it is.
+    #[serde(default, skip_serializing_if = "crate::Place::is_unnamed")]
+    pub place: crate::Place,
     /// Whether it is a store.
     pub store: bool,
     /// Sent when it has changed, or the leader asks.

@@ -116,7 +116,7 @@ impl ParcelName {
     /// [`Self::checksum`] for bytes that come in pieces.
     pub fn begin_checksum(&self) -> Checksum {
         let mut sum = Checksum::default();
-        sum.update(&encode(self));
+        sum.update(&encode(&(self.digest, self.demand, self.order, self.index)));
         sum
     }
 }

@@ -47,6 +47,8 @@ pub struct ClusterStatus {
     pub catalog_bytes: u64,
     /// The number above which a forced majority has made every model go on, or 0.
     pub numbers_above: u64,
+    /// What every node is known to understand.
+    pub feature_level: crate::FeatureLevel,
     /// Held versions.
     pub holds: Vec<HoldStatus>,
     /// Writer groups that are opening or open.
@@ -98,6 +100,10 @@ pub struct NodeStatus {
     pub host: String,
     /// The release of reshard that it runs, unless this leader hasn't heard from it.
     pub version: Option<String>,
+    /// The levels at which that release can run.
+    pub feature_levels: Option<crate::FeatureLevels>,
+    /// Where it is.
+    pub place: crate::Place,
     /// Whether it is a store. Every node stages.
     pub store: bool,
     /// Whether the leader has heard from it lately.

@@ -115,6 +115,8 @@ impl Relapse {
 pub struct Condition {
     /// The release of reshard that the node runs.
     pub version: String,
+    /// The levels at which that release can run.
+    pub feature_levels: crate::FeatureLevels,
     /// The node is stopping, or its voter is still recovering.
     pub unready: bool,
     /// Its store's scrub has fallen far behind.

@@ -131,6 +131,22 @@ pub struct VersionInfo {
     pub footprint: Option<Footprint>,
     /// If a revert has made it, the version that was first published with its contents.
     pub reverted_to: Option<u64>,
+    /// How safe it is.
+    #[serde(default)]
+    pub state: VersionState,
+}
+
+/// How safe a version is. The leader proposes a commit only once it is saved, so this release makes no other state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum VersionState {
+    /// It has its number and can be read, but its copies have yet to be read back.
+    Committed,
+    /// Each extent has two copies that their holders have confirmed. So have all versions of earlier formats.
+    #[default]
+    Saved,
+    /// It was committed, and can never be saved.
+    Lost,
 }
 
 impl VersionInfo {

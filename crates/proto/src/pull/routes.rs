@@ -1,4 +1,4 @@
-//! Each parcel's sources, best first: the twin that relays it, its extent's owner, and the extent's two holders.
+//! Each parcel's sources, best first: the twin that relays it, its extent's owner, and the extent's holders.
 //!
 //! A route is a hint. Any source can serve any asker or say that it can't, so a stale roster costs time and no byte.
 
@@ -121,11 +121,11 @@ impl Routes {
         self.roster.members.get(self.me).map(|member| member.address.as_str())
     }
 
-    /// Everyone who may be asked to cut the extent, whoever is slow, but for the holder that is asked last.
+    /// Everyone who may be asked to cut the extent, whoever is slow, but for the holders that are asked after the first.
     pub fn cutters<'a>(&'a self, extent: &'a Located) -> impl Iterator<Item = &'a str> {
         let owners = self.ownership(extent).into_iter().flat_map(|it| [Some(it.first), it.second]).flatten();
         let owners = owners.map(|member| self.roster.members[member as usize].address.as_str());
-        owners.chain(holders(extent).take(1))
+        owners.chain(extent.addresses().take(1))
     }
 
     /// A parcel's sources, best first.
@@ -149,7 +149,7 @@ impl Routes {
         }
         first.extend(second.filter(|member| self.is_fit(member)).map(|member| (Tier::Owner, member)));
         let address = |(tier, member): (Tier, usize)| (tier, self.roster.members[member].address.as_str());
-        let stores = holders(extent).map(|holder| (Tier::Store, holder));
+        let stores = extent.addresses().map(|holder| (Tier::Store, holder));
         first.into_iter().map(address).chain(stores).chain(last.into_iter().map(address))
     }
 
@@ -166,7 +166,7 @@ impl Routes {
     /// How many requests may be out while `located` of the transfer's `parcels` have known holders.
     pub fn windows(&self, located: usize, parcels: usize) -> Windows {
         if self.takes_patches {
-            // All askers begin with the same holder, so that only one of the two decodes the delta.
+            // All askers begin with the same holder, so that only that one decodes the delta.
             return Windows {
                 tiers: [PATCH_WINDOW; 3],
                 per_source: SOURCE_WINDOW,
@@ -184,11 +184,6 @@ impl Routes {
     }
 }
 
-/// Each holder is the first for half of the extents.
-fn holders(extent: &Located) -> impl Iterator<Item = &str> {
-    (0..2).map(|turn| extent.holders[(extent.index as usize + turn) % 2].as_str())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -203,7 +198,12 @@ mod tests {
             let routes =
                 Routes { roster: roster.clone(), owners: owners.clone(), ..Routes::direct(takes_patches) };
             routes
-                .owns(&Located { index: 0, digest: Hash::default(), holders: Default::default(), is_delta })
+                .owns(&Located {
+                    index: 0,
+                    digest: Hash::default(),
+                    sources: vec![Default::default(); 2],
+                    is_delta,
+                })
                 .is_some()
         };
         assert_eq!([owns(true, true), owns(false, false), owns(false, true)], [true, true, false]);

@@ -8,7 +8,7 @@ use reshard_base::{Hash, NodeId};
 
 use super::*;
 use crate::{
-    Located, Manifest, Peer, Time,
+    Located, Manifest, ManifestStore, Time,
     message::{Interest, Member, Roster, Tier},
 };
 
@@ -20,7 +20,9 @@ fn ms(ms: u64) -> Time {
 }
 
 fn located(index: u32) -> Located {
-    Located { index, digest: Default::default(), holders: ["s0".into(), "s1".into()], is_delta: false }
+    let sources =
+        ["s0", "s1"].map(|address| crate::Location { address: address.into(), ..Default::default() }).into();
+    Located { index, digest: Default::default(), sources, is_delta: false }
 }
 
 /// The routes of host `h0` among twins.
@@ -395,7 +397,10 @@ fn a_link_has_room_while_it_carries_much_less_than_it_has() {
 #[test]
 fn an_extent_is_lost_only_if_its_holders_keep_lacking_it_and_repair_moves_nothing() {
     let before = Manifest::default();
-    let moved = Manifest { stores: vec![Peer { id: NodeId(1), address: "s2".into() }], ..before.clone() };
+    let moved = Manifest {
+        stores: vec![ManifestStore { id: NodeId(1), address: "s2".into(), place: Default::default() }],
+        ..before.clone()
+    };
     let mut check = LossCheck::new(before.clone());
     let mut tries =
         |manifest: &Manifest, lacking| (0..10).take_while(|_| !check.next_round(manifest, lacking)).count();

@@ -26,7 +26,10 @@ fn with_versions(holders: &[[u64; 2]]) -> Rig {
 }
 
 fn holders(rig: &Rig) -> Vec<[u64; 2]> {
-    rig.catalog.extents().map(|(_, placed)| placed.holders.map(|holder| holder.0)).collect()
+    rig.catalog
+        .extents()
+        .map(|(_, placed)| placed.holders.map(|holder| holder.0)[..].try_into().unwrap())
+        .collect()
 }
 
 /// Lets store 1 be silent until it is given up on.
@@ -46,7 +49,14 @@ type Summary = (PublishId, Vec<(u32, [u64; 2])>);
 fn summary(lineage: Option<Lineage>) -> Option<Summary> {
     let Lineage { publish, manifest } = lineage?;
     let id = |at: u32| manifest.stores[at as usize].id.0;
-    Some((publish, manifest.extents.iter().map(|entry| (entry.index, entry.holders.map(id))).collect()))
+    Some((
+        publish,
+        manifest
+            .extents
+            .iter()
+            .map(|entry| (entry.index, entry.holders.map(id)[..].try_into().unwrap()))
+            .collect(),
+    ))
 }
 
 #[test]

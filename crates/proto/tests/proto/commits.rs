@@ -22,7 +22,10 @@ fn redo(lost: Option<u64>) -> Option<Result<CatalogResponse>> {
 }
 
 fn manifest(rig: &Rig) -> Vec<[u64; 2]> {
-    rig.catalog.extents().map(|(_, placed)| placed.holders.map(|holder| holder.0)).collect()
+    rig.catalog
+        .extents()
+        .map(|(_, placed)| placed.holders.map(|holder| holder.0)[..].try_into().unwrap())
+        .collect()
 }
 
 #[test]

@@ -16,5 +16,6 @@ mod restarts;
 mod reverts;
 mod rig;
 mod scopes;
+mod sources;
 mod surplus;
 mod upkeep;

@@ -142,7 +142,7 @@ fn a_store_with_a_new_id_keeps_its_nameless_files_until_repair_is_done() {
     };
     assert!(!frees_nameless(&mut rig, &[renamed(has(&[])), report(2, true)]));
     rig.answer(4, Ok(()));
-    assert_eq!(rig.catalog.version_of(FIRST).unwrap().extents[0].holders, [4, 2].map(NodeId));
+    assert_eq!(rig.catalog.version_of(FIRST).unwrap().extents[0].holders, [4, 2].map(NodeId).into());
     assert!(frees_nameless(&mut rig, &[renamed(has(&[EXTENT])), report(2, true)]));
 }
 

@@ -72,7 +72,7 @@ fn extents_live_and_move_with_every_version_that_has_them() {
     assert_eq!(rig.catalog.outcome(FIRST), Ok(Some(1)), "a writer that asks again hears its own number");
     let extent = ExtentId { publish: FIRST, index: 0 };
     rig.catalog.apply(Command::Move { extent, from: NodeId(1), to: NodeId(3) }).unwrap();
-    assert!(rig.catalog.extents().all(|(_, placed)| placed.holders == [3, 2].map(NodeId)));
+    assert!(rig.catalog.extents().all(|(_, placed)| placed.holders == [3, 2].map(NodeId).into()));
     for (number, is_dead) in [(2, false), (3, true)] {
         change(&mut rig, number, remove(number));
         assert_eq!(rig.catalog.is_dead(FIRST), is_dead);

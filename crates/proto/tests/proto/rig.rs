@@ -21,7 +21,7 @@ pub fn peer(store: u64) -> Peer {
 }
 
 pub fn register(store: u64, host: u64) -> Command {
-    Command::RegisterStore { peer: peer(store), host: format!("host{host}") }
+    Command::RegisterStore { peer: peer(store), host: format!("host{host}"), place: Default::default() }
 }
 
 /// A catalog with stores 1 to 3, each on its own host.
@@ -32,7 +32,7 @@ pub fn with_stores() -> Catalog {
 }
 
 pub fn placed(holders: [u64; 2]) -> Placed {
-    Placed { digest: Hash([7; 16]), holders: holders.map(NodeId), is_delta: false }
+    Placed { digest: Hash([7; 16]), holders: holders.map(NodeId).into(), is_delta: false }
 }
 
 /// In these tests a run's name stands for one launch.
@@ -77,6 +77,7 @@ pub fn heartbeat(store: u64, host: u64, inventory: Option<Inventory>) -> Catalog
     CatalogRequest::Heartbeat(Heartbeat {
         peer: peer(store),
         host: format!("host{host}"),
+        place: Default::default(),
         store: true,
         inventory,
         standing: Default::default(),

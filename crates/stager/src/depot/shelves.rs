@@ -156,7 +156,7 @@ mod tests {
     use super::*;
 
     fn located(index: u32) -> Located {
-        Located { index, digest: Hash::default(), holders: Default::default(), is_delta: false }
+        Located { index, digest: Hash::default(), sources: vec![Default::default(); 2], is_delta: false }
     }
 
     /// Three extents of 100 bytes, in room for two. This host wants all of each, and other hosts twice that.

@@ -47,7 +47,7 @@ impl Distance {
         let mut by_holder = BTreeMap::<&str, Vec<State>>::new();
         for extent in extents.iter().step_by(extents.len().div_ceil(SAMPLE).max(1)) {
             let state = State { id: ExtentId { publish, index: extent.index }, digest: extent.digest };
-            by_holder.entry(&extent.holders[extent.index as usize % 2]).or_default().push(state);
+            by_holder.entry(extent.addresses().next().unwrap_or_default()).or_default().push(state);
         }
         let ask = async |(holder, states): (&str, Vec<State>)| {
             let hops =

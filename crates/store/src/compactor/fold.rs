@@ -103,7 +103,7 @@ mod tests {
 
     fn link(index: u32, count: u32, percent: u32) -> Link {
         let id = ExtentId { publish: Default::default(), index };
-        let seal = Seal { id, len: 100 << 10, sums: Vec::new() };
+        let seal = Seal { id, len: 100 << 10, sums: Vec::new(), linear_sum: None };
         Link { seal, parent: State { id, digest: Hash::of(&[]) }, count, len: percent << 10, sum: 0 }
     }
 

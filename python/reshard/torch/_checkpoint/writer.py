@@ -146,8 +146,8 @@ class CheckpointWriter(StorageWriter, AsyncStager):
         try:
             writer = self._open(shards, seat)
         except InvalidArgument as error:
-            # The core words it so before it joins. After the group's own refusal, no rank is waiting.
-            if seat.world_size > 1 and str(error).startswith(f"rank {seat.rank}: "):
+            # After the group's own refusal, no rank is waiting.
+            if seat.world_size > 1 and error.code == "invalid_shards":
                 self._abandon(seat, error)
             raise
         with writer:

@@ -123,7 +123,8 @@ impl Run<'_> {
                 let has = |holder: &String| {
                     self.bed.host_at(holder).is_some_and(|host| disks[host].intact.keys().any(is_it))
                 };
-                if let Some(holder) = extent.holders.iter().find(|holder| !has(holder)) {
+                if let Some(holder) = extent.sources.iter().map(|it| &it.address).find(|holder| !has(holder))
+                {
                     let index = extent.index;
                     return Err(Error::timeout(format!(
                         "{holder} lacks extent {index} of publish {publish:?}"
@@ -142,7 +143,7 @@ impl Run<'_> {
             let address = self.bed.cluster.address(host);
             let holds = |info: &Info, index: u64| {
                 let mut located = info.manifest.located();
-                located.any(|it| u64::from(it.index) == index && it.holders.iter().any(|it| it == address))
+                located.any(|it| u64::from(it.index) == index && it.addresses().any(|it| it == address))
             };
             let version_of = |extent: &Extent| infos.iter().find(|info| extent.is_of(&info.version));
             let is_held = |extent: &&Extent| version_of(extent).is_some_and(|info| holds(info, extent.index));

@@ -209,7 +209,7 @@ fn placed(catalog: &Catalog, id: ExtentId) -> Option<&Placed> {
     Some(&catalog.version_of(id.publish)?.extents[id.index as usize])
 }
 
-fn holders(catalog: &Catalog, id: ExtentId) -> Option<[NodeId; 2]> {
+fn holders(catalog: &Catalog, id: ExtentId) -> Option<reshard_proto::Holders> {
     placed(catalog, id).map(|placed| placed.holders)
 }
 

@@ -16,11 +16,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{HoldId, PublishId};
 
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(transparent)]
-pub(super) struct Hash(
-    #[serde(deserialize_with = "reshard_base::Hash::deserialize_bare")] reshard_base::Hash,
-);
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "reshard_base::Hash")]
+pub(super) struct BareHash([u8; 16]);
+
+pub(super) type Hash = BareHash;
+
+impl From<BareHash> for reshard_base::Hash {
+    fn from(BareHash(bytes): BareHash) -> Self {
+        Self(bytes)
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(into = "crate::ExtentId")]

@@ -10,6 +10,7 @@ use reshard_base::{Error, Result, decode, wire};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Catalog, Command};
+use crate::FeatureLevels;
 
 /// The format that this release writes.
 const FORMAT: u8 = 4;
@@ -25,10 +26,14 @@ impl Command {
 
     /// Reads a command of any released format.
     pub fn from_stored(bytes: &[u8]) -> Result<Self> {
-        read::<_, format_3::Command, format_2::Command, format_1::Command>(
+        let command = read::<_, format_3::Command, format_2::Command, format_1::Command>(
             bytes,
             "a command in the catalog's log",
-        )
+        )?;
+        if let Self::RaiseLevel { to } = command {
+            FeatureLevels::SUPPORTED.check(to)?;
+        }
+        Ok(command)
     }
 }
 
@@ -40,7 +45,12 @@ impl Catalog {
 
     /// Reads a snapshot of any released format.
     pub fn from_stored(bytes: &[u8]) -> Result<Self> {
-        read::<_, format_3::Catalog, format_2::Catalog, format_1::Catalog>(bytes, "the catalog's snapshot")
+        let catalog: Self = read::<_, format_3::Catalog, format_2::Catalog, format_1::Catalog>(
+            bytes,
+            "the catalog's snapshot",
+        )?;
+        FeatureLevels::SUPPORTED.check(catalog.feature_level)?;
+        Ok(catalog)
     }
 }
 
@@ -94,6 +104,16 @@ mod tests {
             .record::<format_3::Command>("Command", |bytes| Command::from_stored(&header(3, bytes)).map(drop))
             .record::<format_3::Catalog>("Catalog", |bytes| Catalog::from_stored(&header(3, bytes)).map(drop))
             .check("format-3.txt");
+    }
+
+    /// Digests and extents' files hold the first two, and both ends of a pull checksum the third.
+    #[test]
+    fn golden_records_keep_their_bytes() {
+        Positional::default()
+            .frozen::<crate::SealRecord>("SealRecord")
+            .frozen::<crate::chain::LinkRecord>("LinkRecord")
+            .frozen::<crate::message::Shapes>("Shapes")
+            .check("frozen.txt");
     }
 
     #[test]

@@ -45,7 +45,9 @@ impl Run<'_> {
             let pinned = infos.iter().filter(|info| !info.version.pins.is_empty());
             let oldest = pinned.min_by_key(|info| info.version.time_ms);
             let extent = oldest.and_then(|info| info.manifest.located().next());
-            extent.map(|extent| extent.holders).ok_or_else(|| Error::timeout("nothing is pinned"))
+            extent
+                .map(|extent| Vec::from_iter(extent.sources.into_iter().map(|it| it.address)))
+                .ok_or_else(|| Error::timeout("nothing is pinned"))
         })?;
         let address = random.choice(holders).expect("an extent has holders");
         let host =

@@ -1,0 +1,66 @@
+//! What lets nodes and clients of different releases share a cluster, and what a node says of itself.
+
+use std::collections::BTreeMap;
+
+use reshard_base::{ErrorCode, Result, Stamp};
+use reshard_client::Selector;
+use reshard_net::{Address, Endpoint, Lane};
+use reshard_proto::{Place, message::DataResponse};
+use reshard_session::CatalogReply;
+use serde::Serialize;
+
+use crate::{common::WAIT, rig::*};
+
+/// Messages as a later release might send them.
+#[derive(Serialize)]
+enum Later {
+    Ask(Box<Later>),
+    Teleport { bytes: u64 },
+    Latest { model: &'static str, site: &'static str },
+    Stats,
+}
+
+#[derive(Serialize)]
+struct LaterCall {
+    priority: BTreeMap<u8, f64>,
+    seen: Stamp,
+    errand: Later,
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_releases_fields_are_skipped_and_its_requests_refused_on_a_connection_that_carries_on() {
+    let rig = Rig::launch(&[BOTH, STORE], &[]).await;
+    let endpoint = Endpoint::new(rig.url().unwrap()).unwrap();
+    let call = |request| LaterCall {
+        priority: [(1, 0.5)].into(),
+        seen: Stamp::default(),
+        errand: Later::Ask(Box::new(request)),
+    };
+    for host in 0..2 {
+        let address = Address::Tcp(rig.address(host).into());
+        let mut data = endpoint.connect(&address, Lane::Data, WAIT).await.unwrap();
+        let refused: Result<DataResponse> = data.call(&Later::Teleport { bytes: 7 }).await.unwrap();
+        let error = refused.unwrap_err();
+        assert!(error.code == ErrorCode::UnknownMessage && error.message.contains("Teleport"), "{error:?}");
+        assert!(matches!(data.call(&Later::Stats).await, Ok(Result::<_>::Ok(DataResponse::Stats(_)))));
+
+        let mut catalog = endpoint.connect(&address, Lane::Catalog, WAIT).await.unwrap();
+        let refused: CatalogReply = catalog.call(&call(Later::Teleport { bytes: 7 })).await.unwrap();
+        assert_eq!(refused.response.unwrap_err().code, ErrorCode::UnknownMessage);
+        let answered: CatalogReply =
+            catalog.call(&call(Later::Latest { model: MODEL, site: "far" })).await.unwrap();
+        answered.response.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stores_place_reaches_readers_and_the_status() {
+    let rig = Rig::launch(&[BOTH, STORE], &["--site", "near", "--rack", "r1"]).await;
+    let place = Place::new(Some("near"), Some("r1")).unwrap();
+    rig.publish(&sized(1, 4096)).await.unwrap();
+    let manifest = rig.store.info(MODEL, Selector::Latest, WAIT).await.unwrap().manifest;
+    let sources = manifest.located().flat_map(|extent| extent.sources);
+    assert_eq!(Vec::from_iter(sources.map(|source| source.place)), [(); 4].map(|()| place.clone()));
+    let status = rig.store.status(WAIT).await.unwrap();
+    assert!(status.nodes.iter().all(|node| node.place == place), "{status:?}");
+}

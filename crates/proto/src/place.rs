@@ -1,0 +1,34 @@
+//! Where a node is.
+
+use std::sync::Arc;
+
+use reshard_base::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::check_name;
+
+/// A node's site and rack, as its operator has named them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// Nodes with the same site, or with none, are joined by a fast network.
+    pub site: Option<Arc<str>>,
+    /// Nodes with the same site and rack may fail together.
+    pub rack: Option<Arc<str>>,
+}
+
+impl Place {
+    /// An empty name counts as none, since that is what a template makes of a missing label.
+    pub fn new(site: Option<&str>, rack: Option<&str>) -> Result<Self> {
+        let checked = |what, name: Option<&str>| {
+            name.filter(|name| !name.is_empty())
+                .map(|name| check_name(what, name).map(|()| name.into()))
+                .transpose()
+        };
+        Ok(Self { site: checked("site", site)?, rack: checked("rack", rack)? })
+    }
+
+    /// Whether it names neither.
+    pub fn is_unnamed(&self) -> bool {
+        self.site.is_none() && self.rack.is_none()
+    }
+}
