@@ -1,5 +1,7 @@
 # Ranks in the same call
 
+Superseded by [private-votes](private-votes.md), but for the section on mismatches.
+
 A timeout lets one rank leave a call that another has yet to reach. The first rank's next vote then meets the other's
 current one. Four bugs came from that. The options below were argued, and only the chosen ones were built.
 

@@ -46,4 +46,5 @@ The last rank listens on a port. A rank that a firewall keeps from it waits 10 s
 
 ## How it ended
 
-It was not fixed, and no rule can fix it. It is the problem of the two generals. It is now a limit of the [fault model](../../docs/guarantees.md#the-fault-model), and keeps its test.
+No protocol closes this gap, so it is a limit of the fault model, and the store's decision and the referee [are deleted](../private-votes.md#a-lost-outcome). A rank that can't learn the outcome raises and has no
+version. `test_a_rank_that_cannot_learn_a_votes_outcome_raises_and_has_no_version` asserts that.

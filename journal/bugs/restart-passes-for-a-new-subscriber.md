@@ -38,3 +38,7 @@ is expected to fail.
 ## Cost
 
 None.
+
+## How it ended
+
+[Votes pair by name](../private-votes.md), and a model's further subscribers on a group must have one. The test now asserts that the late rank raises `Timeout` and catches up.

@@ -56,3 +56,8 @@ among the job's own. The other ranks would also count the vote of a rank that ha
 
 Two more small collectives in each vote, and up to four more votes in a save or a load that has a timeout. Such a save or
 load now fails if its ranks finish a step further apart than that.
+
+## How it ended
+
+Votes moved to [a private gloo group and a thread of their own](../private-votes.md), which a caller can leave at any moment. `test_a_rank_that_stops_inside_a_vote_holds_up_no_call_with_a_timeout`,
+now in `test_halfway.py`, stops a rank before each collective. `dcp`'s own collectives keep the timeout of their process group.

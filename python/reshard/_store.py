@@ -329,11 +329,17 @@ class Store(ClosingAfterCommits):
         return self._native.reader_name() if name is None else text("a reader's name", name)
 
     def _listing(
-        self, model: str, name: str | None = None, rank: int = 0, ranks: int = 1, timeout: float | None = None
+        self,
+        model: str,
+        name: str | None = None,
+        rank: int = 0,
+        ranks: int = 1,
+        timeout: float | None = None,
+        group: int = 0,
     ) -> _native.Listing:
-        """List a target that an adapter fills. Ranks that give one name are one reader."""
+        """List a target that an adapter fills. Ranks that give one name and `group` are one reader."""
         wait = seconds(timeout, ASK_TIMEOUT)
-        return self._native.listing(_model(model), self._reader_name(name), (rank, ranks), wait)
+        return self._native.listing(_model(model), self._reader_name(name), (rank, ranks, group), wait)
 
     def _unlisted_reader(self, model: str, shards: Iterable[Shard], timeout: float | None = None) -> Reader:
         """Open a reader for an adapter that has a `_listing`, or that serves no version."""

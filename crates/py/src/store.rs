@@ -147,11 +147,11 @@ impl Store {
         py: Python<'_>,
         model: &str,
         name: String,
-        place: (u32, u32),
+        place: (u32, u32, u64),
         timeout: f64,
     ) -> PyResult<Listing> {
-        let (rank, ranks) = place;
-        let options = ListingOptions { name: Some(name.clone()), rank, ranks };
+        let (rank, ranks, group) = place;
+        let options = ListingOptions { name: Some(name.clone()), rank, ranks, group };
         let listing =
             self.handle.call(py, async |store| store.listing(model, options, seconds(timeout)).await)?;
         Ok(Listing { handle: self.handle.child("listing", listing.closing_with_its_store()), name })

@@ -1,220 +1,215 @@
-"""Waiting for the ranks of a process group, with a timeout.
+"""Exchanging a message among the ranks of a process group, with a timeout.
 
-A collective that has begun can't be taken back, so a rank with a timeout begins one only when all have
-arrived. Arrivals are counted in the group's key-value store, and a meeting that is called off leaves the
-group as if nobody had come.
+A collective that has begun can't be taken back. So a thread makes them, on a group that nothing else uses,
+and a caller may leave that thread waiting. A round has three collectives:
 
-The store may be older than the group: torchrun keeps it when it restarts a job, with the arrivals of ranks
-that have died. So each rank starts a new count when it first comes, and those that are waiting move to it. A
-count can then be completed only by ranks that are alive.
+1. One that ends when every rank has come, though some may have left since.
+2. One that says whose callers are there now. Unless all are, those who are begin another round.
+3. The messages. Only this one binds a caller.
+
+journal/private-votes.md argues the design.
 """
 
 from __future__ import annotations
 
 import contextlib
+import pickle
 import threading
 import time
-from collections.abc import Callable, Iterator
-from typing import NamedTuple, Protocol
+import weakref
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, Protocol
 
+import torch
 import torch.distributed as dist
-from torch._C._distributed_c10d import Store
 from torch.distributed.distributed_c10d import _get_process_group_store
 
 import reshard
 from reshard import _native
 
+from ._gloo import Closed, PrivateGroup
 from ._signals import interruptible
 
-#: How many ranks have ever come to a first meeting in this store. It names the count that is in use.
-NEWCOMERS_KEY = "reshard/newcomers"
-#: A key that starts with this holds a `_Count` as one number, so that every change to it is atomic.
-COUNT_KEY = "reshard/meeting"
 #: Ranks in step still arrive a little apart, so even the shortest timeout waits this long.
 MIN_WAIT_S = 2.0
-#: The pause between two looks at the count is this share of the time waited, within these bounds.
+#: A rank was in one call with another if it had been waiting this long when that one left.
+TOGETHER_S = 1.0
+#: The pause between two looks is this share of the time waited, within these bounds.
 POLL_SHARE, MIN_POLL_S, MAX_POLL_S = 0.05, 0.0005, 0.1
+LOST_TOUCH = (
+    "the ranks of the process group lost touch, and may now hold different versions; "
+    "stop serving, and start again with a new process group"
+)
+NOT_CONNECTED = (
+    "reshard couldn't connect the ranks of the process group over gloo; if all are running, set "
+    "GLOO_SOCKET_IFNAME to the interface on which they reach each other, and start again"
+)
 
 
 class _Ending(Protocol):
     def is_completed(self) -> bool: ...
 
 
-class _Count(NamedTuple):
-    #: It rises by one when all have arrived, and by two when the meeting is called off. A rank that looks
-    #: late can tell which, since no later meeting begins until it has joined the collective.
-    meeting: int
-    #: Ranks without a timeout, which have gone straight on to the collective.
-    inside: int
-    arrived: int
+@dataclass(eq=False)
+class Offer:
+    """One rank's message for one exchange, and what has come of it."""
 
+    message: bytes
+    #: Whether it stays for another round if some rank's caller has left.
+    waits_for_return: bool
+    made_at: float = field(default_factory=time.monotonic)
+    #: When the message was sent. From then on the others may get it, whatever its caller does.
+    sent_at: float | None = None
+    #: Every rank's message, or a rank that has left.
+    outcome: list[bytes] | int | None = None
 
-class _Arrival(NamedTuple):
-    """Where a rank was counted, and the count that included it."""
+    @property
+    def is_in_doubt(self) -> bool:
+        return self.sent_at is not None and self.outcome is None
 
-    key: str
-    seen: _Count
+    def messages(self) -> list[Any] | None:
+        return [pickle.loads(it) for it in self.outcome] if isinstance(self.outcome, list) else None
 
 
 class Meetings:
-    """One rank's part in the meetings of a group. All the group's users must share it."""
+    """One rank's part in the exchanges of a group. All the group's users must share it."""
 
     def __init__(self, group: dist.ProcessGroup) -> None:
-        self._store = _get_process_group_store(group)
-        self._size = dist.get_world_size(group)
-        self._is_newcomer = True
-        #: Whether a collective has shown that every rank has come, so that none will start another count.
-        self._all_have_come = False
-        self._lasting_key: str | None = None
-        #: The count in which this rank was last seen.
-        self._last_key = ""
-        self._last_decision_key: str | None = None
+        self._size, has_gloo = dist.get_world_size(group), "gloo" in dist.get_backend_config(group)
+        store = _get_process_group_store(group)
+        self._connect = partial(PrivateGroup, store, dist.get_rank(group), self._size, has_gloo)
+        #: It guards the rest, and every field of an offer.
+        self._changed = threading.Condition()
+        self._offer: Offer | None = None
+        self._left_at = 0.0
+        #: Whether a caller has come since the last roll. The others learn in the next that it has left.
+        self._was_called = False
+        self._is_closed = False
+        #: Why no exchange can ever work again.
+        self.failure: str | None = None
+        self._thread = threading.Thread(target=self._serve, name="reshard.votes", daemon=True)
+        # This runs at exit too, where a thread that came back from torch would abort the process.
+        weakref.finalize(group, self._close)
 
-    @contextlib.contextmanager
-    def meet(self, timeout: float | None) -> Iterator[BaseException | None]:
-        """Enter when this rank should begin the collective. After a `Timeout` the group is still in step.
+    def exchange(self, offer: Offer, timeout: float, *, is_interruptible: bool) -> None:
+        """Return once the offer has an outcome. If it raises, the offer is withdrawn or in doubt."""
+        with self._changed:
+            if self._thread.ident is None:
+                self._thread.start()
+            try:
+                self._wait(offer, timeout, is_interruptible)
+            finally:
+                if self._offer is offer:
+                    self._offer, self._left_at = None, time.monotonic()
 
-        A signal's handler or a cancellation ends the wait likewise. If the meeting can't be called off, the
-        block is given the error. It must join the collective without waiting, and then call `leave`.
-        """
-        interruption = None
-        with contextlib.ExitStack() as during_the_collective:
-            # If the store's host is gone, the collective finds out whether the ranks are too.
-            with contextlib.suppress(dist.DistError):
-                if self._is_newcomer:
-                    self._store.add(NEWCOMERS_KEY, 1)
-                    self._is_newcomer = False
-                arrival = self._arrive(self._store, self._key(self._store), inside=timeout is None)
-                if timeout is not None:
-                    interruption = self._wait(arrival, max(timeout, MIN_WAIT_S))
-                elif not self._all_have_come and arrival.seen.arrived < self._size:
-                    ended = threading.Event()
-                    during_the_collective.callback(self._follow_newcomers(arrival.key, ended.wait).join)
-                    during_the_collective.callback(ended.set)
-            yield interruption
-        self._all_have_come |= interruption is None
+    def _wait(self, offer: Offer, timeout: float, is_interruptible: bool) -> None:
+        end = time.monotonic() + max(timeout, MIN_WAIT_S)
+        while offer.outcome is None:
+            if self.failure is not None:
+                raise reshard.Unavailable(self.failure)
+            if offer.sent_at is not None:
+                end = max(end, offer.sent_at + MIN_WAIT_S)
+            elif self._offer is None:
+                self._offer, self._was_called = offer, True
+                self._changed.notify_all()
+            if offer.sent_at is None and is_interruptible:
+                with interruptible():
+                    _native.check_cancelled()
+            if (left := end - time.monotonic()) <= 0:
+                raise self._too_late(offer)
+            self._changed.wait(min(left, MAX_POLL_S))
 
-    def leave(self, collective: dist.Work) -> None:
-        """Go on being counted until the collective has ended. No meeting may begin before `come_back`."""
-
-        def ends_within(seconds: float) -> bool:
-            time.sleep(seconds)
-            return collective.is_completed()
-
-        if not self._all_have_come:
-            with contextlib.suppress(dist.DistError):
-                self._follow_newcomers(self._last_key, ends_within)
-
-    def come_back(self, collective: dist.Work, timeout: float | None) -> None:
-        """Wait until all ranks have come to the collective that this rank has left."""
-        if interruption := wait_for(collective, timeout, "has still not made an earlier call"):
-            raise interruption
-        self._all_have_come = True
-
-    def decide(self, vote: int, proposal: str, *, tidies: bool) -> str:
-        """The first proposal that any rank has made for this vote. Without the store, it is this one.
-
-        With `tidies`, which needs all ranks to have come to this vote, the last decision is forgotten.
-        """
-        with contextlib.suppress(dist.DistError):
-            key = f"{self._key(self._store).rpartition('/')[0]}/vote/{vote}"
-            proposal = self._store.compare_set(key, "", proposal).decode()
-            earlier, self._last_decision_key = self._last_decision_key, key
-            if tidies and earlier is not None:
-                self._store.delete_key(earlier)
-        return proposal
-
-    def _key(self, store: Store) -> str:
-        if not self._all_have_come:
-            return self._first_key(store)
-        # The first meeting's count may be left incomplete, by ranks that went in before it was started.
-        self._lasting_key = self._lasting_key or f"{COUNT_KEY}/{store.add(NEWCOMERS_KEY, 0)}/later"
-        return self._lasting_key
-
-    def _first_key(self, store: Store) -> str:
-        return f"{COUNT_KEY}/{store.add(NEWCOMERS_KEY, 0)}/first"
-
-    def _arrive(self, store: Store, key: str, *, inside: bool) -> _Arrival:
-        count = self._decode(store.add(key, self._encode(_Count(0, int(inside), 1))))
-        if count.arrived == self._size:
-            store.set(key, str(self._encode(_Count(count.meeting + 1, 0, 0))))
-        return _Arrival(key, count)
-
-    def _wait(self, arrival: _Arrival, seconds: float) -> BaseException | None:
-        (key, mine), interruption = arrival, None
-        began, count, arrived = time.monotonic(), mine, mine.arrived
-        while count.meeting == mine.meeting and count.arrived < self._size:
-            waited, arrived = time.monotonic() - began, count.arrived
-            if (current := self._key(self._store)) != key:
-                key, mine = self._arrive(self._store, current, inside=False)
-                count = mine
-            elif waited < seconds and interruption is None:
-                interruption = _sleep(_pause(waited))
-                count = self._decode(int(self._store.get(key)))
-            elif count.inside:
-                # Calling the meeting off would strand those ranks.
-                interruption = interruption or self._too_few(arrived)
-                break
-            else:
-                called_off = self._encode(_Count(mine.meeting + 2, 0, 0))
-                now = self._store.compare_set(key, str(self._encode(count)), str(called_off))
-                count = self._decode(int(now))
-        if count.meeting > mine.meeting + 1:
-            raise interruption or self._too_few(arrived)
-        self._last_key = key
-        return interruption
-
-    def _too_few(self, arrived: int) -> reshard.Timeout:
+    def _too_late(self, offer: Offer) -> reshard.Timeout:
+        if offer.is_in_doubt:
+            return reshard.Timeout(
+                "a rank of the group stopped in the middle of a vote, so this rank can't tell whether the "
+                "others went on; call again on every rank"
+            )
         return reshard.Timeout(
-            f"only {arrived} of the group's {self._size} ranks made this call in time, so none went on; "
+            f"not all of the group's {self._size} ranks made this call in time, so none went on; "
             "make it on every rank, or pass as group= only the ranks that do"
         )
 
-    def _follow_newcomers(self, key: str, ends_within: Callable[[float], bool]) -> threading.Thread:
-        """Tell each new count that this rank is inside the collective, for as long as it is."""
-        # A collective's first use of a back end waits in the store, and blocks other calls on its connection.
-        store, began = self._store.clone(), time.monotonic()
+    def _serve(self) -> None:
+        began, problem = time.monotonic(), NOT_CONNECTED
 
-        def follow(key: str) -> None:
-            with contextlib.suppress(dist.DistError):
-                while not ends_within(_pause(time.monotonic() - began)):
-                    if (current := self._first_key(store)) != key:
-                        key = self._arrive(store, current, inside=True).key
+        def pause() -> None:
+            self._check_open()
+            time.sleep(_pause(time.monotonic() - began))
 
-        follower = threading.Thread(target=follow, args=(key,), name="reshard.meeting", daemon=True)
-        follower.start()
-        return follower
+        try:
+            # Closing tells the neighbours, so that a death reaches every rank at once.
+            with contextlib.closing(self._connect(pause)) as group:
+                problem = LOST_TOUCH
+                while True:
+                    self._round(lambda mine: group.all_gather(mine, self._check_open))
+        except Exception as error:
+            with self._changed:
+                self.failure = f"{problem}: {error}"
+                self._changed.notify_all()
 
-    def _encode(self, count: _Count) -> int:
-        base = self._size + 1
-        return (count.meeting * base + count.inside) * base + count.arrived
+    def _round(self, gather: Callable[[torch.Tensor], list[torch.Tensor]]) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self._offer is not None or self._was_called or self._is_closed)
+        self._check_open()
+        gather(torch.zeros(1, dtype=torch.uint8))
 
-    def _decode(self, number: int) -> _Count:
-        rest, arrived = divmod(number, self._size + 1)
-        return _Count(*divmod(rest, self._size + 1), arrived)
+        with self._changed:
+            offer, self._was_called = self._offer, False
+            age = time.monotonic() - (self._left_at if offer is None else offer.made_at)
+        mine = torch.tensor([0 if offer is None else len(offer.message), age], dtype=torch.float64)
+        roll = [(int(length), age) for length, age in torch.stack(gather(mine)).tolist()]
+        if absent := [(age, rank) for rank, (length, age) in enumerate(roll) if not length]:
+            absence, rank = min(absent)
+            # Ranks that waited together give up together. Others came after it had left, and await its retry.
+            were_together = any(length and age > absence + TOGETHER_S for length, age in roll)
+            self._end(offer, rank, is_final=were_together)
+            return
+
+        assert offer is not None
+        with self._changed:
+            is_sent = self._offer is offer
+            offer.sent_at = time.monotonic() if is_sent else None
+        # A pickle never starts with a zero, so that stands for a caller which has left since the roll.
+        padded = bytearray(offer.message if is_sent else b"").ljust(max(length for length, _ in roll), b"\0")
+        gathered = gather(torch.frombuffer(padded, dtype=torch.uint8))
+        messages = [it[:length].numpy().tobytes() for it, (length, _) in zip(gathered, roll, strict=True)]
+        leavers = (rank for rank, it in enumerate(messages) if not it[0])
+        self._end(offer, next(leavers, messages), is_final=True)
+
+    def _end(self, offer: Offer | None, outcome: list[bytes] | int, *, is_final: bool) -> None:
+        with self._changed:
+            if offer is not None and (is_final or not offer.waits_for_return):
+                offer.outcome = outcome
+                if self._offer is offer:
+                    self._offer, self._left_at = None, time.monotonic()
+                self._changed.notify_all()
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise Closed("it has been destroyed")
+
+    def _close(self) -> None:
+        self._is_closed = True
+        # A forked child has the lock without the thread, and the collector may call this on the thread.
+        if self._thread.is_alive() and self._thread is not threading.current_thread():
+            with self._changed:
+                self._changed.notify_all()
+            self._thread.join(MIN_WAIT_S)
 
 
-def wait_for(work: _Ending, timeout: float | None, lapse: str) -> BaseException | None:
-    """It returns what ended the wait early, if anything. A timeout says `lapse` of the missing rank."""
+def wait_for(work: _Ending, timeout: float | None, lapse: str) -> None:
+    """A timeout says `lapse` of the missing rank."""
     began = time.monotonic()
     while not work.is_completed():
         waited = time.monotonic() - began
         if timeout is not None and waited >= max(timeout, MIN_WAIT_S):
-            return reshard.Timeout(f"a rank of the group {lapse}; call again")
-        if interruption := _sleep(_pause(waited)):
-            return interruption
-    return None
-
-
-def _sleep(seconds: float) -> BaseException | None:
-    """It returns what interrupted it, since a rank that just left would stay in the count."""
-    try:
+            raise reshard.Timeout(f"a rank of the group {lapse}; call again")
         with interruptible():
             _native.check_cancelled()
-            time.sleep(seconds)
-    except BaseException as interruption:
-        return interruption
-    return None
+            time.sleep(_pause(waited))
 
 
 def _pause(waited: float) -> float:

@@ -1,8 +1,8 @@
 """The asynchronous saves that are using a process group.
 
-`dcp.async_save` makes its collective calls on a thread of its own, and on the group that it was given. Any
-other thread's collective would meet a different one of them on each rank. Every rank has called the same
-saves by the same call, so waiting for those puts the collectives in one order everywhere.
+`dcp.async_save` makes its collective calls and its votes on a thread of its own. Any other thread's would
+meet a different one of them on each rank. Every rank has called the same saves by the same call, so waiting
+for those puts the calls in one order everywhere.
 
 The saves are found by their threads, since those of another writer run none of our code, and may be older
 than this module's import. A save in process mode has a group of its own.
@@ -38,8 +38,7 @@ class EarlierSaves:
     def wait(self, timeout: float | None) -> None:
         """Return when they have ended on this rank, whether they succeeded or not."""
         lapse = "is still making an asynchronous save on it, which can be given a process_group of its own"
-        if interruption := wait_for(self, timeout, lapse):
-            raise interruption
+        wait_for(self, timeout, lapse)
 
     def _may_use(self, thread: threading.Thread) -> bool:
         """A thread that is just beginning or ending doesn't tell, so it counts for that moment."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import secrets
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
@@ -35,8 +36,6 @@ class _Vote(NamedTuple):
     compared_keys: int | None
     #: Whether the rank applies through code that may fail.
     may_fail: bool
-    #: What the rank is listed as.
-    name: str
 
 
 class _Attempt(NamedTuple):
@@ -63,8 +62,9 @@ class Subscriber(Closing):
         model: The model's name. It needn't exist yet.
         target: A module, a dict of tensors, or a function that returns one. It is looked at on every call.
             What `state_dict()` returned is refused.
-        name: What `Store.readers` lists it as. A group is one reader, so all its ranks give the same. The
-            default has the host and the process of the rank that came first, and a random part.
+        name: What `Store.readers` lists it as. All ranks of a group give the same, and pair their votes by
+            it. Only a model's first subscriber on a group may go without. The default has the host and the
+            process of the rank that came first, and a random part.
         group: The ranks of one replica. `fetch`, `stage` and `apply` are then collective: all ranks stage the
             same version, and apply it only if all have it. Without it, every rank goes its own way.
         strict: Whether missing or unexpected keys raise `KeyMismatch`. It is always raised if no key matches.
@@ -96,6 +96,7 @@ class Subscriber(Closing):
         self.missing_keys: list[str] = []
         self.unexpected_keys: list[str] = []
         self._model, self._strict, self._team = model, strict, Team(group)
+        self._team.check_name(model, name)
         self._compared_keys: int | None = None
         self._reads = False
         self._turns = Turns()
@@ -105,16 +106,26 @@ class Subscriber(Closing):
         try:
             if name is None and self._team.size > 1:
                 name = self._team.first_given("reader", group_name())
+            # Replicas may have one name, so the list tells them apart by this.
+            group_id = int(self._team.first_given("group", str(secrets.randbits(64))))
             # The target's reader isn't listed, since it may fill only host buffers.
-            self._listing = store._listing(model, name, self._team.rank, self._team.size)
+            self._listing = store._listing(model, name, self._team.rank, self._team.size, group=group_id)
         except BaseException:
             self._target.close()
             raise
-        self._seat = self._team.seat(model)
+        self._free_name = self._team.enrol(model, self.name, self)
+
+    @property
+    def name(self) -> str:
+        """What it is listed as."""
+        return self._listing.name
 
     @property
     def version(self) -> int | None:
-        """The version that the target holds. It is None at first, and after a load that failed halfway."""
+        """The version that the target holds.
+
+        It is None at first, after a load that failed halfway, and after a vote whose outcome was lost.
+        """
         return self._target.version
 
     @property
@@ -158,7 +169,7 @@ class Subscriber(Closing):
 
     def close(self) -> None:
         """Release the staged versions, and end a wait in another thread."""
-        self._seat.close()
+        self._free_name()
         self._listing.close()
         self._target.close()
 
@@ -167,13 +178,17 @@ class Subscriber(Closing):
         self, operation: str, version: object, timeout: float | None
     ) -> Iterator[tuple[Call, float | None]]:
         """One call's turn at the target. It gives the call's votes, and what is left of `timeout`."""
-        name = f"{operation} of model {self._model!r}"
+        name = f"{operation} of model {self._model!r} by {self.name!r}"
         # A rank that a signal took out of the call after its vote would stay behind the others.
         with self._turns.take(timeout) as left, deferred() if self._team.size > 1 else nullcontext():
+            call = self._team.call(name, left, str(version))
             try:
-                call = self._team.call(name, left, str(version), self._seat)
                 yield call, call.timeout
             finally:
+                if call.is_in_doubt and operation != "stage":
+                    # The other ranks may have applied the version.
+                    self._target.version = None
+                    self._listing.set(None)
                 self._target.let_go()
 
     def _stage(
@@ -207,8 +222,6 @@ class Subscriber(Closing):
                 # Every rank resolves the version itself, so that none waits for another before it pulls.
                 look = self._target.look if applies else self._target.look_to_stage
                 votes = call.agree(lambda: attempt(look()))
-                if len(given := sorted({vote.name for vote in votes})) > 1:
-                    raise InvalidArgument(f"a group is one reader, but its ranks have the names {given}")
                 tried = None
                 while len({vote.version for vote in votes}) > 1:
                     # A rank that didn't get the version which was tried has moved on, and the others follow.
@@ -216,7 +229,7 @@ class Subscriber(Closing):
                     votes, tried = call.agree(partial(catch_up, votes[self._team.rank], ahead)), ahead.version
                 return self._check(call, votes)
 
-            may_fail = call.all_or_none(agree) if applies else agree()
+            may_fail = agree()
             unless_returned.pop_all()
         return attempts[-1], may_fail
 
@@ -240,7 +253,7 @@ class Subscriber(Closing):
         keys = self._target.keys
         token = hash((tuple(keys.missing), tuple(keys.unexpected), bool(keys.read)))
         may_fail = look.may_fail or (checked is not None and checked.may_fail)
-        return _Vote(staged.version, asked, token, self._compared_keys, may_fail, self._listing.name)
+        return _Vote(staged.version, asked, token, self._compared_keys, may_fail)
 
     def _check(self, call: Call, votes: list[_Vote]) -> bool:
         """Raise on all ranks unless they have one version, whose keys fit. Tell if applying it may fail."""
@@ -290,7 +303,7 @@ class Subscriber(Closing):
             attempts.append(_Attempt(look, staged, self._target.check_tensors(staged, deadline.left())))
             return self._vote(attempts[0], staged.version)
 
-        may_fail = call.all_or_none(lambda: self._check(call, call.agree(check)))
+        may_fail = self._check(call, call.agree(check))
         return self._apply(call, attempts[0], may_fail)
 
 

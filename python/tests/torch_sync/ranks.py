@@ -52,7 +52,8 @@ class Ranks:
                 try:
                     failure, results[rank] = pipe.recv()
                 except EOFError:
-                    failure = None if rank == dying else "it died"
+                    self._processes[rank].join()
+                    failure = None if rank == dying else f"it exited with {self._processes[rank].exitcode}"
                 if dying is not None:
                     # gloo only wakes a rank when its neighbour goes, so survivors exit as real workers would.
                     self._processes[rank].kill()
@@ -103,7 +104,7 @@ def _serve(rank: int, url: str, meeting: Path, pipe: Connection) -> None:
         function, arguments = pipe.recv()
         # Each run is a program of its own, which no earlier one's retries leave in doubt.
         for standing in _team._standings.values():
-            standing.lead = None
+            standing.lead = 0
         try:
             pipe.send((None, function(store, *arguments)))
         except BaseException:

@@ -1,10 +1,12 @@
 """Ranks act only when they are in the same call."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -12,7 +14,7 @@ import torch
 import torch.distributed as dist
 
 import reshard
-from reshard.torch import Part, Publisher, Subscriber, _meeting
+from reshard.torch import Part, Publisher, Subscriber, _gloo, _meeting
 
 from .traits import publish
 
@@ -31,9 +33,9 @@ def two_versions(store, model) -> None:
 class Replica:
     """This rank's part of a replica that has version 1."""
 
-    def __init__(self, store, model: str) -> None:
+    def __init__(self, store, model: str, name: str = "policy") -> None:
         self.weights, self.on_look = torch.zeros(2), lambda: None
-        self.open = lambda: Subscriber(store, model, self._target, group=dist.group.WORLD)
+        self.open = lambda: Subscriber(store, model, self._target, name=name, group=dist.group.WORLD)
         self.subscriber = self.open()
         self.subscriber.fetch(1)
 
@@ -47,6 +49,31 @@ class Replica:
 
 def is_odd_one() -> bool:
     return dist.get_rank() == ODD_ONE
+
+
+@contextlib.contextmanager
+def around_ballots(action):
+    """Call `action(exchange)` in place of the collective that exchanges this rank's ballots."""
+    gather = _gloo.PrivateGroup.all_gather
+
+    def instead(group, mine: torch.Tensor, *arguments):
+        exchange = partial(gather, group, mine, *arguments)
+        return action(exchange) if len(mine) > 2 else exchange()
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(_gloo.PrivateGroup, "all_gather", instead)
+        yield
+
+
+def when_waiting(subscriber: Subscriber, action) -> None:
+    """Call `action` on another thread once this rank waits for the others in a vote."""
+
+    def watch() -> None:
+        while subscriber._team._standing.meetings._offer is None:
+            time.sleep(0.01)
+        action()
+
+    threading.Thread(target=watch, daemon=True).start()
 
 
 def come_late_to(call, *arguments) -> None:
@@ -77,17 +104,14 @@ def test_a_late_apply_is_not_carried_by_the_others_next_stage(ranks, model, two_
 def give_up_beside_ranks_without_a_timeout(store, model: str, has_met: bool) -> None:
     """Rank 0 alone has a timeout, and the late rank comes only once that has given up twice."""
     weights, group, signals = torch.zeros(2), dist.new_group(), dist.new_group([0, ODD_ONE])
+    marks = dist.distributed_c10d._get_default_store().clone()
     with Subscriber(store, model, {"w": weights}, group=group) as subscriber:
         if has_met:
             subscriber.fetch(1)
+        if dist.get_rank() not in (0, ODD_ONE):
+            when_waiting(subscriber, lambda: marks.add(model, 1))
         if dist.get_rank() == 0:
-            meetings = subscriber._team._standing.meetings
-            if not has_met:
-                # A newcomer starts a new count, to which the others take a moment to move.
-                meetings._store.add(_meeting.NEWCOMERS_KEY, 1)
-                meetings._is_newcomer = False
-            # Once the others are in the collective, the meeting can't be called off.
-            while meetings._decode(meetings._store.add(meetings._key(meetings._store), 0)).inside < 6:
+            while marks.add(model, 0) < 6:
                 time.sleep(0.01)
             for _ in range(2):
                 with pytest.raises(reshard.Timeout):
@@ -98,7 +122,7 @@ def give_up_beside_ranks_without_a_timeout(store, model: str, has_met: bool) -> 
                 dist.barrier(signals)
             with pytest.raises(reshard.Timeout, match="gave up"):
                 subscriber.fetch(2, timeout=PATIENT_S if is_odd_one() else None)
-        # The answer that rank 0 left behind is not taken for its part in this.
+        # Nothing that rank 0 left behind is taken for its part in this.
         dist.barrier(group)
         assert not weights.eq(2).any()
         assert subscriber.fetch(2) == 2 and weights.eq(2).all()
@@ -110,18 +134,14 @@ def test_a_rank_keeps_its_timeout_beside_one_that_has_none(ranks, model, two_ver
 
 
 def pause_a_rank_that_waits(store, model: str) -> None:
-    """One rank comes first, and is stopped once it has been counted. It goes on when all others have left."""
-    replica, processes, sleep = Replica(store, model), [0] * dist.get_world_size(), _meeting._sleep
+    """One rank comes first, and is stopped while it waits. It goes on when all others have left."""
+    replica, processes = Replica(store, model), [0] * dist.get_world_size()
     dist.all_gather_object(processes, os.getpid())
     staged = replica.subscriber.stage(2)
     others = dist.new_group([it for it in range(len(processes)) if it != ODD_ONE])
 
-    def stop_once(_seconds: float) -> None:
-        _meeting._sleep = sleep
-        signal.raise_signal(signal.SIGSTOP)
-
     if is_odd_one():
-        _meeting._sleep = stop_once
+        when_waiting(replica.subscriber, lambda: os.kill(os.getpid(), signal.SIGSTOP))
     else:
         while "\nState:\tT" not in Path(f"/proc/{processes[ODD_ONE]}/status").read_text():
             time.sleep(0.01)
@@ -142,7 +162,7 @@ def test_a_rank_that_is_paused_while_it_waits_holds_up_no_call_with_a_timeout(ra
 
 
 def poll_two_subscribers(store, first: str, second: str) -> None:
-    policy, other = Replica(store, first), Replica(store, second)
+    policy, other = Replica(store, first), Replica(store, second, "other")
     come_late_to(policy.subscriber.fetch, 2)
     other.subscriber.fetch(2, timeout=PATIENT_S)
     assert policy.holds(1) and other.holds(2)
@@ -163,6 +183,34 @@ def reopen_on_one_rank(store, model: str) -> None:
 
 def test_one_rank_may_make_a_new_subscriber(ranks, model, two_versions):
     ranks.run(reopen_on_one_rank, model)
+
+
+def make_further_subscribers(store, model: str) -> None:
+    def make(name: str | None = None, of: str = model) -> Subscriber:
+        return Subscriber(store, of, {"w": torch.zeros(2)}, name=name, group=dist.group.WORLD)
+
+    def refused(name: str | None) -> None:
+        with pytest.raises(reshard.InvalidArgument, match="pass a name= that no open one has"):
+            make(name)
+
+    with make() as first, make("second") as second, make(of=f"{model}-other") as other:
+        for name in (None, first.name, "second"):
+            refused(name)
+        assert [it.fetch() for it in (first, second, other)] == [2, 2, 2]
+    refused(None)
+    with make(first.name) as again:
+        first.close()
+        refused(first.name)
+        assert again.fetch(1) == 1
+    # One that nothing refers to isn't open, whenever the collector runs.
+    cycle = [make("dropped")]
+    cycle.append(cycle)
+    del cycle
+    make("dropped").close()
+
+
+def test_a_models_further_subscribers_need_a_name_that_no_open_one_has(ranks, model, two_versions):
+    ranks.run(make_further_subscribers, model)
 
 
 def make_different_calls(store, model: str) -> None:
@@ -192,15 +240,14 @@ def interrupt_one_rank_as_it_stages(store, model: str) -> None:
 
 
 def interrupt_one_rank_in_the_vote(store, model: str) -> None:
-    replica, gather = Replica(store, model), dist.all_gather_object
+    replica = Replica(store, model)
 
-    def gather_and_be_interrupted(*arguments, **keywords) -> None:
-        gather(*arguments, **keywords)
-        signal.raise_signal(signal.SIGINT)
+    def be_interrupted(exchange):
+        os.kill(os.getpid(), signal.SIGINT)
+        return exchange()
 
     if is_odd_one():
-        with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
-            patch.setattr(dist, "all_gather_object", gather_and_be_interrupted)
+        with around_ballots(be_interrupted), pytest.raises(KeyboardInterrupt):
             replica.subscriber.fetch(2)
     else:
         replica.subscriber.fetch(2)
@@ -210,11 +257,11 @@ def interrupt_one_rank_in_the_vote(store, model: str) -> None:
 def interrupt_one_rank_as_it_waits(store, model: str) -> None:
     replica = Replica(store, model)
     if is_odd_one():
-        with pytest.MonkeyPatch.context() as patch, pytest.raises(KeyboardInterrupt):
-            patch.setattr(_meeting, "_pause", lambda _: signal.raise_signal(signal.SIGINT) or 0)
+        when_waiting(replica.subscriber, lambda: os.kill(os.getpid(), signal.SIGINT))
+        with pytest.raises(KeyboardInterrupt):
             replica.subscriber.fetch(2, timeout=PATIENT_S)
     dist.barrier()
-    # Were its arrival still counted, the others would go into the collective without it.
+    # Were its ballot still counted, the others would go on without it.
     if not is_odd_one():
         with pytest.raises(reshard.Timeout):
             replica.subscriber.fetch(2, timeout=0)
@@ -223,7 +270,7 @@ def interrupt_one_rank_as_it_waits(store, model: str) -> None:
 
 
 def cancel_the_wait_for_an_absent_rank(store, model: str) -> None:
-    replica, waits, pause = Replica(store, model), threading.Event(), _meeting._pause
+    replica, waits = Replica(store, model), threading.Event()
 
     async def fetch() -> None:
         fetching = asyncio.create_task(reshard.to_thread(replica.subscriber.fetch, 2))
@@ -232,8 +279,8 @@ def cancel_the_wait_for_an_absent_rank(store, model: str) -> None:
         await fetching
 
     if is_odd_one():
-        with pytest.MonkeyPatch.context() as patch, pytest.raises(asyncio.CancelledError):
-            patch.setattr(_meeting, "_pause", lambda waited: waits.set() or pause(waited))
+        when_waiting(replica.subscriber, waits.set)
+        with pytest.raises(asyncio.CancelledError):
             asyncio.run(fetch())
     dist.barrier()
     assert replica.holds(1) and replica.subscriber.fetch(2) == 2

@@ -1,12 +1,11 @@
 """A late rank's call may pass for the others' next. That is right for a retry, and else leaves it behind."""
 
-import contextlib
+from functools import partial
 
 import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
-from known import known_bug
 
 import reshard
 from reshard.torch import CheckpointWriter, Subscriber
@@ -43,7 +42,7 @@ def go_on_to_another_subscriber(store, model: str, other: str) -> None:
     policy, weights = Replica(store, model), torch.zeros(2)
 
     def open_reference() -> Subscriber:
-        return Subscriber(store, model, {"w": weights}, group=dist.group.WORLD)
+        return Subscriber(store, model, {"w": weights}, name="reference", group=dist.group.WORLD)
 
     reference = None if other.startswith("made later") else open_reference()
     if other.startswith("used"):
@@ -51,8 +50,6 @@ def go_on_to_another_subscriber(store, model: str, other: str) -> None:
     if other.endswith("after a restart"):
         reopen(policy, is_odd_one())
         policy.subscriber.fetch(1)
-    if other.endswith("after a retry"):
-        be_late(policy, not is_odd_one())
     be_late(policy, is_odd_one())
     if other.endswith("as it restarts"):
         reopen(policy, is_odd_one())
@@ -70,42 +67,42 @@ def go_on_to_another_subscriber(store, model: str, other: str) -> None:
         "made later",
         "used, after a restart",
         "used, as it restarts",
-        "made later, after a retry",
     ],
 )
 def test_a_rank_that_stayed_behind_does_not_vote_for_another_subscriber(ranks, model, other):
     ranks.run(go_on_to_another_subscriber, model, other)
 
 
-def restart_while_behind(store, model: str) -> bool:
-    policy = Replica(store, model)
+def restart_while_behind(store, model: str) -> None:
+    policy, weights = Replica(store, model), torch.zeros(2)
     be_late(policy, is_odd_one())
     # The late rank restarts its first subscriber, and the others go on to a second.
     reopen(policy, is_odd_one())
-    reference = (
-        Subscriber(store, model, {"w": torch.zeros(2)}, group=dist.group.WORLD) if not is_odd_one() else None
-    )
-    with contextlib.suppress(reshard.Timeout):
-        (reference or policy.subscriber).fetch(2, timeout=PATIENT_S / 4)
-    return bool(policy.weights.eq(2).all())
+    catch_up(policy, is_odd_one())
+    with Subscriber(store, model, {"w": weights}, name="reference", group=dist.group.WORLD) as reference:
+        assert reference.fetch(2, timeout=PATIENT_S) == 2
+    assert policy.weights.eq(1).all() and weights.eq(2).all()
 
 
-@known_bug("restart-passes-for-a-new-subscriber", certain=True)
 def test_a_restart_of_a_rank_that_is_behind_is_no_new_subscriber(ranks, model):
-    assert len(set(ranks.run(restart_while_behind, model))) == 1
+    ranks.run(restart_while_behind, model)
 
 
-def cross_with_equal_counts(store, model: str) -> None:
-    policy, reference = Replica(store, model), Replica(store, model)
+def cross_with_equal_counts(store, model: str, is_made_later: bool) -> None:
+    policy, weights = Replica(store, model), torch.zeros(2)
+    make = partial(Subscriber, store, model, {"w": weights}, name="reference", group=dist.group.WORLD)
+    if not is_made_later:
+        (reference := make()).fetch(1)
     be_late(policy, not is_odd_one())
     be_late(policy, is_odd_one())
-    with pytest.raises(reshard.InvalidArgument, match="different subscribers"):
-        (policy if is_odd_one() else reference).subscriber.fetch(2, timeout=PATIENT_S)
-    assert policy.holds(1) and reference.holds(1)
+    with pytest.raises(reshard.InvalidArgument, match=r"different calls.*'policy'.*'reference'"):
+        (policy.subscriber if is_odd_one() else make() if is_made_later else reference).fetch(2)
+    assert policy.holds(1) and not weights.eq(2).any()
 
 
-def test_subscribers_stay_apart_when_a_retry_hides_who_is_behind(ranks, model):
-    ranks.run(cross_with_equal_counts, model)
+@pytest.mark.parametrize("is_made_later", [False, True])
+def test_subscribers_stay_apart_when_a_retry_hides_who_is_behind(ranks, model, is_made_later):
+    ranks.run(cross_with_equal_counts, model, is_made_later)
 
 
 def go_on_to_a_save(store, model: str) -> None:
@@ -122,7 +119,7 @@ def test_a_rank_that_stayed_behind_catches_up_at_a_save(ranks, store, model):
 
 
 def retry_and_reopen(store, model: str) -> None:
-    replicas = [Replica(store, model), Replica(store, model)]
+    replicas = [Replica(store, model), Replica(store, model, "reference")]
 
     def fetch_all(version: int) -> None:
         for replica in replicas:
@@ -145,10 +142,8 @@ def reopen_a_rank_that_retried(store, model: str) -> None:
     replica = Replica(store, model)
     be_late(replica, is_odd_one())
     reopen(replica, dist.get_rank() == ODD_ONE + 1)
-    # That rank may as well have gone on to a second subscriber, until the others have given up one call.
-    catch_up(replica, dist.get_rank() != ODD_ONE + 1)
     assert replica.subscriber.fetch(2, timeout=PATIENT_S) == 2 and replica.holds(2)
 
 
-def test_a_restart_by_a_rank_that_retried_costs_the_others_one_timeout(ranks, model):
+def test_a_restart_by_a_rank_that_retried_costs_the_others_nothing(ranks, model):
     ranks.run(reopen_a_rank_that_retried, model)

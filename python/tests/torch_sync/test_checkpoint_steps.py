@@ -80,7 +80,7 @@ def save_in_torchs_process(rank: int, url: str, model: str, folder) -> None:
     store, mode = reshard.connect(url), {"async_checkpointer_type": AsyncCheckpointerType.PROCESS}
 
     if rank == 0:
-        with pytest.raises(reshard.Timeout, match="1 of the group's 2 ranks"):
+        with pytest.raises(reshard.Timeout, match="not all of the group's 2 ranks"):
             dcp.async_save(
                 at(0), storage_writer=CheckpointWriter(store, f"{model}-missed", timeout=0), **mode
             )

@@ -1,61 +1,23 @@
 """Failures that could leave a replica or an engine with parts of two versions."""
 
 import contextlib
+import itertools
 import os
 import shutil
-import socket
-import time
+import signal
 from pathlib import Path
-from unittest import mock
 
 import pytest
 import torch
 import torch.distributed as dist
-from known import known_bug
+from conftest import listed
 
 import reshard
-from reshard.torch import Subscriber, _meeting, _referee, _spool, iter_weights
+from reshard.torch import Subscriber, _gloo, _spool, iter_weights
 
-from .ranks import PATIENCE, same_bits
+from .ranks import same_bits
+from .test_calls import ODD_ONE, PATIENT_S, Replica, around_ballots, is_odd_one
 from .traits import publish
-
-
-class GoneStore:
-    def __getattr__(self, _name: str):
-        raise dist.DistNetworkError("Connection reset by peer")
-
-
-def lose_the_last_message_of_a_vote(store, model: str, first: str, call: str) -> tuple[int | None, float]:
-    """Rank 0's collective fails after the others' have ended, as when its neighbour dies just then."""
-    gather, decide, fails = dist.all_gather_object, _meeting.Meetings.decide, dist.get_rank() == 0
-
-    def gather_and_fail(*arguments, **keywords) -> None:
-        gather(*arguments, **keywords)
-        raise RuntimeError("Connection closed by peer")
-
-    def decide_in_order(meetings, *arguments, **keywords) -> str:
-        if first == "the store's host":
-            meetings._store = GoneStore()
-        if is_second := fails != (first == "the failure"):
-            dist.barrier()
-        decision = decide(meetings, *arguments, **keywords)
-        if not is_second:
-            dist.barrier()
-        return decision
-
-    weights = torch.zeros(2)
-    with Subscriber(store, model, {"w": weights}, group=dist.new_group()) as subscriber:
-        subscriber.fetch(1)
-        last = subscriber.stage(2).apply if call == "apply" else lambda: subscriber.fetch(2)
-        with pytest.MonkeyPatch.context() as patch, contextlib.suppress(reshard.Unavailable):
-            patch.setattr(_meeting.Meetings, "decide", decide_in_order)
-            if fails:
-                patch.setattr(dist, "all_gather_object", gather_and_fail)
-            assert last() == 2
-        if fails or subscriber.version == 1:
-            with pytest.raises(reshard.Unavailable, match="stop serving"):
-                subscriber.fetch(1)
-        return subscriber.version, weights[0].item()
 
 
 @pytest.fixture
@@ -64,107 +26,88 @@ def two_versions(store, model) -> None:
         publish(store, model, {"w": torch.full((2,), value)})
 
 
+def lose_the_last_message_of_a_vote(store, model: str, call: str) -> tuple[int | None, float]:
+    """Rank 0's collective fails after the others' have ended, as when its neighbour dies just then."""
+    weights, all_ended = torch.zeros(2), dist.new_group()
+
+    def fail_afterwards(exchange):
+        ballots = exchange()
+        dist.barrier(all_ended)
+        if dist.get_rank() == 0:
+            raise RuntimeError("Connection closed by peer")
+        return ballots
+
+    with Subscriber(store, model, {"w": weights}, name="replica", group=dist.new_group()) as subscriber:
+        subscriber.fetch(1)
+        last = subscriber.stage(2).apply if call == "apply" else lambda: subscriber.fetch(2)
+        with around_ballots(fail_afterwards), contextlib.suppress(reshard.Unavailable):
+            assert last() == 2
+        listed(store, model, {"replica": None})
+        with pytest.raises(reshard.Unavailable, match="stop serving"):
+            subscriber.fetch(1)
+        dist.barrier()
+        return subscriber.version, weights[0].item()
+
+
 @pytest.mark.parametrize("call", ["fetch", "apply"])
-@pytest.mark.parametrize(("first", "version"), [("the failure", 1), ("the others", 2)])
-def test_the_survivors_of_a_death_in_the_vote_hold_one_version(
-    ranks, model, two_versions, first, version, call
-):
-    assert set(ranks.run(lose_the_last_message_of_a_vote, model, first, call)) == {(version, version)}
+def test_a_rank_that_cannot_learn_a_votes_outcome_raises_and_has_no_version(ranks, model, two_versions, call):
+    assert ranks.run(lose_the_last_message_of_a_vote, model, call) == [(None, 1)] + [(2, 2)] * 7
 
 
-def test_they_do_so_even_if_the_groups_store_has_died_too(ranks, model, two_versions):
-    assert len(set(ranks.run(lose_the_last_message_of_a_vote, model, "the store's host", "fetch"))) == 1
+def stop_inside_a_vote(store, model: str, collective: int) -> None:
+    """One rank stops before this collective of a vote, until all the others have left their call."""
+    replica, gather = Replica(store, model), _gloo.PrivateGroup.all_gather
+    others = dist.new_group([it for it in range(dist.get_world_size()) if it != ODD_ONE])
+    made, pid = itertools.count(), [os.getpid()]
+    dist.broadcast_object_list(pid, ODD_ONE)
+    staged = replica.subscriber.stage(2)
 
-
-def lose_the_referee_too(store, model: str, first: str) -> tuple[int | None, float]:
-    def refuse(*_arguments) -> None:
-        raise ConnectionRefusedError
+    def stop_and_gather(*arguments):
+        if next(made) == collective:
+            os.kill(os.getpid(), signal.SIGSTOP)
+        return gather(*arguments)
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(socket, "create_connection", refuse)
-        return lose_the_last_message_of_a_vote(store, model, first, "fetch")
+        if is_odd_one():
+            patch.setattr(_gloo.PrivateGroup, "all_gather", stop_and_gather)
+            with contextlib.suppress(reshard.Timeout):
+                staged.apply(timeout=0 if collective < 2 else PATIENT_S)
+        else:
+            with pytest.raises(reshard.Timeout):
+                staged.apply(timeout=3)
+            # Only a rank that has sent its ballot is in doubt.
+            assert replica.subscriber.version == (None if collective == 2 else 1)
+            assert replica.weights.eq(1).all()
+            dist.barrier(others)
+            os.kill(pid[0], signal.SIGCONT)
+    dist.barrier()
+    # Ranks may ask in different ways only if they are known to be in step.
+    assert replica.subscriber.fetch(2 if is_odd_one() else None) == 2 and replica.holds(2)
 
 
-@pytest.mark.parametrize(
-    "first",
-    ["the failure", pytest.param("the store's host", marks=known_bug("rank-dies-in-the-vote", certain=True))],
-)
-def test_they_do_so_without_the_referee(ranks, model, two_versions, first):
-    assert len(set(ranks.run(lose_the_referee_too, model, first))) == 1
+@pytest.mark.parametrize("collective", range(3))
+def test_a_rank_that_stops_inside_a_vote_holds_up_no_call_with_a_timeout(
+    ranks, model, two_versions, collective
+):
+    ranks.run(stop_inside_a_vote, model, collective)
 
 
-def ask_the_referee_late(store, model: str) -> None:
-    marks, others = dist.distributed_c10d._get_default_store(), dist.get_world_size() - 1
-    connect = socket.create_connection
-
-    def connect_late(*arguments) -> socket.socket:
-        if dist.get_rank() < others:
-            time.sleep(0.3)
-            marks.add(f"{model}/asked", 1)
-        return connect(*arguments)
-
-    with (
-        pytest.MonkeyPatch.context() as patch,
-        Subscriber(store, model, {"w": torch.zeros(2)}, group=dist.new_group()) as subscriber,
-    ):
-        for limit in ("LINGER_S", "ANSWER_S", "QUESTION_S"):
-            patch.setattr(_referee, limit, PATIENCE.total_seconds())
-        patch.setattr(socket, "create_connection", connect_late)
-        for version in (1, 2):
-            subscriber.fetch(version)
-            asked = marks.add(f"{model}/asked", 0)
+def stop_between_votes(store, model: str) -> None:
+    """A first fetch has a second vote, in which the ranks compare their keys."""
+    weights = torch.zeros(2)
+    with Subscriber(store, model, {"w": weights}, group=dist.group.WORLD) as subscriber:
+        check = subscriber._check
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(reshard.Timeout):
+            if is_odd_one():
+                patch.setattr(subscriber, "_check", lambda *it: [dist.barrier(), check(*it)][1])
+            subscriber.fetch(timeout=5)
+        if not is_odd_one():
             dist.barrier()
-            assert dist.get_rank() < others or asked == version * others
+        assert not weights.any() and subscriber.fetch() == 2
 
 
-def test_no_rank_needs_the_last_once_that_has_left_the_call(ranks, model, two_versions):
-    ranks.run(ask_the_referee_late, model)
-
-
-def test_a_referee_that_has_missed_one_question_is_asked_the_next(monkeypatch):
-    host, guest = _referee.Referee(), _referee.Referee()
-    monkeypatch.setattr(_referee, "ANSWER_S", PATIENCE.total_seconds())
-    monkeypatch.setattr(_referee, "QUESTION_S", PATIENCE.total_seconds())
-    guest.use(host.host(dist.HashStore(), 2))
-    assert guest.decide(1, "first") == "first"
-    with mock.patch.object(socket, "create_connection", side_effect=TimeoutError):
-        assert guest.decide(2, "own") == "own"
-    assert [guest.decide(3, it) for it in ("first", "second")] == ["first", "first"]
-
-
-def outlive_the_stores_host(rank: int, url: str, model: str, folder: Path) -> None:
-    """Rank 0 hosts the store, and dies in a vote, which ends on rank 1 and fails on rank 2."""
-    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
-    marks, weights = dist.FileStore(str(folder / "marks"), -1), torch.zeros(2)
-    marks.set_timeout(PATIENCE)
-    port = int(marks.get("port")) if rank else 0
-    shared = dist.TCPStore("127.0.0.1", port, 3, rank == 0, PATIENCE, wait_for_workers=False)
-    marks.set("port", str(shared.port))
-    dist.init_process_group("gloo", store=shared, timeout=PATIENCE, rank=rank, world_size=3)
-    gather = dist.all_gather_object
-
-    def gather_and_part(*arguments, **keywords) -> None:
-        gather(*arguments, **keywords)
-        marks.set(f"gathered {rank}", "yes")
-        if rank == 0:
-            marks.wait(["gathered 1", "gathered 2", "ended 1"])
-            os._exit(0)
-        if rank == 2:
-            with contextlib.suppress(dist.DistError):
-                shared.wait(["never"])
-            raise RuntimeError("Connection closed by peer")
-
-    with reshard.connect(url) as store:
-        subscriber = Subscriber(store, model, {"w": weights}, group=dist.group.WORLD)
-        subscriber.fetch(1)
-        dist.all_gather_object = gather_and_part
-        subscriber.fetch(2)
-        marks.set(f"ended {rank}", "yes")
-        assert weights.eq(2).all()
-
-
-def test_a_survivor_follows_what_the_store_decided_before_it_died(cluster, model, two_versions, tmp_path):
-    torch.multiprocessing.spawn(outlive_the_stores_host, (cluster.url, model, tmp_path), nprocs=3)
+def test_nor_does_one_that_stops_between_two_votes(ranks, model, two_versions):
+    ranks.run(stop_between_votes, model)
 
 
 @pytest.fixture

@@ -90,7 +90,7 @@ def _two_replicas(store, model, named):
     name = f"replica-{rank // 4}" if named else None
     with Subscriber(store, model, torch.nn.Linear(4, 4), name=name, group=group) as subscriber:
         names = [None] * 8
-        dist.all_gather_object(names, (subscriber._listing.name, f"{socket.gethostname()}:{os.getpid()}"))
+        dist.all_gather_object(names, (subscriber.name, f"{socket.gethostname()}:{os.getpid()}"))
         first, second = names[0][0], names[4][0]
         processes = [it for _, it in names]
         assert named or (first[:-9] in processes[:4] and second[:-9] in processes[4:])
@@ -109,10 +109,22 @@ def test_a_group_is_one_reader_that_needs_all_its_ranks(ranks, model, two_versio
     ranks.run(_two_replicas, model, named)
 
 
+def _two_replicas_of_one_name(store, model):
+    group, _ = dist.new_subgroups(4)
+    with Subscriber(store, model, torch.nn.Linear(4, 4), name="policy", group=group) as subscriber:
+        subscriber.fetch(2)
+        assert len(store.wait_applied(model, 2, count=2)) == 2
+        dist.barrier()
+
+
+def test_replicas_that_have_one_name_are_listed_apart(ranks, model, two_versions):
+    ranks.run(_two_replicas_of_one_name, model)
+
+
 def _named_apart(store, model):
     name, target = f"rank-{dist.get_rank() // 7}", torch.nn.Linear(4, 4)
     with Subscriber(store, model, target, name=name, group=dist.group.WORLD) as subscriber:
-        with pytest.raises(reshard.InvalidArgument, match=r"one reader.*'rank-0', 'rank-1'"):
+        with pytest.raises(reshard.InvalidArgument, match=r"'rank-0'.*'rank-1'.*same name"):
             subscriber.fetch()
         assert subscriber.version is None
 

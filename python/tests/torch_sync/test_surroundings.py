@@ -1,7 +1,11 @@
-"""What the ranks' agreement takes from torch: its store, its current device, and its private names."""
+"""What the ranks' agreement takes from torch: its store, its network, and its private names."""
 
 import asyncio
+import atexit
 import contextlib
+import gc
+import itertools
+import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +18,7 @@ import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint import _async_thread_executor, state_dict_loader, state_dict_saver
 
 import reshard
-from reshard.torch import CheckpointReader, CheckpointWriter, Subscriber, _meeting, _team
+from reshard.torch import CheckpointReader, CheckpointWriter, Subscriber, _gloo
 
 from .test_checkpoint_saves import Slow, at
 from .traits import publish
@@ -24,93 +28,88 @@ RANKS = 3
 PATIENT_S = 60
 
 
-class Launch:
-    """One start of a job, whose ranks are threads. Their collective is a barrier."""
+def launch(store: dist.Store, ranks: list[int], *, has_gloo: bool = True) -> list[list[int] | None]:
+    """One start of a job, whose ranks are threads. Unless all come, each is killed while it waits."""
 
-    def __init__(self, store: dist.Store, patch: pytest.MonkeyPatch) -> None:
-        patch.setattr(_meeting, "_get_process_group_store", lambda _: store.clone())
-        patch.setattr(dist, "get_world_size", lambda _: RANKS)
-        self._ranks = [_meeting.Meetings(None) for _ in range(RANKS)]
-        self._collective = threading.Barrier(RANKS, timeout=PATIENT_S)
+    def pause() -> None:
+        if len(ranks) < RANKS and next(looks) > 10:
+            raise _gloo.Closed
+        time.sleep(0.01)
 
-    def call(self, timeouts: dict[int, float | None]) -> list[bool]:
-        """These ranks make one call, in this order. It returns whether each got through the collective."""
+    def attend(rank: int) -> list[int] | None:
+        with contextlib.suppress(_gloo.Closed):
+            group = _gloo.PrivateGroup(store, rank, RANKS, has_gloo, pause)
+            gathered = group.all_gather(torch.tensor([rank]), lambda: None)
+            ended.wait()
+            group.close()
+            return [int(it) for it in gathered]
+        return None
 
-        def attend(rank: int) -> bool:
-            with contextlib.suppress(reshard.Timeout), self._ranks[rank].meet(timeouts[rank]):
-                self._collective.wait()
-                return True
-            return False
-
-        with ThreadPoolExecutor(RANKS) as threads:
-            calls = [time.sleep(0.05) or threads.submit(attend, rank) for rank in timeouts]
-        return [call.result() for call in calls]
-
-    def die_in_a_meeting(self, timeouts: dict[int, float | None], patch: pytest.MonkeyPatch) -> None:
-        """These ranks arrive, and are killed before the others do."""
-        with patch.context() as killed:
-            killed.setattr(_meeting.Meetings, "_wait", lambda *_: None)
-            for rank, timeout in timeouts.items():
-                with pytest.raises(SystemExit), self._ranks[rank].meet(timeout):
-                    raise SystemExit
+    looks, ended = itertools.count(), threading.Barrier(RANKS, timeout=PATIENT_S)
+    with ThreadPoolExecutor(RANKS) as threads:
+        return list(threads.map(attend, ranks))
 
 
-@pytest.mark.parametrize("had_met", [False, True])
-@pytest.mark.parametrize("dead", [{0: 9}, {2: 9}, {0: 9, 1: 9}, {2: None}])
-@pytest.mark.parametrize("untimed", [None, 0, 2])
-def test_arrivals_from_before_a_restart_count_for_nothing(monkeypatch, had_met, dead, untimed):
-    monkeypatch.setattr(_meeting, "MIN_WAIT_S", 0.2)
-    store = dist.TCPStore("127.0.0.1", 0, is_master=True, timeout=timedelta(seconds=PATIENT_S))
-    everyone = {rank: None if rank == untimed else PATIENT_S for rank in range(RANKS)}
-    first = Launch(store, monkeypatch)
-    assert not had_met or all(first.call(everyone))
-    first.die_in_a_meeting(dead, monkeypatch)
+@pytest.fixture
+def job_store() -> dist.Store:
+    return dist.TCPStore("127.0.0.1", 0, is_master=True, timeout=timedelta(seconds=PATIENT_S))
 
-    second = Launch(store, monkeypatch)
-    assert all(second.call(everyone)) and all(second.call(everyone))
-    second.die_in_a_meeting(dead, monkeypatch)
 
+@pytest.mark.parametrize("dead", [[0], [2], [0, 1]])
+def test_arrivals_from_before_a_restart_count_for_nothing(job_store, monkeypatch, dead):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    everyone = list(range(RANKS))
+    for _ in range(2):
+        assert not any(launch(job_store, dead))
+        assert launch(job_store, everyone) == [everyone] * RANKS
     # The dead don't stand in for absent ranks either.
-    third = Launch(store, monkeypatch)
-    assert not any(third.call({rank: 0 for rank in range(RANKS) if rank not in dead}))
-    assert all(third.call(everyone))
-    assert not any(third.call({0: 0, 1: 0}))
-    assert all(third.call(everyone))
+    assert not any(launch(job_store, dead) + launch(job_store, [it for it in everyone if it not in dead]))
 
 
-class Devices(threading.local):
-    """A current device for each thread, as CUDA has."""
+def test_a_job_without_gloo_votes_on_its_way_to_the_store(job_store, monkeypatch):
+    monkeypatch.delenv("GLOO_SOCKET_IFNAME", raising=False)
+    seen, create = [], dist.ProcessGroupGloo.create_device
+    monkeypatch.setattr(
+        dist.ProcessGroupGloo,
+        "create_device",
+        lambda hostname: seen.append(hostname) or create(hostname),
+    )
+    assert all(launch(job_store, [0, 1, 2], has_gloo=False)) and seen == ["127.0.0.1"] * RANKS
 
-    current = 0
-
-    @contextlib.contextmanager
-    def device_index(self, index: int):
-        before, self.current = self.current, index
-        yield
-        self.current = before
-
-
-def vote_from_a_new_thread(store, model: str) -> None:
-    devices, used, gather = Devices(), [], dist.all_gather_object
-
-    def note_the_device(*arguments, **keywords) -> None:
-        used.append(devices.current)
-        gather(*arguments, **keywords)
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(_team, "_get_object_coll_device", lambda _: "cuda")
-        patch.setattr(torch.accelerator, "current_device_index", lambda: devices.current)
-        patch.setattr(torch.accelerator, "device_index", devices.device_index)
-        patch.setattr(dist, "all_gather_object", note_the_device)
-        devices.current = dist.get_rank()
-        with Subscriber(store, model, {"w": torch.zeros(2)}, group=dist.group.WORLD) as subscriber:
-            asyncio.run(asyncio.to_thread(subscriber.fetch))
-    assert set(used) == {dist.get_rank()}
+    # Other addresses of loopback stand for two hosts. The store's reaches it by a name that only it can use.
+    routes = [("127.0.0.1", "127.0.1.1"), ("127.0.0.3", "127.0.0.2"), ("127.0.0.3", "127.0.0.2")]
+    monkeypatch.setattr(_gloo, "_route_to", lambda _: routes.pop())
+    monkeypatch.setattr(_gloo, "_is_loopback", lambda address: address == "127.0.1.1")
+    assert all(launch(job_store, [0, 1, 2], has_gloo=False))
+    assert sorted(seen[RANKS:]) == ["127.0.0.2", "127.0.0.3", "127.0.0.3"]
 
 
-def test_a_rank_votes_on_its_own_device_from_any_thread(ranks, store, model):
+def leave_a_vote_and_exit(rank: int, url: str, model: str, folder) -> None:
+    """Like NCCL, the job's group has no back end for the host. Rank 2 misses the last call of each group."""
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    dist.init_process_group("cuda:gloo", f"file://{folder}/world", rank=rank, world_size=RANKS)
+    marks, store = dist.distributed_c10d._get_default_store(), reshard.connect(url)
+    groups = [dist.group.WORLD, dist.new_group(), dist.new_group()]
+    for number, group in enumerate(groups):
+        with Subscriber(store, model, {"w": torch.zeros(2)}, group=group) as subscriber:
+            assert number == 2 or subscriber.fetch() == 1
+            if rank != 2:
+                with pytest.raises(reshard.Timeout):
+                    subscriber.fetch(timeout=0)
+        marks.set(f"left {number} {rank}", "")
+        marks.wait([f"left {number} {it}" for it in range(RANKS)])
+    del subscriber, group
+    dist.destroy_process_group(groups.pop(1))
+    gc.collect()
+    while sum(it.name == "reshard.votes" for it in threading.enumerate()) > (1 if rank == 2 else 2):
+        time.sleep(0.01)
+    atexit._run_exitfuncs()
+    assert not any(it.name == "reshard.votes" for it in threading.enumerate())
+
+
+def test_votes_need_nothing_of_the_jobs_group_and_end_with_it(cluster, store, model, tmp_path):
     publish(store, model, {"w": torch.ones(2)})
-    ranks.run(vote_from_a_new_thread, model)
+    torch.multiprocessing.spawn(leave_a_vote_and_exit, (cluster.url, model, tmp_path), nprocs=RANKS)
 
 
 @pytest.mark.gpu

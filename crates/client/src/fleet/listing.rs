@@ -28,11 +28,13 @@ pub struct ListingOptions {
     /// The size of its group, by default 1. The ranks give one name, and are listed as one reader, which has a version
     /// only while all of them do.
     pub ranks: u32,
+    /// The same on all those ranks. It keeps them apart from other groups that have their name.
+    pub group: u64,
 }
 
 impl Default for ListingOptions {
     fn default() -> Self {
-        Self { name: None, rank: 0, ranks: 1 }
+        Self { name: None, rank: 0, ranks: 1, group: 0 }
     }
 }
 
@@ -138,6 +140,7 @@ impl Store {
             host: environment.host_id()?,
             rank: options.rank,
             ranks: options.ranks,
+            group: options.group,
             ..ReaderReport::default()
         };
         report.check()?;

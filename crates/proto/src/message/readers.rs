@@ -34,6 +34,9 @@ pub struct ReaderReport {
     pub rank: u32,
     /// The size of its group.
     pub ranks: u32,
+    /// Tells its group from others that have the same name.
+    #[serde(default)]
+    pub group: u64,
     /// The version that its whole target holds.
     pub version: Option<u64>,
     /// The last roll call that it has heard.

@@ -34,11 +34,11 @@ impl Listed<'_> {
     }
 }
 
-/// The readers that these members make, by name. Ranks with the same name and size of group are one reader.
+/// The readers that these members make, by name. Ranks with the same name and group are one reader.
 pub(super) fn merge(mut members: Vec<Member<'_>>) -> Vec<Listed<'_>> {
-    members.sort_by_key(|member| (&member.report.name, member.report.ranks, member.report.rank));
+    members.sort_by_key(|&Member { report, .. }| (&report.name, report.group, report.ranks, report.rank));
     let are_one = |Member { report: one, .. }: &Member, Member { report: other, .. }: &Member| {
-        one.ranks > 1 && (&one.name, one.ranks) == (&other.name, other.ranks)
+        one.ranks > 1 && (&one.name, one.group, one.ranks) == (&other.name, other.group, other.ranks)
     };
     members.chunk_by(are_one).map(merge_group).collect()
 }
